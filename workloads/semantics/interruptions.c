@@ -324,3 +324,99 @@ PROMISE(ignored_signals_cut_no_write_short_beside_another_thread) {
     start_thread(keep_mapping, NULL);
     for (double end = now() + 5; now() < end;) CHECK(write(ends[1], data, MIB) == MIB);
 }
+
+static atomic_bool is_over;
+
+// Each change of its mask is a chance for this thread to take a signal, and needs no stop.
+static void *keep_masking(void *unused) {
+    sigset_t user;
+    CHECK(sigemptyset(&user) == 0 && sigaddset(&user, SIGUSR2) == 0);
+    while (!is_over) pthread_sigmask(SIG_BLOCK, &user, NULL), pthread_sigmask(SIG_UNBLOCK, &user, NULL);
+    return unused;
+}
+
+// Makes long writes and waits for two seconds, beside threads that take signals. `cause` brings one about in a millisecond.
+static void stay_undisturbed(void (*cause)(void)) {
+    char *data = map(MIB, 0);
+    int ends[2], epoll = epoll_create1(0);
+    CHECK(pipe(ends) == 0);
+    IN_CHILD(close(ends[1]); while (read(ends[0], data, 16 * PAGE) > 0) usleep(200));
+    start_thread(keep_masking, NULL), start_thread(keep_mapping, NULL);
+    for (double end = now() + 2; now() < end;) {
+        cause();
+        CHECK(write(ends[1], data, MIB) == MIB);
+        cause();
+        CHECK(epoll_wait(epoll, &(struct epoll_event){0}, 1, 3) == 0);
+    }
+    is_over = true;
+}
+
+static void start_a_short_child(void) {
+    while (waitpid(-1, NULL, WNOHANG) > 0) continue;
+    IN_CHILD(usleep(1000));
+}
+
+PROMISE(a_childs_end_cuts_no_call_short_beside_another_thread) { stay_undisturbed(start_a_short_child); }
+
+static void do_no_more(void) {}
+
+PROMISE(a_child_that_stops_and_continues_cuts_no_call_short_beside_another_thread) {
+    pid_t parent = getpid(), child = IN_CHILD(while (getppid() == parent) usleep(1000));
+    IN_CHILD(usleep(100000); while (getppid() == parent) kill(child, SIGSTOP), usleep(1000), kill(child, SIGCONT), usleep(1000));
+    stay_undisturbed(do_no_more);
+}
+
+static void set_a_timer(void) { ualarm(1000, 0); }
+
+static void *wait_until_over(void *unused) {
+    while (!is_over) usleep(1000);
+    return unused;
+}
+
+PROMISE(an_ignored_timer_that_has_fired_before_cuts_no_call_short_beside_another_thread) {
+    signal(SIGALRM, SIG_IGN), start_thread(wait_until_over, NULL), set_a_timer(), usleep(100000);
+    stay_undisturbed(set_a_timer);
+}
+
+PROMISE(an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread) {
+    signal(SIGALRM, SIG_IGN);
+    for (int round = 0; round < 300; round++)
+        CHECK(status_of(IN_CHILD({
+            start_thread(keep_masking, NULL), usleep(1000), set_a_timer();
+            CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 3) == 0);
+        })) == 0);
+}
+
+// For a job that `cancel` sends ignored signals.
+PROMISE(stay_undisturbed_by_others) {
+    CHECK(signal(SIGUSR1, SIG_IGN) != SIG_ERR && dprintf(1, "waiting\n") > 0);
+    stay_undisturbed(do_no_more);
+}
+
+static void *handle_sigwinch_soon(void *unused) {
+    sigset_t all;
+    CHECK(sigfillset(&all) == 0 && pthread_sigmask(SIG_BLOCK, &all, NULL) == 0 && usleep(100000) == 0);
+    CHECK(sigaction(SIGWINCH, &(struct sigaction){.sa_handler = do_nothing}, NULL) == 0 && kill(getpid(), SIGWINCH) == 0);
+    return unused;
+}
+
+PROMISE(a_signal_that_gets_a_handler_during_a_receive_ends_it_and_the_mask_is_as_before) {
+    char bytes[2];
+    int ends[2];
+    sigset_t mask;
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && alarm(30) == 0);
+    start_thread(handle_sigwinch_soon, NULL);
+    FAILS(recv(ends[0], bytes, 2, MSG_WAITALL), EINTR);
+    CHECK(sigprocmask(SIG_BLOCK, NULL, &mask) == 0 && !sigismember(&mask, SIGCHLD) && !sigismember(&mask, SIGWINCH));
+}
+
+// Linux gives it to that thread, though the other does not block it.
+PROMISE(a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread) {
+    sigset_t child;
+    start_thread(wait_until_over, NULL);
+    CHECK(sigemptyset(&child) == 0 && sigaddset(&child, SIGCHLD) == 0 && pthread_sigmask(SIG_BLOCK, &child, NULL) == 0);
+    for (int round = 0; round < 5; round++) {
+        pid_t pid = IN_CHILD(usleep(200000));
+        CHECK(sigtimedwait(&child, NULL, &(struct timespec){10, 0}) == SIGCHLD && status_of(pid) == 0);
+    }
+}

@@ -129,6 +129,25 @@ PROMISE(a_child_can_be_collected_as_soon_as_its_pidfd_says_so) {
     }
 }
 
+static void *answer_a_question(void *unused) {
+    char byte;
+    CHECK(read(input[0], &byte, 1) == 1 && write(ready[1], "", 1) == 1);
+    return unused;
+}
+
+// For a job that is cancelled, or runs out of time. Its first thread, which the kernel would choose, can take no signal.
+PROMISE(report_whether_a_thread_outlives_sigterm) {
+    char byte;
+    sigset_t term;
+    CHECK(pipe(input) == 0 && pipe(ready) == 0 && sigemptyset(&term) == 0 && sigaddset(&term, SIGTERM) == 0);
+    start_thread(answer_a_question, NULL);
+    if (syscall(SYS_clone, CLONE_VFORK | SIGCHLD, 0, 0, 0, 0) == 0) {
+        CHECK(close(ready[1]) == 0 && sigprocmask(SIG_BLOCK, &term, NULL) == 0 && dprintf(1, "waiting\n") > 0);
+        CHECK(sigwaitinfo(&term, NULL) == SIGTERM && usleep(1000) == 0 && write(input[1], "", 1) == 1);
+        dprintf(1, read(ready[0], &byte, 1) == 0 ? "died\n" : "ran on\n");
+    }
+}
+
 PROMISE(a_fatal_signal_ends_a_process_that_waits_in_vfork) {
     char byte;
     CHECK(pipe(input) == 0 && pipe(ready) == 0);

@@ -12,6 +12,21 @@ const SIGNAL: Signal = Signal::SIGURG;
 /// A signal that lands just before the call begins is lost, so it is repeated.
 const REPEAT: Duration = Duration::from_millis(2);
 
+/// Interrupts a thread of this process that is inside [`Alarm::limit`], as its timer would.
+#[derive(Clone, Copy)]
+pub struct Waker(i32);
+
+impl Waker {
+    pub fn for_this_thread() -> Self {
+        Self(nix::unistd::gettid().as_raw())
+    }
+
+    pub fn wake(self) {
+        // SAFETY: the call takes plain numbers.
+        unsafe { libc::syscall(libc::SYS_tgkill, std::process::id(), self.0, SIGNAL as i32) };
+    }
+}
+
 /// A timer that interrupts the thread that made it, but only inside [`Alarm::limit`].
 pub struct Alarm {
     timer: Timer,

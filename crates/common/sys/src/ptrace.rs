@@ -87,6 +87,32 @@ pub fn wait(which: Option<Tracee>, block: bool) -> io::Result<Option<(Tracee, St
     }
 }
 
+/// As [`wait`], but a dead thread is left for [`Tracee::reap`], and is reported again until then.
+pub fn wait_without_reaping(which: Option<Tracee>, block: bool) -> io::Result<Option<(Tracee, Stop)>> {
+    let (kind, id) = which.map_or((libc::P_ALL, 0), |tracee| (libc::P_PID, tracee.0 as u32));
+    let ask = |kind, id, flags| {
+        // SAFETY: a `siginfo_t` may be all zeros, and the call fills in one of a child's, or leaves it so.
+        unsafe {
+            let mut found: libc::siginfo_t = std::mem::zeroed();
+            check(libc::waitid(kind, id, &mut found, flags | libc::__WALL | libc::__WNOTHREAD).into())?;
+            io::Result::Ok((found.si_pid(), found.si_code, found.si_status()))
+        }
+    };
+    loop {
+        let id = match ask(kind, id, libc::WEXITED | libc::WNOWAIT | if block { 0 } else { libc::WNOHANG }) {
+            Ok((0, ..)) => return Ok(None),
+            Ok((id, libc::CLD_TRAPPED, _)) => id,
+            Ok((id, ..)) => return Ok(Some((Tracee(id), Stop::Dead))),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        // This takes only a stop, which a kill may have ended meanwhile.
+        if let Ok((1.., _, status)) = ask(libc::P_PID, id as u32, libc::WSTOPPED | libc::WNOHANG) {
+            return Ok(Some((Tracee(id), Stop::decode(status << 8 | 0x7f))));
+        }
+    }
+}
+
 /// A pid namespace below ours.
 pub struct PidNamespace(File);
 
@@ -104,6 +130,11 @@ impl PidNamespace {
 }
 
 impl Tracee {
+    /// For a dead thread. Only now does its parent hear of its process's end. It does nothing the second time.
+    pub fn reap(self) {
+        _ = wait(Some(self), false);
+    }
+
     /// Traces a process and all that it starts. They are killed if the calling thread ends.
     pub fn seize(pid: i32) -> io::Result<Self> {
         let options = libc::PTRACE_O_EXITKILL

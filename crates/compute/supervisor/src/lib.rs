@@ -27,6 +27,7 @@ mod procfs;
 mod punch;
 mod registers;
 mod remote_write;
+mod requests;
 mod restart;
 mod segments;
 mod shared_futex;
@@ -43,11 +44,14 @@ use std::time::Duration;
 
 use sk_pager::JobMemory;
 use sk_shared_memory::SharedFiles;
+use sk_sys::alarm::Waker;
 use sk_sys::ptrace::Tracee;
 
 use crate::job::Job;
 pub use crate::pids::PidRange;
 use crate::pids::Pids;
+pub use crate::requests::Hold;
+use crate::requests::{Purpose, Requests};
 use crate::tracer::Tracer;
 
 /// The virtual node, as its programs see it.
@@ -68,6 +72,7 @@ pub fn enter() -> io::Result<()> {
 
 /// The thread that traces one job. If it ends for any reason, the kernel kills the job's processes.
 pub struct Supervisor {
+    requests: Requests,
     paging_requests: SyncSender<SyncSender<()>>,
 }
 
@@ -83,12 +88,16 @@ impl Supervisor {
         let pids = Pids::new(Tracee(host_pid), pid_requests)?;
         let job = Job::new(memory, shared_files, machine, pids, filter::for_agent())?;
         paged::allow_growing_stacks()?;
-        let (paging_requests, requests) = mpsc::sync_channel(4);
+        let (paging_requests, to_page) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);
         let cpus = job.cpu_set();
-        let trace = move || match Tracer::seize(host_pid, job, requests) {
-            Ok(tracer) => {
-                let _ = report.send(Ok(()));
+        let seize = move || {
+            let (requests, received) = Requests::to(Waker::for_this_thread());
+            Tracer::seize(host_pid, job, received, to_page).map(|tracer| (tracer, requests))
+        };
+        let trace = move || match seize() {
+            Ok((tracer, requests)) => {
+                let _ = report.send(Ok(requests));
                 // A stopped thread leaves its CPU free. On any other we would wait behind another job.
                 let _ = rustix::thread::sched_setaffinity(None, &cpus);
                 // Every supervised call waits for us, so we must not get one share among the job's busy threads.
@@ -99,8 +108,14 @@ impl Supervisor {
             Err(error) => drop(report.send(Err(error))),
         };
         thread::Builder::new().name("supervisor".into()).spawn(trace)?;
-        seized.recv().map_err(io::Error::other)??;
-        Ok(Self { paging_requests })
+        Ok(Self { requests: seized.recv().map_err(io::Error::other)??, paging_requests })
+    }
+
+    /// Call this before sending the job's processes a signal from outside, and drop the result afterwards.
+    ///
+    /// The signal then acts on all of a process's threads at once, as on Linux. Gives nothing after `timeout`.
+    pub fn expect_signal(&self, signal: i32, timeout: Duration) -> Option<Hold> {
+        self.requests.hold(Purpose::Signal(signal), timeout)
     }
 
     /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.

@@ -69,6 +69,11 @@ impl InjectedCall {
         Ok(Box::new(Self { registers, blocked_signals, has_begun: false }))
     }
 
+    /// The signals that the program has the thread block.
+    pub fn own_mask(&self) -> u64 {
+        self.blocked_signals
+    }
+
     /// The thread stops on its way into that call, and on its way out, when this gives nothing back.
     pub fn follow(mut self: Box<Self>, tracee: Tracee) -> io::Result<Option<Box<Self>>> {
         if !std::mem::replace(&mut self.has_begun, true) {

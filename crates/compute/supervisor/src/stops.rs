@@ -5,11 +5,13 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use sk_sys::alarm::Alarm;
-use sk_sys::ptrace::{self, Stop, Tracee};
+use sk_sys::ptrace::{Stop, Tracee, wait_without_reaping};
 
 use crate::procfs;
 
 /// The stops of a job's threads, with room to put back those that were taken too early.
+///
+/// Whoever handles a [`Stop::Dead`] must reap the thread.
 pub struct Stops {
     alarm: Alarm,
     backlog: VecDeque<(Tracee, Stop)>,
@@ -30,22 +32,26 @@ impl Stops {
 
     /// The same, without waiting.
     pub fn ready(&mut self) -> io::Result<Option<(Tracee, Stop)>> {
-        self.backlog.pop_front().map_or_else(|| ptrace::wait(None, false), |stop| Ok(Some(stop)))
+        self.backlog.pop_front().map_or_else(|| wait_without_reaping(None, false), |stop| Ok(Some(stop)))
     }
 
     /// The stop of one thread, if it has one that [`Stops::next`] has not come to.
     pub fn overlooked(&mut self, tracee: Tracee) -> Option<Stop> {
         let is_queued = self.backlog.iter().any(|(other, _)| *other == tracee);
-        (!is_queued).then(|| ptrace::wait(Some(tracee), false).ok()?.map(|(_, stop)| stop))?
+        (!is_queued).then(|| wait_without_reaping(Some(tracee), false).ok()?.map(|(_, stop)| stop))?
     }
 
     pub fn put_back(&mut self, tracee: Tracee, stop: Stop) {
-        self.backlog.push_back((tracee, stop));
+        if stop != Stop::Dead || !self.backlog.contains(&(tracee, stop)) {
+            self.backlog.push_back((tracee, stop));
+        }
     }
 
     /// Takes the thread's stop or death from the kernel now, if it has one, to be handled in its turn.
-    pub fn collect(&mut self, tracee: Tracee) {
-        self.backlog.extend(ptrace::wait(Some(tracee), false).ok().flatten());
+    pub fn collect(&mut self, tracee: Tracee) -> Option<Stop> {
+        let (_, stop) = wait_without_reaping(Some(tracee), false).ok()??;
+        self.put_back(tracee, stop);
+        Some(stop)
     }
 
     /// Whether `tracee` has left the stop that we had it in, which only a kill can make it do.
@@ -70,7 +76,7 @@ impl Stops {
     }
 
     fn wait(&mut self, which: Option<Tracee>, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
-        self.alarm.limit(deadline, || ptrace::wait(which, true))
+        self.alarm.limit(deadline, || wait_without_reaping(which, true))
     }
 }
 

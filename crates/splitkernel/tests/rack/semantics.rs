@@ -145,6 +145,14 @@ promises! {
         ignored_signals_cut_no_local_message_short_that_has_room_for_control,
         an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header,
         a_local_message_is_carried_on_while_another_thread_forks,
+        ignored_signals_cost_no_bytes_that_came_before_a_reset,
+        ignored_signals_cut_no_local_message_short_that_names_its_sender,
+        ignored_signals_cut_no_write_short_beside_another_thread,
+        a_childs_end_cuts_no_call_short_beside_another_thread,
+        a_child_that_stops_and_continues_cuts_no_call_short_beside_another_thread,
+        an_ignored_timer_that_has_fired_before_cuts_no_call_short_beside_another_thread,
+        a_signal_that_gets_a_handler_during_a_receive_ends_it_and_the_mask_is_as_before,
+        a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
     ],
     signals: [
         no_thread_runs_on_once_a_fatal_signal_has_been_sent,
@@ -247,6 +255,38 @@ promises! {
         a_segment_may_exceed_the_nodes_ram,
         reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted,
     ],
+}
+
+/// Starts the job, and returns once it says that it waits for signals. The id is the job's.
+fn start_waiting(rack: &Rack, options: &str, file: &str, name: &str) -> (Running, String) {
+    let script = format!("echo $SPLITKERNEL_JOB_ID; exec {} {name}", rack.install(build(file).1));
+    let mut job = rack.spawn(&format!("{OPTIONS} {options}"), &["sh", "-c", &script]);
+    let id = job.read_line();
+    assert_eq!(job.read_line(), "waiting");
+    (job, id)
+}
+
+#[test]
+fn no_thread_runs_on_once_its_job_is_cancelled_or_out_of_time() {
+    let rack = Rack::up("");
+    let (mut job, id) = start_waiting(&rack, "", "signals", "report_whether_a_thread_outlives_sigterm");
+    rack.cli(&format!("cancel {id}")).succeeded();
+    assert_eq!(job.read_line(), "died");
+    job.finish();
+    let (mut job, _) = start_waiting(&rack, "-t 0:03", "signals", "report_whether_a_thread_outlives_sigterm");
+    assert_eq!(job.read_line(), "died");
+}
+
+#[test]
+fn ignored_signals_from_outside_the_job_cut_no_call_short_beside_another_thread() {
+    let rack = Rack::up("");
+    let (mut job, id) = start_waiting(&rack, "", "interruptions", "stay_undisturbed_by_others");
+    rack.cli(&format!("cancel --signal USR1 {id}")).succeeded();
+    // These are refused once the job has ended.
+    while job.is_running() {
+        rack.cli(&format!("cancel --signal USR1 {id}"));
+    }
+    job.finish().succeeded();
 }
 
 #[test]
@@ -397,30 +437,9 @@ mod known_issues {
     use super::*;
 
     #[test]
-    fn ignored_signals_cut_no_write_short_beside_another_thread() {
-        sk_testkit::expected_to_fail(|| {
-            holds("interruptions", "ignored_signals_cut_no_write_short_beside_another_thread")
-        });
-    }
-
-    #[test]
-    fn ignored_signals_cut_no_local_message_short_that_names_its_sender() {
-        sk_testkit::expected_to_fail(|| {
-            holds("interruptions", "ignored_signals_cut_no_local_message_short_that_names_its_sender")
-        });
-    }
-
-    #[test]
-    fn ignored_signals_cost_no_bytes_that_came_before_a_reset() {
-        sk_testkit::expected_to_fail(|| {
-            holds("interruptions", "ignored_signals_cost_no_bytes_that_came_before_a_reset")
-        });
-    }
-
-    #[test]
-    fn a_fatal_signal_ends_a_process_that_waits_in_vfork() {
-        sk_testkit::expected_to_fail(|| {
-            holds("signals", "a_fatal_signal_ends_a_process_that_waits_in_vfork")
+    fn an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread() {
+        sk_testkit::may_fail_with("1, 3) == 0 does not hold (errno: Interrupted system call)", || {
+            holds("interruptions", "an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread")
         });
     }
 
@@ -428,6 +447,17 @@ mod known_issues {
     fn a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory() {
         sk_testkit::may_fail_with("a process was killed while it changed memory that another shares", || {
             holds("agents", "a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory")
+        });
+    }
+}
+
+mod limits {
+    use super::*;
+
+    #[test]
+    fn a_fatal_signal_ends_a_process_that_waits_in_vfork() {
+        sk_testkit::must_fail_with("1, 3000) == 1 does not hold", || {
+            holds("signals", "a_fatal_signal_ends_a_process_that_waits_in_vfork")
         });
     }
 }

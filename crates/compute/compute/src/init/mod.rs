@@ -40,10 +40,16 @@ pub use self::signals::is_job_terminating;
 use self::terminal::Terminal;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, ToInit};
+use crate::shim::announcements::Announcer;
 
 /// Must be called before any thread is started.
-pub fn job_init(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) -> ! {
-    let last_word = match start(monitor, pid_requests, cgroup).and_then(|init| init.serve(monitor)) {
+pub fn job_init(
+    monitor: &UnixStream,
+    pid_requests: UnixStream,
+    shim: &Announcer,
+    cgroup: Option<&Path>,
+) -> ! {
+    let last_word = match start(monitor, pid_requests, cgroup).and_then(|init| init.serve(monitor, shim)) {
         Ok(exit) => FromInit::Ended(exit),
         Err(error) => FromInit::Failed(format!("{error:#}")),
     };
@@ -151,7 +157,7 @@ fn die_with_shim() -> rustix::io::Result<()> {
 
 impl Init {
     /// Returns once every process is gone and has closed its files.
-    fn serve(mut self, monitor: &UnixStream) -> anyhow::Result<Exit> {
+    fn serve(mut self, monitor: &UnixStream, shim: &Announcer) -> anyhow::Result<Exit> {
         let mut kill_reason = None;
         let exit = loop {
             if self.wait_for_work(monitor)? {
@@ -160,17 +166,20 @@ impl Init {
                         self.create_log()?;
                         _ = self.go.write_all(&[0]);
                     }
-                    ToInit::Signal(signal) => signals::pass_on(self.first_process, signal),
-                    ToInit::SignalTo(recipients, signal) => {
-                        signals::send(self.first_process, self.runs_script, recipients, signal)
+                    ToInit::Signal(signal) => {
+                        shim.announce(signal, || signals::pass_on(self.first_process, signal))
                     }
+                    ToInit::SignalTo(recipients, signal) => self.send(shim, recipients, signal),
                     ToInit::Resize(size) => {
-                        _ = self.terminal.as_ref().inspect(|terminal| terminal.resize(size))
+                        _ = self
+                            .terminal
+                            .as_ref()
+                            .inspect(|it| shim.announce(libc::SIGWINCH, || it.resize(size)))
                     }
                     ToInit::Terminate(reason) => {
                         kill_reason = Some(reason);
                         signals::announce_termination();
-                        signals::send(self.first_process, self.runs_script, Recipients::All, libc::SIGTERM);
+                        self.send(shim, Recipients::All, libc::SIGTERM);
                         // A stopped process could not act on it.
                         _ = send_signal(-1, libc::SIGCONT);
                     }
@@ -198,6 +207,10 @@ impl Init {
         self.terminal.into_iter().for_each(Terminal::finish);
         self.outputs.finish(kill_reason.as_deref())?;
         Ok(exit)
+    }
+
+    fn send(&self, shim: &Announcer, recipients: Recipients, signal: i32) {
+        shim.announce(signal, || signals::send(self.first_process, self.runs_script, recipients, signal));
     }
 
     fn create_log(&mut self) -> anyhow::Result<()> {

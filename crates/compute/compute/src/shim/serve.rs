@@ -22,6 +22,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::unix::OwnedReadHalf;
 use tokio::sync::{mpsc, watch};
 
+use super::announcements::Announcements;
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
 use crate::bounds::sampler::Sampler;
 use crate::curve::{Curve, Mean};
@@ -42,6 +43,7 @@ pub struct Prepared {
     pub init: i32,
     /// For the supervisor, to ask pid 1 for more pids.
     pub pid_requests: UnixStream,
+    pub announcements: Announcements,
     pub endpoint: Endpoint,
     pub config: RackConfig,
     pub shared_memory: SharedMemory,
@@ -120,7 +122,7 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
         };
         let answer = match question {
             Question::Admit(_) => bail!("a shim serves one job"),
-            Question::Trace => tenant.trace(&prepared.pid_requests),
+            Question::Trace => tenant.trace(prepared),
             Question::Status => Ok(Answer::Status(tenant.status().into())),
             Question::Flush => match tenant.start_flush(number, outbox.clone()) {
                 Ok(()) => continue,
@@ -185,15 +187,22 @@ impl Tenant {
         })
     }
 
-    fn trace(&mut self, pid_requests: &UnixStream) -> anyhow::Result<Answer> {
+    fn trace(&mut self, prepared: &Prepared) -> anyhow::Result<Answer> {
         let child_of = |pid| {
             std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).ok()?.trim().parse().ok()
         };
         let first_process = child_of(self.init).and_then(child_of).context("its first process died")?;
         let (memory, files) = (self.memory.clone(), self.shared_memory.files());
-        let supervisor =
-            Supervisor::start(first_process, memory, files, self.machine.clone(), pid_requests.try_clone()?);
-        self.supervisor = Some(Arc::new(supervisor.context("cannot trace its first process")?));
+        let supervisor = Supervisor::start(
+            first_process,
+            memory,
+            files,
+            self.machine.clone(),
+            prepared.pid_requests.try_clone()?,
+        );
+        let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
+        tokio::spawn(prepared.announcements.serve(supervisor.clone())?);
+        self.supervisor = Some(supervisor);
         Ok(Answer::Tracing { pid_namespace: pid_namespace_of(self.init)? })
     }
 

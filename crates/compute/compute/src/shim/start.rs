@@ -14,6 +14,7 @@ use sk_shared_memory::SharedMemory;
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 
+use super::announcements::{self, Announcements};
 use super::messages::{Readiness, Ready};
 use super::serve::{self, Prepared};
 use crate::bounds::priority;
@@ -32,16 +33,18 @@ pub struct Inherited {
 }
 
 pub fn become_shim(Inherited { monitor, inits_socket, cgroup, config }: Inherited) -> ! {
+    let (announcer, announcements) = announcements::pair().expect("a new shim has descriptors to spare");
     let forked = match fork_init() {
         Ok((None, pid_requests)) => {
-            drop(monitor);
-            init::job_init(&inits_socket.into(), pid_requests, cgroup.as_deref())
+            drop((monitor, announcements));
+            init::job_init(&inits_socket.into(), pid_requests, &announcer, cgroup.as_deref())
         }
         Ok((Some(init), pid_requests)) => Ok((init, pid_requests)),
         Err(error) => Err(error),
     };
-    drop(inits_socket);
-    let prepared = forked.and_then(|(init, pid_requests)| prepare(init, pid_requests, config, &monitor));
+    drop((inits_socket, announcer));
+    let prepared =
+        forked.and_then(|(init, pid_requests)| prepare(init, pid_requests, announcements, config, &monitor));
     let ready = |it: &Prepared| Ready {
         connection: it.shared_memory.connection(),
         lifeline: it.lifeline.1.as_raw_fd(),
@@ -77,6 +80,7 @@ fn fork_init() -> anyhow::Result<(Option<i32>, UnixStream)> {
 fn prepare(
     init: i32,
     pid_requests: UnixStream,
+    announcements: Announcements,
     config: RackConfig,
     monitor: &UnixStream,
 ) -> anyhow::Result<Prepared> {
@@ -85,5 +89,5 @@ fn prepare(
     sk_sys::heap::map_blocks_from(FUSE_BUFFER_BYTES);
     let lifeline = Lifeline::new()?;
     let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR)).context("cannot mount /dev/shm")?;
-    Ok(Prepared { init, pid_requests, endpoint, config, shared_memory, lifeline })
+    Ok(Prepared { init, pid_requests, announcements, endpoint, config, shared_memory, lifeline })
 }

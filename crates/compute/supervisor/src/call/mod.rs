@@ -70,7 +70,7 @@ pub enum Call {
     },
     /// `sysinfo`.
     SystemInformation(u64),
-    /// Sends a signal that is not ignored by default.
+    /// Sends a signal.
     Kill {
         target: i32,
         signal: i32,
@@ -96,7 +96,7 @@ pub enum Call {
     },
     /// A wait whose deadline we must note, in case we have to restart it.
     TimedWait,
-    /// A `recvmsg` with `MSG_WAITALL`, whose header we must note, in case we have to finish it.
+    /// A receive with `MSG_WAITALL`, which we shield from ignored signals, and may still have to finish.
     ReceiveAll,
     /// `process_vm_writev`.
     WriteRemotely,

@@ -39,7 +39,7 @@ pub fn program() -> Vec<Instruction> {
     rules.extend(process_rules());
     rules.extend(shared_futex_rules());
     rules.extend(timed_wait_rules());
-    rules.push((SYS_recvmsg, receiving_clauses()));
+    rules.extend([(SYS_recvmsg, receiving_clauses(2)), (SYS_recvfrom, receiving_clauses(3))]);
     rules.extend(pinning_rules());
     rules.extend(file_rules());
     rules.extend(refusals());
@@ -106,10 +106,12 @@ fn layout_rules() -> Rules {
 }
 
 fn process_rules() -> Rules {
-    let unless_harmless = |index| {
-        let harmless = IGNORED_BY_DEFAULT.into_iter().chain([0]);
-        vec![(harmless.map(|signal| !argument(index).is(signal)).collect(), Trap)]
+    let unless = |index, harmless: &[i32]| {
+        vec![(harmless.iter().chain(&[0]).map(|&signal| !argument(index).is(signal)).collect(), Trap)]
     };
+    // Every traced thread stops for a `SIGCONT`, and no thread can take a signal that is meant for another.
+    let to_process = |index| unless(index, &[SIGCONT]);
+    let to_thread = |index| unless(index, &IGNORED_BY_DEFAULT);
     let wait = |any: Test, flags: u32| any_of([any, argument(flags).has_any(WNOHANG)], Trap);
     let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
     prlimit.extend(trap_if_not_null(2));
@@ -141,12 +143,12 @@ fn process_rules() -> Rules {
         (SYS_wait4, wait(argument(0).is(-1), 2)),
         (SYS_waitid, wait(argument(0).is(P_ALL as i32), 3)),
         (SYS_sched_setaffinity, always(Trap)),
-        (SYS_pidfd_send_signal, unless_harmless(1)),
-        (SYS_kill, unless_harmless(1)),
-        (SYS_tkill, unless_harmless(1)),
-        (SYS_tgkill, unless_harmless(2)),
-        (SYS_rt_sigqueueinfo, unless_harmless(1)),
-        (SYS_rt_tgsigqueueinfo, unless_harmless(2)),
+        (SYS_pidfd_send_signal, to_process(1)),
+        (SYS_kill, to_process(1)),
+        (SYS_tkill, to_thread(1)),
+        (SYS_tgkill, to_thread(2)),
+        (SYS_rt_sigqueueinfo, to_process(1)),
+        (SYS_rt_tgsigqueueinfo, to_thread(2)),
         (SYS_execve, always(Trap)),
         (SYS_execveat, always(Trap)),
         (SYS_exit_group, always(Trap)),
@@ -193,9 +195,9 @@ fn timed_wait_rules() -> Rules {
     ]
 }
 
-/// A `recvmsg` that waits for all its bytes. If it is interrupted, the kernel overwrites what we need to finish it.
-fn receiving_clauses() -> Vec<Clause> {
-    let flags = argument(2);
+/// A receive that waits for all its bytes. If it is interrupted, the kernel forgets what we need to finish it.
+fn receiving_clauses(flags: u32) -> Vec<Clause> {
+    let flags = argument(flags);
     vec![(vec![flags.has_any(MSG_WAITALL), !flags.has_any(MSG_PEEK | MSG_DONTWAIT | MSG_OOB)], Trap)]
 }
 

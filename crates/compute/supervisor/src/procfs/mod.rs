@@ -64,7 +64,12 @@ pub fn is_still(pid: i32) -> bool {
     stat_field(pid, 3).map_or(true, |state| matches!(&*state, "t" | "Z" | "X"))
 }
 
-/// The call that it sleeps in, which is -1 in a page fault. Gives nothing while it runs.
+/// Whether it is in a wait that a signal would end.
+pub fn is_asleep(pid: i32) -> bool {
+    stat_field(pid, 3).is_ok_and(|state| state == "S")
+}
+
+/// The call that it sleeps in, which is -1 in a page fault. Gives nothing while it runs, but may if it has only just been woken.
 pub fn blocked_call(pid: i32) -> Option<i64> {
     read(pid, "syscall").ok()?.split(' ').next()?.parse().ok()
 }

@@ -4,10 +4,10 @@ use std::io;
 
 use libc::*;
 
-use super::{malformed, status_field};
+use super::{malformed, peek, stat_field, status_field};
 
 pub const IGNORED_BY_DEFAULT: [i32; 4] = [SIGCHLD, SIGCONT, SIGURG, SIGWINCH];
-const STOPPING: [i32; 4] = [SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
+pub const STOPPING: [i32; 4] = [SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU];
 const DUMPING: [i32; 10] =
     [SIGQUIT, SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE, SIGSEGV, SIGXCPU, SIGXFSZ, SIGSYS];
 
@@ -33,6 +33,11 @@ impl Signals {
         Ok(Self { pending, blocked: set("SigBlk:")?, ignored: set("SigIgn:")?, caught: set("SigCgt:")? })
     }
 
+    /// Those whose delivery would do nothing at all.
+    pub fn discarded(&self) -> u64 {
+        self.ignored | signal_set(IGNORED_BY_DEFAULT) & !self.caught
+    }
+
     fn fatal(&self) -> u64 {
         !(self.caught | self.ignored | signal_set(IGNORED_BY_DEFAULT) | signal_set(STOPPING))
     }
@@ -50,8 +55,7 @@ pub fn signal_set(signals: impl IntoIterator<Item = i32>) -> u64 {
 
 /// Whether delivering `signal` would do nothing at all.
 pub fn ignores(pid: i32, signal: i32) -> io::Result<bool> {
-    Signals::of(pid)
-        .map(|it| (it.ignored | signal_set(IGNORED_BY_DEFAULT) & !it.caught) & signal_set([signal]) != 0)
+    Signals::of(pid).map(|it| it.discarded() & signal_set([signal]) != 0)
 }
 
 /// Whether delivering `signal` would end the task's process.
@@ -61,6 +65,26 @@ pub fn dies_of(pid: i32, signal: i32) -> io::Result<bool> {
 
 pub fn catches(pid: i32, signal: i32) -> io::Result<bool> {
     Signals::of(pid).map(|it| it.caught & signal_set([signal]) != 0)
+}
+
+/// The signals that it waits for in `sigtimedwait`, and has unblocked for that. If its set is evicted, this gives all.
+pub fn awaited_signals(pid: i32) -> u64 {
+    let call = super::read(pid, "syscall").unwrap_or_default();
+    let Some(arguments) = call.strip_prefix(&format!("{SYS_rt_sigtimedwait} 0x")) else { return 0 };
+    let address = arguments.split(' ').next().and_then(|digits| u64::from_str_radix(digits, 16).ok());
+    let mut set = [0; 8];
+    address
+        .and_then(|address| peek(pid, address, &mut set).ok())
+        .map_or(u64::MAX, |()| u64::from_ne_bytes(set))
+}
+
+pub fn parent(pid: i32) -> Option<i32> {
+    stat_field(pid, 4).ok()?.parse().ok()
+}
+
+/// The signal that tells its parent of its end.
+pub fn exit_signal(pid: i32) -> Option<i32> {
+    stat_field(pid, 38).ok()?.parse().ok()
 }
 
 /// The rule of kill(2), with root for `CAP_KILL`.

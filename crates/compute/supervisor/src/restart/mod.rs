@@ -5,6 +5,7 @@
 //! returns early. Both are set going again here.
 
 mod messages;
+mod shield;
 mod sockets;
 mod transfers;
 
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use sk_sys::ptrace::{Registers, Tracee};
 
 use self::messages::Overwritten;
+pub use self::shield::Shield;
 use crate::procfs;
 use crate::registers::{arguments, call_site};
 use crate::thread_memory::ThreadMemory;
@@ -89,10 +91,13 @@ impl Restart {
         }
     }
 
-    /// For a `recvmsg` with `MSG_WAITALL`. Returns false if it is ours, and there is nothing more to receive.
+    /// For a receive with `MSG_WAITALL`. Returns false if it is ours, and there is nothing more to receive.
     ///
     /// No layout call may be under way, since this stores to the thread's memory.
     pub fn on_receive(&mut self, thread: &ThreadMemory, registers: &Registers) -> bool {
+        if registers.orig_rax as i64 != libc::SYS_recvmsg {
+            return true;
+        }
         let Some(followed) = self.followed.as_ref().filter(|it| it.kind == Kind::RestOfMessage) else {
             self.control_room = messages::control_room(thread, registers);
             return true;
@@ -181,11 +186,21 @@ impl Restart {
         }
     }
 
+    /// For a thread that is entering or leaving a call that we do not follow. Returns whether a signal may have ended that.
+    pub fn may_be_cut_short(&self, thread: &ThreadMemory) -> io::Result<bool> {
+        let registers = thread.tracee.registers()?;
+        Ok(registers.rax == EINTR && is_restartable_wait(&registers)
+            || self.rest(thread, &registers).is_some())
+    }
+
     fn rest(&self, thread: &ThreadMemory, registers: &Registers) -> Option<(Registers, Kind)> {
         if self.control_room > 0 && messages::is_partly_done(thread, registers) {
             return Some((*registers, Kind::RestOfMessage));
         }
-        transfers::rest(thread, registers).map(|rest| (rest, Kind::RestOfTransfer))
+        // Such a call has rightly ended, and the error is for the next.
+        let rest =
+            transfers::rest(thread, registers).filter(|_| !sockets::has_error(thread.tracee, registers));
+        rest.map(|rest| (rest, Kind::RestOfTransfer))
     }
 
     fn first_deadline(&self, thread: &ThreadMemory, registers: &Registers, now: Instant) -> Option<Instant> {

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use libc::*;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::AddressFamily;
 use rustix::net::sockopt::{Timeout, socket_domain, socket_timeout};
 use sk_sys::ptrace::{Registers, Tracee};
@@ -58,6 +59,17 @@ pub fn is_only_report(tracee: Tracee, registers: &Registers, result: i64) -> boo
     (1..=EHWPOISON.into()).contains(&-result)
         && ![EINTR, EAGAIN, EFAULT, EPIPE, ENOMEM, ENOBUFS].contains(&(-result as i32))
         && places(registers).iter().any(is_remote)
+}
+
+/// Whether a socket of the call has an error to report, and is no longer connected.
+pub fn has_error(tracee: Tracee, registers: &Registers) -> bool {
+    let sockets =
+        places(registers).iter().filter_map(|&(index, _)| socket(tracee, arguments(registers)[index]));
+    sockets.into_iter().any(|socket| {
+        let mut polled = [PollFd::new(&socket, PollFlags::empty())];
+        poll(&mut polled, Some(&Timespec::default())).is_ok()
+            && polled[0].revents().contains(PollFlags::ERR | PollFlags::HUP)
+    })
 }
 
 pub fn is_local(tracee: Tracee, descriptor: u64) -> bool {

@@ -14,11 +14,13 @@ use std::time::{Duration, Instant};
 use libc::SIGKILL;
 use sk_sys::ptrace::{Stop, Tracee};
 
+use super::ignored_signals::is_open;
 use super::killed_writes::is_write;
 use super::signals::is_meant;
 use super::tracees::{ExitAction, Reason, Tracees};
 use crate::call::Call;
 use crate::procfs::{self, Signals, signal_set};
+use crate::requests::Claim;
 
 /// A thread that only a kill can wake, as in `vfork`, never stops. It is looked for after this long.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -37,6 +39,8 @@ pub struct Kills {
 struct Delivery {
     /// Which, as a set.
     signals: u64,
+    /// Held by those outside the job who have yet to send theirs.
+    senders: Vec<Claim>,
     /// The thread that we have let go for that, until it pauses again.
     taker: Option<Tracee>,
     deadline: Instant,
@@ -58,14 +62,30 @@ struct Kill {
 
 impl Kills {
     pub fn next_look(&self) -> Option<Instant> {
-        self.kills.values().filter(|kill| kill.stop.is_some()).map(|kill| kill.look_at).min()
+        let is_unsent = self.deliveries.values().any(|delivery| !delivery.senders.is_empty());
+        let looks = self.kills.values().filter(|kill| kill.stop.is_some()).map(|kill| kill.look_at);
+        looks.chain(is_unsent.then(|| Instant::now() + LOOK_INTERVAL)).min()
+    }
+
+    /// Pauses the processes that `signal` would end or that ignore it. Its sender is outside the job, and holds `claim`.
+    pub fn expect(&mut self, tracees: &mut Tracees, signal: i32, claim: &Claim) {
+        let signals = signal_set([signal]);
+        let leaders = tracees.tasks().filter(|&(id, task)| task.process == id).map(|(id, _)| id);
+        let targets: Vec<_> =
+            leaders.filter(|&it| must_take_first(tracees, it, None, signals, true)).collect();
+        for process in targets {
+            for thread in tracees.threads_of(process).collect::<Vec<_>>() {
+                tracees.pause_for(thread, signals);
+            }
+            self.begin_delivery(process, signals).senders.push(claim.clone());
+        }
     }
 
     /// Returns true if the thread is to stay in this stop for now.
     pub fn defer(&mut self, tracees: &mut Tracees, tracee: Tracee, stop: Stop) -> io::Result<bool> {
         if let Some(kill) = self.kills.remove(&tracee).filter(|kill| kill.stop.is_none() && kill.signals != 0)
         {
-            kill.processes.iter().for_each(|&process| self.begin_delivery(process, kill.signals));
+            kill.processes.iter().for_each(|&process| _ = self.begin_delivery(process, kill.signals));
         }
         let (process, is_pause) = (tracees.task(tracee).process, matches!(stop, Stop::Paused { .. }));
         if let Some(delivery) = self.deliveries.get_mut(&process) {
@@ -78,12 +98,12 @@ impl Kills {
             return Ok(true);
         }
         let (processes, signals) = victims(tracees, tracee, stop)?;
-        let running: Vec<_> =
+        let mut running: Vec<_> =
             processes.iter().flat_map(|&it| other_threads_of(tracees, it, tracee)).collect();
+        running.retain(|&thread| tracees.pause_for(thread, signals));
         if running.is_empty() {
             return Ok(false);
         }
-        running.iter().for_each(|&thread| tracees.pause(thread));
         tracees.parking.park(tracee, stop, Reason::OwnCall);
         let (is_by_signal, stop, now) = (stop != Stop::Trapped, Some(stop), Instant::now());
         let (look_at, deadline) = (now + LOOK_INTERVAL, now + WRITE_TIMEOUT);
@@ -92,10 +112,12 @@ impl Kills {
         Ok(true)
     }
 
-    fn begin_delivery(&mut self, process: Tracee, signals: u64) {
+    fn begin_delivery(&mut self, process: Tracee, signals: u64) -> &mut Delivery {
         let deadline = Instant::now() + WRITE_TIMEOUT;
-        self.deliveries.entry(process).or_insert(Delivery { signals, taker: None, deadline }).signals |=
-            signals;
+        let new = Delivery { signals, senders: Vec::new(), taker: None, deadline };
+        let delivery = self.deliveries.entry(process).or_insert(new);
+        delivery.signals |= signals;
+        delivery
     }
 
     /// The parked threads that are to go ahead: those whose kills are safe by now, and those that are to take signals.
@@ -134,9 +156,12 @@ impl Kills {
     /// Also ends the deliveries of which nothing is left to take.
     fn choose_takers(&mut self, tracees: &Tracees, now: Instant) -> Vec<Tracee> {
         let (Self { kills, deliveries }, mut takers) = (self, Vec::new());
-        deliveries.retain(|&process, Delivery { signals, taker, deadline }| {
+        deliveries.retain(|&process, Delivery { signals, senders, taker, deadline }| {
+            senders.retain(Claim::is_held);
             let is_alive = tracees.contains(process) && now < *deadline;
-            if !is_alive || taker.is_some() || kills.values().any(|kill| kill.processes.contains(&process)) {
+            let is_unsent =
+                !senders.is_empty() || kills.values().any(|kill| kill.processes.contains(&process));
+            if !is_alive || taker.is_some() || is_unsent {
                 return is_alive;
             }
             if is_stopped(tracees, process) {
@@ -197,8 +222,8 @@ fn victims(tracees: &Tracees, tracee: Tracee, stop: Stop) -> io::Result<(HashSet
     }
     let signals = signal_set([signal]);
     let receiver = receiving_thread(tracee)?;
-    // The sender takes its own before it goes on.
-    let heeds_ignored = |process| process == own && receiver != Some(tracee);
+    // The sender takes its own before it goes on, and no other thread can take one that is meant for a stranger's.
+    let heeds_ignored = |process| receiver.is_none_or(|receiver| process == own && receiver != tracee);
     targets.retain(|&process| must_take_first(tracees, process, receiver, signals, heeds_ignored(process)));
     Ok((targets, signals))
 }
@@ -214,7 +239,7 @@ fn receiving_thread(sender: Tracee) -> io::Result<Option<Tracee>> {
     Ok(sender.resolve(id as i32).ok().map(Tracee))
 }
 
-/// Whether other threads could outrun what Linux would do at once. Others' ignored signals would pause it too often.
+/// Whether other threads could outrun what Linux would do at once.
 fn must_take_first(
     tracees: &Tracees,
     process: Tracee,
@@ -222,15 +247,15 @@ fn must_take_first(
     signals: u64,
     heeds_ignored: bool,
 ) -> bool {
-    let sets = |thread: Tracee| Signals::of(thread.0).ok();
-    let Some(actions) = tracees.threads_of(process).nth(1).and_then(sets) else { return false };
-    // A thread unblocks the signals that it waits for.
-    let is_open = |thread: Tracee| {
-        sets(thread).is_some_and(|it| it.blocked & signals == 0)
-            && procfs::blocked_call(thread.0) != Some(libc::SYS_rt_sigtimedwait)
+    let Some(actions) = tracees.threads_of(process).nth(1).and_then(|it| Signals::of(it.0).ok()) else {
+        return false;
     };
-    (actions.fatal_at_once() | if heeds_ignored { actions.ignored } else { 0 }) & signals != 0
-        && receiver.map_or_else(|| tracees.threads_of(process).any(is_open), is_open)
+    let is_open = |thread: Tracee| is_open(tracees, thread, signals);
+    if actions.fatal_at_once() & signals != 0 {
+        return receiver.map_or_else(|| tracees.threads_of(process).any(is_open), is_open);
+    }
+    // Linux keeps even an ignored signal if the thread that it is aimed at blocks it.
+    heeds_ignored && actions.discarded() & signals != 0 && is_open(receiver.unwrap_or(process))
 }
 
 /// On Linux too, a signal waits for a process that job control has stopped.

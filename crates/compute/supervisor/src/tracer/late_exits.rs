@@ -28,7 +28,6 @@ pub fn yield_to_fatal_signal(tracees: &Tracees, caller: Tracee) -> io::Result<bo
 fn fatal_signal_for(thread: Tracee) -> Option<i32> {
     let signals = Signals::of(thread.0).ok()?;
     let fatal = signals.pending & !signals.blocked & signals.fatal_at_once();
-    // A thread unblocks the signals that it waits for.
-    (fatal != 0 && procfs::blocked_call(thread.0) != Some(libc::SYS_rt_sigtimedwait))
-        .then(|| fatal.trailing_zeros() as i32 + 1)
+    let fatal = if fatal == 0 { 0 } else { fatal & !procfs::awaited_signals(thread.0) };
+    (fatal != 0).then(|| fatal.trailing_zeros() as i32 + 1)
 }

@@ -37,7 +37,8 @@ pub fn add_child(
     let tid_address = if flags & libc::CLONE_CHILD_CLEARTID != 0 { call.r10 } else { 0 };
     let is_vfork_child = !is_fork && flags & libc::CLONE_VFORK != 0;
     let is_guest = !is_fork && process == child;
-    tracees.add(child, Task { tid_address, is_vfork_child, is_guest, ..Task::new(process, space) });
+    let creator = Some(parent);
+    tracees.add(child, Task { creator, tid_address, is_vfork_child, is_guest, ..Task::new(process, space) });
     job.pids.borrow_mut().note_child(child, tracees.count())?;
     Ok(is_fork)
 }

@@ -17,6 +17,7 @@ mod crashes;
 mod direct_io;
 mod file_calls;
 mod file_mappings;
+mod ignored_signals;
 mod killed_writes;
 mod kills;
 mod late_exits;
@@ -55,6 +56,7 @@ use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::opens;
 use crate::registers::{answered, failure};
+use crate::requests::{Purpose, Request};
 use crate::stops::Stops;
 
 /// After about this many stops, every thread is asked whether it has one.
@@ -65,6 +67,7 @@ pub struct Tracer {
     /// The process whose status is the job's.
     first: Tracee,
     stops: Stops,
+    requests: Receiver<Request>,
     colocation: Colocation,
     tracees: Tracees,
     unclaimed: Unclaimed,
@@ -78,13 +81,19 @@ pub struct Tracer {
 }
 
 impl Tracer {
-    pub fn seize(pid: i32, job: Job, paging_requests: Receiver<SyncSender<()>>) -> io::Result<Self> {
+    pub fn seize(
+        pid: i32,
+        job: Job,
+        requests: Receiver<Request>,
+        paging_requests: Receiver<SyncSender<()>>,
+    ) -> io::Result<Self> {
         let (job, stops, mut tracees) = (Rc::new(job), Stops::new()?, Tracees::default());
         let first = Tracee::seize(pid)?;
         tracees.add_light_process(first);
         Ok(Self {
             first,
             stops,
+            requests,
             colocation: Colocation::default(),
             tracees,
             unclaimed: Unclaimed::default(),
@@ -129,6 +138,7 @@ impl Tracer {
                 handled = 0;
                 self.handle_overlooked()?;
             }
+            self.take_requests();
             self.advance_kills()?;
             for tracee in self.file_calls.take_ended() {
                 self.unpark(tracee)?;
@@ -145,6 +155,17 @@ impl Tracer {
                     self.remote_writes.is_under_way(),
                 )?;
                 self.unclaimed.kill_overdue(now, self.tracees.count() > 0);
+            }
+        }
+    }
+
+    fn take_requests(&mut self) {
+        for Request { purpose, claim, granted } in self.requests.try_iter() {
+            match purpose {
+                Purpose::Signal(signal) => {
+                    self.kills.expect(&mut self.tracees, signal, &claim);
+                    _ = granted.send(());
+                }
             }
         }
     }
@@ -236,6 +257,9 @@ impl Tracer {
     }
 
     fn handle(&mut self, tracee: Tracee, stop: Stop) -> io::Result<()> {
+        if stop == Stop::Dead {
+            ignored_signals::reap(&mut self.tracees, tracee);
+        }
         if !self.tracees.contains(tracee) {
             return self.unclaimed.on_stop(tracee, stop);
         }
@@ -306,10 +330,13 @@ impl Tracer {
         if self.tracees.task(tracee).restart.will_store() && !self.tracees.admit(tracee, Stop::Syscall) {
             return Ok(());
         }
-        let thread = self.tracees.memory_of(tracee);
+        let (thread, is_watched) = (self.tracees.memory_of(tracee), self.tracees.is_watched(tracee));
         let task = self.tracees.task_mut(tracee);
         let Some(exit_action) = task.exit_action.take() else {
-            task.must_pause |= task.restart.on_syscall(&thread)?;
+            task.must_pause |= match task.restart.is_following() {
+                true => task.restart.on_syscall(&thread)?,
+                false => is_watched && task.restart.may_be_cut_short(&thread)?,
+            };
             return self.tracees.resume(tracee, 0);
         };
         let exit = tracee.registers()?;
@@ -330,6 +357,7 @@ impl Tracer {
                 let next = self.job.subreapers.borrow_mut().end_wait(&thread, *wait, exit.rax as i64)?;
                 self.tracees.task_mut(tracee).exit_action = next.map(ExitAction::InjectedCall);
             }
+            ExitAction::EndShield(shield) => shield.lower(tracee)?,
             ExitAction::EndResize => self.remote_writes.forget(tracee),
             ExitAction::Futex { may_be_shared: true, .. } => task.shared_futex.on_exit(tracee, &exit)?,
             ExitAction::Futex { .. } | ExitAction::EndKill => {}
@@ -361,8 +389,10 @@ impl Tracer {
     fn on_exec(&mut self, tracee: Tracee) -> io::Result<()> {
         // Whichever thread called `execve`, it now has the leader's id, and the leader is gone.
         let was_leader = tracee.event_subject().is_ok_and(|former| former == tracee);
+        let creator = self.tracees.task(tracee).creator;
         self.remove(tracee)?;
         self.tracees.add_light_process(tracee);
+        self.tracees.task_mut(tracee).creator = creator;
         self.scan.look_soon();
         if !was_leader {
             let formers = self.tracees.tasks().filter(|&(id, task)| task.process == tracee && id != tracee);
@@ -404,7 +434,8 @@ impl Tracer {
     }
 
     fn on_pause(&mut self, tracee: Tracee, job_control: bool) -> io::Result<()> {
-        self.tracees.task_mut(tracee).must_pause = false;
+        let task = self.tracees.task_mut(tracee);
+        (task.must_pause, task.is_stopped) = (false, job_control);
         let space = self.tracees.space_of_mut(tracee);
         if adoption::is_due(space) && adoption::has_room_for_agent(space, tracee)? {
             // This ends with another such stop.
@@ -428,6 +459,7 @@ impl Tracer {
         {
             return self.tracees.resume(tracee, 0);
         }
+        ignored_signals::on_signal(&mut self.tracees, tracee, signal)?;
         self.hide_interruption(tracee, Some(signal))?;
         self.crashes.before_signal(&self.tracees, tracee, signal)?;
         self.tracees.resume(tracee, signal)

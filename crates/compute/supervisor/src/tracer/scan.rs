@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::charges::Charges;
-use super::file_mappings;
 use super::tracees::{ExitAction, Memory, Tracees};
+use super::{file_mappings, ignored_signals};
 use crate::job::Job;
 use crate::paged::{LARGE_FILE_MAPPING, WORTH_PAGING};
 
@@ -73,6 +73,8 @@ impl Scan {
         }
         tracees.fail_orphaned_accesses();
         restart_futex_waits(tracees, now);
+        end_outdated_shields(tracees);
+        ignored_signals::review_watches(tracees, now);
         let took = now.elapsed();
         self.due = now + INTERVAL.max(took * TIME_SHARE).min(Duration::from_millis(500));
         self.earliest = self.due.min(now + took * BUSY_TIME_SHARE);
@@ -131,6 +133,15 @@ fn restart_futex_waits(tracees: &mut Tracees, now: Instant) {
     });
     for tracee in due.map(|(tracee, _)| tracee).collect::<Vec<_>>() {
         tracees.pause(tracee);
+    }
+}
+
+/// Another thread may have set a handler for a signal that the shield blocks. The call is then carried on without it.
+fn end_outdated_shields(tracees: &mut Tracees) {
+    let outdated =
+        tracees.tasks().filter(|&(thread, task)| task.shield().is_some_and(|it| it.is_outdated(thread)));
+    for thread in outdated.map(|(thread, _)| thread).collect::<Vec<_>>() {
+        tracees.pause(thread);
     }
 }
 

@@ -13,7 +13,9 @@ use super::file_calls::{FileCalls, Verdict};
 use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Reason, Tracees};
-use super::{adoption, direct_io, file_mappings, layout_calls, seals, signals, virtual_node};
+use super::{
+    adoption, direct_io, file_mappings, ignored_signals, layout_calls, seals, signals, virtual_node,
+};
 use crate::call::{Call, LayoutCall};
 use crate::filter;
 use crate::futex_words::FutexWords;
@@ -22,8 +24,9 @@ use crate::job::Job;
 use crate::output_files;
 use crate::procfs;
 use crate::punch::Punch;
-use crate::registers::{answered, failure, replaced};
+use crate::registers::{answered, failure, postponed, replaced};
 use crate::remote_write::RemoteWrite;
+use crate::restart::Shield;
 use crate::stops::Stops;
 
 /// One thread's call, and the parts that it may concern.
@@ -180,7 +183,10 @@ impl Trap<'_> {
                 // A pidfd or `/proc` may have shown a child's end, which its parent can collect only after we have.
                 let leaders =
                     self.tracees.tasks().filter(|&(id, task)| task.process == id && task.is_exiting());
-                leaders.for_each(|(id, _)| self.stops.collect(id));
+                let dead = leaders.map(|(id, _)| id).filter(|&id| self.stops.collect(id) == Some(Stop::Dead));
+                for leader in dead.collect::<Vec<_>>() {
+                    ignored_signals::reap(self.tracees, leader);
+                }
                 if !is_for_any_child {
                     return Ok(None);
                 }
@@ -192,10 +198,7 @@ impl Trap<'_> {
                 self.tracees.task_mut(tracee).restart.on_timed_wait(&thread, &self.entry, Instant::now());
                 None
             }
-            Call::ReceiveAll => {
-                let thread = self.tracees.memory_of(tracee);
-                (!self.tracees.task_mut(tracee).restart.on_receive(&thread, &self.entry)).then_some(0)
-            }
+            Call::ReceiveAll => self.begin_receive()?,
             Call::Open { mut flags } => {
                 let thread = self.tracees.memory_of(tracee);
                 if let Some(appending) = output_files::appending_instead(&thread, &self.entry) {
@@ -263,6 +266,22 @@ impl Trap<'_> {
     fn run_instead(&mut self, changed: &Registers) -> io::Result<Option<i64>> {
         self.tracee.set_registers(changed)?;
         Ok(self.run_then(ExitAction::Restore(Box::new(self.entry))))
+    }
+
+    fn begin_receive(&mut self) -> io::Result<Option<i64>> {
+        let (tracee, thread) = (self.tracee, self.tracees.memory_of(self.tracee));
+        let task = self.tracees.task_mut(tracee);
+        if !task.restart.on_receive(&thread, &self.entry) {
+            return Ok(Some(0));
+        }
+        if task.restart.is_following() {
+            return Ok(None);
+        }
+        // A pause or signal that is due already would interrupt the call, so that comes first.
+        match if task.must_pause { None } else { Shield::raise(tracee)? } {
+            Some(shield) => Ok(self.run_then(ExitAction::EndShield(shield))),
+            None => tracee.set_registers(&postponed(&self.entry)).map(|()| None),
+        }
     }
 
     fn create_segment(&mut self, bytes: u64) -> io::Result<Option<i64>> {

@@ -149,6 +149,15 @@ impl Tracees {
             .filter(move |user| self.tasks[user].process == process && !self.tasks[user].is_exiting())
     }
 
+    pub fn has_threads(&self, process: Tracee) -> bool {
+        self.threads_of(process).nth(1).is_some()
+    }
+
+    /// Whether the thread is to stop at every call, because of its process's ignored signals.
+    pub fn is_watched(&self, tracee: Tracee) -> bool {
+        self.find(self.task(tracee).process).is_some_and(|leader| leader.watched_until.is_some())
+    }
+
     /// The space may be gone.
     pub fn has_layout_call(&self, key: SpaceKey) -> bool {
         self.spaces.get(&key).is_some_and(|space| space.layout_call.is_some())
@@ -185,14 +194,27 @@ impl Tracees {
         let _ = tracee.interrupt();
     }
 
+    /// The same, before `signals` are sent. If it is shielded from them it pauses only after its call, and this gives false.
+    pub fn pause_for(&mut self, tracee: Tracee, signals: u64) -> bool {
+        let task = self.task_mut(tracee);
+        task.must_pause = true;
+        let is_exposed = !task.shield().is_some_and(|shield| shield.covers_any(signals));
+        if is_exposed {
+            self.pause(tracee);
+        }
+        is_exposed
+    }
+
     /// Lets the thread go on, with `signal` unless that is 0, to the next stop that we need of it.
     pub fn resume(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {
         let task = self.task(tracee);
         if task.must_pause {
             tracee.interrupt()?;
         }
-        let is_followed =
-            self.is_in_layout_call(tracee) || task.exit_action.is_some() || task.restart.is_following();
+        let is_followed = self.is_in_layout_call(tracee)
+            || task.exit_action.is_some()
+            || task.restart.is_following()
+            || self.is_watched(tracee);
         let how = if is_followed { Resume::ToSyscall } else { Resume::Freely };
         self.ready_for_exit(tracee, || tracee.resume_unless_killed(how, signal))
     }

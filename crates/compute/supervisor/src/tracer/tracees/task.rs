@@ -1,5 +1,7 @@
 //! What the tracer knows of one thread.
 
+use std::time::Instant;
+
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::space::SpaceKey;
@@ -7,7 +9,7 @@ use crate::futex_words::FutexWords;
 use crate::opens::InjectedCall;
 use crate::punch::Punch;
 use crate::remote_write::RemoteWrite;
-use crate::restart::Restart;
+use crate::restart::{Restart, Shield};
 use crate::shared_futex::SharedFutex;
 use crate::subreapers::Wait;
 
@@ -15,6 +17,8 @@ pub struct Task {
     /// Its process's leader.
     pub process: Tracee,
     pub space: SpaceKey,
+    /// The thread that made it.
+    pub creator: Option<Tracee>,
     /// The word that the kernel clears when it exits.
     pub tid_address: u64,
     pub restart: Restart,
@@ -24,6 +28,10 @@ pub struct Task {
     pub remote_write: Option<Box<RemoteWrite>>,
     /// It must reach a [`Stop::Paused`] before it runs its own code again.
     pub must_pause: bool,
+    /// Job control has stopped it.
+    pub is_stopped: bool,
+    /// In a leader: its process's threads stop at every call until then. See `ignored_signals`.
+    pub watched_until: Option<Instant>,
     /// It runs in its parent's address space until it executes a program.
     pub is_vfork_child: bool,
     /// It is a process that was made in another's address space, so its [`Self::tid_address`] outlasts a kill.
@@ -54,6 +62,8 @@ pub enum ExitAction {
     EndPunch(Box<Punch>),
     /// See whether it has found an agent.
     EndWait(Box<Wait>),
+    /// Unblock the signals that it ignores.
+    EndShield(Shield),
     /// Let the threads go on that it has not killed after all.
     EndKill,
     /// Let a futex word be evicted again, and see whether the call must be repeated.
@@ -65,12 +75,15 @@ impl Task {
         Self {
             process,
             space,
+            creator: None,
             tid_address: 0,
             restart: Restart::default(),
             shared_futex: SharedFutex::default(),
             exit_action: None,
             remote_write: None,
             must_pause: false,
+            is_stopped: false,
+            watched_until: None,
             is_vfork_child: false,
             is_guest: false,
             resumed_words: None,
@@ -85,6 +98,10 @@ impl Task {
             Some(ExitAction::Futex { words, .. }) => Some(words),
             _ => self.exit_words.as_mut(),
         }
+    }
+
+    pub fn shield(&self) -> Option<&Shield> {
+        if let Some(ExitAction::EndShield(shield)) = &self.exit_action { Some(shield) } else { None }
     }
 
     pub fn is_exiting(&self) -> bool {

@@ -1,0 +1,76 @@
+//! What other threads ask of the tracer, which otherwise sleeps until a tracee stops.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use sk_sys::alarm::Waker;
+
+const REQUESTS_MAX: usize = 4;
+/// A wake-up that comes just before the tracer goes to sleep is lost, so it is repeated.
+const WAKE_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    /// This signal is about to be sent to some of the job's processes, from outside.
+    Signal(i32),
+}
+
+/// Asks that threads be kept parked.
+pub struct Request {
+    pub purpose: Purpose,
+    pub claim: Claim,
+    /// Is told once they can run no more of their own code.
+    pub granted: SyncSender<()>,
+}
+
+/// The tracer's side of a [`Hold`].
+#[derive(Clone)]
+pub struct Claim(Weak<()>);
+
+impl Claim {
+    pub fn is_held(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
+
+/// Keeps threads parked until it is dropped.
+pub struct Hold {
+    claim: Option<Arc<()>>,
+    tracer: Waker,
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.claim = None;
+        // If this is lost, the tracer notices at its next scan.
+        self.tracer.wake();
+    }
+}
+
+pub struct Requests {
+    queue: SyncSender<Request>,
+    tracer: Waker,
+}
+
+impl Requests {
+    pub fn to(tracer: Waker) -> (Self, Receiver<Request>) {
+        let (queue, requests) = mpsc::sync_channel(REQUESTS_MAX);
+        (Self { queue, tracer }, requests)
+    }
+
+    /// Gives nothing, and leaves no thread parked, unless the request is granted within `timeout`.
+    pub fn hold(&self, purpose: Purpose, timeout: Duration) -> Option<Hold> {
+        let (held, (granted, answer), deadline) =
+            (Arc::new(()), mpsc::sync_channel(1), Instant::now() + timeout);
+        self.queue.try_send(Request { purpose, claim: Claim(Arc::downgrade(&held)), granted }).ok()?;
+        let hold = Hold { claim: Some(held), tracer: self.tracer };
+        loop {
+            self.tracer.wake();
+            match answer.recv_timeout(WAKE_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) if Instant::now() < deadline => {}
+                answer => return answer.ok().map(|()| hold),
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Keeps a signal that a process ignores from ending a call of one of its threads.
+//!
+//! Linux drops such a signal as it is sent. For a tracee it queues it, and wakes one thread, whose call `restart` carries on
+//! when that thread stops for the signal. But if another thread takes the signal first, the woken one returns with no stop.
+//!
+//! | Source | Remedy |
+//! |---|---|
+//! | A call of the job's, or its pid 1 | `kills` pauses the threads first |
+//! | A child's end, of which the kernel tells when we reap it | We pause them first |
+//! | A child that stops or continues | They are *watched* from before it stops: each stops at the end of every call |
+//! | Any other, such as a timer | They are watched for a while after each such signal, so only the first is a risk |
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use sk_sys::ptrace::Tracee;
+
+use super::tracees::{ExitAction, Task, Tracees};
+use crate::procfs::{self, Signals, signal_set};
+
+const WATCH_TIME: Duration = Duration::from_secs(10);
+
+/// Collects a dead thread. If it was the last of its process, the kernel signals the parent during this call.
+pub fn reap(tracees: &mut Tracees, dead: Tracee) {
+    if let Some((parent, signal)) = parent_at_risk(tracees, dead) {
+        for thread in tracees.threads_of(parent).collect::<Vec<_>>() {
+            tracees.pause_for(thread, signal_set([signal]));
+        }
+    }
+    dead.reap();
+}
+
+fn parent_at_risk(tracees: &Tracees, child: Tracee) -> Option<(Tracee, i32)> {
+    let task = tracees.find(child).filter(|task| task.process == child)?;
+    let (parent, signal) = (parent_with_threads(tracees, child)?, procfs::exit_signal(child.0)?);
+    let (sets, signals) = (Signals::of(parent.0).ok()?, signal_set([signal]));
+    // With `SIG_IGN` the kernel sends no `SIGCHLD` at all.
+    if sets.discarded() & signals == 0 || signal == libc::SIGCHLD && sets.ignored & signals != 0 {
+        return None;
+    }
+    // The kernel aims the signal at the thread that made the child. Where that blocks it, Linux too wakes another.
+    let is_alive = |it: &Tracee| tracees.find(*it).is_some_and(|it| it.process == parent && !it.is_exiting());
+    let is_safe = |creator| is_waiting_for_children(creator) || !is_open(tracees, creator, signals);
+    (!task.creator.filter(is_alive).is_some_and(is_safe)).then_some((parent, signal))
+}
+
+/// Such a thread is the one that the kernel wakes, and it restarts its call by itself.
+fn is_waiting_for_children(thread: Tracee) -> bool {
+    matches!(procfs::blocked_call(thread.0), Some(libc::SYS_wait4 | libc::SYS_waitid))
+        && procfs::is_asleep(thread.0)
+}
+
+fn parent_with_threads(tracees: &Tracees, child: Tracee) -> Option<Tracee> {
+    // Most jobs with many children have no threads, and need no look in `/proc`.
+    tracees.tasks().find(|&(thread, task)| task.process != thread)?;
+    Some(Tracee(procfs::parent(child.0)?)).filter(|&parent| tracees.has_threads(parent))
+}
+
+/// Whether the program has the thread neither block nor wait for any of these signals.
+pub fn is_open(tracees: &Tracees, thread: Tracee, signals: u64) -> bool {
+    let blocked = match tracees.find(thread).and_then(|task| task.exit_action.as_ref()) {
+        Some(ExitAction::EndShield(shield)) => shield.own_mask(),
+        Some(ExitAction::InjectedCall(call)) => call.own_mask(),
+        _ => Signals::of(thread.0).map_or(u64::MAX, |it| it.blocked),
+    };
+    blocked & signals == 0 && procfs::awaited_signals(thread.0) & signals == 0
+}
+
+/// For a thread that has stopped to take `signal`.
+pub fn on_signal(tracees: &mut Tracees, thread: Tracee, signal: i32) -> io::Result<()> {
+    let process = tracees.task(thread).process;
+    if procfs::STOPPING.contains(&signal) {
+        watch_parent(tracees, process);
+    }
+    if tracees.has_threads(process) && !is_foreseen(thread, signal)? && procfs::ignores(thread.0, signal)? {
+        watch(tracees, process);
+    }
+    Ok(())
+}
+
+/// Whether it is of a kind that we pause threads for, or that goes to one thread alone.
+fn is_foreseen(thread: Tracee, signal: i32) -> io::Result<bool> {
+    let code = thread.signal_information()?[1] as i32;
+    Ok(match code {
+        libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL => true,
+        libc::CLD_EXITED | libc::CLD_KILLED | libc::CLD_DUMPED => signal == libc::SIGCHLD,
+        _ => false,
+    })
+}
+
+/// Ends the watches that have run out, but not those on parents whose children may be continued at any time.
+pub fn review_watches(tracees: &mut Tracees, now: Instant) {
+    let is_due = |task: &Task| task.watched_until.is_some_and(|until| until <= now);
+    let due: Vec<_> = tracees.tasks().filter(|(_, task)| is_due(task)).map(|(leader, _)| leader).collect();
+    let stopped: Vec<_> =
+        tracees.tasks().filter(|(_, task)| task.is_stopped).map(|(_, task)| task.process).collect();
+    if !due.is_empty() {
+        stopped.into_iter().for_each(|child| watch_parent(tracees, child));
+    }
+    for leader in due {
+        tracees.task_mut(leader).watched_until.take_if(|until| *until <= now);
+    }
+}
+
+fn watch_parent(tracees: &mut Tracees, child: Tracee) {
+    let ignores = |parent: &Tracee| procfs::ignores(parent.0, libc::SIGCHLD).unwrap_or(false);
+    if let Some(parent) = parent_with_threads(tracees, child).filter(ignores) {
+        watch(tracees, parent);
+    }
+}
+
+fn watch(tracees: &mut Tracees, process: Tracee) {
+    if tracees.task_mut(process).watched_until.replace(Instant::now() + WATCH_TIME).is_none() {
+        // Only from a stop can a thread be told to stop at its calls. A shielded one stops at its call's end anyway.
+        for thread in tracees.threads_of(process).collect::<Vec<_>>() {
+            tracees.pause_for(thread, u64::MAX);
+        }
+    }
+}
