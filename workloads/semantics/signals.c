@@ -155,3 +155,31 @@ PROMISE(a_fatal_signal_ends_a_process_that_waits_in_vfork) {
     CHECK(read(ready[0], &byte, 1) == 1 && kill(child, SIGTERM) == 0);
     CHECK(poll(&(struct pollfd){syscall(SYS_pidfd_open, child, 0), POLLIN}, 1, 3000) == 1);
 }
+
+static void *keep_spawning(void *by_vfork) {
+    for (;;) {
+        pid_t child = by_vfork ? vfork() : fork();
+        if (child == 0) usleep(200), execl(program_invocation_name, program_invocation_name, "pause_briefly", NULL), _exit(1);
+        CHECK(status_of(child) == 0);
+    }
+}
+
+PROMISE(pause_briefly) { usleep(200); }
+
+// For a job that is frozen. Its first thread has exited.
+PROMISE(keep_spawning_from_threads_until_sigterm) {
+    start_thread(keep_spawning, NULL), start_thread(keep_spawning, "yes"), dprintf(1, "waiting\n");
+    pthread_exit(NULL);
+}
+
+static void *end_the_vfork_later(void *unused) {
+    char byte;
+    CHECK(read(ready[0], &byte, 1) == 1 && dprintf(1, "waiting\n") > 0 && sleep(5) == 0 && close(input[1]) == 0);
+    return unused;
+}
+
+// For a job that cannot be frozen: a `vfork` ends only once another thread has gone on.
+PROMISE(wait_in_vfork_for_a_thread_that_sleeps) {
+    CHECK(pipe(input) == 0 && pipe(ready) == 0);
+    start_thread(end_the_vfork_later, NULL), wait_in_vfork();
+}

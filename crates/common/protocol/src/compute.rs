@@ -118,6 +118,13 @@ pub enum Request {
         signal: i32,
         recipients: Recipients,
     },
+    /// Holds every thread of a running job still until `Thaw`. It keeps its resources, and its time runs on.
+    Freeze {
+        attempt: AttemptId,
+    },
+    Thaw {
+        attempt: AttemptId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,6 +138,8 @@ pub enum Response {
     /// This node cannot read the log now, for this reason. Another may.
     LogUnreadable(String),
     Signalled,
+    Frozen,
+    Thawed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

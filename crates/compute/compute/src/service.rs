@@ -17,6 +17,14 @@ const LOG_PIECE_BYTES: u32 = 1 << 20;
 
 pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Result<Response, String> {
     let visible_jobs = || monitor.jobs.all().into_iter().filter(|job| may_see(&peer, job.node.user.uid));
+    let find = |attempt: AttemptId| {
+        let job = visible_jobs().find(|job| job.node.attempt == attempt);
+        job.ok_or_else(|| format!("no job {} of yours runs on this node", attempt.job))
+    };
+    let shim_of = |attempt| {
+        let shim = find(attempt)?.running.get().map(|running| running.shim.clone());
+        shim.ok_or_else(|| format!("job {} has yet to start", attempt.job))
+    };
     match request {
         Request::LiveJobs => {
             let described: JoinSet<_> = visible_jobs().map(describe).collect();
@@ -26,15 +34,21 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
         }
         Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
         Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
-        Request::Signal { .. } if peer.node().is_some() => {
-            Err("a node's credential cannot signal jobs".into())
+        Request::Signal { .. } | Request::Freeze { .. } | Request::Thaw { .. } if peer.node().is_some() => {
+            Err("a node's credential cannot signal jobs, nor freeze or thaw them".into())
         }
         Request::Signal { attempt, signal, recipients } => {
-            let job = visible_jobs().find(|job| job.node.attempt == attempt);
-            let job = job.ok_or_else(|| format!("no job {} of yours runs on this node", attempt.job))?;
-            job.tell_init(ToInit::SignalTo(recipients, signal));
+            find(attempt)?.tell_init(ToInit::SignalTo(recipients, signal));
             Ok(Response::Signalled)
         }
+        Request::Freeze { attempt } => match shim_of(attempt)?.freeze().await {
+            Ok(()) => Ok(Response::Frozen),
+            Err(error) => Err(format!("job {} could not be frozen: {error}", attempt.job)),
+        },
+        Request::Thaw { attempt } => match shim_of(attempt)?.thaw().await {
+            Ok(()) => Ok(Response::Thawed),
+            Err(error) => Err(format!("job {} could not be thawed: {error}", attempt.job)),
+        },
     }
 }
 

@@ -118,6 +118,13 @@ impl Supervisor {
         self.requests.hold(Purpose::Signal(signal), timeout)
     }
 
+    /// Parks every thread of the job until the result is dropped. The job notices only that time has passed.
+    ///
+    /// Gives nothing, and lets all go on, if one has not paused within `timeout`. Ask for one freeze at a time.
+    pub fn freeze(&self, timeout: Duration) -> Option<Hold> {
+        self.requests.hold(Purpose::Freeze, timeout)
+    }
+
     /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.
     ///
     /// Returns whether that was done within `timeout`. It works on stopped processes.

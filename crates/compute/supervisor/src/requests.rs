@@ -14,6 +14,7 @@ const WAKE_INTERVAL: Duration = Duration::from_millis(1);
 pub enum Purpose {
     /// This signal is about to be sent to some of the job's processes, from outside.
     Signal(i32),
+    Freeze,
 }
 
 /// Asks that threads be kept parked.

@@ -32,13 +32,26 @@ fn holds(file: &str, promise: &str) {
         finish(Command::new(&program).arg(promise)).succeeded();
     }
     let rack = Rack::up("");
-    let options = if file == "progress" { "-c 1 --mem 1G --cache 16M" } else { OPTIONS };
-    rack.run(options, &[&rack.install(program), promise]).succeeded();
+    rack.run(options_for(file), &[&rack.install(program), promise]).succeeded();
+}
+
+fn holds_while_freezing(file: &str, promise: &str) {
+    let rack = Rack::up("--compute 1");
+    crate::freezing::run_while_freezing(&rack, options_for(file), &[&rack.install(build(file).1), promise])
+        .succeeded();
+}
+
+fn options_for(file: &str) -> &'static str {
+    if file == "progress" { "-c 1 --mem 1G --cache 16M" } else { OPTIONS }
 }
 
 macro_rules! promises {
     ($($file:ident: [$($promise:ident),* $(,)?]),* $(,)?) => {
         $($(#[test] fn $promise() { holds(stringify!($file), stringify!($promise)) })*)*
+
+        mod frozen {
+            $($(#[test] fn $promise() { super::holds_while_freezing(stringify!($file), stringify!($promise)) })*)*
+        }
     };
 }
 
@@ -258,7 +271,7 @@ promises! {
 }
 
 /// Starts the job, and returns once it says that it waits for signals. The id is the job's.
-fn start_waiting(rack: &Rack, options: &str, file: &str, name: &str) -> (Running, String) {
+pub fn start_waiting(rack: &Rack, options: &str, file: &str, name: &str) -> (Running, String) {
     let script = format!("echo $SPLITKERNEL_JOB_ID; exec {} {name}", rack.install(build(file).1));
     let mut job = rack.spawn(&format!("{OPTIONS} {options}"), &["sh", "-c", &script]);
     let id = job.read_line();

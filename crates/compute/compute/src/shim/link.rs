@@ -73,6 +73,14 @@ impl Shim {
         self.ask(Question::Flush).await.map(drop)
     }
 
+    pub async fn freeze(&self) -> anyhow::Result<()> {
+        self.ask(Question::Freeze).await.map(drop)
+    }
+
+    pub async fn thaw(&self) -> anyhow::Result<()> {
+        self.ask(Question::Thaw).await.map(drop)
+    }
+
     pub async fn status(&self) -> anyhow::Result<Status> {
         let Answer::Status(status) = self.ask(Question::Status).await? else { bail!(DIED) };
         self.last_status.lock().clone_from(&status);

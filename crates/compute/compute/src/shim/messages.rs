@@ -44,6 +44,9 @@ pub enum Question {
     Trace,
     Status,
     Flush,
+    /// Park every thread of the job, or else leave all running. It may be asked of a frozen job, as `Thaw` of any.
+    Freeze,
+    Thaw,
     /// The job's processes are gone. The shim gives its last status, and exits.
     Finish,
 }
@@ -73,6 +76,8 @@ pub enum Answer {
     },
     Status(Box<Status>),
     Flushed,
+    Frozen,
+    Thawed,
     /// With the groups of memory nodes that may hold something of the job's.
     Finished(Box<Status>, Vec<GroupId>),
 }

@@ -23,6 +23,7 @@ use tokio::net::unix::OwnedReadHalf;
 use tokio::sync::{mpsc, watch};
 
 use super::announcements::Announcements;
+use super::freezer::{Freezer, Order};
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
 use crate::bounds::sampler::Sampler;
 use crate::curve::{Curve, Mean};
@@ -59,6 +60,7 @@ struct Tenant {
     shared_memory: JobFolder,
     views: watch::Sender<Arc<RackView>>,
     supervisor: Option<Arc<Supervisor>>,
+    freezer: Option<Freezer>,
     sampler: Arc<Sampler>,
     deadline: Arc<Mutex<Instant>>,
     statuses_given: u64,
@@ -122,12 +124,24 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
         };
         let answer = match question {
             Question::Admit(_) => bail!("a shim serves one job"),
-            Question::Trace => tenant.trace(prepared),
+            Question::Trace => tenant.trace(prepared, outbox.clone()),
             Question::Status => Ok(Answer::Status(tenant.status().into())),
             Question::Flush => match tenant.start_flush(number, outbox.clone()) {
                 Ok(()) => continue,
                 Err(error) => Err(error),
             },
+            Question::Freeze | Question::Thaw => {
+                let order = if matches!(question, Question::Freeze) { Order::Freeze } else { Order::Thaw };
+                match tenant
+                    .freezer
+                    .as_ref()
+                    .context("it has yet to start")
+                    .and_then(|it| it.order(number, order))
+                {
+                    Ok(()) => continue,
+                    Err(error) => Err(error),
+                }
+            }
             Question::Finish => {
                 // So that nothing is sent after we have said where anything was.
                 tenant.memory.close();
@@ -177,6 +191,7 @@ impl Tenant {
             memory,
             views,
             supervisor: None,
+            freezer: None,
             sampler,
             deadline,
             statuses_given: 0,
@@ -187,7 +202,7 @@ impl Tenant {
         })
     }
 
-    fn trace(&mut self, prepared: &Prepared) -> anyhow::Result<Answer> {
+    fn trace(&mut self, prepared: &Prepared, outbox: Outbox) -> anyhow::Result<Answer> {
         let child_of = |pid| {
             std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).ok()?.trim().parse().ok()
         };
@@ -202,6 +217,7 @@ impl Tenant {
         );
         let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
         tokio::spawn(prepared.announcements.serve(supervisor.clone())?);
+        self.freezer = Some(Freezer::start(supervisor.clone(), outbox));
         self.supervisor = Some(supervisor);
         Ok(Answer::Tracing { pid_namespace: pid_namespace_of(self.init)? })
     }

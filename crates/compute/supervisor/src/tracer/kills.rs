@@ -94,7 +94,7 @@ impl Kills {
             delivery.taker.take_if(|taker| *taker == tracee && is_over);
         }
         if is_pause && self.is_victim(process) {
-            tracees.parking.park(tracee, stop, Reason::Signal(process));
+            tracees.parking.park(tracee, stop, Reason::Pause(process));
             return Ok(true);
         }
         let (processes, signals) = victims(tracees, tracee, stop)?;
@@ -121,8 +121,8 @@ impl Kills {
     }
 
     /// The parked threads that are to go ahead: those whose kills are safe by now, and those that are to take signals.
-    pub fn take_ready(&mut self, tracees: &mut Tracees) -> Vec<Tracee> {
-        if self.kills.is_empty() && self.deliveries.is_empty() {
+    pub fn take_ready(&mut self, tracees: &mut Tracees, is_frozen: bool) -> Vec<Tracee> {
+        if self.is_idle() {
             return Vec::new();
         }
         self.kills.retain(|maker, _| tracees.contains(*maker));
@@ -136,7 +136,7 @@ impl Kills {
                 |thread: Tracee| is_call && (dying.contains(&thread) || thread.has_taken_signal());
             let is_ready = |thread: &mut Tracee| {
                 !tracees.contains(*thread)
-                    || paused_stop(tracees, *thread).is_some()
+                    || tracees.paused_stop(*thread).is_some()
                     || must_look && is_out_of_writes(*thread) && !has_signal(*thread)
             };
             while kill.running.pop_if(is_ready).is_some() {}
@@ -149,26 +149,29 @@ impl Kills {
             }
             ready.push(maker);
         }
-        ready.extend(self.choose_takers(tracees, now));
+        ready.extend(self.choose_takers(tracees, now, is_frozen));
         ready
     }
 
-    /// Also ends the deliveries of which nothing is left to take.
-    fn choose_takers(&mut self, tracees: &Tracees, now: Instant) -> Vec<Tracee> {
+    /// Also ends the deliveries of which nothing is left to take. In a frozen job they wait for the thaw.
+    fn choose_takers(&mut self, tracees: &Tracees, now: Instant, is_frozen: bool) -> Vec<Tracee> {
         let (Self { kills, deliveries }, mut takers) = (self, Vec::new());
         deliveries.retain(|&process, Delivery { signals, senders, taker, deadline }| {
             senders.retain(Claim::is_held);
+            if is_frozen {
+                *deadline = now + WRITE_TIMEOUT;
+            }
             let is_alive = tracees.contains(process) && now < *deadline;
             let is_unsent =
                 !senders.is_empty() || kills.values().any(|kill| kill.processes.contains(&process));
-            if !is_alive || taker.is_some() || is_unsent {
+            if !is_alive || taker.is_some() || is_unsent || is_frozen {
                 return is_alive;
             }
             if is_stopped(tracees, process) {
                 return false;
             }
             let (held, coming): (Vec<_>, Vec<_>) =
-                tracees.threads_of(process).partition(|&it| paused_stop(tracees, it).is_some());
+                tracees.threads_of(process).partition(|&it| tracees.paused_stop(it).is_some());
             *taker = held.into_iter().find(|&it| would_take(it, *signals));
             takers.extend(*taker);
             taker.is_some() || coming.into_iter().any(|it| would_take(it, *signals))
@@ -176,16 +179,15 @@ impl Kills {
         takers
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.kills.is_empty() && self.deliveries.is_empty()
+    }
+
     /// Whether the process's threads must stay parked once they have paused.
     pub fn is_victim(&self, process: Tracee) -> bool {
         self.deliveries.contains_key(&process)
             || self.kills.values().any(|kill| kill.processes.contains(&process))
     }
-}
-
-/// The stop in which a victim's thread is parked, if it has paused.
-fn paused_stop(tracees: &Tracees, thread: Tracee) -> Option<Stop> {
-    tracees.parking.stop_of(thread, Reason::Signal(tracees.task(thread).process))
 }
 
 /// The processes whose threads must pause before this one goes on, and the signal that they will then have to take, as a set.
@@ -260,7 +262,7 @@ fn must_take_first(
 
 /// On Linux too, a signal waits for a process that job control has stopped.
 pub fn is_stopped(tracees: &Tracees, process: Tracee) -> bool {
-    tracees.threads_of(process).any(|it| paused_stop(tracees, it) == Some(Stop::Paused { job_control: true }))
+    tracees.threads_of(process).any(|it| tracees.paused_stop(it) == Some(Stop::Paused { job_control: true }))
 }
 
 fn would_take(thread: Tracee, signals: u64) -> bool {

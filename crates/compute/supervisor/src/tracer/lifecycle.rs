@@ -35,10 +35,14 @@ pub fn add_child(
     };
     let process = if flags & libc::CLONE_THREAD != 0 { tracees.task(parent).process } else { child };
     let tid_address = if flags & libc::CLONE_CHILD_CLEARTID != 0 { call.r10 } else { 0 };
-    let is_vfork_child = !is_fork && flags & libc::CLONE_VFORK != 0;
+    let holds_up_parent = flags & libc::CLONE_VFORK != 0;
+    let is_vfork_child = !is_fork && holds_up_parent;
     let is_guest = !is_fork && process == child;
     let creator = Some(parent);
-    tracees.add(child, Task { creator, tid_address, is_vfork_child, is_guest, ..Task::new(process, space) });
+    tracees.add(
+        child,
+        Task { creator, tid_address, is_vfork_child, holds_up_parent, is_guest, ..Task::new(process, space) },
+    );
     job.pids.borrow_mut().note_child(child, tracees.count())?;
     Ok(is_fork)
 }

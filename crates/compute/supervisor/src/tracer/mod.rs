@@ -6,6 +6,7 @@
 //! | `unclaimed` | New threads whose parents have yet to report them |
 //! | `charges` | The account for memory that is not paged |
 //! | `remote_writes`, `kills`, `seals`, `file_calls` | The calls that others must wait for |
+//! | `freeze` | Whether the whole job is held still |
 //! | `crashes` | Core files that are being written |
 //! | `scan` | When to look next at what no stop announces |
 //!
@@ -17,6 +18,7 @@ mod crashes;
 mod direct_io;
 mod file_calls;
 mod file_mappings;
+mod freeze;
 mod ignored_signals;
 mod killed_writes;
 mod kills;
@@ -44,6 +46,7 @@ use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
 use self::charges::Charges;
 use self::crashes::Crashes;
 use self::file_calls::FileCalls;
+use self::freeze::Freeze;
 use self::kills::Kills;
 use self::remote_writes::RemoteWrites;
 use self::scan::Scan;
@@ -73,6 +76,7 @@ pub struct Tracer {
     unclaimed: Unclaimed,
     remote_writes: RemoteWrites,
     kills: Kills,
+    freeze: Freeze,
     sealing: Sealing,
     file_calls: FileCalls,
     crashes: Crashes,
@@ -99,6 +103,7 @@ impl Tracer {
             unclaimed: Unclaimed::default(),
             remote_writes: RemoteWrites::new(job.clone()),
             kills: Kills::default(),
+            freeze: Freeze::default(),
             sealing: Sealing::default(),
             file_calls: FileCalls::new(pid)?,
             crashes: Crashes::new(job.clone()),
@@ -121,7 +126,7 @@ impl Tracer {
         let mut handled = 0;
         loop {
             let looks = self.kills.next_look().into_iter().chain(self.sealing.next_look());
-            let looks = looks.chain(self.file_calls.next_look());
+            let looks = looks.chain(self.file_calls.next_look()).chain(self.freeze.next_look());
             let due = looks.fold(self.scan.due(), Instant::min);
             let has_more =
                 self.crashes.write_core_files(&mut self.tracees, self.remote_writes.is_under_way());
@@ -139,6 +144,7 @@ impl Tracer {
                 self.handle_overlooked()?;
             }
             self.take_requests();
+            self.freeze.advance(&mut self.tracees, !self.kills.is_idle());
             self.advance_kills()?;
             for tracee in self.file_calls.take_ended() {
                 self.unpark(tracee)?;
@@ -154,6 +160,10 @@ impl Tracer {
                     &mut self.charges,
                     self.remote_writes.is_under_way(),
                 )?;
+                self.freeze
+                    .wanted_for_adoption(&self.tracees)
+                    .into_iter()
+                    .try_for_each(|it| self.unpark(it))?;
                 self.unclaimed.kill_overdue(now, self.tracees.count() > 0);
             }
         }
@@ -166,6 +176,7 @@ impl Tracer {
                     self.kills.expect(&mut self.tracees, signal, &claim);
                     _ = granted.send(());
                 }
+                Purpose::Freeze => self.freeze = Freeze::Freezing(claim, granted),
             }
         }
     }
@@ -198,7 +209,7 @@ impl Tracer {
             Reason::LayoutCall(space) => self.tracees.has_layout_call(space),
             Reason::RemoteWrite => self.remote_writes.is_taken(),
             Reason::Sealing => self.sealing.is_under_way(),
-            Reason::Signal(process) => self.kills.is_victim(process),
+            Reason::Pause(process) => self.kills.is_victim(process) || self.freeze.is_on(),
             Reason::OwnCall => true,
         }
     }
@@ -215,7 +226,7 @@ impl Tracer {
 
     /// Lets the kills go ahead that are safe by now, and the threads that are to take signals.
     fn advance_kills(&mut self) -> io::Result<()> {
-        for thread in self.kills.take_ready(&mut self.tracees) {
+        for thread in self.kills.take_ready(&mut self.tracees, self.freeze.is_complete()) {
             let Some(stop) = self.tracees.parking.unpark(thread) else { continue };
             let is_deferred =
                 stop != Stop::Trapped && self.remote_writes.defer(&mut self.tracees, thread, stop);
@@ -269,6 +280,7 @@ impl Tracer {
         }
         if self.remote_writes.defer(&mut self.tracees, tracee, stop)
             || self.kills.defer(&mut self.tracees, tracee, stop)?
+            || self.freeze.defer(&mut self.tracees, tracee, stop)
         {
             return Ok(());
         }

@@ -115,7 +115,10 @@ impl Scan {
 
     /// A wait that we restarted began its timeout afresh, so we interrupt it when the first one would have ended.
     fn end_restarted_waits(&mut self, tracees: &mut Tracees, now: Instant) {
-        let waits = tracees.tasks().filter_map(|(tracee, task)| Some((tracee, task.restart.deadline()?)));
+        let waits = tracees
+            .tasks()
+            .filter(|&(tracee, _)| tracees.paused_stop(tracee).is_none())
+            .filter_map(|(tracee, task)| Some((tracee, task.restart.deadline()?)));
         for (tracee, deadline) in waits.collect::<Vec<_>>() {
             if deadline <= now {
                 tracees.pause(tracee);

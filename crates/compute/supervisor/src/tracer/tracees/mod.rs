@@ -158,6 +158,11 @@ impl Tracees {
         self.find(self.task(tracee).process).is_some_and(|leader| leader.watched_until.is_some())
     }
 
+    /// The stop in which the thread is parked, if it has paused for a signal or a freeze.
+    pub fn paused_stop(&self, thread: Tracee) -> Option<Stop> {
+        self.parking.stop_of(thread, Reason::Pause(self.task(thread).process))
+    }
+
     /// The space may be gone.
     pub fn has_layout_call(&self, key: SpaceKey) -> bool {
         self.spaces.get(&key).is_some_and(|space| space.layout_call.is_some())

@@ -18,8 +18,8 @@ pub enum Reason {
     RemoteWrite,
     /// The end of another thread's `F_ADD_SEALS`.
     Sealing,
-    /// The delivery of a signal to this process, which is the thread's own.
-    Signal(Tracee),
+    /// The delivery of a signal to this process, which is the thread's own, and the end of a freeze.
+    Pause(Tracee),
     /// Work that is done for this thread alone. The part that does it unparks the thread by name.
     OwnCall,
 }

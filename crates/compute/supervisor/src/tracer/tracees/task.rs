@@ -34,6 +34,8 @@ pub struct Task {
     pub watched_until: Option<Instant>,
     /// It runs in its parent's address space until it executes a program.
     pub is_vfork_child: bool,
+    /// Its parent waits until it executes a program or exits, and cannot pause before.
+    pub holds_up_parent: bool,
     /// It is a process that was made in another's address space, so its [`Self::tid_address`] outlasts a kill.
     pub is_guest: bool,
     /// Present if it was killed as we resumed it, and so may exit with no further stop.
@@ -85,6 +87,7 @@ impl Task {
             is_stopped: false,
             watched_until: None,
             is_vfork_child: false,
+            holds_up_parent: false,
             is_guest: false,
             resumed_words: None,
             exit_words: None,
