@@ -215,6 +215,34 @@ PROMISE(ignored_signals_cost_no_bytes_that_came_before_a_reset) {
     FAILS(recv(ends[0], bytes, 2, MSG_WAITALL), ECONNRESET);
 }
 
+PROMISE(ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset) {
+    char *data = map(64 * MIB, 0);
+    int ends[2];
+    be_pestered();
+    connect_by_tcp(ends);
+    reset_soon(ends[1]);
+    CHECK(write(ends[0], data, 64 * MIB) > 0);
+    FAILS(write(ends[0], data, 1), ECONNRESET);
+}
+
+PROMISE(a_tcp_transfer_among_ignored_signals_ends_when_it_would_have) {
+    char *data = map(16 * MIB, 0);
+    int ends[2];
+    CHECK(sigaction(SIGALRM, &(struct sigaction){.sa_handler = do_nothing}, NULL) == 0);
+    be_pestered();
+    connect_by_tcp(ends);
+    fill(data, 16 * MIB, 1);
+    pid_t echo = IN_CHILD({
+        for (long at = 0; at < 16 * MIB; at += MIB, usleep(5000)) CHECK(recv(ends[1], data + at, MIB, MSG_WAITALL) == MIB);
+        for (long at = 0; at < 16 * MIB; at += MIB, usleep(5000)) CHECK(write(ends[1], data + at, MIB) == MIB);
+    });
+    CHECK(write(ends[0], data, 16 * MIB) == 16 * MIB);
+    CHECK(recv(ends[0], memset(data, 0, 16 * MIB), 16 * MIB, MSG_WAITALL) == 16 * MIB && holds(data, 16 * MIB, 1) && status_of(echo) == 0);
+    CHECK(write(ends[1], data, 1) == 1 && ualarm(100000, 0) == 0 && recv(ends[0], data, 2, MSG_WAITALL) == 1);
+    CHECK(write(ends[1], data, 1) == 1 && setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 100000}, sizeof(struct timeval)) == 0);
+    TIMES_OUT(0.09, recv(ends[0], data, 2, MSG_WAITALL) == 1);
+}
+
 PROMISE(ignored_signals_cut_no_tcp_message_short_that_has_room_for_control) {
     char bytes[2] = "", control[64];
     struct msghdr message = {.msg_iov = &(struct iovec){bytes, 2}, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
@@ -401,12 +429,13 @@ static void *handle_sigwinch_soon(void *unused) {
 }
 
 PROMISE(a_signal_that_gets_a_handler_during_a_receive_ends_it_and_the_mask_is_as_before) {
-    char bytes[2];
+    char bytes[2], control[64];
+    struct msghdr message = {NULL, 0, &(struct iovec){bytes, 2}, 1, control, sizeof control};
     int ends[2];
     sigset_t mask;
     CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && alarm(30) == 0);
     start_thread(handle_sigwinch_soon, NULL);
-    FAILS(recv(ends[0], bytes, 2, MSG_WAITALL), EINTR);
+    FAILS(recvmsg(ends[0], &message, MSG_WAITALL), EINTR);
     CHECK(sigprocmask(SIG_BLOCK, NULL, &mask) == 0 && !sigismember(&mask, SIGCHLD) && !sigismember(&mask, SIGWINCH));
 }
 

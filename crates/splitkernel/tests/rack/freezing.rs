@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, NodeName, Role};
-use sk_protocol::job::User;
 use sk_testkit::{Finished, Rack, Running, TIMEOUT, procfs, wait_for};
 use sk_transport::{Client, Peer};
 use tokio::runtime::Runtime;
 
-use crate::semantics::start_waiting;
+use crate::semantics::{scancel, start_waiting};
 
 const COMPUTE: NodeName = NodeName::new(Role::Compute, 0);
 
@@ -28,7 +27,7 @@ impl Freezer {
     fn as_user(rack: &Rack, uid: u32) -> Self {
         let runtime = Runtime::new().unwrap();
         let endpoint = match uid {
-            0 => rack.endpoint(&Peer::User(User { uid: 0, gid: 0, groups: vec![0] })),
+            0 => rack.endpoint(&Peer::Admin),
             _ => rack.account(uid).endpoint(),
         };
         let compute =
@@ -113,7 +112,7 @@ fn a_frozen_job_can_be_flushed_and_takes_its_signals_once_it_is_thawed() {
     let (mut job, id, attempt) = start_spawner(&rack, &freezer);
     freezer.ask(Request::Freeze { attempt }).unwrap();
     assert_eq!(freezer.ask(Request::Flush(attempt.job)), Ok(Response::Flushed(attempt)));
-    rack.cli(&format!("cancel --signal TERM {id}")).succeeded();
+    scancel(&rack, "TERM", &id).succeeded();
     std::thread::sleep(Duration::from_millis(500));
     assert!(job.is_running());
     assert!(Freezer::as_user(&rack, 61_001).ask(Request::Thaw { attempt }).is_err());
@@ -127,7 +126,7 @@ fn a_frozen_job_can_be_killed() {
     let freezer = Freezer::new(&rack);
     let (job, id, attempt) = start_spawner(&rack, &freezer);
     freezer.ask(Request::Freeze { attempt }).unwrap();
-    rack.cli(&format!("cancel --signal KILL {id}")).succeeded();
+    scancel(&rack, "KILL", &id).succeeded();
     assert!(!job.finish().status.success());
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use sk_testkit::procfs::{self, Signal};
-use sk_testkit::{Rack, Running, finish, start, wait_until};
+use sk_testkit::{Finished, Rack, Running, finish, start, wait_until};
 use tempfile::TempDir;
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/semantics");
@@ -159,6 +159,8 @@ promises! {
         an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header,
         a_local_message_is_carried_on_while_another_thread_forks,
         ignored_signals_cost_no_bytes_that_came_before_a_reset,
+        ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset,
+        a_tcp_transfer_among_ignored_signals_ends_when_it_would_have,
         ignored_signals_cut_no_local_message_short_that_names_its_sender,
         ignored_signals_cut_no_write_short_beside_another_thread,
         a_childs_end_cuts_no_call_short_beside_another_thread,
@@ -279,6 +281,10 @@ pub fn start_waiting(rack: &Rack, options: &str, file: &str, name: &str) -> (Run
     (job, id)
 }
 
+pub fn scancel(rack: &Rack, signal: &str, id: &str) -> Finished {
+    rack.cli(&format!("scancel --full --signal {signal} {id}"))
+}
+
 #[test]
 fn no_thread_runs_on_once_its_job_is_cancelled_or_out_of_time() {
     let rack = Rack::up("");
@@ -294,10 +300,10 @@ fn no_thread_runs_on_once_its_job_is_cancelled_or_out_of_time() {
 fn ignored_signals_from_outside_the_job_cut_no_call_short_beside_another_thread() {
     let rack = Rack::up("");
     let (mut job, id) = start_waiting(&rack, "", "interruptions", "stay_undisturbed_by_others");
-    rack.cli(&format!("cancel --signal USR1 {id}")).succeeded();
+    scancel(&rack, "USR1", &id).succeeded();
     // These are refused once the job has ended.
     while job.is_running() {
-        rack.cli(&format!("cancel --signal USR1 {id}"));
+        scancel(&rack, "USR1", &id);
     }
     job.finish().succeeded();
 }

@@ -103,7 +103,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         }
         libc::SYS_epoll_wait | libc::SYS_epoll_pwait | libc::SYS_epoll_pwait2 => Call::TimedWait,
         libc::SYS_rt_sigtimedwait | libc::SYS_semtimedop | libc::SYS_io_getevents => Call::TimedWait,
-        libc::SYS_recvmsg | libc::SYS_recvfrom => Call::ReceiveAll,
+        libc::SYS_recvmsg => Call::ReceiveAll,
         libc::SYS_fcntl => match b as i32 {
             F_GET_SEALS => Call::GetSeals(a as i32),
             F_ADD_SEALS => Call::AddSeals { descriptor: a as i32, seals: c as u32 },

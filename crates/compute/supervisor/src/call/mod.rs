@@ -96,7 +96,7 @@ pub enum Call {
     },
     /// A wait whose deadline we must note, in case we have to restart it.
     TimedWait,
-    /// A receive with `MSG_WAITALL`, which we shield from ignored signals, and may still have to finish.
+    /// A `recvmsg` with `MSG_WAITALL`, whose header we must note, in case we have to finish it.
     ReceiveAll,
     /// `process_vm_writev`.
     WriteRemotely,

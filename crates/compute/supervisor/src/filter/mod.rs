@@ -39,7 +39,7 @@ pub fn program() -> Vec<Instruction> {
     rules.extend(process_rules());
     rules.extend(shared_futex_rules());
     rules.extend(timed_wait_rules());
-    rules.extend([(SYS_recvmsg, receiving_clauses(2)), (SYS_recvfrom, receiving_clauses(3))]);
+    rules.push((SYS_recvmsg, receiving_clauses()));
     rules.extend(pinning_rules());
     rules.extend(file_rules());
     rules.extend(refusals());
@@ -195,9 +195,9 @@ fn timed_wait_rules() -> Rules {
     ]
 }
 
-/// A receive that waits for all its bytes. If it is interrupted, the kernel forgets what we need to finish it.
-fn receiving_clauses(flags: u32) -> Vec<Clause> {
-    let flags = argument(flags);
+/// A `recvmsg` that waits for all its bytes. If it is interrupted, the kernel overwrites what we need to finish it.
+fn receiving_clauses() -> Vec<Clause> {
+    let flags = argument(2);
     vec![(vec![flags.has_any(MSG_WAITALL), !flags.has_any(MSG_PEEK | MSG_DONTWAIT | MSG_OOB)], Trap)]
 }
 

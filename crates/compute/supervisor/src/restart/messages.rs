@@ -79,7 +79,7 @@ impl Overwritten {
 }
 
 /// Returns what was there. A store of ours to a shared page could be lost, so that is refused.
-fn swap<const N: usize>(thread: &ThreadMemory, address: u64, words: [u64; N]) -> Option<[u64; N]> {
+pub fn swap<const N: usize>(thread: &ThreadMemory, address: u64, words: [u64; N]) -> Option<[u64; N]> {
     let old = thread.read_words(address).ok()?;
     let mappings = procfs::mappings_within(thread.tracee.0, &(address..address + size_of_val(&words) as u64));
     let is_suitable = mappings.ok()?.iter().all(|it| !it.shared && it.protection & libc::PROT_WRITE != 0);

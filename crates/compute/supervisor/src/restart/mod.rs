@@ -5,6 +5,7 @@
 //! returns early. Both are set going again here.
 
 mod messages;
+mod readiness;
 mod shield;
 mod sockets;
 mod transfers;
@@ -15,9 +16,10 @@ use std::time::{Duration, Instant};
 use sk_sys::ptrace::{Registers, Tracee};
 
 use self::messages::Overwritten;
+use self::readiness::Lent;
 pub use self::shield::Shield;
 use crate::procfs;
-use crate::registers::{arguments, call_site};
+use crate::registers::{answered, arguments, call_site};
 use crate::thread_memory::ThreadMemory;
 
 /// Shorter waits are not worth a stop. If one is interrupted, its time counts from then.
@@ -29,6 +31,9 @@ const ERESTARTNOHAND: u64 = -514i64 as u64;
 /// The same, except that a handler with `SA_RESTART` restarts it too.
 const ERESTARTSYS: u64 = -512i64 as u64;
 
+/// What an interrupted `poll` gives.
+const ERESTART_RESTARTBLOCK: u64 = -516i64 as u64;
+
 /// One thread's interrupted call, if it has one.
 #[derive(Default)]
 pub struct Restart {
@@ -39,6 +44,8 @@ pub struct Restart {
     followed: Option<Followed>,
     /// Present from the entry to the exit of a [`Kind::RestOfMessage`].
     overwritten: Option<Overwritten>,
+    /// The same for a [`Kind::WaitForSocket`].
+    lent: Option<Lent>,
 }
 
 /// A call that we have set going again, and follow to its end.
@@ -64,6 +71,8 @@ enum Kind {
     Wait,
     RestOfTransfer,
     RestOfMessage,
+    /// The `poll` that comes before the rest of a transfer.
+    WaitForSocket,
 }
 
 impl Followed {
@@ -91,13 +100,10 @@ impl Restart {
         }
     }
 
-    /// For a receive with `MSG_WAITALL`. Returns false if it is ours, and there is nothing more to receive.
+    /// For a `recvmsg` with `MSG_WAITALL`. Returns false if it is ours, and there is nothing more to receive.
     ///
     /// No layout call may be under way, since this stores to the thread's memory.
     pub fn on_receive(&mut self, thread: &ThreadMemory, registers: &Registers) -> bool {
-        if registers.orig_rax as i64 != libc::SYS_recvmsg {
-            return true;
-        }
         let Some(followed) = self.followed.as_ref().filter(|it| it.kind == Kind::RestOfMessage) else {
             self.control_room = messages::control_room(thread, registers);
             return true;
@@ -108,7 +114,12 @@ impl Restart {
 
     /// Whether the next [`Self::on_syscall`] stores to the thread's memory too.
     pub fn will_store(&self) -> bool {
-        self.overwritten.is_some()
+        self.overwritten.is_some() || self.followed.as_ref().is_some_and(|it| it.kind == Kind::WaitForSocket)
+    }
+
+    /// Whether the `recvmsg` that has just been trapped is the program's own, and needs a [`Shield`].
+    pub fn needs_shield(&self) -> bool {
+        self.followed.is_none() && self.control_room > 0
     }
 
     /// The thread is on its way back to its own code, and has stopped for `signal` or for the tracer.
@@ -131,7 +142,8 @@ impl Restart {
         } else if let Some(rest) = self.rest(thread, &registers)
             && signal.map_or(Ok(true), |signal| is_spurious(tracee, signal))?
         {
-            rest
+            let wait = readiness::wait_before(thread, &rest.0).map(|wait| (wait, Kind::WaitForSocket));
+            wait.unwrap_or(rest)
         } else {
             return Ok(());
         };
@@ -160,6 +172,9 @@ impl Restart {
                 // Any other call is a signal handler's.
                 if (registers.orig_rax, registers.rip) == (followed.number, followed.registers.rip) {
                     followed.phase = Phase::Running;
+                    if followed.kind == Kind::WaitForSocket {
+                        self.begin_wait_for_socket(thread, &mut followed, &registers)?;
+                    }
                     self.followed = Some(followed);
                 }
                 Ok(false)
@@ -167,6 +182,15 @@ impl Restart {
             (_, Kind::Wait) => {
                 followed.phase = Phase::InterruptedAgain;
                 self.followed = Some(followed).filter(|_| registers.rax == EINTR);
+                Ok(self.followed.is_some())
+            }
+            (_, Kind::WaitForSocket) => {
+                self.lent.take().into_iter().for_each(|lent| lent.restore(thread));
+                tracee.set_registers(&followed.registers)?;
+                // What comes next is decided afresh, unless the `poll` itself has failed.
+                followed.phase = Phase::InterruptedAgain;
+                self.followed = Some(followed)
+                    .filter(|_| registers.rax as i64 > 0 || registers.rax == ERESTART_RESTARTBLOCK);
                 Ok(self.followed.is_some())
             }
             (_, Kind::RestOfTransfer | Kind::RestOfMessage) => {
@@ -184,6 +208,22 @@ impl Restart {
                 Ok(written > 0 || [ERESTARTSYS, EINTR].contains(&registers.rax))
             }
         }
+    }
+
+    /// At the entry to the `poll`. If the stack has no room for its argument, the transfer goes on without it.
+    fn begin_wait_for_socket(
+        &mut self,
+        thread: &ThreadMemory,
+        followed: &mut Followed,
+        entry: &Registers,
+    ) -> io::Result<()> {
+        self.lent = Lent::fill(thread, entry);
+        if self.lent.is_some() {
+            return Ok(());
+        }
+        followed.kind = Kind::RestOfTransfer;
+        let rest = transfers::rest(thread, &followed.registers);
+        thread.tracee.set_registers(&rest.unwrap_or(answered(entry, 0)))
     }
 
     /// For a thread that is entering or leaving a call that we do not follow. Returns whether a signal may have ended that.

@@ -1,7 +1,7 @@
 //! Blocks the signals that a thread ignores for the length of one call, so that none of them wakes it.
 //!
-//! A receive with `MSG_WAITALL` cannot always be carried on. The kernel forgets who sent the first part, and a second call
-//! would report a later reset in place of the bytes so far.
+//! A `recvmsg` with `MSG_WAITALL` and room for control messages cannot always be carried on, since the kernel forgets who
+//! sent the first part.
 
 use std::io;
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use libc::*;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::net::AddressFamily;
 use rustix::net::sockopt::{Timeout, socket_domain, socket_timeout};
 use sk_sys::ptrace::{Registers, Tracee};
@@ -66,10 +67,22 @@ pub fn has_error(tracee: Tracee, registers: &Registers) -> bool {
     let sockets =
         places(registers).iter().filter_map(|&(index, _)| socket(tracee, arguments(registers)[index]));
     sockets.into_iter().any(|socket| {
-        let mut polled = [PollFd::new(&socket, PollFlags::empty())];
-        poll(&mut polled, Some(&Timespec::default())).is_ok()
-            && polled[0].revents().contains(PollFlags::ERR | PollFlags::HUP)
+        state(&socket, PollFlags::empty()).is_some_and(|it| it.contains(PollFlags::ERR | PollFlags::HUP))
     })
+}
+
+/// Whether this is a blocking socket, and no Unix one, that is not ready for `events`.
+pub fn would_wait_for_network(tracee: Tracee, descriptor: u64, events: PollFlags) -> bool {
+    socket(tracee, descriptor).is_some_and(|socket| {
+        socket_domain(&socket) != Ok(AddressFamily::UNIX)
+            && fcntl_getfl(&socket).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK))
+            && state(&socket, events) == Some(PollFlags::empty())
+    })
+}
+
+fn state(socket: &OwnedFd, events: PollFlags) -> Option<PollFlags> {
+    let mut polled = [PollFd::new(socket, events)];
+    poll(&mut polled, Some(&Timespec::default())).ok().map(|_| polled[0].revents())
 }
 
 pub fn is_local(tracee: Tracee, descriptor: u64) -> bool {

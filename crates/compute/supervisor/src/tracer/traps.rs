@@ -274,7 +274,7 @@ impl Trap<'_> {
         if !task.restart.on_receive(&thread, &self.entry) {
             return Ok(Some(0));
         }
-        if task.restart.is_following() {
+        if !task.restart.needs_shield() {
             return Ok(None);
         }
         // A pause or signal that is due already would interrupt the call, so that comes first.
