@@ -38,6 +38,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 ## Running unchanged programs
 
 - [supervising-calls](supervising-calls.md): how the pager learns of `munmap`, `fork` and their kin, and what a stop costs
+- [parking-and-freezing](parking-and-freezing.md): one way to keep a thread stopped, and holding a whole job still
 - [following-the-kernel](following-the-kernel.md): calls that fail halfway or race, and a fuzzer that needs no model
 - [the-agent](the-agent.md): acting inside an address space unseen, and keeping its userfaultfd open
 - [when-paging-starts](when-paging-starts.md): why small processes are not paged
@@ -201,9 +202,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [shmdt-and-growing-stacks](bugs/shmdt-and-growing-stacks.md): `shmdt` took another attachment's pages, and a stack did not grow where Linux's does
 - [pinned-write-lost](bugs/pinned-write-lost.md): a write behind the page tables was lost to an eviction, a resize or a write-back
 - [ignored-signal-cuts-transfers](bugs/ignored-signal-cuts-transfers.md): an ignored signal cut `pread`, `readv`, `sendfile` and `splice` short
-- [another-thread-takes-the-signal](bugs/another-thread-takes-the-signal.md): open: an ignored signal cuts a call short if another thread takes it first
-- [local-message-cut-short](bugs/local-message-cut-short.md): an ignored signal cut a `recvmsg` on a Unix socket short (open where it gets credentials)
-- [threads-outrun-a-signal](bugs/threads-outrun-a-signal.md): a process with threads ran on after a fatal signal and exited 0, or died of an ignored one (open in `vfork`)
+- [another-thread-takes-the-signal](bugs/another-thread-takes-the-signal.md): an ignored signal, such as `SIGCHLD`, cut a call short if another thread took it first (open for a timer's first)
+- [local-message-cut-short](bugs/local-message-cut-short.md): an ignored signal cut a `recvmsg` on a Unix socket short
+- [threads-outrun-a-signal](bugs/threads-outrun-a-signal.md): a process with threads ran on after a fatal signal and exited 0, or died of an ignored one (a delay remains in `vfork`)
 - [exit-overtakes-a-signal](bugs/exit-overtakes-a-signal.md): a thread's `_exit(0)` gave the status, though a fatal signal had come first
 - [own-filter-overruled](bugs/own-filter-overruled.md): a call ran that the program's own seccomp filter had sent to a tracer
 - [reset-taken-for-an-end](bugs/reset-taken-for-an-end.md): after an ignored signal, a reset connection seemed to end cleanly

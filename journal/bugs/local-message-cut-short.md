@@ -13,7 +13,9 @@
 
 **Cost.** A stop for each `recvmsg` with `MSG_WAITALL`, on any socket. Another thread, or its forked child, that looks at the header of a call which is being carried on sees our values.
 
-**Not chosen.** Blocking the ignored signals for the length of the call. One that comes just before the stop has marked the thread as interrupted already, and `SIGCONT` and our own pauses cannot be blocked.
+**A second fix, for `SO_PASSCRED` and `SO_PASSPIDFD`.** The kernel throws away the first part's credentials when it is interrupted, so carrying on could pass one sender's bytes off as another's. So ignored signals are now blocked
+for the length of any such call that has room for control messages (`restart/shield.rs`, `ignored_signals_cut_no_local_message_short_that_names_its_sender`). That costs it a second stop.
+We had turned this down, because a signal that comes just before the stop has marked the thread as interrupted already. The answer is to send the thread back to take that first.
+If another thread sets a handler meanwhile, the next scan ends the block (`a_signal_that_gets_a_handler_during_a_receive_ends_it_and_the_mask_is_as_before`).
 
-**Still open.** With `SO_PASSCRED` or `SO_PASSPIDFD` the call stays short (`ignored_signals_cut_no_local_message_short_that_names_its_sender`, expected to fail). The kernel throws away the first part's credentials
-when it is interrupted, so carrying on could pass one sender's bytes off as another's. It also stays short if its header is in shared memory, where a store of ours could be lost.
+**What remains.** `SIGCONT` and our own pauses cannot be blocked. They end such a call early, as a stop does on Linux, and so one whose header is in shared memory, where a store of ours could be lost.
