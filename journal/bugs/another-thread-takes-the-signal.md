@@ -15,7 +15,7 @@ Looking first in `/proc` whether the signal is ignored, and which threads are aw
 
 | Source | What we do | Test, which failed in every run before |
 |---|---|---|
-| A child's end | Look at it with `WNOWAIT`, ask the parent's threads to pause, and then reap it. None is asked if the thread that made the child is asleep in `wait`, or blocks or awaits the signal | `a_childs_end_cuts_no_call_short_beside_another_thread` |
+| A child's end | Look at it with `WNOWAIT`, ask the parent's threads to pause, and then reap it. None is asked if the thread that made the child is asleep in `wait`, or awaits the signal | `a_childs_end_cuts_no_call_short_beside_another_thread` |
 | `kill` and its kin | They now trap for `SIGCHLD`, `SIGURG` and `SIGWINCH` too, and pause their targets | `ignored_signals_cut_no_write_short_beside_another_thread` |
 | A child that stops or continues | From its stop signal on, the parent is *watched*: its threads stop at the end of every call | `a_child_that_stops_and_continues_cuts_no_call_short_beside_another_thread` |
 | Any that we cannot foresee | The process is watched for 10 s after each | `an_ignored_timer_that_has_fired_before_cuts_no_call_short_beside_another_thread` |
@@ -32,6 +32,9 @@ Signals from `scancel` and `run`, and a terminal's change of size, are [announce
 | With 128 threads, and not in `wait` when the child ends | 2,270 to 2,600 | 5,890 to 6,990 |
 | `kill` with `SIGWINCH`, to a process of two threads | 82 to 93 | 490 to 520 |
 | `getppid` in a watched process | 0.2 | 120 to 140 |
+
+**A flaw in the first fix.** It paused nobody if the thread that a signal is aimed at blocked it, since Linux then queues it too. But `pthread_create` blocks all signals, for far longer under a tracer,
+and `a_signal_that_its_sender_ignores_is_gone_when_kill_returns` failed.
 
 **Not chosen.**
 

@@ -15,6 +15,8 @@ use sk_sys::ptrace::{Registers, Tracee};
 use crate::procfs;
 use crate::registers::arguments;
 
+const BROKEN: PollFlags = PollFlags::ERR.union(PollFlags::HUP);
+
 /// The arguments that may be sockets, each with the timeout that applies to it.
 #[expect(non_upper_case_globals)]
 fn places(registers: &Registers) -> &'static [(usize, Timeout)] {
@@ -66,17 +68,15 @@ pub fn is_only_report(tracee: Tracee, registers: &Registers, result: i64) -> boo
 pub fn has_error(tracee: Tracee, registers: &Registers) -> bool {
     let sockets =
         places(registers).iter().filter_map(|&(index, _)| socket(tracee, arguments(registers)[index]));
-    sockets.into_iter().any(|socket| {
-        state(&socket, PollFlags::empty()).is_some_and(|it| it.contains(PollFlags::ERR | PollFlags::HUP))
-    })
+    sockets.into_iter().any(|socket| state(&socket, PollFlags::empty()).is_some_and(|it| it.contains(BROKEN)))
 }
 
-/// Whether this is a blocking socket, and no Unix one, that is not ready for `events`.
+/// Whether this is a blocking socket, and no Unix one, that is not ready for `events`, or has broken just now.
 pub fn would_wait_for_network(tracee: Tracee, descriptor: u64, events: PollFlags) -> bool {
     socket(tracee, descriptor).is_some_and(|socket| {
         socket_domain(&socket) != Ok(AddressFamily::UNIX)
             && fcntl_getfl(&socket).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK))
-            && state(&socket, events) == Some(PollFlags::empty())
+            && state(&socket, events).is_some_and(|it| it.is_empty() || it.contains(BROKEN))
     })
 }
 

@@ -38,10 +38,19 @@ fn parent_at_risk(tracees: &Tracees, child: Tracee) -> Option<(Tracee, i32)> {
     if sets.discarded() & signals == 0 || signal == libc::SIGCHLD && sets.ignored & signals != 0 {
         return None;
     }
-    // The kernel aims the signal at the thread that made the child. Where that blocks it, Linux too wakes another.
+    // The kernel aims the signal at the thread that made the child.
     let is_alive = |it: &Tracee| tracees.find(*it).is_some_and(|it| it.process == parent && !it.is_exiting());
-    let is_safe = |creator| is_waiting_for_children(creator) || !is_open(tracees, creator, signals);
-    (!task.creator.filter(is_alive).is_some_and(is_safe)).then_some((parent, signal))
+    let is_open = |thread| is_open(tracees, thread, signals);
+    let is_safe =
+        |creator| is_awaited(creator, signals) || is_open(creator) && is_waiting_for_children(creator);
+    let is_at_risk =
+        !task.creator.filter(is_alive).is_some_and(is_safe) && tracees.threads_of(parent).any(is_open);
+    is_at_risk.then_some((parent, signal))
+}
+
+/// Whether the thread that a signal is aimed at waits for it. It then gets it, but if we paused it another might.
+pub fn is_awaited(thread: Tracee, signals: u64) -> bool {
+    procfs::awaited_signals(thread.0) & signals != 0
 }
 
 /// Such a thread is the one that the kernel wakes, and it restarts its call by itself.
@@ -63,7 +72,7 @@ pub fn is_open(tracees: &Tracees, thread: Tracee, signals: u64) -> bool {
         Some(ExitAction::InjectedCall(call)) => call.own_mask(),
         _ => Signals::of(thread.0).map_or(u64::MAX, |it| it.blocked),
     };
-    blocked & signals == 0 && procfs::awaited_signals(thread.0) & signals == 0
+    blocked & signals == 0 && !is_awaited(thread, signals)
 }
 
 /// For a thread that has stopped to take `signal`.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use libc::SIGKILL;
 use sk_sys::ptrace::{Stop, Tracee};
 
-use super::ignored_signals::is_open;
+use super::ignored_signals::{is_awaited, is_open};
 use super::killed_writes::is_write;
 use super::signals::is_meant;
 use super::tracees::{ExitAction, Reason, Tracees};
@@ -252,12 +252,16 @@ fn must_take_first(
     let Some(actions) = tracees.threads_of(process).nth(1).and_then(|it| Signals::of(it.0).ok()) else {
         return false;
     };
-    let is_open = |thread: Tracee| is_open(tracees, thread, signals);
-    if actions.fatal_at_once() & signals != 0 {
-        return receiver.map_or_else(|| tracees.threads_of(process).any(is_open), is_open);
+    let is_fatal = actions.fatal_at_once() & signals != 0;
+    if !is_fatal
+        && (!heeds_ignored
+            || actions.discarded() & signals == 0
+            || is_awaited(receiver.unwrap_or(process), signals))
+    {
+        return false;
     }
-    // Linux keeps even an ignored signal if the thread that it is aimed at blocks it.
-    heeds_ignored && actions.discarded() & signals != 0 && is_open(receiver.unwrap_or(process))
+    let is_open = |thread: Tracee| is_open(tracees, thread, signals);
+    receiver.map_or_else(|| tracees.threads_of(process).any(is_open), is_open)
 }
 
 /// On Linux too, a signal waits for a process that job control has stopped.
