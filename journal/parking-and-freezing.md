@@ -29,6 +29,7 @@ Every thread is asked to pause, and is parked when it does (`tracer/freeze.rs`).
 
 Whoever asks holds a claim, and the job thaws when that is dropped. So giving up after 2 s is no separate path, and no message can be lost that would leave a job frozen.
 Signals that were on their way are delivered before the freeze is complete. Later ones wait for the thaw, but for `SIGKILL`.
+At first the scan went on adopting a frozen job's processes, and a test saw a borrowed thread run. Now only a flush does that.
 
 **Not done.** Load control can keep a thread in a fault inside a call for longer than 2 s, and the freeze is then given up. A thread may be parked between two calls that we make for it, which a description of the job must allow for.
 

@@ -17,7 +17,7 @@ Afterwards one is let go to take the signal, and the rest wait for that (`tracer
 **A flaw in the first fix,** found by another tester: a signal for one thread paused them all if any other could have died of it, which took 3.4 ms where it had taken 85 µs. Now only its receiver is asked
 (`a_harmless_signal_for_one_thread_wakes_no_other`).
 
-**Signals from outside the job,** by `cancel`, a time limit or `run`, were left out at first, since pid 1 sends them and is not traced. It now tells the shim before it sends one, and again afterwards (`shim/announcements.rs`).
+**Signals from outside the job,** by `cancel`, a time limit or `run`, were left out at first, since pid 1 sends them and is not traced. It now tells the shim before it sends one, and again afterwards (`announcements.rs`).
 The threads stay paused in between, and then one takes the signal. Pid 1 waits only until they have been asked to pause, and for half a second at most (`no_thread_runs_on_once_its_job_is_cancelled_or_out_of_time`).
 We did not have the supervisor send them, since it does not know who is a step, and programs would see another sender. Nor do we trace pid 1, whose every child's end would then be a stop.
 

@@ -3,6 +3,7 @@
 //! The pager, the supervisor and the file client do that work. This crate takes the manager's orders, gives
 //! each job a shim to hold them, a sandbox and a pid 1, connects it to the `run` command or to a log, and says how it ended.
 
+mod announcements;
 mod attach;
 mod attempt;
 mod bounds;

@@ -38,9 +38,9 @@ pub use self::pids::PidTable;
 use self::pids::{PidAllocator, PidFiles};
 pub use self::signals::is_job_terminating;
 use self::terminal::Terminal;
+use crate::announcements::Announcer;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, ToInit};
-use crate::shim::announcements::Announcer;
 
 /// Must be called before any thread is started.
 pub fn job_init(

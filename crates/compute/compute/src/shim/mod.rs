@@ -11,7 +11,6 @@
 //!
 //! `start` and `serve` run in the shim. `process` and `link` are the monitor's side. The `zygote` forks shims.
 
-pub(crate) mod announcements;
 mod freezer;
 mod link;
 mod messages;

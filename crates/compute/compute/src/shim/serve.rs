@@ -22,9 +22,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::unix::OwnedReadHalf;
 use tokio::sync::{mpsc, watch};
 
-use super::announcements::Announcements;
 use super::freezer::{Freezer, Order};
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
+use crate::announcements::Announcements;
 use crate::bounds::sampler::Sampler;
 use crate::curve::{Curve, Mean};
 use crate::sandbox::pid_namespace_of;

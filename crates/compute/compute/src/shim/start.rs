@@ -14,9 +14,9 @@ use sk_shared_memory::SharedMemory;
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 
-use super::announcements::{self, Announcements};
 use super::messages::{Readiness, Ready};
 use super::serve::{self, Prepared};
+use crate::announcements::{self, Announcements};
 use crate::bounds::priority;
 use crate::sandbox::SHARED_MEMORY_DIR;
 use crate::{control, init};

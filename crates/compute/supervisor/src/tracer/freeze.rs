@@ -66,7 +66,7 @@ impl Freeze {
         }
     }
 
-    /// For each process that is wanted for an adoption, a frozen thread that can be borrowed for that.
+    /// For each process that is wanted for an adoption, a frozen thread that can be borrowed for that. Only a flush is worth it.
     pub fn wanted_for_adoption(&self, tracees: &Tracees) -> Vec<Tracee> {
         let due = tracees.spaces().filter(|space| self.is_complete() && adoption::is_due(space));
         due.filter_map(|space| space.users.iter().copied().find(|&it| tracees.paused_stop(it).is_some()))

@@ -160,10 +160,12 @@ impl Tracer {
                     &mut self.charges,
                     self.remote_writes.is_under_way(),
                 )?;
-                self.freeze
-                    .wanted_for_adoption(&self.tracees)
-                    .into_iter()
-                    .try_for_each(|it| self.unpark(it))?;
+                if self.scan.is_paging_all() {
+                    self.freeze
+                        .wanted_for_adoption(&self.tracees)
+                        .into_iter()
+                        .try_for_each(|it| self.unpark(it))?;
+                }
                 self.unclaimed.kill_overdue(now, self.tracees.count() > 0);
             }
         }

@@ -42,6 +42,11 @@ impl Scan {
         self.due
     }
 
+    /// Whether somebody waits for every process to be paged.
+    pub fn is_paging_all(&self) -> bool {
+        self.paging_request.is_some()
+    }
+
     pub fn no_later_than(&mut self, deadline: Instant) {
         self.due = self.due.min(deadline);
     }
