@@ -23,4 +23,4 @@ and ids have 16 digits from then on.
 
 **Not covered.** An id is given again if it was given while the storage nodes were down, and the managers then get old disks before any storage or compute node has heard of it. That job never ran, and is lost with the disks.
 Everything that is left is then as if it had never been submitted. So the id could be kept from coming again only by skipping ids after every restart of the managers, or by having each submission wait for the storage nodes.
-`an_id_that_the_storage_nodes_never_heard_of_is_not_given_again_by_managers_with_old_disks` is expected to fail.
+[Each submission now does wait](an-id-nobody-had-heard-of.md).

@@ -23,4 +23,10 @@ and marked a version as tried before it had succeeded. It also skipped unlinked 
 
 **Test.** `files_that_take_most_of_the_rack_can_be_overwritten_at_random_and_the_room_comes_back`, in which one file takes over half of the rack and one is unlinked.
 
-**Cost.** Up to 3% of the room. A write that finds room takes the same path as before.
+**Cost.** Up to 3% of the room. A write that finds room takes the same path as before. Seconds in three alternating runs, with a whole rack on four CPUs of a busy host:
+
+| | Before | After |
+|---|---|---|
+| 512M in order | 1.46, 2.57, 2.01 | 2.27, 2.00, 1.98 |
+| 1,000 synced writes of 4K | 1.57, 2.52, 2.99 | 1.85, 1.79, 1.60 |
+| 400,000 random overwrites of 4K, with room to spare | 11.0, 10.3, 10.4 | 10.6, 9.2, 10.3 |

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -42,6 +43,16 @@ pub struct Monitor {
     pub newest_heard: Mutex<Epoch>,
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,
+    pub announcements: Announcements,
+}
+
+/// What a leader needs in order to tell the storage nodes of job ids.
+#[derive(Default)]
+pub struct Announcements {
+    /// How many ids the submissions under way take.
+    pub wanted: AtomicU64,
+    /// A term, and the highest id that had been announced before it.
+    pub earlier: tokio::sync::Mutex<Option<(u64, JobId)>>,
 }
 
 impl Monitor {

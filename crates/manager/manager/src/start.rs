@@ -42,6 +42,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         vouched_after: Default::default(),
         newest_heard: Mutex::default(),
         watched: Mutex::default(),
+        announcements: Default::default(),
     });
     metrics::register(&monitor, &context.metrics);
     monitor.hear_heartbeats(&context)?;

@@ -338,21 +338,32 @@ fn a_job_does_not_run_twice_when_old_disks_lose_its_start_and_neither_an_id_nor_
     assert_eq!(rack.shell("", "cat /rack/second"), "ran\n");
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn an_id_that_the_storage_nodes_never_heard_of_is_not_given_again_by_managers_with_old_disks() {
+    let rack = Rack::up("");
+    let submit = || rack.cli("submit --parsable -- true").succeeded();
+    rack.shell("", "true");
+    STORAGE.iter().for_each(|name| rack.kill(name));
+    back_up_frozen(&rack, &MANAGERS);
+    let lost = submit();
+    MANAGERS.iter().for_each(|name| rack.kill(name));
+    MANAGERS.iter().for_each(|name| rack.restore(name));
+    rack.cli("up").succeeded();
+    assert_ne!(submit(), lost);
+}
 
-    #[test]
-    fn an_id_that_the_storage_nodes_never_heard_of_is_not_given_again_by_managers_with_old_disks() {
-        let rack = Rack::up("");
-        let submit = || rack.cli("submit --parsable -- true").succeeded();
-        rack.shell("", "true");
-        STORAGE.iter().for_each(|name| rack.kill(name));
-        back_up_frozen(&rack, &MANAGERS);
-        let lost = submit();
-        MANAGERS.iter().for_each(|name| rack.kill(name));
-        MANAGERS.iter().for_each(|name| rack.restore(name));
-        rack.cli("up").succeeded();
-        let later = submit();
-        sk_testkit::expected_to_fail(|| assert_ne!(later, lost));
+#[test]
+fn ids_stay_consecutive_beside_each_other_and_when_one_storage_node_after_another_crashes() {
+    let rack = Rack::up("");
+    let submit =
+        || rack.cli("submit --parsable -d afterany:1 -- true").succeeded().trim().parse::<u64>().unwrap();
+    let _first = start_echo(&rack);
+    let mut ids = BTreeSet::<u64>::new();
+    for node in STORAGE {
+        rack.kill(node);
+        thread::scope(|scope| ids.extend([(); 8].map(|()| scope.spawn(submit)).map(|id| id.join().unwrap())));
+        rack.start(node);
+        rack.wait_for_state(node, "up");
     }
+    assert_eq!(ids, (2..26).collect());
 }

@@ -70,6 +70,10 @@ pub enum NamesRequest {
     Silences,
     /// From a writer that has met full disks. Answered with `Done` if compaction is freeing room, and else with `NoSpace`.
     WantRoom,
+    /// From the managers' leader, before it gives out ids up to this one. Answered with `AnnouncedJob`.
+    AnnounceJob {
+        last: JobId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +150,7 @@ impl NamesRequest {
             | Self::AnswerInquiry(_)
             | Self::Silences
             | Self::WantRoom
+            | Self::AnnounceJob { .. }
             | Self::ConfirmLeader => None,
         }
     }
@@ -194,6 +199,10 @@ pub enum NamesReply {
     Inquiries(Vec<Inquiry>),
     /// How long ago a leader counted them, and for how many of its ticks each session that had missed a heartbeat was silent.
     Silences(Duration, Vec<(SessionId, u64)>),
+    /// The highest id that any manager has announced.
+    AnnouncedJob {
+        highest: JobId,
+    },
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

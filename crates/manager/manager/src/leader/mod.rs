@@ -12,6 +12,7 @@ mod draft;
 mod expectation;
 pub(crate) mod explain;
 pub(crate) mod forgetting;
+mod job_ids;
 mod rooms;
 mod schedule;
 mod stuck;
@@ -25,6 +26,7 @@ use sk_protocol::manager::Token;
 use sk_protocol::view::MemberState;
 
 use self::draft::Draft;
+pub use self::job_ids::JobIds;
 use self::schedule::Scheduler;
 use crate::state::{Change, Command, Entry, RackState, Reply};
 
@@ -33,7 +35,7 @@ const TOKENS_PER_NODE: usize = 8;
 
 #[derive(Clone, Debug)]
 pub enum Ask {
-    Submit(Submit),
+    Submit(Submit, JobIds),
     Command(Command),
 }
 
@@ -47,15 +49,27 @@ pub struct Submit {
     pub all_nodes_known: bool,
 }
 
+impl Submit {
+    /// How many ids it takes.
+    pub fn jobs(&self) -> u64 {
+        self.spec
+            .batch
+            .as_ref()
+            .and_then(|batch| batch.array.as_ref())
+            .map_or(1, |array| array.indexes.len() as u64)
+    }
+}
+
 impl From<Command> for Ask {
     fn from(command: Command) -> Self {
         Self::Command(command)
     }
 }
 
+/// For tests and models, whose log is never lost, so that any id will do.
 impl From<Submit> for Ask {
     fn from(submit: Submit) -> Self {
-        Self::Submit(submit)
+        Self::Submit(submit, JobIds::Announced { earlier: JobId(0), last: JobId(u64::MAX) })
     }
 }
 
@@ -90,7 +104,7 @@ impl Leader {
     /// `by` is the attempt from inside which the request comes.
     pub fn handle(&mut self, by: Option<AttemptId>, ask: Ask) -> Reply {
         let reply = self.draft.state().check_asker(by).and_then(|()| match ask {
-            Ask::Submit(submit) => self.submit(by, submit),
+            Ask::Submit(submit, ids) => self.submit(by, submit, ids),
             Ask::Command(command) => self.command(by, command),
         });
         self.place_pages();
@@ -122,12 +136,16 @@ impl Leader {
         reply
     }
 
-    fn submit(&mut self, by: Option<AttemptId>, submit: Submit) -> Result<Reply, String> {
+    fn submit(&mut self, by: Option<AttemptId>, submit: Submit, ids: JobIds) -> Result<Reply, String> {
         let (state, now) = (self.draft.state(), self.draft.now());
         if let Some(job) = admission::earlier_submission(&state.queue, now, submit.token, submit.age)? {
             return Ok(Reply::Submitted(job));
         }
+        let jobs = submit.jobs();
         let command = Command::Admit(admission::admit(state, submit)?);
+        if !job_ids::prepare(&mut self.draft, ids, jobs)? {
+            return Ok(Reply::NeedsIds);
+        }
         let reply = self.draft.record(Change { by, command });
         if let Reply::Submitted(job) = reply {
             stuck::fail_if_stranded(&mut self.draft, job);

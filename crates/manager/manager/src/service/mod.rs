@@ -1,6 +1,7 @@
 //! Answers requests: checks who asks, then reads the state or proposes a command.
 
 mod authorize;
+mod submit;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,7 +17,7 @@ use tokio::time::timeout_at;
 use self::authorize::authorize;
 use crate::leader::{Ask, Submit};
 use crate::monitor::Monitor;
-use crate::state::{Application, Command, Past, ROOT, RackState, Reply};
+use crate::state::{Application, Command, ROOT, RackState, Reply};
 
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
@@ -115,13 +116,9 @@ impl Monitor {
             }
             Request::Overdue { node, attempt } => command(Command::Overdue { node, attempt }, ROOT).await,
             Request::Submit { token, age, spec } => {
-                let past = self.read(|state| state.past);
-                // An old log would give an id again. But jobs are accepted while the storage nodes are down.
-                if past != Past::Settled || !self.await_vouching().await {
-                    self.propose(Command::LeapJobIds).await?;
-                }
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
-                self.command(by, Ask::Submit(Submit { token, age, spec, all_nodes_known }), uid).await
+                Ok(self
+                    .response_to(self.submit(by, Submit { token, age, spec, all_nodes_known }).await?, uid))
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
             Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
@@ -171,7 +168,12 @@ impl Monitor {
     }
 
     async fn command(&self, by: Option<AttemptId>, ask: Ask, uid: u32) -> Answer {
-        Ok(match self.propose_for(by, ask).await? {
+        Ok(self.response_to(self.propose_for(by, ask).await?, uid))
+    }
+
+    fn response_to(&self, reply: Reply, uid: u32) -> Response {
+        match reply {
+            Reply::NeedsIds => unreachable!("a submission is tried until it has ids"),
             Reply::Done => Response::Done,
             Reply::Refused(reason) => Response::Refused(reason),
             Reply::Submitted(job) | Reply::AwaitsChildren(job) => {
@@ -180,7 +182,7 @@ impl Monitor {
             Reply::Joined(node) => {
                 Response::Joined { node, view: self.read(|state| (*state.members.view).clone()) }
             }
-        })
+        }
     }
 
     /// Whether the rack's size is settled, as far as a job's needs go. While it first starts, it is not.

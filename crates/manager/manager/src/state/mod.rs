@@ -131,6 +131,10 @@ pub enum Command {
     },
     /// The oldest of the tokens with which the node has joined.
     ForgetToken(NodeName),
+    /// An earlier leader has announced the ids up to this one, and a lost part of the log may have given them out.
+    SkipJobIds {
+        last: JobId,
+    },
 }
 
 /// An entry of the log: what the leader was asked at one time, and what it decided. Nobody sees it half applied.
@@ -156,6 +160,8 @@ pub enum Reply {
     Joined(NodeId),
     Submitted(JobId),
     AwaitsChildren(JobId),
+    /// Nothing was done, since the submission needs an id that the storage nodes have not been told of.
+    NeedsIds,
     Refused(String),
 }
 
@@ -227,6 +233,7 @@ impl RackState {
             }
             Command::RaiseVersion { as_of, .. } if as_of != known.epoch => {}
             Command::RaiseVersion { version, .. } => members.raise_version(version),
+            Command::SkipJobIds { last } => queue.last_job = queue.last_job.max(last),
             Command::LeapJobIds => queue.skip_ids_before(now),
             Command::Members(changes) => members.change(changes),
             Command::FenceHolds(node) => {

@@ -26,7 +26,7 @@ use sk_protocol::manager::Token;
 use sk_protocol::placement::Filled;
 use sk_protocol::size::{ByteSize, GIB};
 
-use crate::leader::{Ask, Leader, Submit};
+use crate::leader::{Ask, JobIds, Leader, Submit};
 use crate::state::{Application, Command, MemberChange, RackState, Reply};
 
 const UID: u32 = 1000;

@@ -242,3 +242,16 @@ fn random_histories_leak_nothing_and_survive_snapshots() {
         assert_eq!(queue.load_of(name("compute-0")), (0, 0));
     }
 }
+
+#[test]
+fn a_job_gets_an_id_that_was_announced_by_its_own_leader_or_else_the_clocks_or_none() {
+    let mut rack = Rack::new(1, &[8, 8, 8]);
+    rack.now = Timestamp(1_000_000);
+    let mut submit = |token, ids| rack.apply(Ask::Submit(submission(token, 0), ids));
+    let announced = |earlier, last| JobIds::Announced { earlier: JobId(earlier), last: JobId(last) };
+    assert_eq!(submit(1, announced(7, 7)), Reply::NeedsIds);
+    assert_eq!(submit(1, announced(7, 8)), Reply::Submitted(JobId(8)));
+    assert_eq!(submit(2, JobIds::FromClock), Reply::Submitted(JobId(1_000_000_001)));
+    assert_eq!(submit(3, announced(1 << 60, u64::MAX)), Reply::Submitted(JobId((1 << 60) + 1)));
+    assert!(matches!(submit(4, JobIds::FromClock), Reply::Refused(_)));
+}

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
 use sk_protocol::codec;
-use sk_protocol::ids::{GroupId, LogMark, NodeId};
+use sk_protocol::ids::{GroupId, JobId, LogMark, NodeId};
 use sk_protocol::storage::{
     Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, HighWater, Identity,
     InodeId, Introduction, LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId,
@@ -53,6 +53,8 @@ pub struct Names {
     /// Each group of managers that the rack has had, and how far its log has come.
     managers: BTreeMap<GroupId, LogMark>,
     high_water: HighWater,
+    /// The managers may have given out ids up to this one. Unlike `high_water`, it is no proof that they have.
+    announced_job: JobId,
 }
 
 /// An entry of the log, and so a stored type. What a command does, its limits included, must never change: replicas of
@@ -104,6 +106,9 @@ pub enum Command {
     /// Chunk stores have these inline chunks now.
     Checkpoint(Vec<NewChunk>),
     Introduce(Introduction),
+    AnnounceJob {
+        last: JobId,
+    },
 }
 
 impl StateMachine for Names {
@@ -123,6 +128,10 @@ impl StateMachine for Names {
                 let (mark, had_others) = (*kept, self.managers.len() > 1);
                 self.high_water = self.high_water.join(said.high_water);
                 return Ok(NamesReply::Introduced { had_others, high_water: self.high_water, mark });
+            }
+            Command::AnnounceJob { last } => {
+                self.announced_job = self.announced_job.max(last);
+                return Ok(NamesReply::AnnouncedJob { highest: self.announced_job });
             }
             Command::Fence(node, now) => self.fence(node, now),
             Command::Change(id, change, user, now) => {
@@ -193,6 +202,7 @@ impl From<Names> for stored::Snapshot {
             catalog: names.catalog.into(),
             managers: names.managers,
             high_water: names.high_water,
+            announced_job: names.announced_job,
         }
     }
 }
@@ -209,6 +219,7 @@ impl From<stored::Snapshot> for Names {
             catalog: stored.catalog.into(),
             managers: stored.managers,
             high_water: stored.high_water,
+            announced_job: stored.announced_job,
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sk_file_tree::StoredTree;
-use sk_protocol::ids::{AttemptId, GroupId, Incarnation, LogMark, NodeName};
+use sk_protocol::ids::{AttemptId, GroupId, Incarnation, JobId, LogMark, NodeName};
 use sk_protocol::storage::{
     Blocks, ChunkId, Disk, DiskMap, FileTime, HighWater, InodeId, LeaseMode, Life, Lock, SessionHolder,
     SessionId,
@@ -27,6 +27,8 @@ pub struct Snapshot {
     pub catalog: Catalog,
     pub managers: BTreeMap<GroupId, LogMark>,
     pub high_water: HighWater,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub announced_job: JobId,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -62,7 +62,10 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
         (Peer::Admin, _) | (Peer::Node(_), NamesRequest::ConfirmLeader) => true,
         (
             Peer::Node(node),
-            NamesRequest::Fence(_) | NamesRequest::Introduce(..) | NamesRequest::AwaitCopies,
+            NamesRequest::Fence(_)
+            | NamesRequest::Introduce(..)
+            | NamesRequest::AnnounceJob { .. }
+            | NamesRequest::AwaitCopies,
         ) => node.role == Role::Manager,
         (Peer::Node(node), NamesRequest::OpenSession { holder, .. }) => {
             node.role == Role::Compute && matches!(holder, SessionHolder::Node(id) if id.name == *node)
@@ -93,6 +96,7 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
         NamesRequest::ReserveInodes => Command::ReserveInodes,
         NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
         NamesRequest::Introduce(introduction) => Command::Introduce(introduction),
+        NamesRequest::AnnounceJob { last } => Command::AnnounceJob { last },
         NamesRequest::Fence(node) => Command::Fence(node, now),
         NamesRequest::Query(session, query) => {
             return replica.group.read(|names| names.query(session, query)).await;
