@@ -27,6 +27,7 @@ use crate::resizer::Resizer;
 use crate::revalidator::Revalidator;
 use crate::scratch::ScratchFolders;
 use crate::truncations::Truncations;
+use crate::watcher::Watcher;
 use crate::writer::Writer;
 
 pub struct Client {
@@ -98,6 +99,7 @@ impl Client {
             namespace.clone(),
             locks.clone(),
             truncations.clone(),
+            Watcher::start(session.clone(), revalidator.clone()),
         ));
         let databases = Databases::new(
             session.clone(),

@@ -8,11 +8,11 @@ use std::time::Duration;
 use fuser::OpenAccMode;
 use parking_lot::{Mutex, RwLock};
 use sk_fuse::ReadPattern;
-use sk_protocol::storage::{Lock, LockFamily, LockMode};
+use sk_protocol::storage::{FileKind, Lock, LockFamily, LockMode};
 use sk_storage_client::Hold;
 use tokio::sync::watch;
 
-use crate::inode::{Inode, Sharing};
+use crate::inode::{Inode, Sharing, State};
 use crate::jobs::JobRecord;
 
 /// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
@@ -98,6 +98,13 @@ impl OpenFile {
     /// It may show a file without writes that were lost, as another node would.
     pub fn is_onlooker(&self) -> bool {
         self.access == OpenAccMode::O_RDONLY && self.inode.is_shared()
+    }
+
+    /// Whether it must be [shown](crate::watcher) other machines' writes.
+    pub fn is_watched(&self, state: &State) -> bool {
+        self.access != OpenAccMode::O_WRONLY
+            && self.inode.is_shared()
+            && state.attributes.kind == FileKind::Regular
     }
 
     pub fn is_mappable(&self) -> bool {

@@ -1,9 +1,9 @@
 //! The rack's files as a FUSE file system, for compute nodes and login machines.
 //!
 //! Every step of a path asks the storage monitors, unless a lease keeps the answer true. Data is cached only by
-//! the kernel, is checked against the file's version at each open and lock, and is kept within a bound. Writes
-//! gather in buffers, and go out as chunks in the background. `fsync` waits until they are committed, and so does
-//! `close`, though the commit of a delegated file is saved later.
+//! the kernel, is checked against the file's version at each open and lock and when another machine has written it, and is
+//! kept within a bound. Writes gather in buffers, and go out as chunks in the background. `fsync` waits until they are
+//! committed, and so does `close`, though the commit of a delegated file is saved later.
 //! `docs/internals/file-client.md` has the whole picture.
 
 mod absent_names;
@@ -42,6 +42,7 @@ mod revalidator;
 mod scratch;
 mod system_calls;
 mod truncations;
+mod watcher;
 mod writer;
 
 use std::collections::BTreeMap;

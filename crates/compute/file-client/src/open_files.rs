@@ -26,6 +26,7 @@ use crate::namespace::Namespace;
 use crate::release_barrier::ReleaseBarrier;
 use crate::revalidator::{Answer, Revalidator};
 use crate::truncations::Truncations;
+use crate::watcher::Watcher;
 
 /// For a request that must not depend on another thread's `write`, or may itself hold the lock that shows its end.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,6 +44,7 @@ pub struct OpenFiles {
     namespace: Arc<Namespace>,
     locks: Arc<Locks>,
     truncations: Arc<Truncations>,
+    watcher: Arc<Watcher>,
     handles: Handles<OpenFile>,
     pub release_barrier: ReleaseBarrier,
     runtime: Handle,
@@ -60,6 +62,7 @@ impl OpenFiles {
         namespace: Arc<Namespace>,
         locks: Arc<Locks>,
         truncations: Arc<Truncations>,
+        watcher: Arc<Watcher>,
     ) -> Self {
         Self {
             session,
@@ -71,6 +74,7 @@ impl OpenFiles {
             namespace,
             locks,
             truncations,
+            watcher,
             handles: Handles::default(),
             release_barrier: ReleaseBarrier::default(),
             runtime: Handle::current(),
@@ -137,7 +141,7 @@ impl OpenFiles {
         }
         self.truncations.guard(&file.inode).await.inspect_err(|_| {
             self.handles.remove(file.id);
-            Self::end_handle(file);
+            self.end_handle(file);
         })
     }
 
@@ -156,6 +160,9 @@ impl OpenFiles {
         let mut state = file.inode.state.lock();
         state.open_handles += 1;
         state.reading_handles += usize::from(access != OpenAccMode::O_WRONLY);
+        if file.is_watched(&state) && state.reading_handles == 1 {
+            self.watcher.watch(&file.inode);
+        }
         state.writing_handles += usize::from(access != OpenAccMode::O_RDONLY);
         if file.is_mappable() {
             if std::mem::take(&mut state.lacks_twins) {
@@ -327,7 +334,7 @@ impl OpenFiles {
         drop(state);
         if !must_publish && !must_unlock {
             self.handles.remove(id);
-            return Self::end_handle(&file);
+            return self.end_handle(&file);
         }
         // In this order, so that a request for a lock always finds one or the other to wait for.
         file.inode.releases.send_modify(|count| *count += 1);
@@ -339,7 +346,7 @@ impl OpenFiles {
             if let Err(error) = files.locks.unlock_where(&file, |held| held.handle == id).await {
                 tracing::debug!(%error, "the locks went with the file or the session");
             }
-            Self::end_handle(&file);
+            files.end_handle(&file);
             file.inode.releases.send_modify(|count| *count -= 1);
             if must_publish {
                 // Locks and other jobs' ends do not wait for this. It fails only if the file or the session is gone.
@@ -349,10 +356,13 @@ impl OpenFiles {
         });
     }
 
-    fn end_handle(file: &OpenFile) {
+    fn end_handle(&self, file: &OpenFile) {
         let mut state = file.inode.state.lock();
         state.open_handles -= 1;
         state.reading_handles -= usize::from(file.access != OpenAccMode::O_WRONLY);
+        if file.is_watched(&state) && state.reading_handles == 0 {
+            self.watcher.unwatch(file.inode.id);
+        }
         state.appending_handles -= usize::from(file.has_appended());
         state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
         state.mappable_handles -= usize::from(file.is_mappable());

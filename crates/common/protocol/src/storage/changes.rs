@@ -119,6 +119,15 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether it may change a file's bytes or size.
+    pub fn writes_data(&self) -> bool {
+        match self {
+            Self::Commit(_) | Self::Punch { .. } | Self::Extend { .. } => true,
+            Self::SetAttributes { changes, .. } => changes.size.is_some(),
+            _ => false,
+        }
+    }
+
     /// The directory that gains or loses a name, unless it is a rename, which may have two.
     pub fn directory(&self) -> Option<InodeId> {
         match self {

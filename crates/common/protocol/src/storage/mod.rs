@@ -13,6 +13,7 @@
 mod changes;
 mod chunks;
 mod error;
+mod feed;
 mod files;
 mod leases;
 mod locks;
@@ -25,6 +26,7 @@ mod sessions;
 pub use changes::*;
 pub use chunks::*;
 pub use error::*;
+pub use feed::*;
 pub use files::*;
 pub use leases::*;
 pub use locks::*;

@@ -74,6 +74,11 @@ pub enum NamesRequest {
     AnnounceJob {
         last: JobId,
     },
+    /// Answered at once, with `FeedNews`.
+    PollFeed {
+        session: SessionId,
+        poll: FeedPoll,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +156,7 @@ impl NamesRequest {
             | Self::Silences
             | Self::WantRoom
             | Self::AnnounceJob { .. }
+            | Self::PollFeed { .. }
             | Self::ConfirmLeader => None,
         }
     }
@@ -203,6 +209,7 @@ pub enum NamesReply {
     AnnouncedJob {
         highest: JobId,
     },
+    FeedNews(FeedNews),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

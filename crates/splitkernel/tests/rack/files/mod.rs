@@ -22,6 +22,7 @@ mod streams;
 mod suites;
 mod tools;
 mod truncations;
+mod watching;
 
 use std::path::PathBuf;
 use std::process::Command;

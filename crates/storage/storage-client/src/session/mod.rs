@@ -14,8 +14,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, ChunkKind, Commit, CommitMode, Extent,
-    FileError, FileTime, INLINE_BYTES_MAX, Identity, InodeId, Inquiry, LEASE_TERM, Layout, Listing, Lock,
-    Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space, Step,
+    FeedNews, FeedPoll, FileError, FileTime, INLINE_BYTES_MAX, Identity, InodeId, Inquiry, LEASE_TERM,
+    Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space,
+    Step,
 };
 use tokio::sync::{Semaphore, watch};
 
@@ -310,6 +311,11 @@ impl Session {
 
     pub async fn space(&self) -> Result<Space, FileError> {
         expect_reply!(self.query(Query::Space).await?, NamesReply::Space(space) => space)
+    }
+
+    /// Asks which files other sessions have written. It recalls no lease, so it tells only of steps that are saved.
+    pub async fn poll_feed(&self, poll: FeedPoll) -> Result<FeedNews, FileError> {
+        expect_reply!(self.ask(NamesRequest::PollFeed { session: self.0.id, poll }).await?, NamesReply::FeedNews(news) => news)
     }
 
     /// Finds a lock that is in the way of this one.

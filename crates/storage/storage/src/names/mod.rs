@@ -4,6 +4,7 @@
 mod catalog;
 mod contents;
 mod copysets;
+mod feed;
 mod inline;
 mod lease_updates;
 mod leases;
@@ -30,6 +31,7 @@ use sk_protocol::storage::{
 };
 
 pub use self::catalog::Catalog;
+use self::feed::Feed;
 use self::leases::Leases;
 pub use self::locks::Locks;
 use self::sessions::Sessions;
@@ -55,6 +57,7 @@ pub struct Names {
     high_water: HighWater,
     /// The managers may have given out ids up to this one. Unlike `high_water`, it is no proof that they have.
     announced_job: JobId,
+    feed: Feed,
 }
 
 /// An entry of the log, and so a stored type. What a command does, its limits included, must never change: replicas of
@@ -220,6 +223,7 @@ impl From<stored::Snapshot> for Names {
             managers: stored.managers,
             high_water: stored.high_water,
             announced_job: stored.announced_job,
+            feed: Feed::default(),
         }
     }
 }
@@ -293,6 +297,7 @@ impl Names {
 
     /// A change that fails leaves everything as it was.
     fn change(&mut self, session: SessionId, Step { change, number, at: now }: Step) -> Outcome {
+        let is_write = change.writes_data();
         let inode = match change {
             Change::Create { .. }
             | Change::Link { .. }
@@ -326,6 +331,10 @@ impl Names {
                 self.tree.change(change, None, now)?
             }
         };
-        Ok(self.tree.inode(inode)?.attributes)
+        let attributes = self.tree.inode(inode)?.attributes;
+        if is_write {
+            self.feed.record(session, inode, attributes.version);
+        }
+        Ok(attributes)
     }
 }

@@ -101,6 +101,9 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
         NamesRequest::Query(session, query) => {
             return replica.group.read(|names| names.query(session, query)).await;
         }
+        NamesRequest::PollFeed { session, poll } => {
+            return replica.group.read(|names| names.poll_feed(session, poll)).await;
+        }
         NamesRequest::FirstAllowed(node) => {
             return replica.group.read(|names| Ok(NamesReply::Incarnation(names.first_allowed(node)))).await;
         }

@@ -1,0 +1,102 @@
+//! A file that stays open shows other machines' writes, although its reader makes no call that reaches the file client.
+
+use sk_testkit::Rack;
+
+use super::{Puppet, names_requests};
+
+/// `shows(look, value)` says whether `look()` gives `value` within a second, or within another limit.
+const SHOWS: &str = "import time
+def shows(look, value, time_limit=1):
+    end = time.monotonic() + time_limit
+    while (is_early := time.monotonic() < end) and look() != value:
+        time.sleep(0.01)
+    return is_early or look() == value";
+
+fn reader(mut puppet: Puppet) -> Puppet {
+    puppet.run(&format!("exec({SHOWS:?})"));
+    puppet
+}
+
+fn on_login_machine(rack: &Rack) -> Puppet {
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?})", rack.files()));
+    user
+}
+
+#[test]
+fn every_open_descriptor_and_mapping_shows_another_machines_write_within_a_second() {
+    let (rack, job, mut writer) = Puppet::pair();
+    let mut readers = [reader(job), reader(on_login_machine(&rack))];
+    let looks = [
+        ("O_RDONLY", "m = None", "pread(f, 3, 0)"),
+        ("O_RDWR", "m = None", "pread(f, 3, 0)"),
+        ("O_RDONLY", "m = mmap.mmap(f, 0, mmap.MAP_SHARED, mmap.PROT_READ)", "m[:3]"),
+        ("O_RDONLY", "m = mmap.mmap(f, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)", "m[:3]"),
+    ];
+    let writes = [
+        ("write(w, b'one'); fsync(w)", "b'one'"),
+        ("write(w, b'two'); close(w)", "b'two'"),
+        ("c.CDLL(None).fallocate(w, 3, c.c_long(0), c.c_long(2))", r"b'\0\0o'"),
+        ("ftruncate(w, 0); ftruncate(w, 20000)", "bytes(3)"),
+    ];
+    for (name, (access, mapping, look)) in looks.into_iter().enumerate() {
+        writer.run(&format!("import ctypes as c; Path('{name}').write_bytes(b'old' + bytes(20000))"));
+        for reader in &mut readers {
+            assert_eq!(reader.ask(&format!("f = open('{name}', {access}); {mapping}; {look}")), "b'old'");
+        }
+        for (write, bytes) in writes {
+            writer.run(&format!("w = open('{name}', O_WRONLY); {write}"));
+            readers.iter_mut().for_each(|reader| reader.begin(&format!("shows(lambda: {look}, {bytes})")));
+            assert_eq!(readers.each_mut().map(Puppet::outcome), ["True"; 2], "{access}, {mapping}: {write}");
+        }
+    }
+}
+
+#[test]
+fn an_open_file_shows_a_write_that_was_closed_under_a_delegation() {
+    let (_rack, job, mut writer) = Puppet::pair();
+    let mut reader = reader(job);
+    writer.run("mkdir('folder'); Path('folder/file').write_bytes(b'old' + bytes(20000))");
+    reader.run("f = open('folder/file', O_RDONLY); pread(f, 3, 0)");
+    // The recall that this `open` has caused keeps the file from being delegated for two seconds.
+    writer.run("import time; time.sleep(3); [Path(f'folder/{n}').touch() for n in range(10)]");
+    writer.run("w = open('folder/file', O_WRONLY); write(w, b'new'); close(w)");
+    assert_eq!(reader.ask("shows(lambda: pread(f, 3, 0), b'new')"), "True");
+}
+
+/// There are more than one request can name.
+const OPEN_MANY: &str = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (6000, 6000)); \
+    files = [open(str(n), O_RDONLY) for n in range(5000)]; [pread(f, 3, 0) for f in files[::50]]";
+const MAKE_MANY: &str =
+    "[(f := open(str(n), O_CREAT | O_WRONLY), ftruncate(f, 9999), close(f)) for n in range(5000)]";
+const WRITE_SOME: &str =
+    "[(f := open(str(n), O_WRONLY), write(f, b'new'), close(f)) for n in range(0, 5000, 50)]";
+const LOOK_AT_SOME: &str = "lambda: {pread(f, 3, 0) for f in files[::50]}";
+
+#[test]
+fn thousands_of_open_files_cost_no_questions_until_they_are_written() {
+    let (rack, job, mut writer) = Puppet::pair();
+    let mut reader = reader(job);
+    writer.run(MAKE_MANY);
+    reader.run(OPEN_MANY);
+    let before = names_requests(&rack);
+    reader.run("time.sleep(2)");
+    let requests = names_requests(&rack) - before;
+    assert!(requests < 100, "{requests}");
+    writer.run(WRITE_SOME);
+    assert_eq!(reader.ask(&format!("shows({LOOK_AT_SOME}, {{b'new'}})")), "True");
+}
+
+#[test]
+fn open_files_show_the_writes_that_their_machine_missed_while_the_names_leader_changed() {
+    let rack = Rack::up("");
+    let (mut writer, mut reader) = (Puppet::on(&rack, "compute-0"), reader(on_login_machine(&rack)));
+    writer.run(MAKE_MANY);
+    reader.run(&format!("{OPEN_MANY}; time.sleep(1)"));
+    rack.freeze("mount");
+    writer.run(&format!("{WRITE_SOME}; sync()"));
+    rack.kill(&crate::storage::names_leader(&rack));
+    writer.run("sync()");
+    rack.resume("mount");
+    assert_eq!(reader.ask(&format!("shows({LOOK_AT_SOME}, {{b'new'}}, 10)")), "True");
+}
