@@ -35,12 +35,17 @@ fn compare(first: u32, second: u32, kind: libc::c_long) -> Option<Ordering> {
 
 /// How much of a file is in the kernel's page cache. See cachestat(2).
 pub fn cached_bytes(file: impl AsFd) -> io::Result<u64> {
+    cached_bytes_within(file, &(0..i64::MAX as u64))
+}
+
+/// The same for the pages of a range of bytes, which must not be empty.
+pub fn cached_bytes_within(file: impl AsFd, bytes: &std::ops::Range<u64>) -> io::Result<u64> {
     const SYS_CACHESTAT: libc::c_long = 451;
-    let whole_file = [0u64; 2];
+    let range = [bytes.start, bytes.end - bytes.start];
     let mut counts = [0u64; 5];
     let descriptor = file.as_fd().as_raw_fd();
     // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`, and outlive the call.
-    match unsafe { libc::syscall(SYS_CACHESTAT, descriptor, &raw const whole_file, &raw mut counts, 0) } {
+    match unsafe { libc::syscall(SYS_CACHESTAT, descriptor, &raw const range, &raw mut counts, 0) } {
         0 => Ok(counts[0] * PAGE_BYTES as u64),
         _ => Err(io::Error::last_os_error()),
     }

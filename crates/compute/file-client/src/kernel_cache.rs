@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::task::JoinHandle;
 
 use crate::gate::{Gate, STALL_TIME};
 use crate::inode::{HeldLock, Inode, Inodes, Sharing, State};
+use crate::mapped_pages::MappedPages;
 use crate::prober::Prober;
 
 /// Set in the page cache's ledger on the entries that stand for a file's twins.
@@ -35,6 +37,8 @@ pub struct KernelCache {
     session: Session,
     inodes: Arc<Inodes>,
     pages: Arc<PageCache>,
+    /// Set if mapped pages are to be spared.
+    mapped_pages: Arc<OnceLock<Arc<MappedPages>>>,
     notifiers: Arc<Notifiers>,
     prober: Arc<Prober>,
     gate: Arc<Gate>,
@@ -59,35 +63,61 @@ async fn drop_between_writes(
     _ = notifiers.begin_drop(&inode, range).await;
 }
 
+/// On the evictor's thread, for which everybody waits.
+fn evict(
+    gate: &Arc<Gate>,
+    notifiers: &Arc<Notifiers>,
+    runtime: &Handle,
+    inode: &Arc<Inode>,
+    range: Range<u64>,
+) {
+    if inode.state.lock().attributes.kind == FileKind::Directory {
+        // A listing's page is locked while it is copied to a job, which may be stalled.
+        let (notifiers, inode) = (notifiers.clone(), inode.clone());
+        runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range));
+    } else if let Some(_pass) = Gate::try_pass(inode, &range) {
+        notifiers.drop_pages(inode, range);
+    } else {
+        // A `write` may stall too. Its file's pages then leave later, and reads of it are slowed meanwhile.
+        let timeout = if Gate::is_stalled(inode) { Duration::ZERO } else { STALL_TIME };
+        let dropping =
+            runtime.spawn(drop_between_writes(gate.clone(), notifiers.clone(), inode.clone(), range));
+        let (tell, dropped) = std::sync::mpsc::channel();
+        runtime.spawn(async move { tell.send(dropping.await.is_ok()) });
+        _ = dropped.recv_timeout(timeout);
+    }
+}
+
 impl KernelCache {
     pub fn start(session: Session, inodes: Arc<Inodes>, limits: PageCacheLimits) -> io::Result<Self> {
         let (notifiers, runtime) = (Arc::new(Notifiers::default()), Handle::current());
         let prober = Arc::new(Prober::default());
         let gate = Arc::new(Gate::new(prober.clone()));
+        let mapped_pages = Arc::new(OnceLock::<Arc<MappedPages>>::new());
         let evict = {
-            let (inodes, notifiers, gate, runtime) =
-                (inodes.clone(), notifiers.clone(), gate.clone(), runtime.clone());
+            let (inodes, notifiers, gate, mapped_pages, runtime) =
+                (inodes.clone(), notifiers.clone(), gate.clone(), mapped_pages.clone(), runtime.clone());
             move |key: u64, range| {
                 let Ok(inode) = inodes.get(InodeId(key & !TWIN_BIT)) else { return };
-                if inode.state.lock().attributes.kind == FileKind::Directory {
-                    // A listing's page is locked while it is copied to a job, which may be stalled. Everybody waits for us.
-                    let notifiers = notifiers.clone();
-                    runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range));
-                } else if let Some(_pass) = Gate::try_pass(&inode, &range) {
-                    notifiers.drop_pages(&inode, range);
-                } else {
-                    // A `write` may stall too. Its file's pages then leave later, and reads of it are slowed meanwhile.
-                    let timeout = if Gate::is_stalled(&inode) { Duration::ZERO } else { STALL_TIME };
-                    let dropping =
-                        runtime.spawn(drop_between_writes(gate.clone(), notifiers.clone(), inode, range));
-                    let (tell, dropped) = std::sync::mpsc::channel();
-                    runtime.spawn(async move { tell.send(dropping.await.is_ok()) });
-                    _ = dropped.recv_timeout(timeout);
+                match mapped_pages.get().filter(|_| inode.state.lock().mappable_handles > 0) {
+                    Some(mapped_pages) => mapped_pages.evict(inode.id, range),
+                    None => evict(&gate, &notifiers, &runtime, &inode, range),
                 }
             }
         };
         let pages = Arc::new(PageCache::start(limits, evict)?);
-        Ok(Self { session, inodes, pages, notifiers, prober, gate, runtime })
+        Ok(Self { session, inodes, pages, mapped_pages, notifiers, prober, gate, runtime })
+    }
+
+    /// For a mount whose programs can read with `O_DIRECT`: see [`MappedPages`].
+    pub fn spare_mapped_pages(&self) {
+        let _runtime = self.runtime.enter();
+        self.mapped_pages.get_or_init(|| MappedPages::start(self.inodes.clone(), self.prober.clone()));
+    }
+
+    /// Whether a drop of the file's pages could lose a direct read.
+    pub fn may_have_pinned_pages(&self, inode: &Inode) -> bool {
+        self.mapped_pages.get().is_some() && inode.state.lock().mappable_handles > 0
     }
 
     pub fn attach(&self, is_scratch: bool, notifier: Notifier) -> io::Result<()> {
@@ -142,6 +172,23 @@ impl KernelCache {
         let (gate, notifiers) = (self.gate.clone(), self.notifiers.clone());
         sk_colocation::unpin();
         _ = self.runtime.spawn(drop_between_writes(gate, notifiers, inode.clone(), WHOLE_FILE)).await;
+    }
+
+    /// Returns once the kernel has sent us all that has been stored to the file's mappings.
+    pub async fn collect_stores(&self, inode: &Arc<Inode>) {
+        match self.mapped_pages.get() {
+            Some(_) => self.write_back(inode).await,
+            None => self.drop_all_pages(inode).await,
+        }
+    }
+
+    /// The same, in large requests and leaving the pages in the cache. It takes longer to begin than a drop.
+    pub async fn write_back(&self, inode: &Arc<Inode>) {
+        sk_colocation::unpin();
+        if self.prober.with_file(inode.id, |file| sk_sys::write_back::complete(file.as_fd())).await.is_none()
+        {
+            self.drop_all_pages(inode).await;
+        }
     }
 
     /// Has a touch take the inode's lock, and wait. Gives nothing if no touch can be made.

@@ -26,6 +26,7 @@ mod kernel;
 mod kernel_cache;
 mod leases;
 mod locks;
+mod mapped_pages;
 mod mappings;
 mod moved_folders;
 mod namespace;

@@ -220,8 +220,7 @@ impl Locks {
                 && state.lock_owners.iter().any(|held| held.owns(lock) && may_store(held))
         };
         if may_have_dirty_mappings {
-            // FUSE has no other way to ask the kernel for its dirty pages.
-            self.kernel_cache.drop_all_pages(inode).await;
+            self.kernel_cache.collect_stores(inode).await;
         }
         // A lock file stands for others, which may stay open.
         let is_held = inode.state.lock().lock_owners.iter().any(|held| held.owns(lock));

@@ -19,7 +19,6 @@ use crate::inode::{Inode, MappingClaim};
 use crate::pace::Paces;
 use crate::revalidator::Revalidator;
 
-const OWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node gives a file up a moment after its last close.
 pub const HANDOVER_TIME: Duration = Duration::from_secs(3);
 
@@ -150,12 +149,7 @@ impl Mappings {
             version = inode.learn(self.session.attributes(inode.id).await?, asked_at).version;
         }
         if version > freed {
-            // It may be that of a commit of our own, whose answer is still on its way.
-            let (sealed, mut settled) =
-                (inode.state.lock().pending.sealed_count, inode.settled_batches.subscribe());
-            let is_outdated = inode.state.lock().has_outdated_pages();
-            let is_known = |&count: &u64| count >= sealed || !is_outdated;
-            _ = tokio::time::timeout(OWN_COMMIT_TIMEOUT, settled.wait_for(is_known)).await;
+            inode.outwait_own_commits().await;
             self.revalidator.refresh_pages(inode).await;
             // A claim may have yet to lock these.
             let _claim = inode.mapping_claim.lock().await;

@@ -284,8 +284,7 @@ impl OpenFiles {
             (state.losses.count, state.mappable_handles > 0)
         };
         if may_have_dirty_pages {
-            // FUSE has no other way to ask the kernel for them.
-            self.kernel_cache.drop_all_pages(&inode).await;
+            self.kernel_cache.collect_stores(&inode).await;
         }
         self.committer.commit_all(&inode).await;
         inode.state.lock().losses.since(losses)?;
@@ -385,18 +384,18 @@ impl OpenFiles {
         }
     }
 
-    /// Has the kernel send what the job has stored to its mappings of files. FUSE has no other way to ask.
+    /// Has the kernel send what the job has stored to its mappings of files.
     pub async fn collect_stores_of(&self, job: &JobRecord) {
         let files: Vec<_> = job.mappable_files.lock().iter().copied().collect();
         for inode in files.into_iter().filter_map(|id| self.inodes.get(id).ok()) {
-            _ = tokio::time::timeout(WRITE_TIMEOUT, self.kernel_cache.drop_all_pages(&inode)).await;
+            _ = tokio::time::timeout(WRITE_TIMEOUT, self.kernel_cache.collect_stores(&inode)).await;
         }
     }
 
     /// The kernel holds the lock of a file that it renames.
     async fn collect_stores_for_rename(&self, inode: &Arc<Inode>) {
         let _locked = Gate::note_locked(inode);
-        self.kernel_cache.drop_all_pages(inode).await;
+        self.kernel_cache.collect_stores(inode).await;
     }
 
     /// A file that is still open or mapped must not replace a good one and then lose its writes.

@@ -128,6 +128,15 @@ impl Prober {
         probe
     }
 
+    /// Calls `work` with the file open for reading. Gives nothing if either fails.
+    pub async fn with_file<T: Send + 'static>(
+        &self,
+        inode: InodeId,
+        work: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        self.on_own_thread(move |root| work(&open_fuse_inode(root.as_fd(), inode.0)?.into())).await.ok()
+    }
+
     /// Has the kernel send us a `setattr`, with the inode's lock held. Says whether it has taken our answer.
     pub async fn touch(&self, inode: InodeId) -> bool {
         let number = self.number_of(inode);

@@ -187,8 +187,7 @@ impl Reader {
             state.mappable_handles > 0 || (!inode.is_shared() && state.writing_handles > 0)
         };
         if may_have_dirty_pages {
-            // FUSE has no other way to ask the kernel for them.
-            self.kernel_cache.drop_all_pages(inode).await;
+            self.kernel_cache.collect_stores(inode).await;
         }
         // What was lost must not pass for a hole.
         if self.committer.sync(file).await.is_err() && !file.is_onlooker() {

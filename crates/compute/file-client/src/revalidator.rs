@@ -284,6 +284,9 @@ impl Revalidator {
     /// Gives attributes whose size is safe for the kernel to take: it has no page of an older version.
     async fn drop_outdated_pages(&self, inode: &Arc<Inode>) -> Attributes {
         let _turn = inode.revalidating.lock().await;
+        if self.kernel_cache.may_have_pinned_pages(inode) && inode.state.lock().may_await_own_commit() {
+            inode.outwait_own_commits().await;
+        }
         let has_shrunk = {
             let state = inode.state.lock();
             state.size() < state.kernel_size

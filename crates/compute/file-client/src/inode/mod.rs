@@ -14,7 +14,7 @@ mod twins;
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use sk_fuse::Owner;
@@ -33,6 +33,9 @@ use self::losses::Losses;
 pub use self::pending::{Pending, Sealed};
 pub use self::table::Inodes;
 use self::twins::Twins;
+
+/// A commit can be waiting for another node, which may be waiting for us.
+const OWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sharing {
@@ -235,6 +238,15 @@ impl Inode {
         state.visible_attributes()
     }
 
+    /// Pages can seem outdated by a commit of our own, whose answer is still on its way. This waits for that answer.
+    pub async fn outwait_own_commits(&self) {
+        let (sealed, mut settled) =
+            (self.state.lock().pending.sealed_count, self.settled_batches.subscribe());
+        let is_outdated = self.state.lock().has_outdated_pages();
+        let is_known = |&count: &u64| count >= sealed || !is_outdated;
+        _ = tokio::time::timeout(OWN_COMMIT_TIMEOUT, settled.wait_for(is_known)).await;
+    }
+
     pub async fn await_releases(&self) {
         _ = self.releases.subscribe().wait_for(|&count| count == 0).await;
     }
@@ -243,7 +255,7 @@ impl Inode {
 impl State {
     /// If nobody else's change came between, the kernel's pages are still current.
     pub fn learn_own_commit(&mut self, attributes: Attributes, asked_at: Instant) {
-        if self.cached_version.map(|cached| DataVersion(cached.0 + 1)) == Some(attributes.version) {
+        if self.lacks_only(attributes.version) {
             self.cached_version = Some(attributes.version);
         }
         self.learn(attributes, asked_at);
@@ -268,6 +280,15 @@ impl State {
 
     pub fn has_outdated_pages(&self) -> bool {
         self.attributes.kind == FileKind::Regular && self.cached_version != Some(self.attributes.version)
+    }
+
+    /// Whether the one version that the pages lack may come from a commit of ours that is under way, and waits for nobody.
+    pub fn may_await_own_commit(&self) -> bool {
+        self.lacks_only(self.attributes.version) && !self.pending.has_appends()
+    }
+
+    fn lacks_only(&self, version: DataVersion) -> bool {
+        self.cached_version.map(|cached| DataVersion(cached.0 + 1)) == Some(version)
     }
 
     /// Those who run a version that another node has overwritten. They share the kernel's pages with all who have the file

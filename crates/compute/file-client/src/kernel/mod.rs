@@ -41,6 +41,8 @@ const BACKGROUND_REQUESTS_MAX: u16 = 32;
 const COHERENT_DIRECT_WRITES: Version = Version(7, 46);
 /// From this one on, it passes `sync` on to a mount of a block device.
 const SYNC_OF_BLOCK_DEVICES: Version = Version(7, 45);
+/// From this one on, which is Linux 6.16's, a page counts as being written back until we have answered.
+const AWAITED_WRITE_BACKS: Version = Version(7, 44);
 const MOUNT_NAME: &str = "splitkernel";
 
 pub struct Volume {
@@ -148,6 +150,9 @@ impl Volume {
             tracing::warn!(
                 "writes will be slow: to hear of `sync`, a mount needs Linux 6.18 and a loop device"
             );
+        }
+        if self.root.is_unsupervised() && config.kernel_abi() >= AWAITED_WRITE_BACKS {
+            self.client.kernel_cache.spare_mapped_pages();
         }
         // With it, the parts of one append could arrive out of order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);

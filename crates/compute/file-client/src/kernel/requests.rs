@@ -78,7 +78,7 @@ impl Filesystem for Volume {
                 && let Ok(known) = client.inodes.get(inode)
                 && known.state.lock().mappable_handles > 0
             {
-                client.kernel_cache.drop_all_pages(&known).await;
+                client.kernel_cache.collect_stores(&known).await;
             }
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
             let answer = client.revalidator.for_change(changed, changes.size.is_some(), thread).await;

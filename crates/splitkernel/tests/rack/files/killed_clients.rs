@@ -39,9 +39,11 @@ impl Waiting {
         Self { rack, client, user }
     }
 
-    /// An unlock drops the file's pages, which waits for their read.
+    /// An unlock drops the file's pages, which waits for their read. A login machine does that only if a write lease keeps
+    /// it from opening the file.
     fn to_drop_pages(node: &str) -> Self {
-        Self::new(node, "pass", "flock(f, LOCK_UN)", "folio_wait")
+        let take_lease = "signal.signal(signal.SIGIO, signal.SIG_IGN); fcntl(f, F_SETLEASE, F_WRLCK)";
+        Self::new(node, if node == "mount" { take_lease } else { "pass" }, "flock(f, LOCK_UN)", "folio_wait")
     }
 
     /// To learn whether a closed descriptor was the last, the client opens its own mount before it serves a rival.

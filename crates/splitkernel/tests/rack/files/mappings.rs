@@ -180,24 +180,6 @@ fn two_nodes_that_map_append_to_and_sync_one_file_never_wait_for_each_other() {
     assert_eq!([first.outcome(), second.outcome()], ["(17600800, None)"; 2]);
 }
 
-fn assert_reads_into_a_mapping_are_kept(flags: &str) {
-    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-    user.run(&format!("chdir({:?}); f, g = (open(name, O_CREAT | O_RDWR) for name in 'ab')", rack.files()));
-    user.run("write(g, b''.join(bytes([n]) * 8192 for n in range(200))); fsync(g); ftruncate(f, 8192); m = mmap.mmap(f, 0)");
-    user.run(&format!("g = open('b', {flags})"));
-    user.run("import threading; threading.Thread(daemon=True, target=lambda: any(flock(f, LOCK_EX) or flock(f, LOCK_UN) for _ in iter(int, 1))).start()");
-    assert_eq!(
-        user.ask("all(preadv(g, [m], 8192 * n) and m[:] == bytes([n]) * 8192 for n in list(range(200)) * 5)"),
-        "True"
-    );
-}
-
-/// A direct read would write to those pages behind the page tables, also after they have been written back.
-#[test]
-fn a_read_into_a_mapping_on_a_login_machine_is_kept_while_its_pages_are_dropped() {
-    assert_reads_into_a_mapping_are_kept("O_RDWR");
-}
-
 #[test]
 fn a_mapping_shows_a_synced_write_although_another_thread_had_appended() {
     let (rack, mut mapper, mut writer) = Puppet::pair();
@@ -293,11 +275,6 @@ mod known_issues {
     use std::time::Instant;
 
     use super::*;
-
-    #[test]
-    fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_its_pages_are_dropped() {
-        sk_testkit::expected_to_fail(|| assert_reads_into_a_mapping_are_kept("O_RDONLY | O_DIRECT"));
-    }
 
     #[test]
     fn a_file_that_was_closed_filled_and_unmapped_is_read_elsewhere_at_once() {

@@ -5,6 +5,7 @@ mod cache;
 mod coherence;
 mod databases;
 mod delegations;
+mod direct_reads;
 mod durability;
 mod faults;
 pub mod full_rack;

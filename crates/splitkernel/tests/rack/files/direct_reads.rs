@@ -1,0 +1,99 @@
+//! On a login machine, a read with `O_DIRECT` writes to a mapping's pages behind the page tables.
+
+use sk_protocol::size::ByteSize;
+use sk_testkit::Rack;
+
+use super::Puppet;
+
+/// The mapping `m` is of the first pages of the file `f`, which is called `a`. The puppet reads into it, by a descriptor
+/// with these flags, while another of its threads does something else, at least `rounds` times.
+fn are_reads_kept(rack: &Rack, flags: &str, meanwhile: &str, rounds: u32) -> bool {
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?}); f, g = (open(name, O_CREAT | O_RDWR) for name in 'ab')", rack.files()));
+    user.run("write(g, b''.join(bytes([n]) * 8192 for n in range(200))); fsync(g); ftruncate(f, 1 << 20)");
+    user.run(&format!("m, g = mmap.mmap(f, 8192), open('b', {flags}); import ctypes as c, threading"));
+    user.run(&format!(
+        "rounds = []; work = lambda: [rounds.append(({meanwhile}) and 0) for _ in iter(int, 1)]"
+    ));
+    user.run("threading.Thread(daemon=True, target=work).start()");
+    user.run(&format!("from itertools import count, takewhile; turns = takewhile(lambda n: n < 1000 or len(rounds) < {rounds}, count())"));
+    user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * 8192 for n in turns)")
+        == "True"
+}
+
+const DIRECT: &str = "O_RDONLY | O_DIRECT";
+const LOCK_AND_UNLOCK: &str = "flock(f, LOCK_EX), flock(f, LOCK_UN)";
+
+#[test]
+fn a_read_into_a_mapping_on_a_login_machine_is_kept_while_its_pages_are_dropped() {
+    assert!(are_reads_kept(&Rack::up(""), "O_RDWR", LOCK_AND_UNLOCK, 100));
+}
+
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_its_stores_are_collected() {
+    let rack = Rack::up("");
+    let collectors = [
+        LOCK_AND_UNLOCK,
+        "c.CDLL(None).syncfs(f)",
+        "lseek(f, 0, SEEK_HOLE)",
+        "utime(f)",
+        "rename('a', 'c'), rename('c', 'a')",
+    ];
+    for meanwhile in collectors {
+        assert!(are_reads_kept(&rack, DIRECT, meanwhile, 100), "{meanwhile}");
+    }
+}
+
+/// An `open` can learn of the mount's own commit before that has been answered.
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_is_saved_and_opened() {
+    let (rack, mut onlooker) = (Rack::up(""), Puppet::on_login_machine());
+    onlooker.run(&format!("chdir({:?}); Path('a').touch()", rack.files()));
+    onlooker.begin("any(close(open('a', O_RDONLY)) for _ in iter(lambda: Path('done').exists(), True))");
+    let are_kept = are_reads_kept(&rack, DIRECT, "c.CDLL(None).syncfs(f)", 1000);
+    std::fs::write(rack.files().join("done"), "").unwrap();
+    assert_eq!((are_kept, onlooker.outcome().as_str()), (true, "False"));
+}
+
+fn rack_with_the_smallest_cache() -> Rack {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = ByteSize(48 << 20));
+    rack
+}
+
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_cache_overflows() {
+    let rack = rack_with_the_smallest_cache();
+    std::fs::File::create(rack.files().join("holes")).unwrap().set_len(32 << 20).unwrap();
+    assert!(are_reads_kept(&rack, DIRECT, "Path('holes').read_bytes()", 30));
+}
+
+#[test]
+fn a_login_machine_keeps_the_twins_of_mapped_pages_for_as_long_as_the_kernel_has_those() {
+    let rack = rack_with_the_smallest_cache();
+    let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    user.run(&format!(
+        "chdir({:?}); f = open('file', O_CREAT | O_RDWR); ftruncate(f, 400 << 20)",
+        rack.files()
+    ));
+    user.run("m = mmap.mmap(f, 0); sum(m[::4096])");
+    // Without its page's twin, a store would be saved with all the bytes beside it.
+    job.run("f = open('file', O_WRONLY)");
+    user.run("m[0] = 1");
+    job.run("pwrite(f, b'\\2', 1); fsync(f)");
+    assert_eq!(user.ask("m.flush(); list(m[:2])"), "[1, 2]");
+
+    user.run("sum(m[::4096]); m.close()");
+    let is_small = || sk_testkit::procfs::private_bytes(rack.pid("mount")) < 100 << 20;
+    sk_testkit::wait_until("the mount has given the twins' memory back", is_small);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_files_size_changes() {
+        let are_kept = are_reads_kept(&Rack::up(""), DIRECT, "ftruncate(f, fstat(f).st_size + 4096)", 100);
+        sk_testkit::may_fail_with("a read was lost", || assert!(are_kept, "a read was lost"));
+    }
+}
