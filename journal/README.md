@@ -185,6 +185,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unlock-published-one-file](bugs/unlock-published-one-file.md): giving up a lock file published no writes to other open files
 - [overwritten-program](bugs/overwritten-program.md): a program that another machine overwrote went on as a mixture of both versions
 - [open-file-stayed-stale](bugs/open-file-stayed-stale.md): a file that stayed open never showed another machine's writes
+- [unmapped-stores-came-late](bugs/unmapped-stores-came-late.md): another machine read old bytes just after a job had filled a mapping and ended it
 - [hole-taken-for-a-race](bugs/hole-taken-for-a-race.md): jobs that punched holes in their own bytes of a mapped file got `EBUSY`
 - [two-moved-folders](bugs/two-moved-folders.md): a rename of two moved folders gave `ESTALE`, and an exchanged one had the wrong `..`
 - [moved-folder-is-stale](bugs/moved-folder-is-stale.md): the rename of a folder that another node had moved gave `ESTALE`

@@ -12,5 +12,4 @@
 
 **Cost.** Those calls wait for such stores, also of files that are still mapped.
 
-**Still open.** With no such call in between, another machine can read the old bytes for a moment (`a_file_that_was_closed_filled_and_unmapped_is_read_elsewhere_at_once`, expected to fail).
-Answering each write-back only after its commit would close that, but the kernel collects the pages of a drop one at a time, so each would cost a commit. We have not built it.
+**Left open.** With no such call in between, another machine could read the old bytes for a moment. That is [fixed for jobs](unmapped-stores-came-late.md).

@@ -10,6 +10,7 @@ pub const SAVE_ALL: u32 = 0x5370;
 pub const NOTE_MAPPING: u32 = 0x4008_5371;
 /// For a mapping that is not writable yet, but could be made so.
 pub const NOTE_READ_MAPPING: u32 = 0x4008_5372;
+pub const SAVE_STORES: u32 = 0x4008_5373;
 
 /// A job's output files are opened with these. `O_ASYNC` does nothing to a regular file, and `fcntl` cannot take it away
 /// from one, so it marks the descriptor for the supervisor, wherever that is passed.
@@ -36,6 +37,12 @@ pub fn save_all(directory: BorrowedFd<'_>) -> io::Result<()> {
 /// Call it before a program maps the file with this inode number, shared and by a descriptor that can write.
 pub fn note_mapping(directory: BorrowedFd<'_>, inode: u64, is_writable: bool) -> io::Result<()> {
     request(directory, if is_writable { NOTE_MAPPING } else { NOTE_READ_MAPPING }, inode)
+}
+
+/// Call it before such a mapping ends. Returns once other machines can read what has been stored to it, unless a `close`
+/// is still to come.
+pub fn save_stores(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
+    request(directory, SAVE_STORES, inode)
 }
 
 fn request(directory: BorrowedFd<'_>, command: u32, argument: u64) -> io::Result<()> {

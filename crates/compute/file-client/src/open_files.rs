@@ -243,6 +243,7 @@ impl OpenFiles {
 
     /// One descriptor's `close`.
     pub async fn close(&self, file: &OpenFile, lock_owner: u64) -> Result<()> {
+        file.inode.state.lock().may_be_mapped_after_close |= file.is_mappable();
         let saved = if file.access == OpenAccMode::O_RDONLY {
             Ok(())
         } else {
@@ -256,11 +257,25 @@ impl OpenFiles {
 
     pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
         self.committer.fsync(file).await?;
-        if file.inode.state.lock().pending.has_part {
+        self.announce_unless_appending(&file.inode).await
+    }
+
+    async fn announce_unless_appending(&self, inode: &Inode) -> Result<()> {
+        if inode.state.lock().pending.has_part {
             // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
             return Ok(());
         }
-        self.mappings.announce(&file.inode).await
+        self.mappings.announce(inode).await
+    }
+
+    /// For a mapping that is about to end. If no `close` is sure to follow, it does a `close`'s work for the stores.
+    pub async fn save_stores_after_close(&self, inode: &Arc<Inode>) -> Result<()> {
+        if !inode.state.lock().may_be_mapped_after_close {
+            return Ok(());
+        }
+        self.kernel_cache.write_back(inode).await;
+        self.committer.commit_all(inode).await;
+        self.announce_unless_appending(inode).await
     }
 
     /// `syncfs`. It succeeds only if no write was lost meanwhile.
@@ -373,7 +388,7 @@ impl OpenFiles {
             state.losses.remove_mappable_handle(&job, file.inode.id);
         }
         if state.mappable_handles == 0 {
-            state.is_own_index = false;
+            (state.is_own_index, state.may_be_mapped_after_close) = (false, false);
             if !state.twins.are_worth_keeping() {
                 state.drop_twins();
             }
@@ -441,7 +456,7 @@ impl OpenFiles {
         _ = self.inodes.get(locked).map(|inode| self.committer.note_end_of_write(&inode));
     }
 
-    /// A mapping may outlive its descriptor, and then no `close` waits for what `munmap` writes back. So the job's next
+    /// A mapping may outlive its descriptor, and on a login machine nothing waits for what `munmap` writes back. So the next
     /// change does, which could otherwise tell of a file that is not there yet.
     pub async fn commit_stores_of(&self, job: Option<&Arc<JobRecord>>) {
         join_all(self.inodes.patched_by(job).iter().map(|inode| self.committer.commit_all(inode))).await;

@@ -145,6 +145,8 @@ pub struct State {
     pub noted_guard: Option<OwnedSemaphorePermit>,
     /// Those of the handles that could back a writable shared mapping.
     pub mappable_handles: usize,
+    /// A descriptor of one of those has been closed, so a mapping may have outlived the last.
+    pub may_be_mapped_after_close: bool,
     pub lock_owners: Vec<LockOwner>,
     /// The handles by which programs run the file, each with the version that it started.
     pub runners: Vec<(u64, DataVersion)>,
@@ -208,6 +210,7 @@ impl Inode {
             cached_write_at: None,
             noted_guard: None,
             mappable_handles: 0,
+            may_be_mapped_after_close: false,
             lock_owners: Vec::new(),
             runners: Vec::new(),
         };

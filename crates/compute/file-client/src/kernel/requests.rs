@@ -422,6 +422,13 @@ impl Filesystem for Volume {
                 };
                 self.serve(caller, reply, work, done)
             }
+            (rack_files::SAVE_STORES, Ok(number)) => {
+                let id = self.root.inode(INodeNo(number));
+                let work = async move |client: Arc<Client>| {
+                    client.files.save_stores_after_close(&client.inodes.get(id)?).await
+                };
+                self.serve(caller, reply, work, done)
+            }
             _ => reply.error(Errno::ENOTTY),
         }
     }

@@ -1,11 +1,12 @@
 //! Calls on the rack's files of which FUSE hears too little, so that we must tell the file client, or refuse them.
 //!
 //! Telling it may take as long as the storage nodes do. So another thread waits for that, and the caller stays stopped
-//! at the entry to its call.
+//! at the entry to its call, or at its exit.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
@@ -13,22 +14,28 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, fstatfs, open, openat, statx};
-use sk_sys::ptrace::Tracee;
+use sk_sys::maps::Maps;
+use sk_sys::ptrace::{Stop, Tracee};
 use sk_sys::rack_files;
 
+use super::tracees::Tracees;
 use crate::call::{Call, LayoutCall};
 use crate::procfs;
 use crate::thread_memory::ThreadMemory;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+const WHOLE_SPACE: Range<u64> = 0..u64::MAX;
 
 pub struct FileCalls {
     /// The job's `/rack`, opened with `O_PATH`.
     top: Arc<OwnedFd>,
     device: (u32, u32),
-    under_way: HashMap<Tracee, Receiver<io::Result<()>>>,
-    /// Kept while the call is handled afresh, which may be several times.
-    outcomes: HashMap<Tracee, Verdict>,
+    /// The files that the job has ever mapped in a way that lets it store to them.
+    mapped_files: HashSet<u64>,
+    /// Each with the stop in which its thread waits.
+    under_way: HashMap<Tracee, (Stop, Receiver<io::Result<()>>)>,
+    /// Kept while the stop is handled afresh, which may be several times.
+    outcomes: HashMap<Tracee, (Stop, Verdict)>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +53,10 @@ enum Request {
     NoteMapping {
         inode: u64,
         is_writable: bool,
+    },
+    /// A mapping of this file is about to end. The kernel would write its stores back, but not wait until they are saved.
+    SaveStores {
+        inode: u64,
     },
     /// A fenced node never answers it.
     Space,
@@ -65,10 +76,11 @@ impl FileCalls {
             Mode::empty(),
         )?);
         let found = identify(&procfs::own_path(&top))?;
-        let (under_way, outcomes) = Default::default();
+        let (mapped_files, under_way, outcomes) = Default::default();
         Ok(Self {
             top: Arc::new(top.into()),
             device: (found.stx_dev_major, found.stx_dev_minor),
+            mapped_files,
             under_way,
             outcomes,
         })
@@ -79,16 +91,16 @@ impl FileCalls {
     }
 
     /// For every trapped call.
-    pub fn judge(&mut self, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
-        Ok(match self.consult(tracee, call)? {
+    pub fn judge(&mut self, tracees: &Tracees, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
+        Ok(match self.consult(tracees, tracee, call)? {
             // The kernel's would wait for every file system of the node, and the job can write to none of the others.
             Verdict::Allow if matches!(call, Call::Sync(None)) => Verdict::Done,
             verdict => verdict,
         })
     }
 
-    fn consult(&mut self, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
-        if let Some(&verdict) = self.outcomes.get(&tracee) {
+    fn consult(&mut self, tracees: &Tracees, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
+        if let Some(&(_, verdict)) = self.outcomes.get(&tracee) {
             return Ok(verdict);
         }
         let request = match call {
@@ -109,32 +121,69 @@ impl FileCalls {
             }
             _ => None,
         };
-        Ok(request.map_or(Verdict::Allow, |request| self.begin(tracee, request)))
+        let mut requests = self.saves_within(tracee, unmapped_by(tracees, tracee, call));
+        if let Some(Request::NoteMapping { inode, .. }) = request {
+            self.mapped_files.insert(inode);
+        }
+        requests.extend(request);
+        Ok(self.begin(tracee, Stop::Trapped, requests))
     }
 
-    fn begin(&mut self, tracee: Tracee, request: Request) -> Verdict {
+    /// Returns true if the thread is to stay at its exit for now, since that will end its process's mappings.
+    pub fn delays_exit(&mut self, tracees: &Tracees, tracee: Tracee) -> bool {
+        if self.outcomes.get(&tracee).is_some_and(|&(stop, _)| stop == Stop::Exiting) {
+            return false;
+        }
+        let mut others = tracees.space_of(tracee).users.iter().filter(|&&user| user != tracee);
+        let is_last = !self.mapped_files.is_empty() && others.all(|&user| tracees.task(user).is_exiting());
+        let requests = self.saves_within(tracee, is_last.then_some(WHOLE_SPACE));
+        matches!(self.begin(tracee, Stop::Exiting, requests), Verdict::Wait)
+    }
+
+    fn saves_within(&self, tracee: Tracee, ranges: impl IntoIterator<Item = Range<u64>>) -> Vec<Request> {
+        let mut ranges = ranges.into_iter().peekable();
+        if self.mapped_files.is_empty() || ranges.peek().is_none() {
+            return Vec::new();
+        }
+        // It fails only if the thread is gone.
+        let Ok(maps) = Maps::open(tracee.0) else { return Vec::new() };
+        let device = rustix::fs::makedev(self.device.0, self.device.1);
+        let inodes: BTreeSet<_> = ranges
+            .flat_map(|range| maps.shared_within(&range).unwrap_or_default())
+            .filter(|mapping| mapping.device == device && self.mapped_files.contains(&mapping.inode))
+            .map(|mapping| mapping.inode)
+            .collect();
+        inodes.into_iter().map(|inode| Request::SaveStores { inode }).collect()
+    }
+
+    fn begin(&mut self, tracee: Tracee, stop: Stop, requests: Vec<Request>) -> Verdict {
+        if requests.is_empty() {
+            return Verdict::Allow;
+        }
         let ((tell, outcome), top) = (mpsc::channel(), self.top.clone());
-        let work = move || tell.send(request.make(&top));
+        let work = move || tell.send(requests.into_iter().try_for_each(|request| request.make(&top)));
         if std::thread::Builder::new().name("file-call".into()).spawn(work).is_err() {
             return Verdict::Refuse(libc::ENOMEM);
         }
         let Ok(outcome) = outcome.recv_timeout(LOOK_INTERVAL) else {
-            self.under_way.insert(tracee, outcome);
+            self.under_way.insert(tracee, (stop, outcome));
             return Verdict::Wait;
         };
-        *self.outcomes.entry(tracee).or_insert(Verdict::of(outcome))
+        let verdict = Verdict::of(outcome);
+        self.outcomes.insert(tracee, (stop, verdict));
+        verdict
     }
 
-    /// The threads whose calls are to be handled afresh.
+    /// The threads whose stops are to be handled afresh.
     pub fn take_ended(&mut self) -> Vec<Tracee> {
         let mut ended = Vec::new();
-        self.under_way.retain(|&tracee, outcome| {
+        self.under_way.retain(|&tracee, (stop, outcome)| {
             let verdict = match outcome.try_recv() {
                 Err(TryRecvError::Empty) => return true,
                 Err(TryRecvError::Disconnected) => Verdict::Refuse(libc::EIO),
                 Ok(outcome) => Verdict::of(outcome),
             };
-            self.outcomes.insert(tracee, verdict);
+            self.outcomes.insert(tracee, (*stop, verdict));
             ended.push(tracee);
             false
         });
@@ -191,6 +240,24 @@ impl FileCalls {
     }
 }
 
+/// The addresses whose mappings the call would end.
+fn unmapped_by(tracees: &Tracees, tracee: Tracee, call: &Call) -> impl Iterator<Item = Range<u64>> {
+    let is_own = |user: &Tracee| tracees.task(*user).process == tracees.task(tracee).process;
+    let ranges = match call {
+        Call::Layout(LayoutCall::Unmap(range)) => [Some(range.clone()), None],
+        Call::Layout(LayoutCall::Map(map)) => [map.replaces(), None],
+        Call::Layout(LayoutCall::Remap(remap)) => {
+            [Some(remap.kept().end..remap.from.end).filter(|cut| !cut.is_empty()), remap.onto.clone()]
+        }
+        // The child of a `vfork` leaves the space to its parent.
+        Call::EndOtherThreads if tracees.space_of(tracee).users.iter().all(is_own) => {
+            [Some(WHOLE_SPACE), None]
+        }
+        _ => [None, None],
+    };
+    ranges.into_iter().flatten()
+}
+
 impl Verdict {
     fn of(outcome: io::Result<()>) -> Self {
         outcome.map_or_else(|error| Self::Refuse(error.raw_os_error().unwrap_or(libc::EIO)), |()| Self::Allow)
@@ -204,6 +271,11 @@ impl Request {
             Self::SaveAll => rack_files::save_all(open()?.as_fd()),
             Self::NoteMapping { inode, is_writable } => {
                 rack_files::note_mapping(open()?.as_fd(), inode, is_writable)
+            }
+            Self::SaveStores { inode } => {
+                // Such a call cannot report a loss. The file client fails the job instead.
+                _ = open().map(|directory| rack_files::save_stores(directory.as_fd(), inode));
+                Ok(())
             }
             Self::Space => Ok(fstatfs(top).map(drop)?),
         }

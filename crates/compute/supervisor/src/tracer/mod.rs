@@ -420,6 +420,10 @@ impl Tracer {
     fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
+        if !self.job.memory.is_killed() && self.file_calls.delays_exit(&self.tracees, tracee) {
+            self.tracees.parking.park(tracee, Stop::Exiting, Reason::OwnCall);
+            return Ok(());
+        }
         self.file_calls.forget(tracee);
         self.tracees.task_mut(tracee).exit_action = None;
         // A thread that is killed skips the stops that would have told us how its last call went.

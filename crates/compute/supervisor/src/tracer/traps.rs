@@ -76,7 +76,7 @@ impl Trap<'_> {
     pub fn handle(mut self) -> io::Result<()> {
         let (tracee, call) = (self.tracee, Call::decode(&self.entry));
         self.colocate(&call);
-        let answer = match self.file_calls.judge(tracee, &call)? {
+        let answer = match self.file_calls.judge(self.tracees, tracee, &call)? {
             Verdict::Allow => None,
             Verdict::Wait => {
                 self.tracees.parking.park(tracee, Stop::Trapped, Reason::OwnCall);

@@ -254,6 +254,31 @@ fn a_file_that_was_filled_and_unmapped_is_saved_before_its_writers_next_change()
 }
 
 #[test]
+fn a_file_that_a_job_has_closed_and_filled_is_read_elsewhere_once_its_mapping_has_ended() {
+    let (_rack, mut writer, mut reader) = Puppet::pair();
+    writer.run(&format!("n, program = {FILLED_BYTES}, {:?}", include_str!("end_mapping.py")));
+    let endings =
+        ["munmap", "part", "fixed", "shrink", "onto", "exec", "exit", "thread_exit", "signal", "crash"];
+    // A process with this much memory is paged.
+    let cases = ["0", "200"].into_iter().flat_map(|mebibytes| endings.map(|ending| (ending, mebibytes)));
+    for (byte, (ending, mebibytes)) in (1..).zip(cases) {
+        let command = format!("[sys.executable, '-c', program, '{ending}', '{mebibytes}', '{byte}', str(n)]");
+        writer.run(&format!("child = subprocess.Popen({command}, stdin=-1, stdout=-1)"));
+        writer.run("child.stdout.readline() or child.wait()");
+        assert_eq!(reader.ask(LAST_BYTE), byte.to_string(), "{ending}, with {mebibytes} MiB");
+        writer.run("child.communicate()");
+    }
+}
+
+#[test]
+fn a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_soon_read_elsewhere() {
+    let rack = Rack::up("");
+    let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    user.run(&format!("chdir({:?}); {}", rack.files(), fill_after_close(1)));
+    sk_testkit::wait_until("the stores are saved", || reader.ask(LAST_BYTE) == "1");
+}
+
+#[test]
 fn holes_and_scattered_stores_in_each_jobs_own_bytes_of_a_page_are_no_race() {
     const WORK: &str = "import ctypes as c, time
 end, start = time.monotonic() + 4, index * 1300
@@ -275,18 +300,6 @@ mod known_issues {
     use std::time::Instant;
 
     use super::*;
-
-    #[test]
-    fn a_file_that_was_closed_filled_and_unmapped_is_read_elsewhere_at_once() {
-        let rack = Rack::up("");
-        let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
-        user.run(&format!("chdir({:?})", rack.files()));
-        let seen = [1, 2, 3].map(|byte| {
-            user.run(&fill_after_close(byte));
-            reader.ask(LAST_BYTE)
-        });
-        sk_testkit::expected_to_fail(|| assert_eq!(seen, ["1", "2", "3"]));
-    }
 
     #[test]
     fn a_silent_login_machine_holds_up_no_writer_of_its_open_file_for_three_seconds() {
@@ -323,6 +336,21 @@ mod known_issues {
 
 mod limits {
     use super::*;
+
+    /// Nobody tells a login machine's mount of the `munmap`.
+    #[test]
+    fn a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_read_elsewhere_at_once() {
+        let rack = Rack::up("");
+        let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+        user.run(&format!("chdir({:?})", rack.files()));
+        let seen = [1, 2, 3].map(|byte| {
+            user.run(&fill_after_close(byte));
+            reader.ask(LAST_BYTE)
+        });
+        sk_testkit::may_fail_with("it was read too soon", || {
+            assert_eq!(seen, ["1", "2", "3"], "it was read too soon")
+        });
+    }
 
     #[test]
     fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {
