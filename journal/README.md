@@ -184,6 +184,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [second-run-after-recover](bugs/second-run-after-recover.md): a job whose start was lost with the managers' log ran again, without `--requeue`.
 - [unlock-published-one-file](bugs/unlock-published-one-file.md): giving up a lock file published no writes to other open files
 - [overwritten-program](bugs/overwritten-program.md): a program that another machine overwrote went on as a mixture of both versions
+- [script-was-busy](bugs/script-was-busy.md): a script that was saved elsewhere while it was started gave its readers `ETXTBSY`
 - [open-file-stayed-stale](bugs/open-file-stayed-stale.md): a file that stayed open never showed another machine's writes
 - [unmapped-stores-came-late](bugs/unmapped-stores-came-late.md): another machine read old bytes just after a job had filled a mapping and ended it
 - [hole-taken-for-a-race](bugs/hole-taken-for-a-race.md): jobs that punched holes in their own bytes of a mapped file got `EBUSY`

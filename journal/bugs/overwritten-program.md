@@ -11,8 +11,7 @@ So the old program gets `SIGBUS` if it needs a page, as on NFS, and the new one 
 
 **Tests.** `a_program_that_another_node_overwrites_never_runs_the_new_bytes`, `a_program_that_has_ended_or_been_renamed_over_can_be_changed_at_once`.
 
-**Cost.** A script counts as running until its interpreter is loaded, so one that is saved elsewhere just then can give readers `ETXTBSY`
-(`a_script_that_is_saved_elsewhere_while_it_is_started_can_be_read`, expected to fail).
+**Cost.** A script counted as running until its interpreter was loaded, [which is fixed](script-was-busy.md).
 
 **Not taken.** Refusing the writer, as Linux does. Each `execve` would need a lock in the names group, and each `open` for writing a question.
 Shared libraries and running scripts are not guarded, and Linux does not guard them either.

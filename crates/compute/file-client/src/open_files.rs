@@ -23,6 +23,7 @@ use crate::kernel_cache::KernelCache;
 use crate::locks::Locks;
 use crate::mappings::Mappings;
 use crate::namespace::Namespace;
+use crate::range_reader::RangeReader;
 use crate::release_barrier::ReleaseBarrier;
 use crate::revalidator::{Answer, Revalidator};
 use crate::truncations::Truncations;
@@ -31,6 +32,7 @@ use crate::watcher::Watcher;
 /// For a request that must not depend on another thread's `write`, or may itself hold the lock that shows its end.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const SAVES_AT_ONCE: usize = 32;
+const ELF_MAGIC: &[u8] = b"\x7fELF";
 
 type Opened = (Answer, Arc<OpenFile>);
 
@@ -120,11 +122,32 @@ impl OpenFiles {
         if is_for_running(flags) && file.inode.is_shared() {
             // A linker's last stores may still be on their way.
             self.committer.commit_all(&file.inode).await;
-            let state = &mut *file.inode.state.lock();
-            state.runners.push((file.id, state.attributes.version));
+            if !self.is_interpreted(&file.inode).await {
+                let state = &mut *file.inode.state.lock();
+                state.runners.push((file.id, state.attributes.version));
+            }
         }
         self.revalidator.revalidate(&file.inode).await;
         Ok(file)
+    }
+
+    /// Whether the file is known not to begin as ELF. The kernel runs none of such a file's pages: it only finds the
+    /// interpreter, which opens the file like any reader.
+    async fn is_interpreted(&self, inode: &Inode) -> bool {
+        let (version, known) = {
+            let state = inode.state.lock();
+            (state.attributes.version, state.is_elf)
+        };
+        if let Some((_, is_elf)) = known.filter(|&(of_version, _)| of_version == version) {
+            return !is_elf;
+        }
+        let Ok(start) = RangeReader::committed(&self.session, inode).read(0..ELF_MAGIC.len() as u64).await
+        else {
+            return false;
+        };
+        let is_elf = start.concat() == ELF_MAGIC;
+        inode.state.lock().is_elf = Some((version, is_elf));
+        !is_elf
     }
 
     async fn check_no_runner_is_outdated(&self, inode: &Inode) -> Result<()> {

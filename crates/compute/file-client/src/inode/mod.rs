@@ -150,6 +150,8 @@ pub struct State {
     pub lock_owners: Vec<LockOwner>,
     /// The handles by which programs run the file, each with the version that it started.
     pub runners: Vec<(u64, DataVersion)>,
+    /// Whether the version that was run last begins as ELF.
+    pub is_elf: Option<(DataVersion, bool)>,
 }
 
 /// What the kernel has of a directory's listing.
@@ -213,6 +215,7 @@ impl Inode {
             may_be_mapped_after_close: false,
             lock_owners: Vec::new(),
             runners: Vec::new(),
+            is_elf: None,
         };
         Self {
             id: attributes.inode,

@@ -206,18 +206,14 @@ fn a_program_that_has_ended_or_been_renamed_over_can_be_changed_at_once() {
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_script_that_is_saved_elsewhere_while_it_is_started_can_be_read() {
-        let (_rack, mut runner, mut writer) = Puppet::pair();
-        writer.run("Path('script').write_text('#!/bin/true\\n'); chmod('script', 0o755)");
-        let keep_doing = crate::files::coherence::keep_doing;
-        keep_doing(&mut writer, "f = open('script', O_WRONLY | O_APPEND); write(f, b'#'); close(f)");
-        keep_doing(&mut runner, "system('./script 2> /dev/null')");
-        let read = "import time; end = time.monotonic() + 3; \
-            all(Path('script').read_bytes() for _ in iter(lambda: time.monotonic() < end, False))";
-        sk_testkit::expected_to_fail(|| assert_eq!(runner.ask(read), "True"));
-    }
+#[test]
+fn a_script_that_is_saved_elsewhere_while_it_is_started_can_be_read() {
+    let (_rack, mut runner, mut writer) = Puppet::pair();
+    writer.run("Path('script').write_text('#!/bin/true\\n'); chmod('script', 0o755)");
+    let keep_doing = crate::files::coherence::keep_doing;
+    keep_doing(&mut writer, "f = open('script', O_WRONLY | O_APPEND); write(f, b'#'); close(f)");
+    keep_doing(&mut runner, "system('./script 2> /dev/null')");
+    let read = "import time; end = time.monotonic() + 3; \
+        all(Path('script').read_bytes() for _ in iter(lambda: time.monotonic() < end, False))";
+    assert_eq!(runner.ask(read), "True");
 }
