@@ -29,6 +29,8 @@ pub struct OpenFile {
     job: OnceLock<Weak<JobRecord>>,
     /// It has had `O_APPEND`.
     appends: AtomicBool,
+    /// On a login machine, the thread and the end of its last write request.
+    pub last_write: Mutex<Option<(u32, u64)>>,
     pub has_locked_byte_0: AtomicBool,
     pub reads: watch::Sender<Reads>,
     _hold: Hold,
@@ -46,7 +48,7 @@ impl OpenFile {
             Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (read_pattern, job, appends, has_locked_byte_0, reads) = Default::default();
+        let (read_pattern, job, appends, last_write, has_locked_byte_0, reads) = Default::default();
         Self {
             id,
             inode,
@@ -55,6 +57,7 @@ impl OpenFile {
             read_pattern,
             job,
             appends,
+            last_write,
             has_locked_byte_0,
             reads,
             _hold: hold,

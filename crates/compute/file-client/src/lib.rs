@@ -32,6 +32,7 @@ mod moved_folders;
 mod namespace;
 mod open_files;
 mod pace;
+mod placement;
 mod prober;
 mod quota;
 mod range_reader;

@@ -77,7 +77,11 @@ impl Prober {
 
     /// Says whether the kernel's size for the file is at most `end`, as far as we can tell.
     pub async fn ends_by(&self, inode: InodeId, end: u64) -> bool {
-        self.with_size(inode, move |size, _| size <= end).await.unwrap_or(true)
+        self.kernel_size(inode).await.is_none_or(|size| size <= end)
+    }
+
+    pub async fn kernel_size(&self, inode: InodeId) -> Option<u64> {
+        self.with_size(inode, |size, _| size).await.ok()
     }
 
     /// Has the kernel take a smaller size by asking for it, which unlike a touch needs no lock.

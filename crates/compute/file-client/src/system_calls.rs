@@ -17,19 +17,21 @@ const PLACING_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 /// Linux takes no more in one `io_submit`, unless `fs.aio-max-nr` is raised.
 const SUBMITTED_MAX: u64 = 1 << 16;
 
-/// Whether a write appends. FUSE passes on only whether its descriptor does, which its own flags can overrule.
-pub async fn appends(thread: u32, descriptor_appends: bool) -> Result<bool> {
+/// Whether a write appends, as far as its call shows. FUSE passes on only whether its descriptor does, which its own flags
+/// can overrule. Gives `None` for io_uring, whose requests we cannot see.
+pub async fn appends(thread: u32, descriptor_appends: bool) -> Result<Option<bool>> {
     let overrules =
         move |flags: i32| flags & PLACING_FLAGS != 0 && (flags & libc::RWF_APPEND != 0) != descriptor_appends;
     match call_of(thread).await {
-        Some((libc::SYS_pwritev2, [.., flags])) => Ok(descriptor_appends != overrules(flags as i32)),
+        Some((libc::SYS_io_uring_enter, _)) => Ok(None),
+        Some((libc::SYS_pwritev2, [.., flags])) => Ok(Some(descriptor_appends != overrules(flags as i32))),
         Some((libc::SYS_io_submit, [_, count, pointers, ..])) => {
             // We cannot tell which of its writes this is.
             let look = move || submitted_flags(thread, pointers, count).any(overrules);
             let may_overrule = tokio::task::spawn_blocking(look).await.unwrap_or(false);
-            if may_overrule { Err(FileError::Invalid) } else { Ok(descriptor_appends) }
+            if may_overrule { Err(FileError::Invalid) } else { Ok(Some(descriptor_appends)) }
         }
-        _ => Ok(descriptor_appends),
+        _ => Ok(Some(descriptor_appends)),
     }
 }
 
@@ -75,13 +77,15 @@ pub fn is_agent(thread: u32) -> bool {
     std::fs::read(format!("/proc/{thread}/comm")).is_ok_and(|name| name == b"sk-agent\n")
 }
 
-/// Its number and its arguments: proc_pid_syscall(5).
+/// Its number and its arguments: proc_pid_syscall(5). The kernel's own threads for io_uring count as in `io_uring_enter`.
 async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let look = move || loop {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         let mut fields = call.split_ascii_whitespace();
         match fields.next()? {
             "running" => std::thread::sleep(LOOK_INTERVAL),
+            // Only those have no stack pointer and no program counter. Their other registers are their creator's.
+            _ if call.ends_with(" 0x0 0x0\n") => return Some((libc::SYS_io_uring_enter, [0; 6])),
             number => {
                 let parse = |field: &str| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok();
                 let arguments: Vec<_> = fields.take(6).map_while(parse).collect();

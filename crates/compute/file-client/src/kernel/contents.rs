@@ -21,8 +21,8 @@ use crate::gate::{Gate, Paused};
 use crate::handles::OpenFile;
 use crate::inode::{Inode, SizePromise};
 use crate::jobs::Caller;
+use crate::placement;
 use crate::resizer::{Growth, Resizer};
-use crate::system_calls;
 use crate::writer::{Source, Write};
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
@@ -152,10 +152,11 @@ impl Volume {
             thread: write.thread,
             cached_from: (write.source == Source::WriteThrough).then_some(write.offset),
         });
-        let may_have_own_flags = self.root.is_unsupervised() && write.source != Source::WriteBack && {
-            let end = file.inode.state.lock().kernel_size;
-            if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
-        };
+        let is_placed_unseen = self.root.is_unsupervised() && write.source != Source::WriteBack;
+        let may_have_own_flags = is_placed_unseen && placement::is_in_doubt(&file, write, length);
+        let end = (write.thread, write.offset + u64::from(length));
+        let continues =
+            is_placed_unseen && file.last_write.lock().replace(end) == Some((write.thread, write.offset));
         // `fcntl` can set `O_APPEND` after the `open`.
         let is_new_appender = write.append && write.source != Source::WriteBack && file.note_appending();
         if !is_new_appender && !sync && !waits && !may_have_own_flags && !clears_set_id {
@@ -205,7 +206,7 @@ impl Volume {
                 client.truncations.guard(&file.inode).await?;
             }
             if may_have_own_flags {
-                write.append = system_calls::appends(write.thread, write.append).await?;
+                write.append = placement::appends(&client, &file, write, &data, continues).await?;
             }
             let stale = client.writer.write(&file, write, &data).await?;
             let paused = pause(&file, write, length);

@@ -168,19 +168,49 @@ fn on_a_login_machine_an_asynchronous_write_that_would_be_misplaced_is_refused()
     assert_eq!(user.ask("close(f); Path('log').read_text()"), "'abcd'");
 }
 
-mod known_issues {
-    use super::*;
+/// `submit(file, bytes, offset, flags)` makes one write by io_uring, and gives its result.
+const RING: &str = "options = (c.c_uint * 30)()
+ring = libc.syscall(425, 1, options) # io_uring_setup
+queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+words = memoryview(queues).cast('I')
+def submit(file, data, offset, flags):
+    buffer = c.create_string_buffer(data)
+    entries[:32] = struct.pack('BBHiQQII', 23, 0, 0, file, offset, c.addressof(buffer), len(data), flags)
+    words[options[11] // 4] += 1
+    libc.syscall(426, ring, 1, 1, 1, None, None) # io_uring_enter
+    head = words[options[20] // 4]
+    words[options[20] // 4] += 1
+    return struct.unpack_from('i', queues, options[25] + 16 * (head % options[1]) + 8)[0]";
 
-    #[test]
-    fn on_a_login_machine_a_write_by_io_uring_goes_where_its_own_flags_say() {
-        let rack = Rack::up("");
-        let mut user = appender_on_login_machine(&rack);
-        sk_testkit::expected_to_fail(|| {
-            user.run("options = (c.c_uint * 30)(); ring = libc.syscall(425, 1, options) # io_uring_setup");
-            user.run("queue, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)");
-            user.run("entries[:32] = struct.pack('BBHiQQII', 23, 0, 0, f, 0, data, 1, RWF_NOAPPEND); queue[options[11]] = 1");
-            user.run("libc.syscall(426, ring, 1, 1, 1, None, None); fsync(f) # io_uring_enter");
-            assert_eq!(rack.shell("", "cat /rack/log"), "dbc");
-        });
+#[test]
+fn on_a_login_machine_a_write_by_io_uring_goes_where_its_own_flags_say_or_is_refused() {
+    let rack = Rack::up("");
+    let (mut user, mut job) = (appender_on_login_machine(&rack), Puppet::on(&rack, "compute-0"));
+    user.run(&format!("exec({RING:?}); plain = open('log', O_WRONLY)"));
+    job.run("f = open('log', O_WRONLY | O_APPEND)");
+    let refused = &(-libc::EINVAL).to_string();
+    assert_eq!(&user.ask("submit(f, b'x', 0, RWF_NOAPPEND)"), refused);
+    assert_eq!(&user.ask("submit(f, b'x', 9, RWF_NOAPPEND)"), refused);
+    assert_eq!(user.ask("submit(plain, b'd', 0, RWF_APPEND), submit(plain, b'e', 4, 0)"), "(1, 1)");
+    user.run("fsync(plain)");
+    job.run("write(f, b'J'); fsync(f)");
+    assert_eq!(&user.ask("submit(plain, b'x', 0, RWF_APPEND)"), refused);
+    assert_eq!(user.ask("submit(f, b'f', 0, 0), submit(plain, b'A', 0, 0), fsync(f)"), "(1, 1, None)");
+    assert_eq!(job.ask("Path('log').read_text()"), "'AbcdeJf'");
+}
+
+#[test]
+fn on_a_login_machine_long_writes_and_appends_by_io_uring_land_whole() {
+    let rack = Rack::up("");
+    let mut user = appender_on_login_machine(&rack);
+    user.run(&format!("exec({RING:?}); long, expected = urandom(3 << 20), b'abc'"));
+    for access in ["O_WRONLY", "O_RDWR"] {
+        for (flag, own_flag) in [("O_APPEND", "0"), ("0", "0"), ("0", "RWF_APPEND")] {
+            user.run(&format!("g = open('log', {access} | {flag})"));
+            let written = user.ask(&format!("submit(g, long, len(expected), {own_flag}) == len(long)"));
+            assert_eq!(written, "True", "{access} | {flag}, {own_flag}");
+            user.run("close(g); expected += long");
+        }
     }
+    assert_eq!(user.ask("Path('log').read_bytes() == expected"), "True");
 }

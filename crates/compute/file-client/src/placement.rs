@@ -1,0 +1,77 @@
+//! Keeps a login machine's writes from landing in the wrong place when their own flags overrule their descriptor's.
+//!
+//! The kernel places an append at its own end of the file, which lacks other machines' appends, and tells us only whether the
+//! descriptor has `O_APPEND`. The calling thread shows the flags of a `pwritev2` or an `io_submit`. Those of io_uring are
+//! out of sight, so there the offset must do: only a write that begins at the kernel's end of the file can be an append.
+
+use std::time::{Instant, SystemTime};
+
+use bytes::Bytes;
+use sk_protocol::storage::{CommitMode, Extent, FileError};
+
+use crate::Result;
+use crate::client::Client;
+use crate::handles::OpenFile;
+use crate::system_calls;
+use crate::writer::Write;
+
+/// Other machines can keep overwriting a file without changing its size.
+const ATTEMPTS_MAX: u32 = 100;
+
+/// Whether the write's offset leaves room for doubt that it appends just if its descriptor does.
+pub fn is_in_doubt(file: &OpenFile, write: Write, length: u32) -> bool {
+    let end = file.inode.state.lock().kernel_size;
+    // While a touch waits for this write, the kernel may have yet to take that size.
+    let is_end_known = file.inode.touching.try_lock().is_ok();
+    !is_end_known || if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
+}
+
+/// For a write that is in doubt. Fails with `Invalid` if it could land where its caller did not mean it to.
+///
+/// It `continues` if it begins where its thread's last request for this handle ended.
+pub async fn appends(
+    client: &Client,
+    file: &OpenFile,
+    write: Write,
+    data: &[u8],
+    continues: bool,
+) -> Result<bool> {
+    if let Some(appends) = system_calls::appends(write.thread, write.append).await? {
+        return Ok(appends);
+    }
+    // The kernel sends a long write in several requests, and raises its size only after the last.
+    let end = client.kernel_cache.prober().kernel_size(file.inode.id).await;
+    let may_append = end.is_none_or(|end| write.offset == end || (write.offset > end && continues));
+    match (write.append, may_append) {
+        (true, false) => return Err(FileError::Invalid),
+        (false, true) => commit_at_end(client, file, write.offset, data).await?,
+        _ => {}
+    }
+    Ok(write.append)
+}
+
+/// An append and an ordinary write mean the same only if the file really ends at `offset`, so the bytes are committed on that
+/// condition. The caller then takes them like any write, which keeps the kernel's cache in step.
+async fn commit_at_end(client: &Client, file: &OpenFile, offset: u64, data: &[u8]) -> Result<()> {
+    let (session, inode) = (&client.session, &file.inode);
+    client.committer.finish_write(file).await?;
+    let chunks = [session.store_or_inline(Bytes::copy_from_slice(data)).await?];
+    let extent = Extent { offset, length: data.len() as u32, chunk: chunks[0].id(), chunk_offset: 0 };
+    let mut attributes = inode.state.lock().attributes;
+    for _ in 0..ATTEMPTS_MAX {
+        if attributes.size == offset {
+            let (mode, asked_at) = (CommitMode::IfUnchanged(attributes.version), Instant::now());
+            match session.commit(inode.id, mode, vec![extent], &chunks, SystemTime::now().into()).await {
+                Err(FileError::ChunkGone) => {}
+                outcome => return outcome.map(|it| inode.state.lock().learn_own_commit(it, asked_at)),
+            }
+        }
+        let asked_at = Instant::now();
+        attributes = session.attributes(inode.id).await?;
+        inode.learn(attributes, asked_at);
+        if attributes.size != offset {
+            break;
+        }
+    }
+    Err(FileError::Invalid)
+}
