@@ -68,6 +68,17 @@ pub async fn new_name(thread: u32) -> Option<Name> {
     tokio::task::spawn_blocking(look).await.ok()?
 }
 
+/// Gives `None` for io_uring, whose requests we cannot see.
+pub async fn is_writing(thread: u32) -> Option<bool> {
+    use libc::*;
+    let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_io_submit];
+    let copies = [SYS_sendfile, SYS_splice, SYS_copy_file_range];
+    match call_of(thread).await {
+        Some((libc::SYS_io_uring_enter, _)) => None,
+        call => Some(call.is_some_and(|(number, _)| writes.contains(&number) || copies.contains(&number))),
+    }
+}
+
 pub async fn is_seeking(thread: u32) -> bool {
     call_of(thread).await.is_some_and(|(number, _)| number == libc::SYS_lseek)
 }

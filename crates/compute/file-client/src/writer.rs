@@ -39,6 +39,8 @@ pub struct Write {
     pub offset: u64,
     pub source: Source,
     pub append: bool,
+    /// Its bytes are in the file already, so only the records of the kernel's cache must follow.
+    pub is_committed: bool,
     /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
     pub sequence: u64,
     pub thread: u32,
@@ -216,7 +218,9 @@ impl Writer {
         }
         let segment = Segment { offset, after: data, before: before.as_deref() };
         state.note_write();
-        if let Err(needs) = self.push(inode, &mut state, (kind, write.thread), segment, spare) {
+        if !write.is_committed
+            && let Err(needs) = self.push(inode, &mut state, (kind, write.thread), segment, spare)
+        {
             return Ok(Err(needs));
         }
         let batch = state.pending.newest_batch();

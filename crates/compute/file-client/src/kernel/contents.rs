@@ -54,6 +54,7 @@ impl IncomingWrite {
                 offset,
                 source,
                 append: flags.0 & libc::O_APPEND != 0,
+                is_committed: false,
                 sequence: request.request_id().0,
                 thread: request.pid(),
             },
@@ -206,7 +207,7 @@ impl Volume {
                 client.truncations.guard(&file.inode).await?;
             }
             if may_have_own_flags {
-                write.append = placement::appends(&client, &file, write, &data, continues).await?;
+                write = placement::place(&client, &file, write, &data, continues).await?;
             }
             let stale = client.writer.write(&file, write, &data).await?;
             let paused = pause(&file, write, length);

@@ -20,6 +20,7 @@ use crate::identity::check_open;
 use crate::jobs::JobRecord;
 use crate::kernel_cache::KernelCache;
 use crate::open_files::WRITE_TIMEOUT;
+use crate::placement;
 use crate::release_barrier::SENTINEL;
 use crate::system_calls;
 
@@ -67,6 +68,9 @@ impl Filesystem for Volume {
         let thread = request.pid();
         self.client.files.end_writes_to(inode);
         self.serve_attr(self.changing(request), reply, async move |client| {
+            if let Some(size) = changes.size.filter(|_| handle.is_some()) {
+                placement::refuse_rollback(&client, &*client.inodes.get(inode)?, size, thread).await?;
+            }
             // A `write` that has announced itself clears set-id bits before it copies.
             let is_mode = changes.size.is_none() && (changes.mode.is_some() || changes.clears_set_id);
             let written = client.inodes.get(inode).ok();

@@ -168,6 +168,30 @@ fn on_a_login_machine_an_asynchronous_write_that_would_be_misplaced_is_refused()
     assert_eq!(user.ask("close(f); Path('log').read_text()"), "'abcd'");
 }
 
+/// The kernel takes such a write back by truncating the file to the size that it knows.
+#[test]
+fn a_direct_or_asynchronous_write_that_fails_removes_nothing_that_another_machine_has_appended() {
+    let (rack, mut job, mut appender) = Puppet::pair();
+    let mut user = appender_on_login_machine(&rack);
+    appender.run("f = open('log', O_WRONLY | O_APPEND)");
+    let submit = "context, event = c.c_ulong(), (c.c_long * 4)(); _ = libc.syscall(206, 8, c.byref(context)); \
+        block = struct.pack('QIIHhIQQ24x', 0, 0, 0, 1, 0, g, 4096, 512); \
+        _ = libc.syscall(209, context, c.c_long(1), c.byref(c.c_char_p(block))); \
+        _ = libc.syscall(208, context, c.c_long(1), c.c_long(1), event, None); event[2] < 0";
+    let mut expected = String::from("abc");
+    let mut check = |writer: &mut Puppet, flags: &str, failing_write: &str| {
+        writer.run(&format!("import ctypes as c; libc = c.CDLL(None); g = open('log', O_APPEND | {flags})"));
+        appender.run("write(f, b'+'); fsync(f)");
+        expected.push('+');
+        assert_eq!(writer.ask(failing_write), "True", "{flags}");
+        writer.run("close(g)");
+        assert_eq!(appender.ask("Path('log').read_text()"), format!("'{expected}'"), "{flags}");
+    };
+    check(&mut user, "O_RDWR | O_DIRECT", "libc.write(g, c.c_long(4096), 512) < 0");
+    check(&mut user, "O_WRONLY", submit);
+    check(&mut job, "O_WRONLY", submit);
+}
+
 /// `submit(file, bytes, offset, flags)` makes one write by io_uring, and gives its result.
 const RING: &str = "options = (c.c_uint * 30)()
 ring = libc.syscall(425, 1, options) # io_uring_setup
