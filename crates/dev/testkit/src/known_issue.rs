@@ -30,11 +30,6 @@ fn fails_with(reason: &str, test: impl FnOnce()) -> bool {
     true
 }
 
-/// Passes whatever `test` does. Use [`must_fail_with`] or [`may_fail_with`] instead.
-pub fn expected_to_fail(test: impl FnOnce()) {
-    _ = panic::catch_unwind(AssertUnwindSafe(test));
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

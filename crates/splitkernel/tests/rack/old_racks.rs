@@ -35,7 +35,7 @@ fn assert_is_copied_whole(format: &str, commit: &str) {
     let copy = || finish(script("copy-old-rack").arg(format).arg(old.dir()).arg(new.files()));
     assert!(copy().stderr.contains("the old rack is up"));
     old_cli("down").succeeded();
-    assert!(old.cli("start --no-wait storage-0").stderr.contains(&format!("format {format}")));
+    assert!(old.cli("start --no-wait storage-0").stderr.contains("copy-old-rack"));
 
     copy().succeeded();
     new.reconfigure(|_| {});
