@@ -17,6 +17,7 @@ mod fencing;
 mod fetcher;
 mod files;
 mod forks;
+mod formats;
 mod freezing;
 mod full_disks;
 mod garbage;

@@ -77,3 +77,23 @@ proptest! {
         }
     }
 }
+
+/// A read over TCP has the same request and entries. Changing these bytes needs a new protocol version.
+#[test]
+fn the_layouts_of_a_request_and_an_answer_stay_as_they_are() {
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().concat();
+    let key = key(9000).unwrap();
+    let (id, datagram) = request(&key, 2);
+    let (page, mut batch) = ([7; PAGE_BYTES], vec![0; MAX_BATCH_BYTES]);
+    let (answer, _) = key.seal_answer(id, Epoch(3), [(1, &page[..])].into_iter(), &mut batch);
+    let (header, tag) = (&answer[..size_of::<PieceHeader>()], &answer[answer.len() - TAG_BYTES..]);
+    assert_eq!(
+        [hex(&datagram), hex(header), hex(tag)],
+        [
+            "010000000000000005000000375a7ae2259426b85130e5842974dc55ae0c53cdef08593c4aea860fa051\
+             5dd3a50a07895c0233affc5ffa2cc85e0d1eb7cbc94f23287008095eda792cd1b1e8513750e948a17a09",
+            "01000000000000000500000001010300000000000000",
+            "b6d19a64b1582be25c20fc9bef9fa0d8",
+        ]
+    );
+}
