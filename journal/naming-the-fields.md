@@ -28,8 +28,10 @@ the difference in the middle rows. It also bounds its depth.
 
 ## What stays positional
 
-The headers of page changes (`memory-link`) keep postcard, and reads keep their fixed layouts, so no byte of the page path changed. Their link's version covers them. The link between
-a compute monitor and its shims is within one binary.
+The headers of page changes (`memory-link`) keep postcard, and reads keep their fixed layouts, so no byte of the page path changed. Their link's version covers them.
+
+The link between a compute monitor and its shims is within one binary, and was first left positional. That was wrong. A view goes over it, and a stored field is left out while it has its
+default, which postcard cannot read back. With the first such field no job started, so that link has names too.
 
 ## What had to be checked
 

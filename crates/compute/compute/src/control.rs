@@ -25,6 +25,7 @@ use rustix::net::{
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use sk_protocol::codec;
 use sk_protocol::compute::WindowSize;
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Exit, Program, Recipients, User};
@@ -102,8 +103,9 @@ pub enum FromInit {
     Failed(String),
 }
 
+/// Both ends are one binary, but a positional encoding would not do: the protocol's types may leave fields out.
 pub fn encode(message: &impl Serialize) -> Vec<u8> {
-    let body = postcard::to_stdvec(message).expect("control messages are plain data");
+    let body = codec::encode(message);
     [&(body.len() as u32).to_le_bytes()[..], &body].concat()
 }
 
@@ -116,13 +118,13 @@ pub fn receive<T: DeserializeOwned>(mut socket: impl Read) -> io::Result<T> {
     socket.read_exact(&mut length)?;
     let mut body = vec![0; u32::from_le_bytes(length) as usize];
     socket.read_exact(&mut body)?;
-    postcard::from_bytes(&body).map_err(io::Error::other)
+    Ok(codec::decode(&body)?)
 }
 
 pub async fn receive_async<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
     let mut body = vec![0; socket.read_u32_le().await? as usize];
     socket.read_exact(&mut body).await?;
-    postcard::from_bytes(&body).map_err(io::Error::other)
+    Ok(codec::decode(&body)?)
 }
 
 /// Sends one byte that carries up to three. Pid 1 gets the job's standard streams so, first of all, if it is attached.
