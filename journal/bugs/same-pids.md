@@ -29,6 +29,8 @@ out, the job takes the next free range of its node's pool, which goes round 2,09
 - `$PPID` was 1. The first process now has a parent, `job-parent`, which exits when it does and leaves it for pid 1 to reap. Programs that take a parent of 1 to mean that they are orphans are right again too.
 - The host name and the boot id were the machine's, so the nodes of a rack on one host looked like one. See [node-names-were-not-host-names](node-names-were-not-host-names.md).
 
+**Cost.** It is within the noise of a busy machine. In three alternating runs, a thread took 104 to 139 µs before and 136 to 147 after, a `fork` 213 to 276 and 235 to 271, and a whole empty job 22.7 to 25.0 ms and 23.1 to 27.2.
+
 **What remains.** Forks that fail after they have drawn a pid are not seen, so more than 64 of those in a row, at a cgroup's `pids.max`, can carry the next child past its range.
 A job still cannot see another's processes, so a program that tests a lock file's owner with `kill(pid, 0)` takes a living owner in another job for dead.
 

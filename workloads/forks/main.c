@@ -13,7 +13,8 @@ static volatile long (*table)[512];
 
 static long kib_of(pid_t pid) {
     char path[64], line[128];
-    snprintf(path, sizeof path, "/proc/%d/smaps_rollup", pid);
+    // In a job, only a thread's own file counts what is cached and nothing else.
+    snprintf(path, sizeof path, "/proc/%d/task/%d/smaps_rollup", pid, pid);
     FILE *file = fopen(path, "r");
     long kib = -1;
     while (file && fgets(line, sizeof line, file)) sscanf(line, "Pss_Anon: %ld", &kib);

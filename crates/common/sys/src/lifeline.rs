@@ -29,6 +29,19 @@ impl Lifeline {
     }
 }
 
+/// Starts a thread with a descriptor table of its own, which has only the standard streams. The threads that it starts share that table.
+///
+/// What they open is closed as soon as the process is killed. `body` must not use or drop a descriptor of another thread's.
+pub fn spawn_without_descriptors(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let run = move || {
+        // SAFETY: descriptors are closed only in this thread's new private table, and `body` uses none that it has not opened.
+        if unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
+            body();
+        }
+    };
+    std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
+}
+
 fn keep_only(descriptor: RawFd) -> io::Result<()> {
     let kept = descriptor.cast_unsigned();
     // SAFETY: descriptors are closed only in the calling thread's new private table, and that thread uses no

@@ -27,6 +27,15 @@ pub fn install(program: &[Instruction]) -> io::Result<OwnedFd> {
     }
 }
 
+/// A `sock_fprog` and then the program that it points to, for another process to have at `address`.
+pub fn encode(program: &[Instruction], address: u64) -> Vec<u8> {
+    let header = [program.len() as u64, address + 16];
+    let instructions = program.iter().map(|it| {
+        u64::from(it.code) | u64::from(it.jt) << 16 | u64::from(it.jf) << 24 | u64::from(it.k) << 32
+    });
+    header.into_iter().chain(instructions).flat_map(u64::to_le_bytes).collect()
+}
+
 /// A filter's listener (seccomp_unotify(2)), used only to hand over descriptors. No socket carries an io_uring.
 pub struct NotificationFd(OwnedFd);
 

@@ -21,6 +21,7 @@
 //! | `fill`, `miss`, `lane` | Bringing pages in |
 //! | `sharing`, `banks`, `reclaim` | Making room |
 //! | `control` | Layout changes, forks and pins |
+//! | `footprint` | How large each space is |
 //! | `shared` | Shared memory, as one more space |
 
 mod banks;
@@ -30,6 +31,7 @@ mod cache;
 pub mod control;
 mod copies;
 mod fill;
+pub mod footprint;
 mod host;
 mod lane;
 pub mod load;

@@ -77,6 +77,15 @@ pub struct AddressSpace {
     /// It has its agent, without which no page can leave it.
     pub is_attached: bool,
     pub is_closing: bool,
+    pub peak: Peak,
+}
+
+/// The most that a space has had, which is looked for just before it shrinks.
+#[derive(Default)]
+pub struct Peak {
+    pub pages: u64,
+    /// What the space may have given up since it was last counted. The peak can be too low by this much.
+    pub unmeasured: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +101,17 @@ pub enum ForkState {
 impl AddressSpace {
     pub fn new(handle: Arc<Space>, layout: Layout, is_attached: bool) -> Self {
         let (change, grown, fork, pins) = (None, Vec::new(), ForkState::None, Vec::new());
-        Self { handle, layout, change, grown, fork, pins, is_attached, is_closing: false }
+        Self {
+            handle,
+            layout,
+            change,
+            grown,
+            fork,
+            pins,
+            is_attached,
+            is_closing: false,
+            peak: Peak::default(),
+        }
     }
 
     pub fn is_changing(&self, pages: &Range<Page>) -> bool {

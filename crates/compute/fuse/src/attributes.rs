@@ -23,3 +23,9 @@ pub fn fresh_attributes(ino: INodeNo, kind: FileType, perm: u16) -> FileAttr {
         flags: 0,
     }
 }
+
+/// What a read of such a file gives.
+pub fn part_of(contents: &[u8], offset: u64, size: u32) -> &[u8] {
+    let rest = contents.get(offset as usize..).unwrap_or_default();
+    &rest[..rest.len().min(size as usize)]
+}

@@ -13,7 +13,7 @@ mod replace;
 mod table;
 mod watchdog;
 
-pub use attributes::fresh_attributes;
+pub use attributes::{fresh_attributes, part_of};
 pub use killed::free_killed_servers;
 pub use ledger::Owner;
 pub use mount::{EmptyLoopDevice, Mount, MountSettings, detach_dead_mounts, device_of, limit_dirty_bytes};

@@ -12,6 +12,7 @@
 mod account;
 mod bell;
 mod event_loop;
+mod gauge;
 mod housekeeping;
 mod job;
 mod kill;
@@ -29,11 +30,13 @@ mod store;
 mod study;
 
 pub use account::Account;
+pub use gauge::Gauge;
 pub use kill::KillReason;
 pub use memory::{Demand, JobMemory};
 pub use process::NICENESS;
 pub use shared::{Shared, SharedPin};
 pub use sk_cache::Usage;
+pub use sk_cache::footprint::Footprint;
 pub use sk_cache::table::{Inheritance, Origin};
 use sk_memory_client::MemoryClient;
 use sk_protocol::job::VirtualNode;

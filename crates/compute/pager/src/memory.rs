@@ -166,6 +166,10 @@ impl JobMemory {
         self.job.cache.budget().total_pages() * PAGE
     }
 
+    pub fn has_stored_pages(&self) -> bool {
+        self.job.cache.budget().counts().stored > 0
+    }
+
     pub fn cached_bytes(&self) -> u64 {
         self.job.cache.budget().local_pages() * PAGE
     }

@@ -12,6 +12,7 @@ use sk_cache::{Cache, sharing};
 use sk_protocol::page::SpaceId;
 use sk_sys::agent::Agent;
 
+use crate::Gauge;
 use crate::event_loop::EventLoops;
 use crate::job::Paged;
 
@@ -52,6 +53,10 @@ impl Space {
 
     pub fn userfaultfd(&self) -> BorrowedFd<'_> {
         self.0.paged.process.uffd.as_fd()
+    }
+
+    pub fn gauge(&self) -> Gauge {
+        Gauge { job: self.0.loops.job.clone(), space: self.id() }
     }
 
     /// Whether any of its pages has a version on the memory nodes, or on its way there.

@@ -80,6 +80,16 @@ impl<'a> Borrowed<'a> {
         }
     }
 
+    /// Has a thread that is at a trapped call make one that cannot block, and returns its raw result. Its space has an agent in `area`.
+    pub fn call(&mut self, area: Area, number: i64, arguments: &[u64]) -> io::Result<i64> {
+        self.tracee.set_registers(&replaced(&self.registers, number, arguments))?;
+        self.run_until(Resume::ToSyscall, Stop::Syscall)?;
+        let result = self.tracee.registers()?.rax as i64;
+        let offset = agent::code().windows(2).position(|bytes| bytes == SYSCALL_INSTRUCTION);
+        self.run_from(area.entry() + offset.expect("an agent makes calls") as u64, FINAL_CALL)?;
+        Ok(result)
+    }
+
     /// Returns whether the thread's process was stopped meanwhile, so that it must be interrupted.
     pub fn give_back(mut self) -> io::Result<bool> {
         if self.position == Position::Paused {

@@ -12,12 +12,14 @@ use sk_sys::seccomp::{Instruction, NotificationFd};
 use crate::Machine;
 use crate::pids::Pids;
 use crate::segments::Segments;
+use crate::sizes::Sizes;
 use crate::subreapers::Subreapers;
 
 pub struct Job {
     pub memory: JobMemory,
     pub shared_files: SharedFiles,
     pub pids: RefCell<Pids>,
+    pub sizes: RefCell<Sizes>,
     pub segments: RefCell<Segments>,
     pub subreapers: RefCell<Subreapers>,
     /// All the shared anonymous mappings that have been left to the kernel. We cannot tell when one is gone.
@@ -37,6 +39,7 @@ impl Job {
         shared_files: SharedFiles,
         machine: Machine,
         pids: Pids,
+        sizes: Sizes,
         agent_filter: Vec<Instruction>,
     ) -> io::Result<Self> {
         let userfaultfd_device = File::open("/dev/userfaultfd").map_err(|error| {
@@ -49,6 +52,7 @@ impl Job {
             memory,
             shared_files,
             pids: pids.into(),
+            sizes: sizes.into(),
             segments,
             subreapers,
             unpaged_shared_bytes,

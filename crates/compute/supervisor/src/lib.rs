@@ -31,6 +31,7 @@ mod requests;
 mod restart;
 mod segments;
 mod shared_futex;
+mod sizes;
 mod stops;
 mod subreapers;
 mod thread_memory;
@@ -52,6 +53,8 @@ pub use crate::pids::PidRange;
 use crate::pids::Pids;
 pub use crate::requests::Hold;
 use crate::requests::{Purpose, Requests};
+pub use crate::sizes::ProcFolders;
+use crate::sizes::Sizes;
 use crate::tracer::Tracer;
 
 /// The virtual node, as its programs see it.
@@ -60,6 +63,7 @@ pub struct Machine {
     pub memory_bytes: u64,
     /// The real numbers of its CPUs.
     pub cpus: Vec<usize>,
+    pub proc_folders: ProcFolders,
 }
 
 /// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
@@ -86,7 +90,8 @@ impl Supervisor {
         pid_requests: UnixStream,
     ) -> io::Result<Self> {
         let pids = Pids::new(Tracee(host_pid), pid_requests)?;
-        let job = Job::new(memory, shared_files, machine, pids, filter::for_agent())?;
+        let sizes = Sizes::new(Tracee(host_pid), machine.proc_folders.clone())?;
+        let job = Job::new(memory, shared_files, machine, pids, sizes, filter::for_agent())?;
         paged::allow_growing_stacks()?;
         let (paging_requests, to_page) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);

@@ -61,10 +61,13 @@ impl Pids {
     }
 
     /// Call it before the child or its parent goes on. The job now has so many `threads`.
-    pub fn note_child(&mut self, child: Tracee, threads: usize) -> io::Result<()> {
+    ///
+    /// Returns the child's pid as the job sees it, or 0 if it is gone.
+    pub fn note_child(&mut self, child: Tracee, threads: usize) -> io::Result<i32> {
         self.threads = threads as u32;
         // A child that is gone already has still used a pid. We then ask where the kernel has got to.
-        self.note(self.namespace.id_of(child.0).unwrap_or(0))
+        let own_pid = self.namespace.id_of(child.0).unwrap_or(0);
+        self.note(own_pid).map(|()| own_pid)
     }
 
     /// The same for a pid as the job sees it, such as an agent's.

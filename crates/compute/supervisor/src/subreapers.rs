@@ -65,13 +65,7 @@ impl Subreapers {
         Wait { entry, saved }: Wait,
         result: i64,
     ) -> io::Result<Option<Box<InjectedCall>>> {
-        let found = match result {
-            1.. => Some(result as i32),
-            0 if !is_wait4(&entry) && entry.rdx != 0 => {
-                thread.read_words(entry.rdx + SI_PID_OFFSET).ok().map(|[word]| word as i32)
-            }
-            _ => None,
-        };
+        let found = waited_for(thread, &entry, result);
         let agents = self.agents.get_or_insert_default();
         let Some(agent) = found.filter(|pid| agents.contains(pid)) else { return Ok(None) };
         saved.iter().for_each(|(address, contents)| _ = thread.write(*address, contents));
@@ -82,6 +76,17 @@ impl Subreapers {
         }
         let reaping = [agent as u64, 0, libc::WNOHANG as u64, 0];
         InjectedCall::begin(thread.tracee, libc::SYS_wait4, &reaping, again).map(Some)
+    }
+}
+
+/// The child that a `wait4` or `waitid` has found, by its pid in the job's namespace.
+pub fn waited_for(thread: &ThreadMemory, call: &Registers, result: i64) -> Option<i32> {
+    match result {
+        1.. => Some(result as i32),
+        0 if !is_wait4(call) && call.rdx != 0 => {
+            thread.read_words(call.rdx + SI_PID_OFFSET).ok().map(|[word]| word as i32)
+        }
+        _ => None,
     }
 }
 

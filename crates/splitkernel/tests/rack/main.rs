@@ -48,6 +48,7 @@ mod saved_racks;
 mod security;
 mod semantics;
 mod shared_memory;
+mod sizes;
 mod slurm;
 mod small_cache;
 mod stalls;

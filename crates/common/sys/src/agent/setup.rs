@@ -84,12 +84,7 @@ impl Agent {
 
     /// Adds a seccomp filter to it.
     pub fn confine(&self, filter: &[Instruction]) -> io::Result<()> {
-        // A `sock_fprog`, and then what that points to.
-        let header = [filter.len() as u64, self.data_address() + 16];
-        let instructions = filter.iter().map(|it| {
-            u64::from(it.code) | u64::from(it.jt) << 16 | u64::from(it.jf) << 24 | u64::from(it.k) << 32
-        });
-        let data: Vec<u8> = header.into_iter().chain(instructions).flat_map(u64::to_le_bytes).collect();
+        let data = crate::seccomp::encode(filter, self.data_address());
         let arguments = [libc::PR_SET_SECCOMP as u64, libc::SECCOMP_MODE_FILTER.into(), self.data_address()];
         checked(self.run(&[Syscall::new(libc::SYS_prctl, &arguments)], &data)?[0]).map(drop)
     }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use sk_protocol::page::SpaceId;
 
 use crate::cache::Cache;
+use crate::footprint;
 use crate::shards::Barrier;
 use crate::table::{Entry, Inheritance, Origin, Page, REGION, STRIPE, overlap, region_pages, regions_of};
 use crate::trace::Event;
@@ -116,6 +117,7 @@ pub fn set_inheritance(cache: &Cache, id: SpaceId, pages: &Range<Page>, inherita
 fn forget(cache: &Cache, id: SpaceId, pages: &Range<Page>, unmaps: bool) {
     let before = cache.budget.counts().cached;
     let (extents, banks) = edit(cache, id, |all| {
+        footprint::note_shrinking(cache, all, id, pages);
         let banks =
             BTreeSet::from_iter(all.parts(id).flat_map(|(part, ledger)| part.table.forget(pages, ledger)));
         space(all, id).grown.retain(|page| !unmaps || !pages.contains(page));

@@ -55,6 +55,11 @@ impl Entry {
         self.0 & (Self::CACHED | Self::BUSY) == Self::CACHED
     }
 
+    /// Only the memory nodes have the page.
+    pub fn is_evicted(self) -> bool {
+        self.0 & (Self::CACHED | Self::STORED) == Self::STORED
+    }
+
     /// It may wrongly say no, once in millions.
     pub fn has_been_cached(self) -> bool {
         self != Self::default()

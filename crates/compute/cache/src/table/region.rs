@@ -16,6 +16,7 @@ pub struct Region {
     frames: Option<Box<[u32; REGION_PAGES]>>,
     cached: u16,
     stored: u16,
+    evicted: u16,
     shared: u16,
     clean: u16,
     busy: u16,
@@ -58,6 +59,7 @@ impl Default for Region {
             frames: None,
             cached: 0,
             stored: 0,
+            evicted: 0,
             shared: 0,
             clean: 0,
             busy: 0,
@@ -104,6 +106,15 @@ impl Region {
 
     pub fn stored(&self) -> u64 {
         self.stored.into()
+    }
+
+    pub fn evicted(&self) -> u64 {
+        self.evicted.into()
+    }
+
+    /// How many forked relatives, itself included, are known to have the same versions of its stored pages.
+    pub fn sharers_of_digests(&self) -> u64 {
+        self.digests.as_ref().map_or(1, Arc::strong_count) as u64
     }
 
     /// Its cached pages that are charged one by one.
@@ -177,6 +188,7 @@ impl Region {
         count(&mut self.clean, Entry::CLEAN);
         count(&mut self.inherited, Entry::INHERITED);
         count(&mut self.busy, Entry::BUSY);
+        self.evicted = self.evicted + u16::from(new.is_evicted()) - u16::from(old.is_evicted());
         if self.shared == 0 {
             self.frames = None;
         }
@@ -261,7 +273,7 @@ impl Region {
         if self.cached == 0 {
             // Most of a large process is like this, so it is worth not visiting each page.
             *child.entries = *self.entries;
-            child.stored = self.stored;
+            (child.stored, child.evicted) = (self.stored, self.evicted);
             ledger.record_stored_copies(self.stored());
             return child;
         }

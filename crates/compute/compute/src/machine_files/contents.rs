@@ -13,6 +13,7 @@ const WORD_BYTES: usize = 21;
 pub struct Machine<'a> {
     pub memory_bytes: u64,
     pub used_bytes: u64,
+    pub peak_bytes: u64,
     /// Under their real numbers, which `sched_getcpu` and `rseq` would give away in any case.
     pub cpus: &'a [usize],
 }
@@ -84,10 +85,36 @@ impl Machine<'_> {
         format!("{text}{}\n", " ".repeat(width.saturating_sub(text.len())))
     }
 
-    /// Padded with empty lines, which parsers skip more readily than spaces. Shells would read leading zeros as octal.
     pub fn memory_current(&self) -> String {
+        self.lone_size(self.used_bytes)
+    }
+
+    pub fn memory_peak(&self) -> String {
+        self.lone_size(self.peak_bytes.max(self.used_bytes))
+    }
+
+    /// Padded with empty lines, which parsers skip more readily than spaces. Shells would read leading zeros as octal.
+    fn lone_size(&self, bytes: u64) -> String {
         let width = self.memory_bytes.to_string().len();
-        format!("{:\n<width$}\n", self.used_bytes.min(self.memory_bytes))
+        format!("{:\n<width$}\n", bytes.min(self.memory_bytes))
+    }
+
+    /// As in `meminfo`, all memory counts as anonymous. It is padded with zeros before the last zero.
+    pub fn memory_stat(&self) -> String {
+        let used = self.used_bytes.min(self.memory_bytes).to_string();
+        let none = [
+            "inactive_anon",
+            "file",
+            "active_file",
+            "inactive_file",
+            "file_mapped",
+            "shmem",
+            "kernel",
+            "slab",
+        ];
+        let none: String = none.iter().map(|name| format!("{name} 0\n")).collect();
+        let padding = "00".repeat(self.memory_bytes.to_string().len() - used.len());
+        format!("anon {used}\nactive_anon {used}\n{none}unevictable 0{padding}\n")
     }
 
     /// Such as `0-3,8`.
@@ -100,7 +127,8 @@ impl Machine<'_> {
 mod tests {
     use super::*;
 
-    const MACHINE: Machine = Machine { memory_bytes: 1 << 30, used_bytes: 1 << 20, cpus: &[1, 2, 5] };
+    const MACHINE: Machine =
+        Machine { memory_bytes: 1 << 30, used_bytes: 1 << 20, peak_bytes: 1 << 20, cpus: &[1, 2, 5] };
 
     #[test]
     fn a_job_sees_its_reservation_as_all_of_memory() {
@@ -111,6 +139,8 @@ mod tests {
     fn growing_numbers_leave_a_texts_length_alone() {
         let large = |used_bytes| Machine { memory_bytes: 200 << 30, used_bytes, ..MACHINE }.meminfo().len();
         assert_eq!(large(0), large(150 << 30));
+        let stat = |used_bytes| Machine { used_bytes, ..MACHINE }.memory_stat().len();
+        assert_eq!(stat(0), stat(1 << 30));
         let current = |used_bytes| Machine { used_bytes, ..MACHINE }.memory_current();
         assert_eq!([current(9999999), current(2 << 30)], ["9999999\n\n\n\n", "1073741824\n"]);
         assert_eq!(MACHINE.stat("cpu1 9\nintr 9 9\n").len(), MACHINE.stat("cpu1 10\nintr 10 9 1\n").len());

@@ -34,7 +34,7 @@ const CGROUP: usize = 1;
 type Render = fn(&Server, &Machine) -> String;
 
 /// The parent, name and contents of a job's inodes. Folders have no contents.
-const INODES: [(usize, &str, Option<Render>); 13] = [
+const INODES: [(usize, &str, Option<Render>); 16] = [
     (usize::MAX, "", None),
     (ROOT, "cgroup", None),
     (ROOT, "meminfo", Some(|_, machine| machine.meminfo())),
@@ -51,6 +51,9 @@ const INODES: [(usize, &str, Option<Render>); 13] = [
     (CGROUP, "memory.current", Some(|_, machine| machine.memory_current())),
     (CGROUP, "memory.high", Some(|_, _| "max\n".into())),
     (CGROUP, "memory.max", Some(|_, machine| format!("{}\n", machine.memory_bytes))),
+    (CGROUP, "memory.peak", Some(|_, machine| machine.memory_peak())),
+    (CGROUP, "memory.stat", Some(|_, machine| machine.memory_stat())),
+    (CGROUP, "memory.swap.current", Some(|_, _| "0\n".into())),
     (CGROUP, "memory.swap.max", Some(|_, _| "0\n".into())),
 ];
 
@@ -166,10 +169,9 @@ impl Server {
         let mut folders = self.folders.lock();
         let Folder { shim, memory_bytes, cpus, snapshots } = folders.get_mut(&(ino.0 / INODES_EACH))?;
         if snapshots.get(&place_of(ino)).is_none_or(|snapshot| snapshot.taken.elapsed() > SNAPSHOT_LIFE) {
-            let text = render(
-                self,
-                &Machine { memory_bytes: *memory_bytes, used_bytes: shim.last_status().used_bytes, cpus },
-            );
+            let status = shim.last_status();
+            let (used_bytes, peak_bytes) = (status.used_bytes, status.report.peak_memory_bytes);
+            let text = render(self, &Machine { memory_bytes: *memory_bytes, used_bytes, peak_bytes, cpus });
             snapshots
                 .insert(place_of(ino), Snapshot { text, taken: Instant::now(), modified: SystemTime::now() });
         }
@@ -202,7 +204,9 @@ impl Filesystem for Server {
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let shim = self.folders.lock().get(&(ino.0 / INODES_EACH)).map(|folder| folder.shim.clone());
-        match shim.filter(|_| matches!(INODES[place_of(ino)].1, "meminfo" | "memory.current")) {
+        match shim.filter(|_| {
+            matches!(INODES[place_of(ino)].1, "meminfo" | "memory.current" | "memory.peak" | "memory.stat")
+        }) {
             // This thread serves all jobs, and must wait for the shim of none.
             Some(shim) => {
                 let server = self.clone();
@@ -230,8 +234,7 @@ impl Filesystem for Server {
         let snapshot =
             folders.get(&(ino.0 / INODES_EACH)).and_then(|folder| folder.snapshots.get(&place_of(ino)));
         let Some(snapshot) = snapshot else { return reply.error(Errno::ESRCH) };
-        let rest = snapshot.text.as_bytes().get(offset as usize..).unwrap_or_default();
-        reply.data(&rest[..rest.len().min(size as usize)]);
+        reply.data(sk_fuse::part_of(snapshot.text.as_bytes(), offset, size));
     }
 
     fn readdir(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, mut reply: ReplyDirectory) {

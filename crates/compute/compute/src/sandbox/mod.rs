@@ -9,6 +9,7 @@
 //!   storage/                 the file client's mounts
 //!   shared-memory/           empty here; each shim mounts its job's in its own copy of the namespace
 //!   machine-files/           a folder a job, with meminfo, cpuinfo and their kin
+//!   process-files/           empty here; a shim mounts its paged processes' statm and its kin
 //!   host-files/              empty here; each pid 1 puts its job's /etc/hosts in its own copy of the namespace
 //!   boot-id                  what jobs see as the machine's, new at each start of the node
 //!   pids                     which job may use which pids
@@ -38,6 +39,7 @@ pub const IMAGE_DIR: &str = "/tmp/image";
 pub const STORAGE_DIR: &str = "/tmp/storage";
 pub const SHARED_MEMORY_DIR: &str = "/tmp/shared-memory";
 pub const MACHINE_FILES_DIR: &str = "/tmp/machine-files";
+pub const PROCESS_FILES_DIR: &str = "/tmp/process-files";
 pub const HOST_FILES_DIR: &str = "/tmp/host-files";
 pub const BOOT_ID: &str = "/tmp/boot-id";
 pub const PID_TABLE: &str = "/tmp/pids";
@@ -87,7 +89,7 @@ fn enter_namespace() -> anyhow::Result<()> {
     }
     rustix::mount::mount("stage", STAGE_DIR, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=0700")?;
     fs::write(BOOT_ID, fs::read("/proc/sys/kernel/random/uuid")?)?;
-    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, MACHINE_FILES_DIR, HOST_FILES_DIR]
+    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, MACHINE_FILES_DIR, PROCESS_FILES_DIR, HOST_FILES_DIR]
         .iter()
         .try_for_each(fs::create_dir)?)
 }

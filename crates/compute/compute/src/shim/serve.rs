@@ -15,7 +15,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::view::RackView;
 use sk_shared_memory::{JobFolder, SharedMemory};
-use sk_supervisor::{Machine, Supervisor};
+use sk_supervisor::{Machine, ProcFolders, Supervisor};
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 use tokio::io::AsyncWriteExt;
@@ -27,7 +27,7 @@ use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToS
 use crate::announcements::Announcements;
 use crate::bounds::sampler::Sampler;
 use crate::curve::{Curve, Mean};
-use crate::sandbox::pid_namespace_of;
+use crate::sandbox::{PROCESS_FILES_DIR, in_image, pid_namespace_of};
 use crate::stop::Stop;
 use crate::{control, self_fence};
 
@@ -184,9 +184,10 @@ impl Tenant {
         sampler.start(bounds, node.user.uid, move |reason| stop(reason))?;
         sampler.start_looking_for_stalls(memory.clone())?;
         let memory_bytes = node.resources.memory.0;
+        let proc_folders = ProcFolders { jobs: in_image("/proc"), covers: PROCESS_FILES_DIR.into() };
         Ok(Self {
             init: prepared.init,
-            machine: Machine { memory_bytes, cpus },
+            machine: Machine { memory_bytes, cpus, proc_folders },
             shared_memory: prepared.shared_memory.open(&memory, memory_bytes),
             memory,
             views,

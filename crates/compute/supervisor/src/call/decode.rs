@@ -96,6 +96,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         }
         libc::SYS_exit_group | libc::SYS_execve | libc::SYS_execveat => Call::EndOtherThreads,
         libc::SYS_prctl => Call::SetSubreaper,
+        libc::SYS_getrusage => Call::Usage,
         libc::SYS_wait4 => Call::Wait { is_for_any_child: a as i32 == -1 },
         libc::SYS_waitid => Call::Wait { is_for_any_child: a as u32 == P_ALL },
         libc::SYS_sched_setaffinity => {

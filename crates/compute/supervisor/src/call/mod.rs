@@ -85,6 +85,8 @@ pub enum Call {
     EndOtherThreads,
     /// `PR_SET_CHILD_SUBREAPER`.
     SetSubreaper,
+    /// `getrusage`.
+    Usage,
     /// `wait4` or `waitid`.
     Wait {
         is_for_any_child: bool,

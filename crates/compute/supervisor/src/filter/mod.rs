@@ -62,6 +62,11 @@ pub fn for_agent() -> Vec<Instruction> {
     bpf::compile(&rules, Refuse(EPERM))
 }
 
+/// A paged process gets this besides. Small programs that call `getrusage` in a loop are spared its stops.
+pub fn for_usage() -> Vec<Instruction> {
+    bpf::compile(&[(SYS_getrusage, always(Trap))], Allow)
+}
+
 type Rules = Vec<(i64, Vec<Clause>)>;
 
 /// The calls that the agent makes too.
@@ -112,7 +117,10 @@ fn process_rules() -> Rules {
     // Every traced thread stops for a `SIGCONT`, and no thread can take a signal that is meant for another.
     let to_process = |index| unless(index, &[SIGCONT]);
     let to_thread = |index| unless(index, &IGNORED_BY_DEFAULT);
-    let wait = |any: Test, flags: u32| any_of([any, argument(flags).has_any(WNOHANG)], Trap);
+    // The argument after the flags is for the child's usage.
+    let wait = |any: Test, flags: u32| {
+        [any_of([any, argument(flags).has_any(WNOHANG)], Trap), trap_if_not_null(flags + 1)].concat()
+    };
     let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
     prlimit.extend(trap_if_not_null(2));
     let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS].map(|command| argument(1).is(command)), Trap);
@@ -142,6 +150,7 @@ fn process_rules() -> Rules {
         (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
         (SYS_wait4, wait(argument(0).is(-1), 2)),
         (SYS_waitid, wait(argument(0).is(P_ALL as i32), 3)),
+        (SYS_getrusage, vec![(vec![argument(0).is(RUSAGE_CHILDREN)], Trap)]),
         (SYS_sched_setaffinity, always(Trap)),
         (SYS_pidfd_send_signal, to_process(1)),
         (SYS_kill, to_process(1)),

@@ -22,8 +22,9 @@ pub fn has_trapped(tracee: Tracee, entry: &Registers) -> io::Result<bool> {
     if tracee.event_message()? != u64::from(TAG) {
         return Ok(true);
     }
-    // Ours is the oldest. The kernel shows none to a tracer that is itself under a filter, and then the tag must do.
-    let mut filters = (1..).map_while(|index| tracee.seccomp_filter(index).ok());
+    // Our two are the oldest, since a process is paged before it adds one.
+    // The kernel shows none to a tracer that is itself under a filter, and then the tag must do.
+    let mut filters = (2..).map_while(|index| tracee.seccomp_filter(index).ok());
     let data = describe(entry);
     Ok(filters.any(|filter| run(&filter, &data) & SECCOMP_RET_ACTION_FULL == SECCOMP_RET_TRACE))
 }

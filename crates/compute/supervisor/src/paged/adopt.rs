@@ -21,6 +21,7 @@ use crate::addresses::{ALL_ADDRESSES, PAGE, overlap};
 use crate::inject::Borrowed;
 use crate::job::Job;
 use crate::procfs;
+use crate::sizes::Meter;
 
 /// What `execve` allows with the usual stack limit.
 const MOST_ARGUMENT_BYTES: u64 = 2 << 20;
@@ -55,6 +56,7 @@ impl Paged {
         let space = job.memory.adopt(Userfaultfd::from(userfaultfd), agent.clone())?;
         let mut paged = Self {
             _arguments: pin_arguments(&space, &agent)?,
+            meter: Meter::new(space.gauge()).into(),
             space,
             agent,
             anchor,
@@ -117,6 +119,7 @@ impl Paged {
         let _arguments = pin_arguments(&space, &agent)?;
         space.attach(agent.clone())?;
         let mut paged = Self {
+            meter: Meter::new(space.gauge()).into(),
             space,
             agent,
             anchor,

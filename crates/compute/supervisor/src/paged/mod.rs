@@ -15,6 +15,7 @@ mod unpaged;
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use sk_pager::{Change, Inheritance, Pin, Space};
 use sk_sys::agent::{Agent, Area, Syscall};
@@ -31,6 +32,7 @@ pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
 pub use self::unpaged::{SETTLING, WORTH_PAGING};
 use crate::procfs::{self, Mapping};
+use crate::sizes::Meter;
 
 /// An adoption, or the paging of a file's mapping, cannot be undone halfway. So it waits until a process may have this
 /// many more mappings.
@@ -40,6 +42,7 @@ pub struct Paged {
     /// The pager's side of it.
     space: Space,
     agent: Agent,
+    meter: Arc<Meter>,
     /// The page that keeps the userfaultfd open.
     anchor: Range<u64>,
     layout: Layout,
@@ -61,6 +64,10 @@ impl Paged {
         &self.agent
     }
 
+    pub fn meter(&self) -> &Arc<Meter> {
+        &self.meter
+    }
+
     /// Whether `range` is all paged already.
     pub fn covers(&self, range: &Range<u64>) -> bool {
         self.layout.covers(range)
@@ -71,6 +78,7 @@ impl Paged {
     /// If the agent did, the parent could hear of the exit while the program's file was still busy, and
     /// before its stores to mapped files had been written back.
     pub fn retire(self) {
+        self.meter.finish(self.agent.pid());
         self.space.close();
         self.agent.kill_and_wait();
     }

@@ -29,14 +29,19 @@ pub fn open_file(pid: i32, descriptor: i32) -> Option<(FileType, (u32, u32))> {
 /// Whether the descriptor is some `/proc/PID/mem`, opened for writing.
 pub fn writes_to_memory(pid: i32, descriptor: i32) -> bool {
     let path = descriptor_path(pid, descriptor);
+    std::fs::read_link(&path).is_ok_and(|name| name.ends_with("mem") || name.ends_with("mem (deleted)"))
+        && is_in_proc(pid, descriptor)
+        && std::fs::symlink_metadata(&path).is_ok_and(|link| link.mode() & 0o200 != 0)
+}
+
+/// Whether the descriptor is for one of the kernel's files in the job's `/proc`.
+pub fn is_in_proc(pid: i32, descriptor: i32) -> bool {
     // Asking what kind of file system it is on could wait for storage nodes.
     let device = |path: &Path| {
         let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
         Some((status.stx_dev_major, status.stx_dev_minor))
     };
-    std::fs::read_link(&path).is_ok_and(|name| name.ends_with("mem") || name.ends_with("mem (deleted)"))
-        && device(&path) == device(format!("/proc/{pid}/root/proc").as_ref())
-        && std::fs::symlink_metadata(&path).is_ok_and(|link| link.mode() & 0o200 != 0)
+    device(&descriptor_path(pid, descriptor)) == device(format!("/proc/{pid}/root/proc").as_ref())
 }
 
 pub fn writable_descriptors(pid: i32) -> Vec<i32> {
@@ -54,6 +59,11 @@ pub fn is_path_only(pid: i32, descriptor: i32) -> bool {
 pub fn descriptor_flags(pid: i32, descriptor: i32) -> Option<i32> {
     let text = read(pid, &format!("fdinfo/{descriptor}")).ok()?;
     text.lines().find_map(|line| i32::from_str_radix(line.strip_prefix("flags:")?.trim(), 8).ok())
+}
+
+pub fn descriptor_offset(pid: i32, descriptor: i32) -> Option<u64> {
+    let text = read(pid, &format!("fdinfo/{descriptor}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix("pos:")?.trim().parse().ok())
 }
 
 /// The number of the task's descriptor for a seccomp filter's listener.

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use rustix::process::Rlimit;
 
@@ -16,11 +17,15 @@ pub use self::mappings::*;
 pub use self::signals::*;
 use crate::addresses::PAGE;
 
+const LOOK_INTERVAL: Duration = Duration::from_micros(20);
+const MOST_LOOKS: u32 = 2000;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sizes {
     pub mapped_bytes: u64,
     /// Private writable mappings and the stack, touched or not.
     pub writable_bytes: u64,
+    pub resident_bytes: u64,
     pub anonymous_resident_bytes: u64,
 }
 
@@ -31,6 +36,7 @@ pub fn sizes(pid: i32) -> io::Result<Sizes> {
     Ok(Sizes {
         mapped_bytes: mapped * PAGE,
         writable_bytes: writable * PAGE,
+        resident_bytes: resident * PAGE,
         anonymous_resident_bytes: resident.saturating_sub(file_backed) * PAGE,
     })
 }
@@ -75,8 +81,37 @@ pub fn blocked_call(pid: i32) -> Option<i64> {
 }
 
 /// Whether the task has a seccomp filter besides ours and those that it inherited from the monitor.
+///
+/// A process is paged before it may add one, so it has both of ours by then.
 pub fn has_own_filter(pid: i32) -> io::Result<bool> {
+    Ok(filters(pid)? > filters(std::process::id() as i32)? + 2)
+}
+
+/// Whether the task has our second filter, [`crate::filter::for_usage`].
+pub fn has_usage_filter(pid: i32) -> io::Result<bool> {
     Ok(filters(pid)? > filters(std::process::id() as i32)? + 1)
+}
+
+/// Where in its file the call begins in which the task is waiting, or about to, if that is a read.
+pub fn read_offset(pid: i32) -> Option<u64> {
+    let mut call = read(pid, "syscall").ok()?;
+    // The thread may not have gone to sleep yet.
+    for _ in 0..MOST_LOOKS {
+        if !call.starts_with("running") {
+            break;
+        }
+        std::thread::sleep(LOOK_INTERVAL);
+        call = read(pid, "syscall").ok()?;
+    }
+    let mut words = call.split(' ');
+    let number = words.next()?.parse().ok()?;
+    let mut argument = |skipped| u64::from_str_radix(words.nth(skipped)?.strip_prefix("0x")?, 16).ok();
+    let (descriptor, offset) = (argument(0)? as i32, argument(2)?);
+    match number {
+        libc::SYS_pread64 | libc::SYS_preadv | libc::SYS_preadv2 if offset != u64::MAX => Some(offset),
+        libc::SYS_read | libc::SYS_readv | libc::SYS_preadv2 => descriptor_offset(pid, descriptor),
+        _ => None,
+    }
 }
 
 fn filters(pid: i32) -> io::Result<u32> {

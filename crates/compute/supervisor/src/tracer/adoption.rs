@@ -10,10 +10,11 @@ use super::charges::Charges;
 use super::signals::kill;
 use super::tracees::{AddressSpace, Light, Memory, Tracees};
 use crate::call::LayoutCall;
-use crate::inject::Borrowed;
+use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::paged::{MAPPINGS_NEEDED, Paged};
-use crate::procfs;
+use crate::stops::Stops;
+use crate::{procfs, sizes};
 
 /// A killed task can wait for a lock that is held until we go on.
 const STRAYS_TIMEOUT: Duration = Duration::from_millis(100);
@@ -85,9 +86,37 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
         paged.measure_unpaged(Instant::now(), tracees.count());
     }
     tracees.space_of_mut(tracee).memory = Memory::Paged(paged);
+    show_true_size(job, tracees, &mut thread)?;
     let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
     tracees.task_mut(tracee).must_pause |= was_stopped;
     charges.update(tracees);
+    Ok(())
+}
+
+/// A `vfork` child that is adopted takes its parent's space along, but cannot make calls for its parent.
+fn show_true_size(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -> io::Result<()> {
+    let (tracee, space) = (thread.tracee(), tracees.space_of(thread.tracee()));
+    let paged = space.paged().expect("it has just been adopted");
+    let mut processes: Vec<_> = space.users.iter().map(|&user| tracees.task(user).process).collect();
+    processes.sort_by_key(|process| process.0);
+    processes.dedup();
+    processes.iter().try_for_each(|&process| job.sizes.borrow_mut().watch(process, paged.meter()))?;
+    sizes::rewire(thread, paged, space.users.len() == 1)?;
+    processes.retain(|&process| process != tracees.task(tracee).process);
+    tracees.space_of_mut(tracee).left_out = processes;
+    Ok(())
+}
+
+/// Does for such a parent what its child could not. The thread is at the entry to a layout call, and no other is in one.
+pub fn rewire_if_left_out(stops: &mut Stops, tracees: &mut Tracees, tracee: Tracee) -> io::Result<()> {
+    let process = tracees.task(tracee).process;
+    let space = tracees.space_of_mut(tracee);
+    let was_left_out = space.left_out.extract_if(.., |other| *other == process).count() > 0;
+    let Some(paged) = space.paged().filter(|_| was_left_out) else { return Ok(()) };
+    let mut thread = Borrowed::new(stops, tracee, Position::Trapped)?;
+    sizes::rewire(&mut thread, paged, space.users.len() == 1)?;
+    let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
+    tracees.task_mut(tracee).must_pause |= was_stopped;
     Ok(())
 }
 

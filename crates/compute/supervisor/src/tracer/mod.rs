@@ -32,6 +32,7 @@ mod signals;
 mod tracees;
 mod traps;
 mod unclaimed;
+mod usage;
 mod virtual_node;
 
 use std::io;
@@ -299,7 +300,11 @@ impl Tracer {
             Stop::Cloned => self.on_clone(tracee),
             Stop::Executed => self.on_exec(tracee),
             Stop::Exiting => self.on_exit(tracee),
-            Stop::Dead => self.remove(tracee),
+            Stop::Dead => {
+                self.remove(tracee)?;
+                self.job.sizes.borrow_mut().peaks.note_death(tracee);
+                Ok(())
+            }
             Stop::Paused { job_control } => self.on_pause(tracee, job_control),
             Stop::Signal(signal) => self.on_signal(tracee, signal),
         }
@@ -344,6 +349,9 @@ impl Tracer {
         if self.tracees.task(tracee).restart.will_store() && !self.tracees.admit(tracee, Stop::Syscall) {
             return Ok(());
         }
+        if !usage::correct_at_exit(&self.job, &mut self.tracees, &self.remote_writes, tracee)? {
+            return Ok(());
+        }
         let (thread, is_watched) = (self.tracees.memory_of(tracee), self.tracees.is_watched(tracee));
         let task = self.tracees.task_mut(tracee);
         let Some(exit_action) = task.exit_action.take() else {
@@ -374,7 +382,7 @@ impl Tracer {
             ExitAction::EndShield(shield) => shield.lower(tracee)?,
             ExitAction::EndResize => self.remote_writes.forget(tracee),
             ExitAction::Futex { may_be_shared: true, .. } => task.shared_futex.on_exit(tracee, &exit)?,
-            ExitAction::Futex { .. } | ExitAction::EndKill => {}
+            ExitAction::Futex { .. } | ExitAction::CorrectUsage | ExitAction::EndKill => {}
         }
         self.tracees.resume(tracee, 0)
     }

@@ -85,8 +85,8 @@ impl RemoteWrites {
     }
 
     /// For a call that we answer with a store, which pins its page too. Returns false if the thread must wait.
-    pub fn admit_store(&self, tracees: &mut Tracees, tracee: Tracee) -> bool {
-        tracees.admit_unless(self.resizer.is_some(), tracee, Stop::Trapped, Reason::RemoteWrite)
+    pub fn admit_store(&self, tracees: &mut Tracees, tracee: Tracee, stop: Stop) -> bool {
+        tracees.admit_unless(self.resizer.is_some(), tracee, stop, Reason::RemoteWrite)
     }
 
     pub fn is_taken(&self) -> bool {

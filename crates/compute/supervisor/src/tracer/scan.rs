@@ -76,6 +76,8 @@ impl Scan {
         if self.job.notification_fd.get().is_some() {
             self.choose_processes_to_page(tracees);
         }
+        let threads = self.job.memory.has_stored_pages().then(|| tracees.tasks()).into_iter().flatten();
+        self.job.sizes.borrow_mut().scan(now, threads.map(|(thread, task)| (thread, task.process)))?;
         tracees.fail_orphaned_accesses();
         restart_futex_waits(tracees, now);
         end_outdated_shields(tracees);

@@ -14,7 +14,7 @@ use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Reason, Tracees};
 use super::{
-    adoption, direct_io, file_mappings, ignored_signals, layout_calls, seals, signals, virtual_node,
+    adoption, direct_io, file_mappings, ignored_signals, layout_calls, seals, signals, usage, virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -96,7 +96,7 @@ impl Trap<'_> {
                 self.tracees.admit(tracee, Stop::Trapped)
             }
             Call::SystemInformation(_) => {
-                self.remote_writes.admit_store(self.tracees, tracee)
+                self.remote_writes.admit_store(self.tracees, tracee, Stop::Trapped)
                     && self.tracees.admit(tracee, Stop::Trapped)
             }
             Call::WriteRemotely => self.begin_remote_write()?,
@@ -188,11 +188,15 @@ impl Trap<'_> {
                     ignored_signals::reap(self.tracees, leader);
                 }
                 if !is_for_any_child {
-                    return Ok(None);
+                    return Ok(self.follow_usage());
                 }
                 let wait = job.subreapers.borrow().begin_wait(&self.tracees.memory_of(tracee), &self.entry);
-                wait.and_then(|wait| self.run_then(ExitAction::EndWait(wait)))
+                match wait {
+                    Some(wait) => self.run_then(ExitAction::EndWait(wait)),
+                    None => self.follow_usage(),
+                }
             }
+            Call::Usage => self.follow_usage(),
             Call::TimedWait => {
                 let thread = self.tracees.memory_of(tracee);
                 self.tracees.task_mut(tracee).restart.on_timed_wait(&thread, &self.entry, Instant::now());
@@ -262,6 +266,11 @@ impl Trap<'_> {
         None
     }
 
+    fn follow_usage(&mut self) -> Option<i64> {
+        usage::must_follow(self.job, self.tracees, self.tracee, &self.entry).then_some(())?;
+        self.run_then(ExitAction::CorrectUsage)
+    }
+
     /// Has the kernel run the call with other arguments, which the program does not get to see.
     fn run_instead(&mut self, changed: &Registers) -> io::Result<Option<i64>> {
         self.tracee.set_registers(changed)?;
@@ -298,6 +307,7 @@ impl Trap<'_> {
         if call == LayoutCall::AddFilter {
             job.has_added_filters.set(true);
         }
+        adoption::rewire_if_left_out(self.stops, self.tracees, tracee)?;
         if let Some(errno) = layout_calls::objection(job, self.tracees, tracee, &call)? {
             return Ok(Some(failure(errno)));
         }

@@ -1,5 +1,7 @@
 //! The calls that would show a job more of the machine than its virtual node.
 
+use std::io;
+
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use sk_sys::ptrace::Tracee;
@@ -18,12 +20,17 @@ pub fn describe(job: &Job, tracees: &Tracees, tracee: Tracee, address: u64) -> i
     let ([load_1, load_5, load_15], threads) = (host.loads, tracees.count().min(0xffff) as u64);
     // `struct sysinfo`, with no shared memory, buffers, swap or high memory, in units of one byte.
     let words = [host.uptime as u64, load_1, load_5, load_15, total, free, 0, 0, 0, 0, threads, 0, 0, 1];
-    let bytes = words.map(u64::to_ne_bytes);
+    store(job, tracees, tracee, address, words.map(u64::to_ne_bytes).as_flattened())
+        .map_or(failure(libc::EFAULT), |()| 0)
+}
+
+/// Stores a call's result. No layout call may be under way in the thread's space, and no piece of a `process_vm_writev`.
+pub fn store(job: &Job, tracees: &Tracees, tracee: Tracee, address: u64, bytes: &[u8]) -> io::Result<()> {
     // Our store pins its page, which may be shared memory.
-    let stored = address..address.saturating_add(size_of_val(&bytes) as u64);
+    let stored = address..address.saturating_add(bytes.len() as u64);
     let is_private = tracees.space_of(tracee).paged().is_some_and(|paged| paged.covers(&stored));
     let _pinned = (!is_private).then(|| job.shared_files.pin());
-    tracees.memory_of(tracee).write(address, bytes.as_flattened()).map_or(failure(libc::EFAULT), |()| 0)
+    tracees.memory_of(tracee).write(address, bytes)
 }
 
 /// Answers sched_setaffinity(2), with only the job's CPUs to choose from. Not even a call that must fail is left

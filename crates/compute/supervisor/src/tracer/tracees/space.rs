@@ -13,6 +13,8 @@ pub struct AddressSpace {
     pub memory: Memory,
     /// The threads that run in it.
     pub users: Vec<Tracee>,
+    /// The processes in it that have yet to make the calls of [`crate::sizes::rewire`].
+    pub left_out: Vec<Tracee>,
     /// The one layout call in progress.
     pub layout_call: Option<CallInProgress>,
 }
@@ -36,7 +38,7 @@ pub struct CallInProgress {
 
 impl AddressSpace {
     pub fn new(memory: Memory) -> Self {
-        Self { memory, users: Vec::new(), layout_call: None }
+        Self { memory, users: Vec::new(), left_out: Vec::new(), layout_call: None }
     }
 
     /// For a layout call that touches no paged memory. Its end matters only if another thread could page some meanwhile.

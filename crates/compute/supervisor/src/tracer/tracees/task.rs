@@ -66,6 +66,8 @@ pub enum ExitAction {
     EndWait(Box<Wait>),
     /// Unblock the signals that it ignores.
     EndShield(Shield),
+    /// See whether the peak that it has been told is too low. That is also done for `EndWait`.
+    CorrectUsage,
     /// Let the threads go on that it has not killed after all.
     EndKill,
     /// Let a futex word be evicted again, and see whether the call must be repeated.

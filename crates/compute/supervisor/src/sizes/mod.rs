@@ -1,0 +1,134 @@
+//! Makes a process's size count all of its private memory, wherever that is.
+//!
+//! Programs spill to disk, or report their use, by figures in which the kernel counts only the cached pages. So when a
+//! process becomes paged, we mount files of our own over those in the job's `/proc` that have such figures, and begin to
+//! trap its `getrusage`. The shim and the monitor read other mounts of `/proc`, which go on showing what is cached.
+
+mod meter;
+mod peaks;
+mod rewiring;
+mod server;
+mod snapshot;
+mod texts;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
+use sk_sys::ptrace::{PidNamespace, Tracee};
+
+pub use self::meter::Meter;
+use self::peaks::Peaks;
+pub use self::rewiring::rewire;
+use self::server::{Cover, Covers};
+use self::texts::Kind;
+use crate::procfs;
+
+const SCAN_INTERVAL: Duration = Duration::from_millis(100);
+/// Each takes three mounts, which slow its exit down and show in `/proc/mounts`.
+const MOST_COVERED_THREADS: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct ProcFolders {
+    /// Where we see the job's `/proc`.
+    pub jobs: PathBuf,
+    /// Where our file system may be mounted, out of the job's sight.
+    pub covers: PathBuf,
+}
+
+pub struct Sizes {
+    pub peaks: Peaks,
+    folders: ProcFolders,
+    namespace: PidNamespace,
+    /// It is there once the server has started.
+    covers: Option<Covers>,
+    last_inode: u64,
+    /// The threads of paged processes at the last scan, and whether each is covered.
+    threads: HashMap<Tracee, bool>,
+    last_scan: Instant,
+}
+
+impl Sizes {
+    pub fn new(first_process: Tracee, folders: ProcFolders) -> io::Result<Self> {
+        let (namespace, last_scan) = (first_process.pid_namespace()?, Instant::now());
+        let (peaks, covers, threads) = Default::default();
+        Ok(Self { peaks, folders, namespace, covers, last_inode: 1, threads, last_scan })
+    }
+
+    /// The process has become paged, perhaps again after an `execve`.
+    pub fn watch(&mut self, process: Tracee, meter: &Arc<Meter>) -> io::Result<()> {
+        if self.peaks.set_meter(process, meter.clone()) {
+            return self.cover(process, None, meter);
+        }
+        if let Some(covers) = &self.covers {
+            let mut covers = covers.lock();
+            covers.values_mut().filter(|it| it.process == process).for_each(|it| it.meter = meter.clone());
+        }
+        Ok(())
+    }
+
+    /// Covers the files of threads that have lasted since the last scan, and forgets those of tasks that have been reaped.
+    ///
+    /// `threads` lists the job's, each with its process. It may leave them out until the job has evicted a page.
+    pub fn scan(&mut self, now: Instant, threads: impl Iterator<Item = (Tracee, Tracee)>) -> io::Result<()> {
+        let Some(covers) = self.covers.as_ref().filter(|_| now - self.last_scan >= SCAN_INTERVAL) else {
+            return Ok(());
+        };
+        self.last_scan = now;
+        let is_reaped = |task: Tracee| Pid::from_raw(task.0).map(test_kill_process) == Some(Err(Errno::SRCH));
+        covers.lock().retain(|_, cover| !is_reaped(cover.thread));
+        let earlier = std::mem::take(&mut self.threads);
+        let mut room = MOST_COVERED_THREADS - earlier.values().filter(|&&is_covered| is_covered).count();
+        for (thread, process) in threads {
+            let Some(meter) = self.peaks.meter(process).cloned() else { continue };
+            let is_due = room > 0 && earlier.get(&thread) == Some(&false);
+            if is_due {
+                room -= 1;
+                self.cover(process, Some(thread), &meter)?;
+            }
+            self.threads.insert(thread, is_due || earlier.get(&thread) == Some(&true));
+        }
+        Ok(())
+    }
+
+    fn cover(&mut self, process: Tracee, thread: Option<Tracee>, meter: &Arc<Meter>) -> io::Result<()> {
+        let task = thread.unwrap_or(process);
+        let (Ok(pid), Ok(tid)) = (self.namespace.id_of(process.0), self.namespace.id_of(task.0)) else {
+            return Ok(());
+        };
+        let (folder, kinds) = match thread {
+            None => (pid.to_string(), &Kind::ALL[..]),
+            Some(_) => (format!("{pid}/task/{tid}"), &Kind::OF_THREADS[..]),
+        };
+        let covers = match &self.covers {
+            Some(covers) => covers,
+            None => self.covers.insert(server::start(self.folders.clone())?),
+        };
+        for &kind in kinds {
+            self.last_inode += 1;
+            let path = format!("{folder}/{}", kind.name());
+            let (source, target) =
+                (self.folders.covers.join(self.last_inode.to_string()), self.folders.jobs.join(&path));
+            let cover = Cover {
+                path,
+                kind,
+                process,
+                thread: task,
+                meter: meter.clone(),
+                snapshot: Default::default(),
+            };
+            covers.lock().insert(self.last_inode, cover);
+            match rustix::mount::mount_bind(source, &target) {
+                Err(error) if !procfs::has_exited(task.0) => {
+                    return Err(io::Error::other(format!("cannot mount over {}: {error}", target.display())));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

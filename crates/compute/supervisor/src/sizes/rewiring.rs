@@ -1,0 +1,73 @@
+//! The calls that a process makes for us as it becomes paged, so that it goes on seeing its true size.
+
+use std::io;
+
+use sk_sys::agent::{Area, checked};
+use sk_sys::ptrace::Tracee;
+use sk_sys::seccomp;
+
+use super::texts::Kind;
+use crate::addresses::pages_touched;
+use crate::inject::Borrowed;
+use crate::paged::Paged;
+use crate::{filter, procfs};
+
+const RSEQ_BYTES: u64 = 32;
+
+/// The process's files must have been covered. No layout call may be under way in it.
+pub fn rewire(thread: &mut Borrowed, paged: &Paged, is_alone: bool) -> io::Result<()> {
+    let (tracee, area) = (thread.tracee(), paged.agent().area());
+    // The kernel stores there as the thread goes on, and a fault that waited for room could be waiting for us.
+    let rseq = tracee.rseq_area().ok().filter(|&address| address != 0);
+    let _pin =
+        rseq.and_then(|address| pages_touched(address, RSEQ_BYTES)).map(|pages| paged.space().pin(pages));
+    // Another thread could close a descriptor, and open something else under its number, just before we replace it.
+    if is_alone && !procfs::has_own_filter(tracee.0)? {
+        reopen_descriptors(thread, area)?;
+    }
+    if !procfs::has_usage_filter(tracee.0)? {
+        tracee.write(area.scratch(), &seccomp::encode(&filter::for_usage(), area.scratch()))?;
+        let flags = libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+        checked(thread.call(
+            area,
+            libc::SYS_seccomp,
+            &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, area.scratch()],
+        )?)?;
+    }
+    Ok(())
+}
+
+/// A program may open its `statm` once, while it is small, and read it from the start again and again.
+fn reopen_descriptors(thread: &mut Borrowed, area: Area) -> io::Result<()> {
+    let tracee = thread.tracee();
+    for (descriptor, kind) in own_size_files(tracee) {
+        let Some(flags) = procfs::descriptor_flags(tracee.0, descriptor) else { continue };
+        tracee.write(area.scratch(), format!("/proc/self/{}\0", kind.name()).as_bytes())?;
+        let kept_flags = flags & (libc::O_NONBLOCK | libc::O_PATH);
+        // It fails if the process may open no more files.
+        let Ok(new) = checked(thread.call(area, libc::SYS_open, &[area.scratch(), kept_flags as u64, 0])?)
+        else {
+            continue;
+        };
+        // These texts are read in one piece, so a reader who has begun has had it all.
+        if procfs::descriptor_offset(tracee.0, descriptor) != Some(0) {
+            thread.call(area, libc::SYS_lseek, &[new, 0, libc::SEEK_END as u64])?;
+        }
+        thread.call(area, libc::SYS_dup3, &[new, descriptor as u64, (flags & libc::O_CLOEXEC) as u64])?;
+        thread.call(area, libc::SYS_close, &[new])?;
+    }
+    Ok(())
+}
+
+fn own_size_files(process: Tracee) -> Vec<(i32, Kind)> {
+    let entries = std::fs::read_dir(format!("/proc/{}/fd", process.0)).into_iter().flatten().flatten();
+    let describe = |entry: std::fs::DirEntry| {
+        let path = std::fs::read_link(entry.path()).ok()?;
+        let kind =
+            Kind::ALL.into_iter().find(|kind| kind.slack_bytes().is_some() && path.ends_with(kind.name()))?;
+        let descriptor = entry.file_name().to_str()?.parse().ok()?;
+        let is_own = path.parent()?.ends_with(procfs::own_pid(process.0)?.to_string());
+        (is_own && procfs::is_in_proc(process.0, descriptor)).then_some((descriptor, kind))
+    };
+    entries.filter_map(describe).collect()
+}

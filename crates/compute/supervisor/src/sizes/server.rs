@@ -1,0 +1,214 @@
+//! The file system whose files are mounted over those in a job's `/proc`.
+//!
+//! Reading the kernel's text can wait for the process that it is about. So one thread does that, and another answers
+//! all other requests at once, among them the lookups that the supervisor waits for.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant, SystemTime};
+
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, OpenAccMode, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen,
+    Request,
+};
+use parking_lot::Mutex;
+use rustix::fs::{CWD, Mode, OFlags};
+use rustix::mount::{OpenTreeFlags, open_tree};
+use sk_fuse::{Mount, MountSettings, fresh_attributes};
+use sk_sys::ptrace::Tracee;
+
+use super::ProcFolders;
+use super::meter::Meter;
+use super::snapshot::Snapshot;
+use super::texts::{self, Kind};
+use crate::procfs;
+
+const SETTINGS: MountSettings = MountSettings {
+    name: "splitkernel-sizes",
+    threads: 1,
+    read_ahead_bytes: 128 << 10,
+    dirty_bytes: None,
+    block_device: None,
+};
+
+/// One file that stands for one of the kernel's.
+pub struct Cover {
+    /// Below the job's `/proc`.
+    pub path: String,
+    pub kind: Kind,
+    pub process: Tracee,
+    /// The thread that it describes, which for a file of the whole process is the first.
+    pub thread: Tracee,
+    pub meter: Arc<Meter>,
+    pub snapshot: Snapshot,
+}
+
+/// By inode number, which in decimal is also a file's name.
+pub type Covers = Arc<Mutex<HashMap<u64, Cover>>>;
+
+/// A request for a file's attributes. Each has a thread of the job waiting, which bounds their queue.
+struct Inquiry {
+    inode: INodeNo,
+    /// It is there if the thread is about to read.
+    handle: Option<FileHandle>,
+    thread: i32,
+    reply: ReplyAttr,
+}
+
+struct Server {
+    covers: Covers,
+    inquiries: Sender<Inquiry>,
+    opened: AtomicU64,
+}
+
+/// Mounts the file system, and serves it for as long as the process lives.
+///
+/// Only the serving threads hold its connection. So when the process is killed, a supervisor that waits for them is set free.
+pub fn start(folders: ProcFolders) -> io::Result<Covers> {
+    let served = Covers::default();
+    let covers = served.clone();
+    let (report, outcome) = mpsc::sync_channel(1);
+    sk_sys::lifeline::spawn_without_descriptors("sizes", move || {
+        let (inquiries, waiting) = mpsc::channel();
+        let server = Server { covers: covers.clone(), inquiries, opened: AtomicU64::new(0) };
+        // A copy that is not recursive lacks our covers, and still shows pids as the job sees them.
+        let mounted = open_tree(CWD, folders.jobs, OpenTreeFlags::OPEN_TREE_CLONE)
+            .map_err(io::Error::from)
+            .and_then(|proc| Ok((proc, Mount::unwatched(server, &folders.covers, &SETTINGS)?)));
+        let (proc, _mount) = match mounted {
+            Ok(mounted) => mounted,
+            Err(error) => return drop(report.send(Err(error))),
+        };
+        _ = report.send(Ok(()));
+        for Inquiry { inode, handle, thread, reply } in waiting {
+            match refresh(&covers, &proc, inode, handle.map(|handle| handle.0), thread) {
+                Ok(attributes) => reply.attr(&Duration::ZERO, &attributes),
+                Err(error) => reply.error(error.into()),
+            }
+        }
+    })?;
+    outcome.recv().map_err(io::Error::other)?.map(|()| served)
+}
+
+/// As in the kernel's `/proc`, a read from the start gets a new text, and any other goes on in the old one.
+fn refresh(
+    covers: &Covers,
+    proc: &OwnedFd,
+    inode: INodeNo,
+    handle: Option<u64>,
+    reader: i32,
+) -> io::Result<FileAttr> {
+    let gone = || io::Error::from_raw_os_error(libc::ESRCH);
+    let work = {
+        let covers = covers.lock();
+        let Cover { path, kind, thread, meter, snapshot, .. } = covers.get(&inode.0).ok_or_else(gone)?;
+        let may_go_on = handle.is_some_and(|handle| snapshot.has_been_read_by(handle));
+        let is_due = snapshot.is_due(*kind, handle, Instant::now());
+        is_due.then(|| (path.clone(), *kind, thread.0 == reader, meter.clone(), may_go_on))
+    };
+    let text = match work {
+        Some((path, kind, is_own, meter, may_go_on))
+            if !may_go_on || procfs::read_offset(reader).is_none_or(|offset| offset == 0) =>
+        {
+            let text = render(proc, &path, kind, &meter)?;
+            Some(if is_own { texts::show_running(kind, text) } else { text })
+        }
+        _ => None,
+    };
+    let mut covers = covers.lock();
+    let Cover { kind, snapshot, .. } = covers.get_mut(&inode.0).ok_or_else(gone)?;
+    text.into_iter().for_each(|text| snapshot.replace(*kind, text, Instant::now()));
+    handle.into_iter().for_each(|handle| snapshot.note_read(handle));
+    let mtime = SystemTime::UNIX_EPOCH + Duration::from_secs(snapshot.version);
+    Ok(FileAttr { size: snapshot.text.len() as u64, mtime, ..blank_attributes(inode) })
+}
+
+fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: &Meter) -> io::Result<Vec<u8>> {
+    let mut text = Vec::with_capacity(4096);
+    let file = rustix::fs::openat(proc, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+    File::from(file).take(u64::MAX).read_to_end(&mut text)?;
+    let Some(whole) = meter.whole() else { return Ok(text) };
+    Ok(match kind {
+        Kind::Statm => texts::statm(&text, whole),
+        Kind::Stat => texts::stat(&text, whole),
+        Kind::Status => texts::status(&text, whole, |resident| meter.note_resident(resident, whole)),
+        Kind::SmapsRollup => texts::smaps(&text, |_| whole),
+        Kind::Smaps => texts::smaps(&text, |addresses| meter.within(addresses)),
+    })
+}
+
+fn blank_attributes(inode: INodeNo) -> FileAttr {
+    match inode {
+        INodeNo::ROOT => fresh_attributes(inode, FileType::Directory, 0o555),
+        _ => fresh_attributes(inode, FileType::RegularFile, 0o444),
+    }
+}
+
+impl Filesystem for Server {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        config
+            .add_capabilities(InitFlags::FUSE_AUTO_INVAL_DATA)
+            .map_err(|_| io::ErrorKind::Unsupported.into())
+    }
+
+    fn lookup(&self, _: &Request, _: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        match name.to_str().and_then(|name| name.parse().ok()) {
+            Some(number) => reply.entry(&Duration::ZERO, &blank_attributes(INodeNo(number)), Generation(0)),
+            None => reply.error(Errno::ENOENT),
+        }
+    }
+
+    fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        if inode == INodeNo::ROOT {
+            return reply.attr(&Duration::from_secs(u32::MAX.into()), &blank_attributes(inode));
+        }
+        _ = self.inquiries.send(Inquiry { inode, handle, thread: request.pid() as i32, reply });
+    }
+
+    fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        if flags.acc_mode() != OpenAccMode::O_RDONLY {
+            return reply.error(Errno::EACCES);
+        }
+        let handle = self.opened.fetch_add(1, Relaxed);
+        self.covers.lock().entry(inode.0).and_modify(|cover| cover.snapshot.open(handle));
+        reply.opened(FileHandle(handle), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        match self.covers.lock().get(&inode.0) {
+            Some(cover) => reply.data(sk_fuse::part_of(&cover.snapshot.text, offset, size)),
+            None => reply.error(Errno::ESRCH),
+        }
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.covers.lock().entry(inode.0).and_modify(|cover| cover.snapshot.close(cover.kind, handle.0));
+        reply.ok();
+    }
+}

@@ -1,0 +1,98 @@
+//! A process's size counts all of its memory, wherever that is.
+
+use sk_testkit::Rack;
+
+const HELPERS: &str = r#"
+import os, re, resource, subprocess, sys, threading, time
+def hold(mib): return [bytes([1 + block % 250]) * 2**20 for block in range(mib)]
+def read(path): return open(path).read()
+def labelled(text, label): return sum(map(int, re.findall(rf"^{label}:\s+(\d+) kB$", text, re.M))) >> 10
+def brief(folder):
+    status = read(f"{folder}/status")
+    stat = read(f"{folder}/stat").rsplit(")")[-1].split()
+    return [int(read(f"{folder}/statm").split()[1]) >> 8, int(stat[21]) >> 8, labelled(status, "VmRSS"), labelled(status, "RssAnon")]
+def sizes(folder):
+    maps = [read(f"{folder}/smaps"), read(f"{folder}/smaps_rollup")]
+    return brief(folder) + [labelled(text, label) for text in maps for label in ("Rss", "Anonymous")]
+def near(mib, *found): assert all(mib - 5 <= size <= mib + 30 for size in found), (mib, found)
+def peak(who): return resource.getrusage(who).ru_maxrss >> 10
+"#;
+
+/// It must hold on plain Linux too.
+fn check(script: &str) {
+    let program = ["/usr/bin/python3", "-c", &format!("{HELPERS}{script}")];
+    sk_testkit::finish(std::process::Command::new(program[0]).args(&program[1..])).succeeded();
+    Rack::up("").run("--mem 600M --cache 48M", &program).succeeded();
+}
+
+#[test]
+fn a_process_sees_its_whole_size_and_its_peak() {
+    check(
+        r#"
+early = os.open("/proc/self/statm", os.O_RDONLY)
+os.read(early, 99)
+kept = hold(100)
+for mib in 200, 100:
+    more = hold(mib - 100)
+    near(mib, *sizes("/proc/self"), int(os.pread(early, 99, 0).split()[1]) >> 8)
+    near(mib, int(subprocess.check_output(["ps", "-o", "rss=", str(os.getpid())])) >> 10)
+    near(200, labelled(read("/proc/self/status"), "VmHWM"), peak(resource.RUSAGE_SELF))
+    del more
+hold(150)
+near(250, labelled(read("/proc/self/status"), "VmHWM"), peak(resource.RUSAGE_SELF))
+assert read("/proc/self/stat").split()[:3:2] == [str(os.getpid()), "R"]
+if os.fork() == 0:
+    near(100, *sizes("/proc/self"), peak(resource.RUSAGE_SELF))
+    os._exit(0)
+assert os.wait()[1] == 0
+"#,
+    );
+}
+
+#[test]
+fn a_parent_is_told_its_childs_whole_peak() {
+    check(
+        r#"
+child = subprocess.Popen(["sh", "-c", sys.executable + " -c 'b\"x\" * (200 << 20)'; true"])
+os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+near(200, os.wait4(child.pid, 0)[2].ru_maxrss >> 10, peak(resource.RUSAGE_CHILDREN))
+child = subprocess.Popen([sys.executable, "-c", "import os; kept = b'x' * (100 << 20); os.execv('/bin/true', ['true'])"])
+os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+assert read(f"/proc/{child.pid}/stat").split()[2] == "Z"
+near(100, os.wait3(0)[2].ru_maxrss >> 10)
+near(0, peak(resource.RUSAGE_SELF))
+"#,
+    );
+}
+
+#[test]
+fn threads_that_read_their_size_together_get_whole_texts() {
+    check(
+        r#"
+from concurrent.futures import ThreadPoolExecutor
+kept, labels = hold(100), lambda: [line.split(":")[0] for line in read("/proc/self/status").split("\n")]
+expected, deadline = labels(), time.time() + 30
+def look(_):
+    while brief("/proc/thread-self")[0] < 100:
+        assert time.time() < deadline
+    for _ in range(300):
+        assert labels() == expected
+        near(100, *brief("/proc/self"))
+    near(100, *brief("/proc/thread-self"))
+list(ThreadPoolExecutor(4).map(look, range(4)))
+"#,
+    );
+}
+
+#[test]
+fn a_jobs_cgroup_files_count_what_is_evicted() {
+    let script = r#"
+kept = hold(100), len(hold(100))
+number = lambda name: int(read(f"/sys/fs/cgroup/{name}")) >> 20
+time.sleep(0.1)
+stat = dict(line.split() for line in open("/sys/fs/cgroup/memory.stat"))
+near(100, number("memory.current"), int(stat["anon"]) >> 20)
+near(200, number("memory.peak"))
+"#;
+    Rack::up("").run("--cache 48M", &["/usr/bin/python3", "-c", &format!("{HELPERS}{script}")]).succeeded();
+}
