@@ -27,12 +27,15 @@ out, the job takes the next free range of its node's pool, which goes round 2,09
 **Siblings.**
 
 - `$PPID` was 1. The first process now has a parent, `job-parent`, which exits when it does and leaves it for pid 1 to reap. Programs that take a parent of 1 to mean that they are orphans are right again too.
+- A program that finds its own host in a lock file asks `kill(pid, 0)`, and breaks the lock of a dead owner. In another job's namespace every owner was dead. That call now succeeds for any pid that another
+  job holds in the node's table. It errs towards alive, since the table has ranges and not processes.
 - The host name and the boot id were the machine's, so the nodes of a rack on one host looked like one. See [node-names-were-not-host-names](node-names-were-not-host-names.md).
 
 **Cost.** It is within the noise of a busy machine. In three alternating runs, a thread took 104 to 139 µs before and 136 to 147 after, a `fork` 213 to 276 and 235 to 271, and a whole empty job 22.7 to 25.0 ms and 23.1 to 27.2.
 
 **What remains.** Forks that fail after they have drawn a pid are not seen, so more than 64 of those in a row, at a cgroup's `pids.max`, can carry the next child past its range.
-A job still cannot see another's processes, so a program that tests a lock file's owner with `kill(pid, 0)` takes a living owner in another job for dead.
+A program that looks for a lock file's owner in `/proc`, as `ps -p` and psutil do, takes a living owner in another job for dead.
 
 **Tests.** `jobs_and_their_steps_have_pids_of_their_own`, `jobs_that_outgrow_their_first_pids_do_not_get_each_others`, `the_jobs_of_64_full_nodes_begin_with_different_pids`,
-`a_pid_is_given_again_only_when_it_is_free_and_the_pool_has_gone_round`, `a_job_ends_with_its_own_status_whatever_it_does_to_its_parent`.
+`a_pid_is_given_again_only_when_it_is_free_and_the_pool_has_gone_round`, `the_owner_of_a_lock_file_is_alive_to_other_jobs_on_its_node_until_its_job_ends`,
+`a_job_ends_with_its_own_status_whatever_it_does_to_its_parent`.

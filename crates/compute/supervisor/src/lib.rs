@@ -49,8 +49,8 @@ use sk_sys::alarm::Waker;
 use sk_sys::ptrace::Tracee;
 
 use crate::job::Job;
-pub use crate::pids::PidRange;
 use crate::pids::Pids;
+pub use crate::pids::{PidRange, PidRequest};
 pub use crate::requests::Hold;
 use crate::requests::{Purpose, Requests};
 pub use crate::sizes::ProcFolders;
@@ -81,7 +81,7 @@ pub struct Supervisor {
 }
 
 impl Supervisor {
-    /// Returns once `host_pid` is traced. The job's pid 1 answers `pid_requests`, each with a [`PidRange`].
+    /// Returns once `host_pid` is traced. The job's pid 1 answers `pid_requests`.
     pub fn start(
         host_pid: i32,
         memory: JobMemory,

@@ -14,6 +14,28 @@ use sk_sys::ptrace::{PidNamespace, Tracee};
 const SLACK_PIDS: u32 = 64;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 
+pub enum PidRequest {
+    /// For a [`PidRange`] with so many left.
+    Range(u32),
+    /// Whether another job holds this pid. The answer is one byte.
+    IsAnothers(u32),
+}
+
+impl PidRequest {
+    pub fn receive(socket: &UnixStream) -> io::Result<Self> {
+        let (kind, number) = (receive_number(socket)?, receive_number(socket)?);
+        Ok(if kind == 0 { Self::Range(number) } else { Self::IsAnothers(number) })
+    }
+
+    fn send(&self, mut socket: &UnixStream) -> io::Result<()> {
+        let words = match *self {
+            Self::Range(needed) => [0, needed],
+            Self::IsAnothers(pid) => [1, pid],
+        };
+        socket.write_all(words.map(u32::to_ne_bytes).as_flattened())
+    }
+}
+
 /// Pid 1's answer to a request for a number of pids.
 #[derive(Default)]
 pub struct PidRange {
@@ -27,17 +49,12 @@ impl PidRange {
         self.pids.contains(&self.next) && self.pids.end - self.next >= needed
     }
 
-    /// Returns how many pids the supervisor needs.
-    pub fn receive_request(socket: &UnixStream) -> io::Result<u32> {
-        receive_number(socket)
-    }
-
     pub fn send(&self, mut socket: &UnixStream) -> io::Result<()> {
         socket.write_all([self.pids.start, self.pids.end, self.next].map(u32::to_ne_bytes).as_flattened())
     }
 
-    fn request(mut socket: &UnixStream, needed: u32) -> io::Result<Self> {
-        socket.write_all(&needed.to_ne_bytes())?;
+    fn request(socket: &UnixStream, needed: u32) -> io::Result<Self> {
+        PidRequest::Range(needed).send(socket)?;
         Ok(Self { pids: receive_number(socket)?..receive_number(socket)?, next: receive_number(socket)? })
     }
 }
@@ -70,7 +87,19 @@ impl Pids {
         self.note(own_pid).map(|()| own_pid)
     }
 
-    /// The same for a pid as the job sees it, such as an agent's.
+    /// Whether `kill(pid, 0)` is to succeed, though the job has no such process.
+    ///
+    /// A program breaks a lock whose owner is on its host and dead. So any pid that another job on the node holds counts as alive.
+    pub fn is_anothers(&self, pid: i32) -> io::Result<bool> {
+        if self.range.pids.contains(&(pid as u32)) {
+            return Ok(false);
+        }
+        PidRequest::IsAnothers(pid as u32).send(&self.init)?;
+        let mut answer = [0];
+        (&self.init).read_exact(&mut answer).map(|()| answer != [0])
+    }
+
+    /// As [`Self::note_child`], for a pid as the job sees it, such as an agent's.
     pub fn note(&mut self, own_pid: i32) -> io::Result<()> {
         let (pid, needed) = (own_pid as u32, self.threads + SLACK_PIDS);
         self.range.next = self.range.next.max(pid + 1);

@@ -47,6 +47,19 @@ fn jobs_that_outgrow_their_first_pids_do_not_get_each_others() {
 }
 
 #[test]
+fn the_owner_of_a_lock_file_is_alive_to_other_jobs_on_its_node_until_its_job_ends() {
+    let rack = Rack::up("--compute 1");
+    let mut owner = rack.spawn("", &["sh", "-c", "echo $$; read _"]);
+    let probe = |pid: &str| format!("kill -0 {pid} 2> /dev/null && echo alive || echo dead");
+    let theirs = probe(&owner.read_line());
+    let own = format!("{}; true & wait; {}", probe("$$"), probe("$!"));
+    assert_eq!(rack.shell("", &format!("{theirs}; {own}")), "alive\nalive\ndead\n");
+    owner.write_line("");
+    owner.finish().succeeded();
+    sk_testkit::wait_until("its pid is free", || rack.shell("", &theirs) == "dead\n");
+}
+
+#[test]
 fn a_job_ends_with_its_own_status_whatever_it_does_to_its_parent() {
     let rack = Rack::up("");
     for signal in ["TERM", "STOP", "KILL"] {

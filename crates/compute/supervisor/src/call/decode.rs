@@ -83,6 +83,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
             Call::Futex { changed: None, may_be_shared: true }
         }
         libc::SYS_sysinfo => Call::SystemInformation(a),
+        libc::SYS_kill if b as i32 == 0 && a as i32 > 0 => Call::Probe(a as i32),
         libc::SYS_kill => Call::Kill { target: a as i32, signal: b as i32 },
         // To these, 0 and less name no group, but nobody.
         libc::SYS_tkill | libc::SYS_rt_sigqueueinfo if a as i32 > 0 => {

@@ -85,6 +85,8 @@ pub enum Call {
     EndOtherThreads,
     /// `PR_SET_CHILD_SUBREAPER`.
     SetSubreaper,
+    /// `kill` with no signal, which asks whether a process exists.
+    Probe(i32),
     /// `getrusage`.
     Usage,
     /// `wait4` or `waitid`.

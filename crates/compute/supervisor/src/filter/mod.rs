@@ -121,6 +121,7 @@ fn process_rules() -> Rules {
     let wait = |any: Test, flags: u32| {
         [any_of([any, argument(flags).has_any(WNOHANG)], Trap), trap_if_not_null(flags + 1)].concat()
     };
+    let probe = vec![(vec![argument(1).is(0), !argument(0).is(0), !argument(0).has_any(i32::MIN)], Trap)];
     let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
     prlimit.extend(trap_if_not_null(2));
     let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS].map(|command| argument(1).is(command)), Trap);
@@ -153,7 +154,7 @@ fn process_rules() -> Rules {
         (SYS_getrusage, vec![(vec![argument(0).is(RUSAGE_CHILDREN)], Trap)]),
         (SYS_sched_setaffinity, always(Trap)),
         (SYS_pidfd_send_signal, to_process(1)),
-        (SYS_kill, to_process(1)),
+        (SYS_kill, [to_process(1), probe].concat()),
         (SYS_tkill, to_thread(1)),
         (SYS_tgkill, to_thread(2)),
         (SYS_rt_sigqueueinfo, to_process(1)),

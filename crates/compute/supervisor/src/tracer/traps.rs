@@ -196,6 +196,7 @@ impl Trap<'_> {
                     None => self.follow_usage(),
                 }
             }
+            Call::Probe(pid) => job.pids.borrow().is_anothers(pid)?.then_some(0),
             Call::Usage => self.follow_usage(),
             Call::TimedWait => {
                 let thread = self.tracees.memory_of(tracee);

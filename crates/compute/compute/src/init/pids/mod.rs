@@ -7,7 +7,7 @@
 mod table;
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
@@ -16,7 +16,7 @@ use std::os::unix::net::UnixStream;
 use anyhow::Context;
 use rustix::thread::CapabilitySet;
 use sk_protocol::ids::AttemptId;
-use sk_supervisor::PidRange;
+use sk_supervisor::{PidRange, PidRequest};
 use sk_sys::launch::send_signal;
 
 pub use self::table::PidTable;
@@ -89,18 +89,25 @@ impl PidAllocator {
 
     fn serve(&mut self) -> io::Result<()> {
         loop {
-            let needed = PidRange::receive_request(&self.requests)?;
-            let range = PidRange { pids: self.current.clone(), next: self.next_pid()? };
-            if range.has_left(needed) {
-                range.send(&self.requests)?;
-                continue;
+            match PidRequest::receive(&self.requests)? {
+                PidRequest::Range(needed) => self.provide(needed)?,
+                PidRequest::IsAnothers(pid) => {
+                    self.requests.write_all(&[self.table.is_anothers(pid)?.into()])?
+                }
             }
-            let pids = self.take_range(needed)?;
-            self.point_at(pids.start)?;
-            PidRange { pids: pids.clone(), next: pids.start }.send(&self.requests)?;
-            let retired = std::mem::replace(&mut self.previous, std::mem::replace(&mut self.current, pids));
-            self.give_back_unused(retired)?;
         }
+    }
+
+    fn provide(&mut self, needed: u32) -> io::Result<()> {
+        let range = PidRange { pids: self.current.clone(), next: self.next_pid()? };
+        if range.has_left(needed) {
+            return range.send(&self.requests);
+        }
+        let pids = self.take_range(needed)?;
+        self.point_at(pids.start)?;
+        PidRange { pids: pids.clone(), next: pids.start }.send(&self.requests)?;
+        let retired = std::mem::replace(&mut self.previous, std::mem::replace(&mut self.current, pids));
+        self.give_back_unused(retired)
     }
 
     /// A job that is starting thousands of threads needs more at each request, so it gets more than it asks for if it can.

@@ -75,6 +75,12 @@ impl PidTable {
         Ok(None)
     }
 
+    pub fn is_anothers(&self, pid: u32) -> io::Result<bool> {
+        let mut obstacle = lock(libc::F_WRLCK, &(pid..pid + 1));
+        fcntl(&self.holder, FcntlArg::F_OFD_GETLK(&mut obstacle))?;
+        Ok(i32::from(obstacle.l_type) != libc::F_UNLCK)
+    }
+
     pub fn give_back(&self, pids: &Range<u32>) -> io::Result<()> {
         // To the kernel, a length of zero means all that follows.
         if !pids.is_empty() {
