@@ -6,7 +6,6 @@
 
 mod meter;
 mod peaks;
-mod rewiring;
 mod server;
 mod snapshot;
 mod texts;
@@ -23,9 +22,8 @@ use sk_sys::ptrace::{PidNamespace, Tracee};
 
 pub use self::meter::Meter;
 use self::peaks::Peaks;
-pub use self::rewiring::rewire;
 use self::server::{Cover, Covers};
-use self::texts::Kind;
+pub use self::texts::Kind;
 use crate::procfs;
 
 const SCAN_INTERVAL: Duration = Duration::from_millis(100);

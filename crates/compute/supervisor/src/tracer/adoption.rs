@@ -7,14 +7,15 @@ use rustix::process::Signal;
 use sk_sys::ptrace::Tracee;
 
 use super::charges::Charges;
+use super::rewiring::rewire;
 use super::signals::kill;
 use super::tracees::{AddressSpace, Light, Memory, Tracees};
 use crate::call::LayoutCall;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::paged::{MAPPINGS_NEEDED, Paged};
+use crate::procfs;
 use crate::stops::Stops;
-use crate::{procfs, sizes};
 
 /// A killed task can wait for a lock that is held until we go on.
 const STRAYS_TIMEOUT: Duration = Duration::from_millis(100);
@@ -101,7 +102,7 @@ fn show_true_size(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -> io
     processes.sort_by_key(|process| process.0);
     processes.dedup();
     processes.iter().try_for_each(|&process| job.sizes.borrow_mut().watch(process, paged.meter()))?;
-    sizes::rewire(thread, paged, space.users.len() == 1)?;
+    rewire(thread, paged, space.users.len() == 1)?;
     processes.retain(|&process| process != tracees.task(tracee).process);
     tracees.space_of_mut(tracee).left_out = processes;
     Ok(())
@@ -114,7 +115,7 @@ pub fn rewire_if_left_out(stops: &mut Stops, tracees: &mut Tracees, tracee: Trac
     let was_left_out = space.left_out.extract_if(.., |other| *other == process).count() > 0;
     let Some(paged) = space.paged().filter(|_| was_left_out) else { return Ok(()) };
     let mut thread = Borrowed::new(stops, tracee, Position::Trapped)?;
-    sizes::rewire(&mut thread, paged, space.users.len() == 1)?;
+    rewire(&mut thread, paged, space.users.len() == 1)?;
     let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
     tracees.task_mut(tracee).must_pause |= was_stopped;
     Ok(())

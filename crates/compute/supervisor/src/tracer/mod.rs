@@ -26,6 +26,7 @@ mod late_exits;
 mod layout_calls;
 mod lifecycle;
 mod remote_writes;
+mod rewiring;
 mod scan;
 mod seals;
 mod signals;

@@ -13,7 +13,7 @@ pub struct AddressSpace {
     pub memory: Memory,
     /// The threads that run in it.
     pub users: Vec<Tracee>,
-    /// The processes in it that have yet to make the calls of [`crate::sizes::rewire`].
+    /// The processes in it that have yet to make the calls of `rewiring`.
     pub left_out: Vec<Tracee>,
     /// The one layout call in progress.
     pub layout_call: Option<CallInProgress>,

@@ -6,10 +6,10 @@ use sk_sys::agent::{Area, checked};
 use sk_sys::ptrace::Tracee;
 use sk_sys::seccomp;
 
-use super::texts::Kind;
 use crate::addresses::pages_touched;
 use crate::inject::Borrowed;
 use crate::paged::Paged;
+use crate::sizes::Kind;
 use crate::{filter, procfs};
 
 const RSEQ_BYTES: u64 = 32;
