@@ -78,6 +78,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [admitting-by-use](admitting-by-use.md): betting that jobs use less than they reserve
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [an-archive-of-jobs](an-archive-of-jobs.md): where records of ended jobs are kept, each once, and how they expire whatever the date
+- [deciding-on-the-leader](deciding-on-the-leader.md): a log of decisions, so that heuristics can change, and a queue that is indexed by what it waits for
 - [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs
 - [stored-formats](stored-formats.md): disks that later releases can read, and converting the last that could not be
 - [transport](transport.md): authenticated links, and what encryption costs
@@ -233,6 +234,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lost-step-completes](bugs/lost-step-completes.md): a job went on with half of its results, and was not requeued.
 - [fenced-job-runs-on](bugs/fenced-job-runs-on.md): a cut-off node never killed its jobs, so two attempts ran at once.
 - [attempt-outlives-its-end](bugs/attempt-outlives-its-end.md): a dead job's tasks on other nodes wrote beside its next attempt.
+- [script-was-told-of-one-node](bugs/script-was-told-of-one-node.md): with `-N 2`, a loop over the job's nodes did half of the work, and succeeded
+- [first-task-had-the-arrays-id](bugs/first-task-had-the-arrays-id.md): an array's first task that cancelled itself cancelled them all
 
 ### Security holes
 
@@ -271,6 +274,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 - [a-log-filled-the-rack](bugs/a-log-filled-the-rack.md): a job's log had no bound, and no command removed it
 - [a-failed-disk-walked-every-chunk](bugs/a-failed-disk-walked-every-chunk.md): the names group stood still for a walk through its whole state, just when a disk had failed
+- [waiting-jobs-choked-the-managers](bugs/waiting-jobs-choked-the-managers.md): 20,000 jobs for a drained node delayed every command, and the rack did not restart
+- [full-queue-killed-running-jobs](bugs/full-queue-killed-running-jobs.md): a running job's next step was refused as new work
 - [unrecorded-node](bugs/unrecorded-node.md): a killed `up` left a node that `down` did not stop
 - [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
 - [silent-spares-delayed-a-fence](bugs/silent-spares-delayed-a-fence.md): after drained storage nodes were switched off, a frozen compute node was not fenced for up to 30 s

@@ -13,7 +13,7 @@ slow starts came from [the choice of a CPU](the-tail-of-a-start.md), and not fro
 | **Every replica schedules, inside `apply`** | one | Chosen. A start cannot be lost or doubled by an election, because it is a function of the log |
 
 Only the second was built. Its price is that scheduling must be deterministic and cheap on every command, so a pass
-stops after 64 jobs have had to wait, and a node's readiness goes through the log.
+stops after 64 jobs have had to wait, and a node's readiness goes through the log. [The leader decides now](deciding-on-the-leader.md), still in one commit.
 
 Orders to a compute node are numbered, and it asks for those after the last that it saw. Sending the list of jobs that
 should be running is simpler, but a deposed leader's old list would start a finished job again (only reasoned about).
