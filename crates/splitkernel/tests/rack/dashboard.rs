@@ -86,7 +86,7 @@ fn a_large_rack_is_a_map_and_thousands_of_jobs_can_be_filtered() {
     for (query, only) in [
         ("words=NOBODY", "exited with code 1"),
         ("group=completed", ">early<"),
-        ("words=sweep+_2999", ">3_2999<"),
+        ("words=sweep+_2999", ">3002_2999<"),
     ] {
         assert_eq!(page_with(query, only).matches("<a href").count(), 1, "{query}");
     }
