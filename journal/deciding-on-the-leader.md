@@ -54,7 +54,7 @@ Four CPUs of a shared and busy host, with ee1418c and the new build taking turns
 | The same, from 48 `run` clients | 81 | 78 |
 | The same, median wait at 2,000 a minute with the leader killed | 1.50 s | 1.65 s |
 
-Churn is one pair of runs. Another run of the old build gave 134, 105 and 1.28 s, and its partner's figures were not kept. So the host's noise is larger than any difference here.
+Churn is one pair of runs. Another run of the old build gave 134, 105 and 1.28 s, and its partner's figures were not kept. Each earlier run's rack was still idling beside the later ones. So the noise is larger than any difference here.
 Compute nodes used most of the four CPUs, and the managers half of one in both builds. A larger machine may show what this one cannot.
 
 With 100,000 jobs queued for a drained node, 100 others took 0.79, 0.67 and 1.08 s, against 0.80, 1.13 and 0.96 s on the empty rack. A killed compute node's job was reported dead after 26 ms.
