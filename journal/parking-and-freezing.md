@@ -34,3 +34,8 @@ At first the scan went on adopting a frozen job's processes, and a test saw a bo
 **Not done.** Load control can keep a thread in a fault inside a call for longer than 2 s, and the freeze is then given up. A thread may be parked between two calls that we make for it, which a description of the job must allow for.
 
 **Tests.** `freezing.rs`, and `semantics::frozen`, which runs the promises of `workloads/semantics` while their job is frozen for 5 ms in every 20.
+Of 180, six failed in the first run, and are now run only without freezes:
+
+- In two the freeze shows, as a stop would on Linux. A `recvmsg` that gets credentials ends early, and a signal goes to another thread while the one that awaits it is out of its call.
+- One waits for robust mutexes to be evicted, which [every resume](bugs/exit-stop-missed.md) fetches again.
+- Three ran out of time, with about twice as much work as the machine had CPUs. Two of them were run again and watched, and made steady progress. One of those ran at a third of its speed without freezes.

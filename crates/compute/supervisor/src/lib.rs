@@ -123,7 +123,7 @@ impl Supervisor {
         self.requests.hold(Purpose::Signal(signal), timeout)
     }
 
-    /// Parks every thread of the job until the result is dropped. The job notices only that time has passed.
+    /// Parks every thread of the job until the result is dropped.
     ///
     /// Gives nothing, and lets all go on, if one has not paused within `timeout`. Ask for one freeze at a time.
     pub fn freeze(&self, timeout: Duration) -> Option<Hold> {

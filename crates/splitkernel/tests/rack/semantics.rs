@@ -45,14 +45,37 @@ fn options_for(file: &str) -> &'static str {
     if file == "progress" { "-c 1 --mem 1G --cache 16M" } else { OPTIONS }
 }
 
-macro_rules! promises {
+macro_rules! unfrozen_promises {
     ($($file:ident: [$($promise:ident),* $(,)?]),* $(,)?) => {
         $($(#[test] fn $promise() { holds(stringify!($file), stringify!($promise)) })*)*
+    };
+}
+
+/// Each also holds while its job is frozen again and again.
+macro_rules! promises {
+    ($($file:ident: [$($promise:ident),* $(,)?]),* $(,)?) => {
+        unfrozen_promises! { $($file: [$($promise),*]),* }
 
         mod frozen {
             $($(#[test] fn $promise() { super::holds_while_freezing(stringify!($file), stringify!($promise)) })*)*
         }
     };
+}
+
+unfrozen_promises! {
+    // A freeze interrupts these two calls for good, as `SIGSTOP` does on Linux.
+    interruptions: [
+        a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
+        ignored_signals_cut_no_local_message_short_that_names_its_sender,
+    ],
+    // Each thaw fetches the mutexes that this one waits to see evicted.
+    kernel_access: [evicted_robust_mutexes_report_their_owners_death],
+    // With fifty freezes a second, these run out of time on a busy machine.
+    progress: [
+        children_start_while_their_parent_always_has_a_fault_waiting,
+        children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting,
+    ],
+    rack: [reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted],
 }
 
 promises! {
@@ -121,7 +144,6 @@ promises! {
         a_thread_can_be_joined_after_its_tid_word_is_evicted,
         a_futex_wakes_after_its_word_is_evicted,
         the_kernel_changes_futex_words_that_are_evicted,
-        evicted_robust_mutexes_report_their_owners_death,
         robust_mutexes_report_their_owners_death_on_shared_and_protected_pages,
         proc_shows_the_command_line_however_long_it_has_lain_unused,
         reading_a_process_that_exits_meanwhile_ends,
@@ -161,13 +183,11 @@ promises! {
         ignored_signals_cost_no_bytes_that_came_before_a_reset,
         ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset,
         a_tcp_transfer_among_ignored_signals_ends_when_it_would_have,
-        ignored_signals_cut_no_local_message_short_that_names_its_sender,
         ignored_signals_cut_no_write_short_beside_another_thread,
         a_childs_end_cuts_no_call_short_beside_another_thread,
         a_child_that_stops_and_continues_cuts_no_call_short_beside_another_thread,
         an_ignored_timer_that_has_fired_before_cuts_no_call_short_beside_another_thread,
         a_signal_that_gets_a_handler_during_a_receive_ends_it_and_the_mask_is_as_before,
-        a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
     ],
     signals: [
         no_thread_runs_on_once_a_fatal_signal_has_been_sent,
@@ -244,8 +264,6 @@ promises! {
     ],
     progress: [
         children_start_while_their_parents_threads_keep_missing,
-        children_start_while_their_parent_always_has_a_fault_waiting,
-        children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting,
         children_read_all_they_inherit_while_their_parents_threads_keep_storing_to_it,
         forks_threads_and_layout_calls_end_while_other_threads_keep_missing,
         a_private_mapping_of_a_memfd_is_filled_without_waiting_for_itself,
@@ -268,7 +286,6 @@ promises! {
         no_thread_gets_a_direct_file_by_guessing_its_descriptor,
         a_pipe_can_be_made_direct_but_no_file_that_takes_its_place,
         a_segment_may_exceed_the_nodes_ram,
-        reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted,
     ],
 }
 
