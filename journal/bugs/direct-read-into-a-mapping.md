@@ -31,5 +31,5 @@ It needs Linux 6.16, before which `sync_file_range` returns without waiting for 
 **Tests.** Those in `files/direct_reads.rs`. The tests of a mount that is killed while it drops pages now take a write lease, which is what makes its unlock drop them.
 
 **Cost.** In three alternating runs on a busy host, a lock, read and unlock took 1.9 to 2.4 ms before, and 2.7 to 3.6 after. Evicting on the evictor's own thread made reading 1 MiB of holes take 1.4 to 1.7 ms, where it took 0.7,
-since each batch opened the file twice. So batches now gather for a task of their own.
+since each batch opened the file twice. So batches now gather for a task of their own, and one run on a busier host took 1.8 ms against the old 1.6.
 Mapped pages, and a twin of each, are bounded by the kernel's reclaim and no longer by `file_cache`.

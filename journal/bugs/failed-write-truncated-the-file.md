@@ -13,4 +13,5 @@ There is nothing to take back, since a request that we fail adds no bytes. For i
 
 **Test.** `a_direct_or_asynchronous_write_that_fails_removes_nothing_that_another_machine_has_appended`.
 
-**Cost.** A look at the thread for each `ftruncate` that does not grow the file. That took a delegated file's from 40 µs to 180, so it is left out where the file is delegated and the kernel has its present size.
+**Cost.** A look at the thread for each `ftruncate` that does not grow the file. That took a delegated file's from 40 µs to 180, so it is left out where the file is delegated and the kernel is known to have its present size.
+That does not help a loop of truncations, which still took 280 µs against 42 in one run: after each that shrinks the file, we no longer count the kernel's copy as known.

@@ -29,4 +29,4 @@ Reading the ring in the caller's memory, where the entry may have been reused.
 `on_a_login_machine_long_writes_and_appends_by_io_uring_land_whole`.
 
 **Cost.** A look at the caller's memory for each `io_submit` that extends a file. Without `O_APPEND`, each write by io_uring at the end of a file waits for a commit. In three alternating runs on a busy host, 4 KiB took 0.3 ms before and 2.6 to 3.4 after,
-and 1 MiB 4 to 7 ms and 17 to 21. Those runs still committed the bytes a second time afterwards, which is gone. Appends by `O_APPEND` take as long as before.
+and 1 MiB 4 to 7 ms and 17 to 21. Those runs still committed the bytes a second time afterwards. Without that, one run took 1.9 ms and 12. Appends by `O_APPEND` take as long as before.
