@@ -121,12 +121,11 @@ fn inside_a_job_the_rack_answers_to_the_jobs_user_and_to_nobody_else() {
 
     // Speaks to the relay directly, and asks for the services that only nodes may use.
     let probe = "import socket, sys
-def text(word): return bytes([len(word)]) + word.encode()
-for node, service in zip(sys.argv[1::2], sys.argv[2::2]):
+for request in sys.argv[1:]:
     relay = socket.socket(socket.AF_UNIX); relay.connect('/run/splitkernel-job/relay.sock')
-    relay.sendall((text(node) + text('') + text(service)).ljust(1024, bytes(1)))
+    relay.sendall(bytes(eval(request)).ljust(1024, bytes(1)))
     answer = relay.recv(1024, socket.MSG_WAITALL)
-    print('open' if answer[0] == 0 else 'refused' if b'only to nodes' in answer else answer)";
+    print('open' if answer[2:4] == b'Ok' else 'refused' if b'only to nodes' in answer else answer)";
     let services = [
         ("compute-0", sk_protocol::compute::ATTACH_SERVICE.name),
         ("manager-0", sk_protocol::manager::HEARTBEATS.name),
@@ -134,7 +133,10 @@ for node, service in zip(sys.argv[1::2], sys.argv[2::2]):
         ("storage-0", "names"),
     ];
     let mut job = as_user(&rack, MALLORY, "run -- python3 -c");
-    job.arg(probe).args(services.iter().flat_map(|(node, service)| [node, service]));
+    let versions = sk_protocol::version::Versions::of_this_build();
+    let request =
+        |(node, service)| serde_json::json!({ "versions": versions, "node": node, "service": service });
+    job.arg(probe).args(services.map(|it| format!("{:?}", sk_protocol::codec::encode(&request(it)))));
     assert_eq!(finish(&mut job).succeeded(), "open\nrefused\nrefused\nrefused\n");
 }
 
