@@ -250,7 +250,7 @@ pub struct Visit {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ending {
     pub memory_bytes: u64,
-    /// Beyond logs and those that were there before, once the load had deleted its own.
+    /// Beyond logs, the archive and those that were there before, once the load had deleted its own.
     pub inodes: u64,
     /// The log that all file clients append to.
     pub log: Vec<Option<(u32, u32)>>,

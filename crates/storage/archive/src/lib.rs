@@ -15,6 +15,6 @@ mod server;
 mod upkeep;
 
 pub use client::{ArchiveClient, Archived, Found};
-pub use server::Archive;
+pub use server::{Archive, FOLDER_NAME};
 
 type Result<T, E = sk_protocol::archive::ArchiveError> = std::result::Result<T, E>;

@@ -20,7 +20,7 @@ use crate::segment::{self, Segment};
 use crate::{Result, logs, upkeep};
 
 /// Among the logs' folders, whose names are numbers.
-const FOLDER_NAME: &str = "archive";
+pub const FOLDER_NAME: &str = "archive";
 /// The session of a node that crashes keeps deleted files' space for the grace time, so we seldom have one.
 const SESSION_REUSE: Duration = Duration::from_secs(1);
 /// A request waits for the names group for as long as that takes. Its caller has long given up by then.

@@ -177,6 +177,7 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
     let details = replica.group.read_local(|names| {
         let figures = [
             ("inodes", names.inode_count()),
+            ("archive_inodes", names.inode_count_in_logs(sk_archive::FOLDER_NAME)),
             ("leased_inodes", names.leases().count()),
             ("names_requests", replica.leadership.requests.load(Ordering::Relaxed)),
             ("chunks_short_of_copies", names.catalog().short_count()),

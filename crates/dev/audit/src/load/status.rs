@@ -96,8 +96,10 @@ impl Status {
         self.nodes.iter().filter(move |node| node.details.get(detail) == Some(&1))
     }
 
+    /// Without the archive's, which keeps the records of ended jobs in files that come and go by themselves.
     pub fn inodes(&self) -> Option<u64> {
-        self.names_leader()?.details.get("inodes").copied()
+        let details = &self.names_leader()?.details;
+        Some(details.get("inodes")? - details.get("archive_inodes")?)
     }
 }
 

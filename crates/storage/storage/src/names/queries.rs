@@ -102,4 +102,11 @@ impl Names {
     pub fn inode_count(&self) -> usize {
         self.tree.inodes().len()
     }
+
+    /// Of the folder with this name in `/logs`, and of its entries.
+    pub fn inode_count_in_logs(&self, folder: &str) -> usize {
+        let entries = |id| Some(&self.tree.inode(id).ok()?.directory().ok()?.entries);
+        let folder = entries(InodeId::LOGS).and_then(|logs| entries(*logs.get(folder.as_bytes())?));
+        folder.map_or(0, |entries| 1 + entries.len())
+    }
 }
