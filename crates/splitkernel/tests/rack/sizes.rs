@@ -66,6 +66,18 @@ near(0, peak(resource.RUSAGE_SELF))
 }
 
 #[test]
+fn a_process_reads_in_its_status_what_it_has_just_changed() {
+    check(
+        r#"
+kept = hold(100)
+for mask in range(0o777):
+    os.umask(mask)
+    assert f"Umask:\t{mask:04o}" in read("/proc/self/status"), mask
+"#,
+    );
+}
+
+#[test]
 fn threads_that_read_their_size_together_get_whole_texts() {
     check(
         r#"

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use super::texts::{self, Kind};
 
-/// A text that was made for an `open` also serves the reads that follow at once.
+/// A long text that was made for an `open` also serves the reads that follow at once. A short one has more than sizes
+/// in it, such as a state or a umask that its reader may just have changed, and so is made again.
 const UNREAD_LIFE: Duration = Duration::from_millis(1);
 /// How long one reader keeps a text from being replaced for another. We cannot tell when it has read enough.
 const SHORT_HOLD: Duration = Duration::from_millis(20);
@@ -43,10 +44,11 @@ impl Snapshot {
     /// For an `open` or `stat`, or with a `handle` for a read from the file's start.
     pub fn is_due(&self, kind: Kind, handle: Option<u64>, now: Instant) -> bool {
         let Some(age) = self.taken.map(|taken| now - taken) else { return true };
-        let hold = if kind.slack_bytes().is_some() { SHORT_HOLD } else { LONG_HOLD };
+        let is_short = kind.slack_bytes().is_some();
+        let hold = if is_short { SHORT_HOLD } else { LONG_HOLD };
         let mut readers = self.readers.iter().filter(|&(_, &read)| read == Some(self.version)).peekable();
         match readers.peek() {
-            None => age > UNREAD_LIFE,
+            None => age > UNREAD_LIFE || is_short && handle.is_some(),
             Some(_) => age > hold || readers.all(|(&reader, _)| Some(reader) == handle),
         }
     }
@@ -78,7 +80,8 @@ mod tests {
         file.replace(Kind::Statm, b"9 5 1 1 0 3 0\n".into(), now);
         let length = file.text.len();
         [1, 2].into_iter().for_each(|handle| file.open(handle));
-        assert!(!file.is_due(Kind::Statm, Some(1), now));
+        assert!(!file.is_due(Kind::Statm, None, now));
+        assert!(file.is_due(Kind::Statm, Some(1), now));
         file.note_read(1);
         assert!(file.is_due(Kind::Statm, Some(1), now));
         assert!(!file.is_due(Kind::Statm, Some(2), now + SHORT_HOLD));
