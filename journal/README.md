@@ -175,6 +175,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [torn-output](bugs/torn-output.md): jobs that shared a pipe or an output file tore each other's lines
 - [slurms-queries-misread](bugs/slurms-queries-misread.md): `squeue` never said that a job was gone, and `sacct` billed some jobs twice
 - [output-through-a-pipe](bugs/output-through-a-pipe.md): a job that also wrote to its `-o` file got its output twice, and long writes mingled
+- [old-status](bugs/old-status.md): a paged process read its last umask in `/proc/self/status`, and not its present one
+- [reopened-output](bugs/reopened-output.md): `srun -o /dev/stdout` emptied a job's output file, and a header that was filled in later landed at its end
 - [store-beyond-the-size](bugs/store-beyond-the-size.md): open: in a memfd or `/dev/shm`, stores past the file's size in its last page turn to zeros
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
 - [replaced-node-vouched-for-its-jobs](bugs/replaced-node-vouched-for-its-jobs.md): a job could run again at once if its node, though only cut off, was started on another machine

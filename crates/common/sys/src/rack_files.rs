@@ -15,6 +15,9 @@ pub const SAVE_STORES: u32 = 0x4008_5373;
 /// A job's output files are opened with these. `O_ASYNC` does nothing to a regular file, and `fcntl` cannot take it away
 /// from one, so it marks the descriptor for the supervisor, wherever that is passed.
 pub const OUTPUT_FILE_FLAGS: i32 = libc::O_APPEND | libc::O_ASYNC;
+/// An output file that a program has opened again, by a name such as `/dev/stdout`, has these. Like a pipe, it cannot be
+/// emptied or sought in. `O_NONBLOCK` does nothing to a regular file either.
+pub const REOPENED_OUTPUT_FLAGS: i32 = OUTPUT_FILE_FLAGS | libc::O_NONBLOCK;
 
 const FLOCK: u32 = 0x5380;
 

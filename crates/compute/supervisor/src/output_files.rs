@@ -1,16 +1,17 @@
 //! Keeps `echo > /dev/stderr` from emptying a job's output file.
 //!
 //! Linux opens the file behind such a name anew, at its start, and truncates it if asked. Scripts that were written for
-//! a terminal or a pipe would so lose all their earlier output. We make such an open append instead.
+//! a terminal or a pipe would so lose all their earlier output. We make such an open append instead. The program has
+//! not asked for that, so the file client refuses it any seek, after which it would write to the wrong place.
 
 use std::ffi::CStr;
 
-use sk_sys::ptrace::Registers;
-use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
+use sk_sys::ptrace::{Registers, Tracee};
+use sk_sys::rack_files::{OUTPUT_FILE_FLAGS, REOPENED_OUTPUT_FLAGS};
 
 use crate::addresses::PAGE;
 use crate::procfs;
-use crate::registers::{arguments, replaced};
+use crate::registers::{arguments, failure, replaced};
 use crate::thread_memory::ThreadMemory;
 
 /// Longer than any name that [`descriptor_named`] knows.
@@ -27,15 +28,25 @@ pub fn appending_instead(thread: &ThreadMemory, entry: &Registers) -> Option<Reg
     if flags & libc::O_ACCMODE == libc::O_RDONLY || flags & libc::O_PATH != 0 {
         return None;
     }
-    let present = procfs::descriptor_flags(thread.tracee.0, read_descriptor(thread, path)?)?;
-    let flags = (flags & !(libc::O_TRUNC | libc::O_DIRECT) | OUTPUT_FILE_FLAGS) as u64;
-    (present & OUTPUT_FILE_FLAGS == OUTPUT_FILE_FLAGS).then(|| match number {
+    let (holder, descriptor) = read_descriptor(thread, path)?;
+    let flags = (flags & !(libc::O_TRUNC | libc::O_DIRECT) | REOPENED_OUTPUT_FLAGS) as u64;
+    has_flags(holder, descriptor, OUTPUT_FILE_FLAGS).then(|| match number {
         libc::SYS_open => replaced(entry, number, &[path, flags, mode]),
         _ => replaced(entry, number, &[a, path, flags, mode]),
     })
 }
 
-fn read_descriptor(thread: &ThreadMemory, path: u64) -> Option<i32> {
+/// The result of an `ftruncate` that is not to be made. Some programs, such as `sort`, empty their output in this way.
+pub fn answer_to_truncation(tracee: Tracee, descriptor: i32, length: u64) -> Option<i64> {
+    let result = if length == 0 { 0 } else { failure(libc::EINVAL) };
+    has_flags(tracee, descriptor, REOPENED_OUTPUT_FLAGS).then_some(result)
+}
+
+fn has_flags(holder: Tracee, descriptor: i32, flags: i32) -> bool {
+    procfs::descriptor_flags(holder.0, descriptor).is_some_and(|present| present & flags == flags)
+}
+
+fn read_descriptor(thread: &ThreadMemory, path: u64) -> Option<(Tracee, i32)> {
     let mut name = [0; NAME_BYTES_MAX];
     // The name may end with its page, and the next may not be mapped.
     let (head, tail) = name.split_at_mut(NAME_BYTES_MAX.min((PAGE - path % PAGE) as usize));
@@ -43,13 +54,20 @@ fn read_descriptor(thread: &ThreadMemory, path: u64) -> Option<i32> {
     if !head.contains(&0) && !tail.is_empty() {
         thread.read(path + head.len() as u64, tail).ok()?;
     }
-    descriptor_named(CStr::from_bytes_until_nul(&name).ok()?.to_str().ok()?)
+    descriptor_named(thread.tracee, CStr::from_bytes_until_nul(&name).ok()?.to_str().ok()?)
 }
 
-fn descriptor_named(name: &str) -> Option<i32> {
-    match name {
-        "/dev/stdout" => Some(libc::STDOUT_FILENO),
-        "/dev/stderr" => Some(libc::STDERR_FILENO),
-        _ => name.strip_prefix("/dev/fd/").or(name.strip_prefix("/proc/self/fd/"))?.parse().ok(),
-    }
+/// Also gives the thread that holds it.
+fn descriptor_named(caller: Tracee, name: &str) -> Option<(Tracee, i32)> {
+    let (holder, number) = match name {
+        "/dev/stdout" => return Some((caller, libc::STDOUT_FILENO)),
+        "/dev/stderr" => return Some((caller, libc::STDERR_FILENO)),
+        _ => match name.split_once("/fd/")? {
+            ("/dev" | "/proc/self" | "/proc/thread-self", number) => (caller, number),
+            (folder, number) => {
+                (Tracee(caller.resolve(folder.strip_prefix("/proc/")?.parse().ok()?).ok()?), number)
+            }
+        },
+    };
+    Some((holder, number.parse().ok()?))
 }

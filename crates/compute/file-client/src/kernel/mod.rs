@@ -16,13 +16,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{
-    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, ReplyAttr,
-    ReplyEntry, Request, RequestId, Version,
+    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, OpenFlags,
+    ReplyAttr, ReplyEntry, Request, RequestId, Version,
 };
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
 use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread};
 use sk_protocol::storage::{Attributes, Identity, InodeId, Lock, LockMode};
+use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
 
 use self::replies::Refuse;
@@ -163,13 +164,16 @@ impl Volume {
     }
 
     /// We drop stale pages ourselves. What is opened only for writing is seldom read soon, so it skips the cache.
-    fn open_flags(&self, access: OpenAccMode) -> FopenFlags {
-        match access {
+    fn open_flags(&self, flags: OpenFlags) -> FopenFlags {
+        let mut open_flags = match flags.acc_mode() {
             OpenAccMode::O_WRONLY if self.direct_writes => {
                 FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO
             }
             _ => FopenFlags::FOPEN_KEEP_CACHE,
-        }
+        };
+        open_flags
+            .set(FopenFlags::FOPEN_NONSEEKABLE, flags.0 & REOPENED_OUTPUT_FLAGS == REOPENED_OUTPUT_FLAGS);
+        open_flags
     }
 
     fn file(&self, handle: fuser::FileHandle) -> Arc<OpenFile> {

@@ -222,7 +222,7 @@ impl Filesystem for Volume {
     }
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags.acc_mode()));
+        let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags));
         let is_probe = self.client.kernel_cache.prober().is_probing(request.pid());
         let (thread, ids) =
             (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
@@ -259,7 +259,7 @@ impl Filesystem for Volume {
         _: &Contexts,
         reply: ReplyCreate,
     ) {
-        let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags.acc_mode()));
+        let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags));
         let (inode, user) = (convert::new_inode(FileKind::Regular, mode, owner), self.user(request));
         let thread = request.pid();
         let work = async move |client: Arc<Client>| {

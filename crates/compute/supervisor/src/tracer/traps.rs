@@ -250,9 +250,12 @@ impl Trap<'_> {
                     .would_misplace_any(&thread, pointers, count)
                     .then(|| failure(libc::EOPNOTSUPP))
             }
+            Call::Resize(Some(descriptor)) => {
+                output_files::answer_to_truncation(tracee, descriptor, self.entry.rsi)
+            }
             Call::WriteRemotely
             | Call::Sync(_)
-            | Call::Resize(_)
+            | Call::Resize(None)
             | Call::AddSeals { .. }
             | Call::Kill { .. }
             | Call::KillByDescriptor { .. }

@@ -127,6 +127,20 @@ fn opening_a_standard_stream_by_name_overwrites_none_of_a_jobs_output() {
     assert_eq!(login.read("own"), "two\n");
 }
 
+#[test]
+fn a_program_that_truncates_a_standard_stream_or_names_it_by_a_pid_empties_no_output() {
+    let script = "echo one; echo two | sort -o /dev/stdout; srun -o /dev/stdout echo three
+        echo four | tee /proc/$$/fd/2 > /dev/null; echo five > /proc/thread-self/fd/1";
+    assert_eq!(Login::up("").output_of("", script), "one\ntwo\nthree\nfour\nfive\n");
+}
+
+/// Its writes are appended, so a header that it went back to fill in would land at the end.
+#[test]
+fn a_program_that_opens_a_standard_stream_by_name_cannot_seek_in_it() {
+    let script = "/usr/bin/python3 -c \"print(open('/dev/stdout', 'wb').seekable())\"";
+    assert_eq!(Login::up("").output_of("", script), "False\n");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_job_that_ignores_a_failed_write_of_its_output_does_not_succeed() {
     let login = Login::up("--node-disk 32M");
