@@ -40,6 +40,9 @@ pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     let mut interruptions = Interruptions::catch()?;
     let host = Host::lock(rack)?;
     let is_new = !rack.config_path().exists();
+    if !is_new {
+        check_disks(&host, &rack.config()?)?;
+    }
     let config = configure(rack, &host, shape)?;
     credentials::issue_missing(rack, &config)?;
 
@@ -54,6 +57,13 @@ pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
         host.stop(started)?;
     }
     outcome.map(|()| config)
+}
+
+/// A rack that this build refuses must stay whole for the release that wrote it. That release could read neither a file
+/// with the rack's id, nor the disks that the other nodes would have converted meanwhile.
+fn check_disks(host: &Host, config: &RackConfig) -> Result<()> {
+    let mut stopped = config.nodes.iter().filter(|(name, _)| !host.is_running(&name.to_string()));
+    stopped.try_for_each(|(&name, node)| Disk::check(&node.data_dir, name))
 }
 
 /// Rewrites the rack's file only if the options change it, so that an operator's comments stay.

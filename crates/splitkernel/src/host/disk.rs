@@ -43,20 +43,37 @@ impl Disk {
                 std::thread::sleep(Duration::from_millis(10));
             }
             check_label(dir, node)?;
+            update_format(dir, node)?;
             Ok(Self { _lock: folder })
         };
-        claim().with_context(|| format!("{node} cannot use the disk {}", dir.display()))
+        claim().with_context(|| refusal(dir, node))
+    }
+
+    /// Fails if [`Disk::claim`] would refuse the folder's label. It changes nothing.
+    pub fn check(dir: &Path, node: NodeName) -> Result<()> {
+        if dir.is_dir() { check_label(dir, node).with_context(|| refusal(dir, node)) } else { Ok(()) }
     }
 }
 
-fn check_label(dir: &Path, node: NodeName) -> Result<()> {
-    let ours = match node.role {
+fn refusal(dir: &Path, node: NodeName) -> String {
+    format!("{node} cannot use the disk {}", dir.display())
+}
+
+fn format_of(node: NodeName) -> u32 {
+    match node.role {
         Role::Storage => sk_storage::DISK_FORMAT,
         Role::Manager => sk_manager::DISK_FORMAT,
         Role::Compute | Role::Memory => FORMAT,
-    };
-    let label = |format| dir.join(format!("{node}{LABEL_SEPARATOR}{format}"));
-    let is_replica = matches!(node.role, Role::Storage | Role::Manager);
+    }
+}
+
+fn is_replica(node: NodeName) -> bool {
+    matches!(node.role, Role::Storage | Role::Manager)
+}
+
+/// Fails if the label names another node, or a format that this build can neither read nor convert.
+fn check_label(dir: &Path, node: NodeName) -> Result<()> {
+    let (ours, is_replica) = (format_of(node), is_replica(node));
     for entry in fs::read_dir(dir)? {
         if let Some((owner, format)) = entry?.file_name().to_string_lossy().split_once(LABEL_SEPARATOR) {
             ensure!(owner == node.to_string(), "it belongs to {owner}; give each node a folder of its own");
@@ -70,11 +87,18 @@ fn check_label(dir: &Path, node: NodeName) -> Result<()> {
             bail!("it has format {format} and this build reads format {ours}; {advice}. Nothing was changed");
         }
     }
+    Ok(())
+}
+
+/// Converts the disk if it must, and gives it this build's label.
+fn update_format(dir: &Path, node: NodeName) -> Result<()> {
+    let ours = format_of(node);
+    let label = |format| dir.join(format!("{node}{LABEL_SEPARATOR}{format}"));
     if label(ours).try_exists()? && !label(sk_format7::FORMAT).try_exists()? {
         return Ok(());
     }
     // A disk without a label is new, or lost its label in a power cut just after its first start.
-    if is_replica {
+    if is_replica(node) {
         let conversion = Conversion::prepare(dir, node.role)?;
         once_there_is_room(|| conversion.write())?;
     }

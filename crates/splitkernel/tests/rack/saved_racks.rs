@@ -243,6 +243,21 @@ fn a_disk_that_cannot_be_converted_or_is_too_new_or_too_old_is_refused_and_left_
     }
 }
 
+#[test]
+fn up_changes_neither_the_racks_file_nor_any_disk_if_one_disk_is_too_old() {
+    let rack = unpack("crashed");
+    let label = |format| rack.disk("storage-2").join(format!("storage-2.format-{format}"));
+    fs::rename(label(7), label(4)).unwrap();
+    let describe_rack = || {
+        let settings = fs::read_to_string(rack.dir().join("rack.toml")).unwrap();
+        (settings, REPLICAS.map(|node| describe_disk(&rack.disk(node))))
+    };
+    let before = describe_rack();
+    let refusal = rack.cli("up").refusal().to_owned();
+    assert!(refusal.contains("scripts/copy-old-rack"), "{refusal}");
+    assert_eq!(describe_rack(), before);
+}
+
 fn describe_disk(disk: &Path) -> String {
     let listing = "find . -type f -exec sha256sum {} + | sort";
     finish(Command::new("sh").args(["-c", listing]).current_dir(disk)).succeeded()
