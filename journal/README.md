@@ -124,6 +124,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [failed-up-kills-added-nodes](bugs/failed-up-kills-added-nodes.md): an interrupted `up` killed the nodes that it had added, with the only copies of jobs' pages
 - [receipts-of-drained-nodes](bugs/receipts-of-drained-nodes.md): `fsync` confirmed a chunk whose only copies were on nodes that had been drained and switched off
 - [overwrites-filled-the-rack](bugs/overwrites-filled-the-rack.md): dead bytes filled a rack that was 40% used, and were never freed
+- [small-files-were-never-compacted](bugs/small-files-were-never-compacted.md): dead bytes under 64K a file filled the rack, and were never freed
+- [a-refused-up-changed-the-rack](bugs/a-refused-up-changed-the-rack.md): `up` refused a rack that was too old, but left it unreadable to its own release
 - [an-id-nobody-had-heard-of](bugs/an-id-nobody-had-heard-of.md): an id that only the managers knew of was given again after they got old disks
 - [racks-had-no-id](bugs/racks-had-no-id.md): disks voted on which rack they were in, and a later rack's won
 - [a-copy-passed-for-a-move](bugs/a-copy-passed-for-a-move.md): a copy of a rack that was down started with its original's credentials and addresses

@@ -36,3 +36,27 @@ fn files_that_take_most_of_the_rack_can_be_overwritten_at_random_and_the_room_co
         rack.used_bytes("storage") <= 3 * (495 << 20)
     });
 }
+
+/// Fills 78% of the rack with files of 160K, overwrites 60K of each, and checks them all.
+const OVERWRITE_SMALL_FILES: &str = "
+import os
+rack, size, part = os.statvfs('/rack'), 160 << 10, 60 << 10
+numbers = range(int(rack.f_blocks * rack.f_frsize * 0.78) // size)
+contents = lambda number, version, length: f'{number:7} {version:7} '.encode() * (length // 16)
+for version, mode, length in [(0, 'wb', size), (1, 'r+b', part)]:
+    for number in numbers:
+        with open(f'/rack/{number}', mode) as file:
+            file.write(contents(number, version, length))
+            file.flush()
+            os.fsync(file.fileno())
+for number in numbers:
+    with open(f'/rack/{number}', 'rb') as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert file.read() == contents(number, 1, part) + contents(number, 0, size - part)
+";
+
+#[test]
+fn small_files_that_take_most_of_the_rack_can_be_overwritten_too() {
+    let rack = Rack::up("--node-disk 132M");
+    rack.spawn("--mem 128M", &["python3", "-c", OVERWRITE_SMALL_FILES]).finish().succeeded();
+}

@@ -12,7 +12,7 @@ use sk_protocol::storage::{
 use super::{Names, Outcome};
 
 /// Less waste than this is not worth a rewrite.
-pub(super) const WASTED_BYTES_ALLOWED: u64 = 64 << 10;
+const WASTED_BYTES_ALLOWED: u64 = 64 << 10;
 const EXTENTS_ALLOWED: u64 = 64;
 const BYTES_PER_FURTHER_EXTENT: u64 = 32 << 10;
 

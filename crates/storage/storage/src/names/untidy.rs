@@ -4,13 +4,15 @@ use sk_file_tree::{Extents, lines_up};
 use sk_protocol::storage::{Attributes, CHUNK_BYTES_MAX, Extent, InodeId, PAGE_ITEMS_MAX};
 
 use super::Names;
-use super::contents::{WASTED_BYTES_ALLOWED, is_wasteful};
+use super::contents::is_wasteful;
 
 /// An extent this long, in a chunk that is used this fully, is not worth rewriting.
 const TIDY_EXTENT_BYTES: u32 = 1 << 20;
 const TIDY_SHARE: f64 = 0.75;
 /// Defragmentation leaves one part in this many of the disks free.
 const SPARE_PARTS: u64 = 8;
+/// Even on a full rack a file may keep this many, as it may waste up to a block on a local disk.
+const DEAD_BYTES_IGNORED: u64 = 4 << 10;
 
 impl Names {
     /// Each with whether it wastes space, rather than only being fragmented.
@@ -40,7 +42,7 @@ impl Names {
         for inode in rest.by_ref().take(PAGE_ITEMS_MAX as usize) {
             let (live, all) =
                 (inode.attributes.stored_bytes, inode.file().map_or(0, |file| file.chunk_bytes));
-            if all > live + WASTED_BYTES_ALLOWED && (live as f64) < all as f64 * used_share_max {
+            if all > live + DEAD_BYTES_IGNORED && (live as f64) < all as f64 * used_share_max {
                 found.push((all - live, inode.attributes.inode));
             }
         }
