@@ -188,6 +188,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [flags-of-asynchronous-writes](bugs/flags-of-asynchronous-writes.md): on a login machine, an asynchronous write with `RWF_NOAPPEND` went to the wrong place
 - [release-between-two-records](bugs/release-between-two-records.md): a description lock had two holders, once, on a crowded host
 - [parent-of-a-moved-folder](bugs/parent-of-a-moved-folder.md): `..` led to the old parent of a working folder that another node had moved
+- [second-run-after-a-removed-log](bugs/second-run-after-a-removed-log.md): a job whose log had been removed ran again after `recover`.
 - [second-run-after-recover](bugs/second-run-after-recover.md): a job whose start was lost with the managers' log ran again, without `--requeue`.
 - [unlock-published-one-file](bugs/unlock-published-one-file.md): giving up a lock file published no writes to other open files
 - [overwritten-program](bugs/overwritten-program.md): a program that another machine overwrote went on as a mixture of both versions
@@ -207,7 +208,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [database-taken-in-turns](bugs/database-taken-in-turns.md): SQLite in WAL mode lost rows when two nodes took turns
 - [times-went-back](bugs/times-went-back.md): in `/tmp` and `/dev/shm` a later change could have an older time
 - [fsync-after-anothers-append](bugs/fsync-after-anothers-append.md): an `fsync` did not wait for mappings if another thread had appended
-- [direct-read-into-a-mapping](bugs/direct-read-into-a-mapping.md): on a login machine, a direct read into a mapped file was lost. Still open if the file's size changes, or another machine writes it
+- [direct-read-into-a-mapping](bugs/direct-read-into-a-mapping.md): on a login machine, a direct read into a mapped file was lost. Still open if the file shrinks, grows from within a page, or is changed by another machine
 - [truncation-within-an-append](bugs/truncation-within-an-append.md): a reader beside an appender got zeros when another node emptied the file
 - [path-opened-on-a-fenced-node](bugs/path-opened-on-a-fenced-node.md): a program with its own seccomp filter could open a path on a fenced node
 - [shmdt-and-growing-stacks](bugs/shmdt-and-growing-stacks.md): `shmdt` took another attachment's pages, and a stack did not grow where Linux's does

@@ -36,6 +36,11 @@ pub fn log_path(attempt: AttemptId) -> PathBuf {
     format!("{}/{}", log_folder(attempt.job), log_name(attempt)).into()
 }
 
+/// An empty file that takes the place of a log which is removed before its attempt has a record, to show that it has run.
+pub fn marker_name(attempt: AttemptId) -> String {
+    format!("{}.removed", log_name(attempt))
+}
+
 /// One ended attempt. A storage node goes by these few fields, and passes the job on as it came. So it drops no field
 /// that a newer manager has added.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ use crate::process::InitProcess;
 use crate::program::{FileNaming, describe_job};
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{cache, self_fence, watch};
+use crate::{cache, earlier_run, self_fence, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -90,16 +90,11 @@ impl Attempt {
         _ = monitor.files.remove_scratch(attempt).await;
     }
 
-    /// No batch job's program starts before its log is durable.
     async fn stop_if_it_has_run(&self) {
-        let reason = match self.monitor.files.read_log(&log_path(self.job.node.attempt), 0, 1).await {
-            Ok(None) => return,
-            Ok(Some(_)) => {
-                "it had already started, and `recover` has lost how it ended; see its output".into()
-            }
-            Err(error) => {
-                format!("it may have started before `recover`, and its log cannot be read: {error}")
-            }
+        let reason = match earlier_run::is_on_record(&self.monitor, self.job.node.attempt).await {
+            Ok(false) => return,
+            Ok(true) => "it had already started, and `recover` has lost how it ended; see its output".into(),
+            Err(error) => format!("it may have started before `recover`, and {error:#}"),
         };
         self.job.stop(JobState::NodeFail, reason);
     }

@@ -11,6 +11,7 @@ mod cache;
 mod control;
 mod cpus;
 mod curve;
+mod earlier_run;
 mod init;
 mod jobs;
 pub mod lines;

@@ -204,7 +204,27 @@ fn go_on_from_the_disk_of_manager_2(rack: &Rack) {
 
 #[test]
 fn a_job_does_not_run_twice_when_an_override_loses_its_start() {
+    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), |_, _| {});
+}
+
+#[test]
+fn a_job_whose_log_was_removed_at_once_does_not_run_twice_when_an_override_loses_its_start() {
+    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), |rack, job| {
+        assert!(rack.cli(&format!("logs --remove {job}")).succeeded().contains("removed: 1"));
+    });
+}
+
+#[test]
+fn a_job_whose_log_has_expired_does_not_run_twice_when_an_override_loses_its_start() {
     let rack = Rack::up("--compute 3");
+    rack.reconfigure(|config| config.keep_logs_days = sk_protocol::archive::Days(1.0 / 86_400.0));
+    check_that_a_lost_start_is_not_repeated(&rack, |rack, job| {
+        wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
+    });
+}
+
+/// `after_its_end` is given the job that has run, before the managers forget that.
+fn check_that_a_lost_start_is_not_repeated(rack: &Rack, after_its_end: impl Fn(&Rack, &str)) {
     let submit = |node: &str| {
         rack.cli(&format!("drain {node}")).succeeded();
         let mut submit = rack.command(&format!("submit --parsable --no-requeue -w {node} --wrap"));
@@ -219,7 +239,8 @@ fn a_job_does_not_run_twice_when_an_override_loses_its_start() {
     rack.kill("manager-2");
     rack.cli("drain --undo compute-1").succeeded();
     rack.cli(&format!("wait {ran}")).succeeded();
-    go_on_from_the_disk_of_manager_2(&rack);
+    after_its_end(rack, &ran);
+    go_on_from_the_disk_of_manager_2(rack);
 
     rack.cli(&format!("wait {queued}")).succeeded();
     assert!(!rack.cli(&format!("wait {ran}")).status.success());

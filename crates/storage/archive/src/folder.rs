@@ -4,7 +4,8 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use sk_protocol::storage::{
-    CHUNK_BYTES_MAX, Change, CommitMode, Extent, FileError, FileKind, InodeId, NewInode, RenameMode,
+    AttributeChanges, Attributes, CHUNK_BYTES_MAX, Change, CommitMode, Extent, FileError, FileKind, InodeId,
+    NewInode, RenameMode,
 };
 use sk_storage_client::Session;
 
@@ -79,10 +80,14 @@ impl Folder {
         }
     }
 
-    /// A file's owner and size.
-    pub async fn describe(&self, name: &str) -> Result<Option<(u32, u64)>> {
-        let found = if_present(self.session.lookup(self.inode, name.as_bytes()).await)?;
-        Ok(found.map(|found| (found.uid, found.size)))
+    pub async fn describe(&self, name: &str) -> Result<Option<Attributes>> {
+        if_present(self.session.lookup(self.inode, name.as_bytes()).await)
+    }
+
+    /// It is no error if the file is gone. A full rack never refuses this.
+    pub async fn empty(&self, file: InodeId) -> Result<()> {
+        let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
+        if_present(self.session.change(Change::SetAttributes { inode: file, changes }).await).map(drop)
     }
 
     /// For a file that [`Folder::write`] has made.

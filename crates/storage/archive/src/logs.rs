@@ -1,8 +1,13 @@
 //! Lists and removes batch jobs' logs, which compute nodes write.
 
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use futures::future::try_join_all;
-use sk_protocol::archive::{LOGS_AT_ONCE_MAX, LogFile, Record, Response, log_folder, log_name};
+use sk_protocol::archive::{LOGS_AT_ONCE_MAX, LogFile, Record, Response, log_folder, log_name, marker_name};
 use sk_protocol::ids::{AttemptId, JobId};
+use sk_protocol::job::Timestamp;
+use sk_protocol::storage::Attributes;
 
 use crate::Result;
 use crate::folder::{Folder, if_present};
@@ -40,25 +45,56 @@ fn attempt_named(name: &str) -> Option<AttemptId> {
 
 async fn find(folder: &Folder, attempt: AttemptId, asker: u32) -> Result<Option<LogFile>> {
     let found = folder.describe(&log_name(attempt)).await?;
-    Ok(found.map(|(uid, bytes)| LogFile { attempt, uid, bytes }).filter(|log| may_see(asker, log.uid)))
+    Ok(found.map(|it| LogFile { attempt, uid: it.uid, bytes: it.size }).filter(|log| may_see(asker, log.uid)))
 }
 
-pub async fn remove(all_logs: &Folder, mut attempts: Vec<AttemptId>, asker: u32) -> Result<()> {
+/// What the archive has of some attempts. After `recover`, their logs or these records keep them from running again.
+#[derive(Default)]
+pub struct Recorded {
+    pub attempts: BTreeSet<AttemptId>,
+    /// Records up to this date may have expired or been lost.
+    pub missing_until: Timestamp,
+}
+
+impl Recorded {
+    fn may_await_record(&self, attempt: AttemptId, log: &Attributes) -> bool {
+        !self.attempts.contains(&attempt)
+            && SystemTime::from(log.modified) > UNIX_EPOCH + Duration::from_millis(self.missing_until.0)
+    }
+}
+
+pub async fn remove(
+    all_logs: &Folder,
+    mut attempts: Vec<AttemptId>,
+    recorded: &Recorded,
+    asker: u32,
+) -> Result<()> {
     attempts.sort_unstable();
     for neighbours in attempts.chunk_by(|a, b| log_folder(a.job) == log_folder(b.job)) {
         let Some(folder) = all_logs.enter(&log_folder(neighbours[0].job).to_string()).await? else {
             continue;
         };
         for attempts in neighbours.chunks(CALLS_AT_ONCE) {
-            try_join_all(attempts.iter().map(|&attempt| remove_one(&folder, attempt, asker))).await?;
+            try_join_all(attempts.iter().map(|&attempt| remove_one(&folder, attempt, recorded, asker)))
+                .await?;
         }
     }
     Ok(())
 }
 
-async fn remove_one(folder: &Folder, attempt: AttemptId, asker: u32) -> Result<()> {
-    if find(folder, attempt, asker).await?.is_some() {
-        folder.remove(&log_name(attempt)).await?;
+/// A log whose record has yet to come becomes a marker, which a full rack allows. That goes when the log would have expired.
+async fn remove_one(folder: &Folder, attempt: AttemptId, recorded: &Recorded, asker: u32) -> Result<()> {
+    let marker = marker_name(attempt);
+    // The marker is looked at too, since an earlier try may have stopped before it had emptied that.
+    for name in [&log_name(attempt), &marker] {
+        let Some(file) = folder.describe(name).await?.filter(|it| may_see(asker, it.uid)) else { continue };
+        if !recorded.may_await_record(attempt, &file) {
+            folder.remove(name).await?;
+        } else if *name == marker {
+            folder.empty(file.inode).await?;
+        } else {
+            if_present(folder.rename(name, &marker).await)?;
+        }
     }
     Ok(())
 }
@@ -66,7 +102,8 @@ async fn remove_one(folder: &Folder, attempt: AttemptId, asker: u32) -> Result<(
 /// Removes these attempts' logs, and the folders that this empties.
 pub async fn expire(all_logs: &Folder, records: &[Record]) -> Result<()> {
     let attempts: Vec<_> = records.iter().filter(|it| it.may_have_log).map(|it| it.attempt).collect();
-    remove(all_logs, attempts.clone(), 0).await?;
+    let recorded = Recorded { attempts: attempts.iter().copied().collect(), ..Recorded::default() };
+    remove(all_logs, attempts.clone(), &recorded, 0).await?;
     let mut folders = folders(all_logs).await?;
     folders.sort_unstable();
     // New jobs are making their logs in the last one.

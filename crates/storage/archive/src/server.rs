@@ -7,7 +7,7 @@ use sk_protocol::archive::{
     ArchiveError, FILTER_JOBS_MAX, LOGS_AT_ONCE_MAX, Record, RecordFilter, Request, Response, Retention,
     SEGMENT_BYTES_MAX, SegmentName,
 };
-use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::ids::{AttemptId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::storage::SessionHolder;
 use sk_storage_client::{Session, StorageClient};
@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 
 use crate::catalog::{Catalog, Counter};
 use crate::folder::Folder;
+use crate::logs::Recorded;
 use crate::segment::{self, Segment};
 use crate::{Result, logs, upkeep};
 
@@ -74,7 +75,8 @@ impl Archive {
             Request::LogFolders => Response::LogFolders(logs::folders(&all_logs).await?),
             Request::Logs { folder, after, uid } => logs::list(&all_logs, folder, &after, uid).await?,
             Request::RemoveLogs { attempts, uid } => {
-                logs::remove(&all_logs, attempts, uid).await?;
+                let recorded = recorded(&all_logs, &attempts).await?;
+                logs::remove(&all_logs, attempts, &recorded, uid).await?;
                 Response::Done
             }
         })
@@ -130,6 +132,23 @@ async fn read(
     Ok(records)
 }
 
+/// It may miss a record that is in a damaged segment, or is just being merged.
+async fn recorded(all_logs: &Folder, attempts: &[AttemptId]) -> Result<Recorded> {
+    let Some(archive) = all_logs.enter(FOLDER_NAME).await? else { return Ok(Recorded::default()) };
+    let catalog = upkeep::catalog_of(&archive).await?;
+    let filter = RecordFilter { jobs: attempts.iter().map(|it| it.job).collect(), ..RecordFilter::default() };
+    let missing_until = Timestamp(catalog.value(Counter::MissingUntil).unwrap_or(0));
+    let mut recorded = Recorded { missing_until, ..Recorded::default() };
+    for segment in catalog.segments.iter().filter(|segment| segment.may_match(&filter)) {
+        let records = match upkeep::read(&archive, segment, segment::decode).await {
+            Err(ArchiveError::SegmentGone | ArchiveError::Unreadable(_)) => continue,
+            records => records?,
+        };
+        recorded.attempts.extend(records.iter().filter(|it| it.may_have_log).map(|it| it.attempt));
+    }
+    Ok(recorded)
+}
+
 /// A user's credential decides who they are, whatever their request says.
 fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str> {
     let may_write = matches!(peer, Peer::Admin | Peer::Node(NodeName { role: Role::Manager, .. }));
@@ -141,7 +160,14 @@ fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str>
         *uid = user.uid;
     }
     match &request {
-        _ if peer.node().is_some() && !may_write => Err("only managers and users may use the archive"),
+        Request::Segments { filter } | Request::Read { filter, .. }
+            if filter.jobs.len() == 1 && peer.node().is_some_and(|node| node.role == Role::Compute) =>
+        {
+            Ok(request)
+        }
+        _ if peer.node().is_some() && !may_write => {
+            Err("a compute node may only look a job up, and other nodes may not use the archive")
+        }
         Request::Append { .. } | Request::Maintain { .. } if !may_write => {
             Err("only a manager may change the archive's records")
         }
