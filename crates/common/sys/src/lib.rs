@@ -13,6 +13,7 @@ pub mod fault_counter;
 pub mod fault_log;
 pub mod file_handle;
 pub mod frames;
+pub mod fuse_size;
 pub mod heap;
 pub mod launch;
 pub mod lifeline;

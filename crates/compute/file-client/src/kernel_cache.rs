@@ -2,15 +2,15 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::join;
-use sk_fuse::{PageCache, PageCacheLimits, ProbeState};
+use sk_fuse::{Mount, PageCache, PageCacheLimits, ProbeState};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{FileKind, InodeId};
 use sk_storage_client::Session;
@@ -49,6 +49,7 @@ pub struct KernelCache {
 #[derive(Default)]
 struct Notifiers {
     shared: OnceLock<Notifier>,
+    shared_channel: OnceLock<Weak<OwnedFd>>,
     scratch: OnceLock<Notifier>,
     has_pruned: AtomicBool,
 }
@@ -120,9 +121,12 @@ impl KernelCache {
         self.mapped_pages.get().is_some() && inode.state.lock().mappable_handles > 0
     }
 
-    pub fn attach(&self, is_scratch: bool, notifier: Notifier) -> io::Result<()> {
+    pub fn attach(&self, is_scratch: bool, mount: &Mount) -> io::Result<()> {
+        if !is_scratch {
+            _ = self.notifiers.shared_channel.set(mount.channel());
+        }
         let slot = if is_scratch { &self.notifiers.scratch } else { &self.notifiers.shared };
-        slot.set(notifier).map_err(|_| io::Error::other("a file client can be mounted only once"))
+        slot.set(mount.notifier()).map_err(|_| io::Error::other("a file client can be mounted only once"))
     }
 
     /// The bound, and each job's account.
@@ -274,6 +278,20 @@ impl KernelCache {
                 _ => 0,
             };
         }
+    }
+
+    /// Gives the kernel a larger size for a shared file, with no page dropped. Call it with the inode's lock held.
+    pub async fn raise_size(&self, inode: &Inode, size: u64) {
+        let Some(channel) = self.notifiers.shared_channel.get().and_then(Weak::upgrade) else { return };
+        self.record(&inode.state.lock(), size - 1..size, false);
+        let id = inode.id;
+        sk_colocation::unpin();
+        let mut raising =
+            self.runtime.spawn_blocking(move || sk_sys::fuse_size::raise(channel.as_fd(), id.0, size));
+        // Once the size has risen, the call may wait for a page whose write-back waits for our caller.
+        while tokio::time::timeout(LOOK_PERIOD, &mut raising).await.is_err()
+            && self.prober.kernel_size(id).await != Some(size)
+        {}
     }
 
     /// Never waits.

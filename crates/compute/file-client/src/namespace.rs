@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{
     AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
     NewInode, RenameMode, SetTime,
@@ -236,6 +237,23 @@ impl Namespace {
         self.note_made_or_moved(&self.learn_change(outcome?, asked_at));
         // Many programs that save by `fsync` and `rename` never sync the directory, and any node may have made the `fsync`.
         if self.inodes.get(parent)?.is_shared() { self.session.flush().await } else { Ok(()) }
+    }
+
+    /// Makes the file at least this long.
+    pub async fn extend(&self, inode: &Inode, size: u64) -> Result<()> {
+        let (before, asked_at) = (inode.state.lock().attributes, Instant::now());
+        let after = self.session.change(Change::Extend { inode: inode.id, size }).await?.attributes;
+        // The next version may be another machine's. But one that is longer and stores no more bytes has only added a hole.
+        let adds_only_a_hole = after.version.0 == before.version.0 + 1
+            && after.size > before.size
+            && after.stored_bytes == before.stored_bytes;
+        let mut state = inode.state.lock();
+        if adds_only_a_hole && before.size.is_multiple_of(PAGE_BYTES as u64) {
+            state.learn_own_commit(after, asked_at);
+        } else {
+            state.learn(after, asked_at);
+        }
+        Ok(())
     }
 
     pub async fn change(&self, change: Change) -> Result<()> {

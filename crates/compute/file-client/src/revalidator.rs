@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::MutexGuard;
+use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{Attributes, FileKind, InodeId};
 
 use crate::Result;
@@ -47,6 +48,17 @@ fn has_current_access(state: &State) -> bool {
 /// The file may have shrunk since they were chosen, and its pages been read again.
 fn within_ceiling(state: &State, attributes: Attributes) -> Attributes {
     Attributes { size: attributes.size.min(state.ceiling.size()), ..attributes }
+}
+
+/// Whether all the kernel's pages stay right if it takes this size. A last page that is only partly in the file would not,
+/// since the rest of it must be zeroed.
+fn can_keep_pages(state: &State, size: u64) -> bool {
+    size > state.kernel_size
+        && state.kernel_size > 0
+        && state.kernel_size.is_multiple_of(PAGE_BYTES as u64)
+        && !state.has_outdated_pages()
+        && state.ceiling.is_quiet()
+        && !state.ceiling.has_zeros_below(size, size)
 }
 
 impl Revalidator {
@@ -246,11 +258,20 @@ impl Revalidator {
         };
         if is_truncation {
             // It holds write-backs up, so no page can be dropped. Nor need it be, since the size is the caller's.
-            let mut state = inode.state.lock();
-            if changed.size < state.ceiling.size() {
-                state.ceiling.note_truncation(changed.size, Some(thread));
+            let may_have_pinned_pages = self.kernel_cache.may_have_pinned_pages(&inode);
+            let (answer, keeps_pages) = {
+                let mut state = inode.state.lock();
+                let keeps_pages = may_have_pinned_pages && can_keep_pages(&state, changed.size);
+                if changed.size < state.ceiling.size() && !keeps_pages {
+                    state.ceiling.note_truncation(changed.size, Some(thread));
+                }
+                (answer(&mut state, changed), keeps_pages)
+            };
+            if keeps_pages {
+                // The kernel drops all pages if the answer has another size than its own.
+                self.kernel_cache.raise_size(&inode, changed.size).await;
             }
-            return Ok(answer(&mut state, changed));
+            return Ok(answer);
         }
         let attributes = self.catch_up(&inode).await;
         Ok(Resizer::when_quiet(&inode, |state| answer(state, within_ceiling(state, attributes))).await)

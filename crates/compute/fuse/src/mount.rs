@@ -3,8 +3,9 @@
 use std::ffi::CString;
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 use fuser::{BackgroundSession, Config, Filesystem, MountOption, Notifier, Session, SessionACL};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
@@ -38,6 +39,7 @@ pub struct Mount {
     dead_binds: Vec<Place>,
     // Fields drop in order: the watchdog ends the connection, so the session has nobody to wait for.
     _watchdog: Option<Watchdog>,
+    channel: Arc<OwnedFd>,
     session: BackgroundSession,
 }
 
@@ -67,15 +69,18 @@ impl Mount {
             MountOption::NoDev,
             MountOption::NoAtime,
         ];
-        let mount_at = |directory: &Path| match &settings.block_device {
-            None => Session::new(filesystem, directory, &config)?.spawn(),
-            Some(device) => {
-                let channel = mount_from_device(device, directory, settings.name)?;
-                Session::from_fd(filesystem, channel.into(), config.acl, config.clone())?.spawn()
-            }
+        let mount_at = |directory: &Path| -> io::Result<_> {
+            let session = match &settings.block_device {
+                None => Session::new(filesystem, directory, &config)?,
+                Some(device) => {
+                    let channel = mount_from_device(device, directory, settings.name)?;
+                    Session::from_fd(filesystem, channel.into(), config.acl, config.clone())?
+                }
+            };
+            Ok((Arc::new(session.as_fd().try_clone_to_owned()?), session.spawn()?))
         };
         let mut dead_binds = Vec::new();
-        let session = if replace::is_dead(directory) {
+        let (channel, session) = if replace::is_dead(directory) {
             dead_binds = replace::places_of(device_of(directory)?)?;
             let stage = tempfile::tempdir()?.keep();
             let session = mount_at(&stage).and_then(|session| {
@@ -93,7 +98,7 @@ impl Mount {
 
         let directory = directory.canonicalize()?;
         let device = device_of(&directory)?;
-        let mount = Self { directory, device, dead_binds, _watchdog: None, session };
+        let mount = Self { directory, device, dead_binds, _watchdog: None, channel, session };
         tune(mount.connection(), "read_ahead_kb", settings.read_ahead_bytes / 1024);
         limit_dirty_bytes(mount.connection(), settings.dirty_bytes);
         Ok(mount)
@@ -128,6 +133,11 @@ impl Mount {
 
     pub fn notifier(&self) -> Notifier {
         self.session.notifier()
+    }
+
+    /// The open `/dev/fuse`, for notices that a [`Notifier`] cannot send.
+    pub fn channel(&self) -> Weak<OwnedFd> {
+        Arc::downgrade(&self.channel)
     }
 }
 

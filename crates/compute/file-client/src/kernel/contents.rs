@@ -10,7 +10,7 @@ use fuser::{
     WriteFlags,
 };
 use futures::FutureExt;
-use sk_protocol::storage::{AttributeChanges, Change, InodeId};
+use sk_protocol::storage::{AttributeChanges, InodeId};
 
 use super::Volume;
 use super::replies::fail;
@@ -264,7 +264,7 @@ impl Volume {
             if growth.is_some() {
                 client.committer.sync(&file).await?;
                 file.inode.state.lock().let_kernel_grow(range.end);
-                client.namespace.change(Change::Extend { inode: file.inode.id, size: range.end }).await?;
+                client.namespace.extend(&file.inode, range.end).await?;
             }
             Ok(prepare_answer(&client, &file, None, growth).await)
         };

@@ -126,7 +126,7 @@ impl Volume {
             block_device,
         };
         let mount = Mount::new(volume, at, &settings)?;
-        client.kernel_cache.attach(root.is_scratch(), mount.notifier())?;
+        client.kernel_cache.attach(root.is_scratch(), &mount)?;
         if !root.is_scratch() {
             client.kernel_cache.prober().start(mount.directory().into(), root.0)?;
             client.files.release_barrier.start(mount.directory().into(), THREADS)?;

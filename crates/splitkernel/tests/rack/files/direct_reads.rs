@@ -55,6 +55,39 @@ fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_is_sav
     assert_eq!((are_kept, onlooker.outcome().as_str()), (true, "False"));
 }
 
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_is_extended_there() {
+    let rack = Rack::up("");
+    let extenders = [
+        "ftruncate(f, fstat(f).st_size + 4096)",
+        "truncate('a', fstat(f).st_size + 4096)",
+        "posix_fallocate(f, fstat(f).st_size, 4096)",
+        "pwrite(f, bytes(4096), fstat(f).st_size)",
+    ];
+    for meanwhile in extenders {
+        assert!(are_reads_kept(&rack, DIRECT, meanwhile, 1000), "{meanwhile}");
+    }
+}
+
+#[test]
+fn a_mapped_file_that_is_extended_on_a_login_machine_keeps_its_stores_and_gains_only_zeros() {
+    let rack = Rack::up("");
+    let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    user.run(&format!(
+        "chdir({:?}); f = open('file', O_CREAT | O_RDWR); write(f, b'-' * 4096)",
+        rack.files()
+    ));
+    user.run("expected = bytearray(b'-' * 4096); m = mmap.mmap(f, 0)");
+    for size in [8192, 8193, 12288, 20000, 4096, 16384, 1 << 20] {
+        user.run(&format!("m[-1] = expected[-1] = 1; m.resize({size})"));
+        user.run(&format!("expected = expected[:{size}].ljust({size}, b'\\0')"));
+        assert_eq!(user.ask("m[:] == expected"), "True", "{size}");
+    }
+    user.run("m.flush()");
+    let sum = |of: &str| format!("__import__('zlib').crc32({of})");
+    assert_eq!(job.ask(&sum("Path('file').read_bytes()")), user.ask(&sum("expected")));
+}
+
 fn rack_with_the_smallest_cache() -> Rack {
     let rack = Rack::up("");
     rack.reconfigure(|config| config.file_cache = ByteSize(48 << 20));
@@ -92,8 +125,8 @@ mod known_issues {
     use super::*;
 
     #[test]
-    fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_files_size_changes() {
-        let are_kept = are_reads_kept(&Rack::up(""), DIRECT, "ftruncate(f, fstat(f).st_size + 4096)", 100);
+    fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_shrinks() {
+        let are_kept = are_reads_kept(&Rack::up(""), DIRECT, "ftruncate(f, fstat(f).st_size - 1)", 100);
         sk_testkit::may_fail_with("a read was lost", || assert!(are_kept, "a read was lost"));
     }
 }
