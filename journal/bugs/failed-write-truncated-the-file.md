@@ -14,4 +14,5 @@ There is nothing to take back, since a request that we fail adds no bytes. For i
 **Test.** `a_direct_or_asynchronous_write_that_fails_removes_nothing_that_another_machine_has_appended`.
 
 **Cost.** A look at the thread for each `ftruncate` that does not grow the file. That took a delegated file's from 40 µs to 180, so it is left out where the file is delegated and the kernel is known to have its present size.
-That does not help a loop of truncations, which still took 280 µs against 42 in one run: after each that shrinks the file, we no longer count the kernel's copy as known.
+At first that missed a run of shrinks, which took 280 µs against 42 in one run, since each makes us forget what the kernel has. So we also note the version whose size went into the last truncation's answer, which the kernel always takes.
+In three alternating runs in a job, the median shrink took 149 to 169 µs without that note, and 34 to 40 with it, which is what a growth takes.

@@ -60,8 +60,10 @@ pub async fn refuse_rollback(client: &Client, inode: &Inode, size: u64, thread: 
     let is_harmless = {
         let state = inode.state.lock();
         // Under a delegation no other machine writes, so a kernel that is up to date stays so.
-        let knows_end =
-            state.kernel_is_current() && delegated.is_some_and(|it| state.cached_version == Some(it.version));
+        let knows_end = delegated.map(|it| Some(it.version)).is_some_and(|version| {
+            state.truncated_version == version
+                || (state.kernel_is_current() && state.cached_version == version)
+        });
         !inode.is_shared() || size > state.kernel_size || knows_end
     };
     if is_harmless {

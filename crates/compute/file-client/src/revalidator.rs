@@ -265,6 +265,8 @@ impl Revalidator {
                 if changed.size < state.ceiling.size() && !keeps_pages {
                     state.ceiling.note_truncation(changed.size, Some(thread));
                 }
+                state.truncated_version =
+                    (changed.size == state.attributes.size).then_some(state.attributes.version);
                 (answer(&mut state, changed), keeps_pages)
             };
             if keeps_pages {

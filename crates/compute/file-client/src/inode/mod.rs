@@ -103,6 +103,8 @@ pub struct State {
     pub kernel_copy: KernelCopy,
     /// The size that the kernel has once it has taken our answers, and seldom more.
     pub kernel_size: u64,
+    /// The version whose size the kernel was given in the answer to its last truncation.
+    pub truncated_version: Option<DataVersion>,
     pub ceiling: Ceiling,
     /// The reads that wait for the ceiling, with their pages locked.
     pub short_reads: Vec<Range<u64>>,
@@ -181,6 +183,7 @@ impl Inode {
             announced: DataVersion::default(),
             unannounced_releases: 0,
             kernel_size: attributes.size,
+            truncated_version: None,
             ceiling: Ceiling::new(attributes.size),
             short_reads: Vec::new(),
             store_checks: StoreChecks::default(),
