@@ -44,15 +44,20 @@ input()";
 
 #[test]
 fn a_job_cannot_have_its_monitor_call_an_address_of_its_choice() {
-    const CALL: &str = r#"import select, socket
+    const CALL: &str = r#"import select, socket, sys
 ours, relay = socket.create_server(("127.0.0.1", 0)), socket.socket(socket.AF_UNIX)
-words = ["compute-99", "127.0.0.1:%d" % ours.getsockname()[1], "compute"]
+request = bytes(eval(sys.argv[1])).replace(b"PORT.", b"%05d" % ours.getsockname()[1])
 relay.connect("/run/splitkernel-job/relay.sock")
-relay.sendall(b"".join(bytes([len(word)]) + word.encode() for word in words).ljust(1024, b"\0"))
+relay.sendall(request.ljust(1024, b"\0"))
 assert select.select([ours, relay], [], [])[0] == [relay]
 assert b"no node compute-99" in relay.recv(1024)"#;
     let rack = Rack::up("");
-    finish(rack.account(MALLORY).command(&format!("run {PYTHON}")).arg(CALL)).succeeded();
+    let versions = sk_protocol::version::Versions::of_this_build();
+    let request = serde_json::json!({
+        "versions": versions, "node": "compute-99", "address": "127.0.0.1:PORT.", "service": "compute"
+    });
+    let request = format!("{:?}", sk_protocol::codec::encode(&request));
+    finish(rack.account(MALLORY).command(&format!("run {PYTHON}")).args([CALL, &request])).succeeded();
 }
 
 #[test]

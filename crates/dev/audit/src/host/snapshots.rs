@@ -6,9 +6,9 @@ use std::io::Write;
 use anyhow::{Result, bail};
 
 use super::machines::Machines;
-use crate::command::shell;
-use crate::load::Mount;
+use crate::command::{output_of, shell};
 use crate::load::status::Status;
+use crate::load::{BALLAST_JOB, Mount};
 
 /// So small that a snapshot is due only after more entries than a group keeps behind it.
 const ENTRY_BYTES: usize = 6 << 10;
@@ -24,10 +24,14 @@ pub fn age_logs(machines: &Machines) -> Result<()> {
     let mount = Mount::new(rack)?;
     let mut file = File::create(mount.path().join("ballast"))?;
     until_snapshots(machines, "storage", || Ok(file.write_all(&[1; ENTRY_BYTES]).and(file.sync_all())?))?;
-    // A job that is refused is an entry all the same.
-    let mut submit = rack.command_with_timeout("submit --mem 1000T --wrap");
+    // A job that waits for a finished one to fail is logged and cancelled, and leaves no files.
+    let finished = output_of(
+        &mut rack.command_with_timeout(&format!("run -J {BALLAST_JOB} -D / -- printenv SPLITKERNEL_JOB_ID")),
+    )?;
+    let options = format!("sbatch -J {BALLAST_JOB} -D /rack -d afternotok:{} --wrap", finished.trim());
+    let mut submit = rack.command_with_timeout(&options);
     submit.arg("#".repeat(ENTRY_BYTES));
-    until_snapshots(machines, "manager", || Ok(submit.output().map(drop)?))
+    until_snapshots(machines, "manager", || output_of(&mut submit).map(drop))
 }
 
 fn until_snapshots(machines: &Machines, role: &str, mut add_entry: impl FnMut() -> Result<()>) -> Result<()> {

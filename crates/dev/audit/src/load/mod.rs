@@ -30,6 +30,8 @@ use crate::worker::memory;
 
 /// No worker lives so long, so one that reaches it was timed by a wall clock.
 pub const TIME_LIMIT_MINUTES: u32 = 24 * 60;
+/// The name of jobs that only lengthen the managers' log before the load begins.
+pub const BALLAST_JOB: &str = "ballast";
 const SAMPLE_PAUSE: Duration = Duration::from_millis(200);
 const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
 /// Counting their parents, and room for batch jobs.
@@ -226,8 +228,10 @@ impl Load {
         let starts = starts.lines().map(String::from).collect();
         fs::remove_dir_all(folder).context("cannot remove the load's folder")?;
         let listings: Vec<Listing> = rack.json("jobs")?;
+        let is_the_loads = |listing: &&Listing| listing.name != BALLAST_JOB;
         // Each attempt of a batch job keeps its log, and there is a folder for each thousand that the ids reach into.
-        let thousands: HashSet<_> = listings.iter().map(|listing| listing.id / 1000).collect();
+        let thousands: HashSet<_> =
+            listings.iter().filter(is_the_loads).map(|listing| listing.id / 1000).collect();
         let requeues: u64 = listings.iter().map(|listing| listing.attempt).sum();
         let kept = self.inodes_before + submissions + requeues + thousands.len() as u64;
         let inodes = dwindle(rack, |status| Some(status.inodes()?.saturating_sub(kept)));
