@@ -9,6 +9,6 @@
 **Fix.** A read from the start of `stat`, `statm`, `status` or `smaps_rollup` makes the text again, unless another reader holds it. That is one more read of the kernel's text for each `open`. `smaps` is long, and is dropped at its last `close` anyway.
 Making the text only at the read would save that, but `splice` and `sendfile` do not ask for attributes first.
 
-**What remains.** All of a file's readers share one text, so one that has read it and stays open keeps it for the others for 20 ms (`a_process_reads_its_present_status_beside_another_open_descriptor`).
+**A second cause.** All of a file's readers share one text, so one that had read it and stayed open kept it for the others for 20 ms. They now wait that out, for `stat` and `status` (`a_process_reads_its_present_status_beside_another_open_descriptor`).
 
 **Test.** `a_process_reads_in_its_status_what_it_has_just_changed`.

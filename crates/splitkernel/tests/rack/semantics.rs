@@ -68,8 +68,8 @@ unfrozen_promises! {
         a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
         ignored_signals_cut_no_local_message_short_that_names_its_sender,
     ],
-    // Each thaw fetches the mutexes that this one waits to see evicted.
-    kernel_access: [evicted_robust_mutexes_report_their_owners_death],
+    // Each thaw fetches the mutexes, or has a waiter read again the word, that these wait to see evicted.
+    kernel_access: [evicted_robust_mutexes_report_their_owners_death, a_futex_wakes_after_its_word_is_evicted],
     // With fifty freezes a second, these run out of time on a busy machine.
     progress: [
         children_start_while_their_parent_always_has_a_fault_waiting,
@@ -142,7 +142,6 @@ promises! {
         system_calls_read_and_write_evicted_buffers,
         direct_io_loses_nothing_while_its_buffers_are_evicted,
         a_thread_can_be_joined_after_its_tid_word_is_evicted,
-        a_futex_wakes_after_its_word_is_evicted,
         the_kernel_changes_futex_words_that_are_evicted,
         robust_mutexes_report_their_owners_death_on_shared_and_protected_pages,
         proc_shows_the_command_line_however_long_it_has_lain_unused,

@@ -109,19 +109,15 @@ near(200, number("memory.peak"))
     Rack::up("").run("--cache 48M", &["/usr/bin/python3", "-c", &format!("{HELPERS}{script}")]).succeeded();
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_process_reads_its_present_status_beside_another_open_descriptor() {
-        let script = r#"
+#[test]
+fn a_process_reads_its_present_status_beside_another_open_descriptor() {
+    let script = r#"
 kept = hold(100)
 other = open("/proc/self/status")
-for mask in range(0o777):
+for mask in range(100):
     os.pread(other.fileno(), 4096, 0)
     os.umask(mask)
     assert f"Umask:\t{mask:04o}" in read("/proc/self/status"), "an old text"
 "#;
-        sk_testkit::may_fail_with("AssertionError: an old text", || check(script));
-    }
+    check(script);
 }

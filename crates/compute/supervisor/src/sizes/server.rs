@@ -53,6 +53,8 @@ pub struct Cover {
 /// By inode number, which in decimal is also a file's name.
 pub type Covers = Arc<Mutex<HashMap<u64, Cover>>>;
 
+const HOLD_POLL: Duration = Duration::from_micros(200);
+
 /// A request for a file's attributes. Each has a thread of the job waiting, which bounds their queue.
 struct Inquiry {
     inode: INodeNo,
@@ -106,6 +108,9 @@ fn refresh(
     reader: i32,
 ) -> io::Result<FileAttr> {
     let gone = || io::Error::from_raw_os_error(libc::ESRCH);
+    if let Some(handle) = handle {
+        outwait_other_readers(covers, inode, handle, reader);
+    }
     let work = {
         let covers = covers.lock();
         let Cover { path, kind, thread, meter, snapshot, .. } = covers.get(&inode.0).ok_or_else(gone)?;
@@ -128,6 +133,20 @@ fn refresh(
     handle.into_iter().for_each(|handle| snapshot.note_read(handle));
     let mtime = SystemTime::UNIX_EPOCH + Duration::from_secs(snapshot.version);
     Ok(FileAttr { size: snapshot.text.len() as u64, mtime, ..blank_attributes(inode) })
+}
+
+/// `stat` and `status` hold a state, a name and a umask, which must not be old. So a read from their start waits until
+/// the other readers of the present text have closed it, or have had their time.
+fn outwait_other_readers(covers: &Covers, inode: INodeNo, handle: u64, reader: i32) {
+    let is_held = |Cover { kind, snapshot, .. }: &Cover| {
+        matches!(kind, Kind::Stat | Kind::Status) && !snapshot.is_due(*kind, Some(handle), Instant::now())
+    };
+    let must_wait = || covers.lock().get(&inode.0).is_some_and(is_held);
+    if must_wait() && procfs::read_offset(reader).is_none_or(|offset| offset == 0) {
+        while must_wait() {
+            std::thread::sleep(HOLD_POLL);
+        }
+    }
 }
 
 fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: &Meter) -> io::Result<Vec<u8>> {
