@@ -35,6 +35,17 @@ each run and recorded once; compaction beside truncation and kills; and 14 crash
 
 The audit of snapshots used refused jobs to lengthen the managers' log. A refusal is no longer logged, so it now uses jobs that are admitted and cancelled at once.
 
+## The nine jobs
+
+`sk-bench slowdown --caches 25 --pairs 1` ran three times for each build, alternately, on a quiet machine with 32 cores, with one set of data for all six runs. Every output was right.
+
+| Build | Geometric means |
+|---|---|
+| `ee1418c` | 6.40, 6.35, 6.40 |
+| `85cf6c9` | 6.37, 6.12, 6.34 |
+
+So these changes neither cost nor gained anything there. Single jobs varied by up to a half between runs of one build.
+
 ## Not tried
 
 A view is now about four times larger, and goes to every node and shim at each epoch. That was not tried with 128 nodes or on a narrow link.

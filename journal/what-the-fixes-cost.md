@@ -83,4 +83,4 @@ The host was noisy in one run of `fec2033`'s nine jobs, which is the top of thos
 
 ## Formats
 
-The protocol, and the disks of storage nodes and managers, have all changed. Old disks are refused, and nothing converts them: see [the changelog](../CHANGELOG.md#before-you-upgrade).
+The protocol, and the disks of storage nodes and managers, have all changed. Old disks were refused, and nothing converted them. For today's way, see [the changelog](../CHANGELOG.md#before-you-upgrade).
