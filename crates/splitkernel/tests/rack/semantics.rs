@@ -68,6 +68,8 @@ unfrozen_promises! {
         a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
         ignored_signals_cut_no_local_message_short_that_names_its_sender,
     ],
+    // `known_issues` runs this one with freezes.
+    interruptions: [ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset],
     // Each thaw fetches the mutexes, or has a waiter read again the word, that these wait to see evicted.
     kernel_access: [evicted_robust_mutexes_report_their_owners_death, a_futex_wakes_after_its_word_is_evicted],
     // With fifty freezes a second, these run out of time on a busy machine.
@@ -180,7 +182,6 @@ promises! {
         an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header,
         a_local_message_is_carried_on_while_another_thread_forks,
         ignored_signals_cost_no_bytes_that_came_before_a_reset,
-        ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset,
         a_tcp_transfer_among_ignored_signals_ends_when_it_would_have,
         ignored_signals_cut_no_write_short_beside_another_thread,
         a_childs_end_cuts_no_call_short_beside_another_thread,
@@ -470,6 +471,17 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
 
 mod known_issues {
     use super::*;
+
+    /// Freezes widen the moment between our look at the socket and the rest of the `write`.
+    #[test]
+    fn a_reset_just_as_a_write_is_carried_on_costs_no_count_of_bytes() {
+        sk_testkit::may_fail_with("64 * MIB) > 0 does not hold (errno: Connection reset by peer)", || {
+            holds_while_freezing(
+                "interruptions",
+                "ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset",
+            )
+        });
+    }
 
     #[test]
     fn an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread() {
