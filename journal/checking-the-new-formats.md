@@ -31,10 +31,11 @@ each run and recorded once; compaction beside truncation and kills; and 14 crash
 | The second test of a drain in `slurm/steps.rs` | The job holds the draining node, and so would choose it anyway | A job now holds all its nodes. A stricter one has yet to be written |
 | `both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one` | It restores the rack's own `rack.toml` | That file now says which rack it is |
 | A write by io_uring with `RWF_NOAPPEND`, on a login machine | It expects `EINVAL`, and not the right place | The kernel does not pass the flag on |
-| Seven promises of `semantics` | They are not run [while their job is frozen](parking-and-freezing.md) | Two differ under a freeze, two cannot set themselves up, and three were too slow. The slow ones want a cheaper freeze |
+| Eight promises of `semantics` | They are not run [while their job is frozen](parking-and-freezing.md) | Two differ under a freeze, three cannot set themselves up, and three were too slow. The slow ones want a cheaper freeze |
 
-An eighth promise failed under freezes in 3 runs of 24: a `write` gave `ECONNRESET` in place of the bytes that it had sent. By reading, the reset comes between our look at the socket
+Another promise failed under freezes in 3 runs of 24, and once without them on a very busy host: a `write` gave `ECONNRESET` in place of the bytes that it had sent. By reading, the reset comes between our look at the socket
 and the rest of the call, which no further look can rule out. The cure would be to give the count, and keep the error for the thread's next call on that socket. It is a known issue.
+An ordinary test keeps the case that is fixed, in which the `write` is waiting for room.
 
 The audit of snapshots used refused jobs to lengthen the managers' log. A refusal is no longer logged, so it now uses jobs that are admitted and cancelled at once.
 

@@ -38,5 +38,5 @@ Of 180, six failed in the first run, and are now run only without freezes:
 
 - In two the freeze shows, as a stop would on Linux. A `recvmsg` that gets credentials ends early, and a signal goes to another thread while the one that awaits it is out of its call.
 - One waits for robust mutexes to be evicted, which [every resume](bugs/exit-stop-missed.md) fetches again.
-- A seventh failed later for the same reason: it waits to see a futex word evicted, which its waiter reads again at every thaw.
+- A seventh failed later for the same reason: it waits to see a futex word evicted, which its waiter reads again at every thaw. So did an eighth, which evicts robust mutexes and timed out on a busy host.
 - Three ran out of time, with about twice as much work as the machine had CPUs. Two of them were run again and watched, and made steady progress. One of those ran at a third of its speed without freezes.

@@ -215,14 +215,27 @@ PROMISE(ignored_signals_cost_no_bytes_that_came_before_a_reset) {
     FAILS(recv(ends[0], bytes, 2, MSG_WAITALL), ECONNRESET);
 }
 
-PROMISE(ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset) {
+static void write_until_reset(int ends[2]) {
     char *data = map(64 * MIB, 0);
-    int ends[2];
-    be_pestered();
-    connect_by_tcp(ends);
     reset_soon(ends[1]);
     CHECK(write(ends[0], data, 64 * MIB) > 0);
     FAILS(write(ends[0], data, 1), ECONNRESET);
+}
+
+PROMISE(ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset) {
+    int ends[2];
+    be_pestered();
+    connect_by_tcp(ends);
+    write_until_reset(ends);
+}
+
+// With a small buffer, the write is waiting for room by the time of the reset.
+PROMISE(ignored_signals_cost_no_count_of_bytes_when_a_waiting_write_is_reset) {
+    int ends[2];
+    be_pestered();
+    connect_by_tcp(ends);
+    CHECK(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){4096}, sizeof(int)) == 0);
+    write_until_reset(ends);
 }
 
 PROMISE(a_tcp_transfer_among_ignored_signals_ends_when_it_would_have) {

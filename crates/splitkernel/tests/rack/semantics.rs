@@ -68,10 +68,12 @@ unfrozen_promises! {
         a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
         ignored_signals_cut_no_local_message_short_that_names_its_sender,
     ],
-    // `known_issues` runs this one with freezes.
-    interruptions: [ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset],
     // Each thaw fetches the mutexes, or has a waiter read again the word, that these wait to see evicted.
-    kernel_access: [evicted_robust_mutexes_report_their_owners_death, a_futex_wakes_after_its_word_is_evicted],
+    kernel_access: [
+        evicted_robust_mutexes_report_their_owners_death,
+        a_futex_wakes_after_its_word_is_evicted,
+    ],
+    agents: [a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call],
     // With fifty freezes a second, these run out of time on a busy machine.
     progress: [
         children_start_while_their_parent_always_has_a_fault_waiting,
@@ -182,6 +184,7 @@ promises! {
         an_interrupted_local_message_ends_where_it_would_have_and_keeps_its_header,
         a_local_message_is_carried_on_while_another_thread_forks,
         ignored_signals_cost_no_bytes_that_came_before_a_reset,
+        ignored_signals_cost_no_count_of_bytes_when_a_waiting_write_is_reset,
         a_tcp_transfer_among_ignored_signals_ends_when_it_would_have,
         ignored_signals_cut_no_write_short_beside_another_thread,
         a_childs_end_cuts_no_call_short_beside_another_thread,
@@ -208,7 +211,6 @@ promises! {
         a_group_may_be_stopped_while_its_members_get_their_agents,
         a_process_that_is_killed_as_it_gets_its_agent_leaves_no_memory_behind,
         a_process_is_paged_however_many_sharers_of_its_memory_were_killed_in_that,
-        a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call,
         a_robust_mutex_reports_an_owner_that_a_timer_kills_as_it_is_resumed,
         a_crash_ends_though_another_thread_is_in_a_supervised_call,
         a_job_outlives_a_spawner_that_a_timer_kills_while_it_maps_memory,
