@@ -6,6 +6,8 @@
 //   uniform SECONDS PAUSE   touches random pages, dirtying half, with PAUSE microseconds between touches
 //   skewed SECONDS PAUSE    the same, but low addresses are far more popular
 //   chase SECONDS 0         like uniform, but threads share all pages, and each address depends on the page before
+//   load SECONDS RUN        each thread goes round its own part in a fixed random order of runs of RUN pages (0: in order)
+//   store SECONDS RUN       the same, dirtying every page
 //   fork 0 0                times a fork, then checks that parent and child no longer see each other's stores
 #define _GNU_SOURCE
 #include <err.h>
@@ -23,6 +25,8 @@
 enum { WORDS = 512, MAX_THREADS = 64, FORK_SAMPLES = 2000 };
 // A touch that takes longer than this has faulted. One that only misses the processor's caches takes under 1 µs.
 enum { MISS_NS = 3000 };
+// A walk looks at the clock after this many pages.
+enum { WALK_PAGES = 1 << 16 };
 // Latencies are counted in buckets that are 1/32 of an octave wide.
 enum { BUCKETS = 32 * 40 };
 
@@ -116,6 +120,31 @@ static void *chase(void *argument) {
     return NULL;
 }
 
+// The addresses come from a table, so a pager can foresee them. It checks only each page's version, and `check` the rest.
+static void *walk(void *argument) {
+    struct worker *worker = argument;
+    uint64_t share = page_count / thread_count, run = second ?: share, count = share / run * run;
+    uint64_t step = command[0] == 's', end = now_ns() + first * 1e9;
+    uint32_t *order = malloc(count * sizeof *order);
+    for (uint64_t at = 0; at < count; at += run) {
+        uint64_t other = mix(++worker->random) % (at / run + 1) * run;
+        order[at] = order[other];
+        order[other] = worker->number * share + at;
+    }
+    for (uint64_t at = 0; at < count; at++) order[at] = order[at - at % run] + at % run;
+    for (uint64_t at = 0; now_ns() < end; at %= count) {
+        uint64_t stop = at + WALK_PAGES < count ? at + WALK_PAGES : count, wrong = 0;
+        for (worker->touches += stop - at; at < stop; at++) {
+            uint32_t page = order[at];
+            wrong |= pages[page][0] ^ versions[page];
+            if (step) pages[page][0] = ++versions[page];
+        }
+        if (wrong) errx(1, "WRONG DATA: a page had an old version");
+    }
+    free(order);
+    return NULL;
+}
+
 static uint64_t latencies[BUCKETS], misses, touches, fewest_touches;
 
 static void on_all_threads(void *(*work)(void *)) {
@@ -178,6 +207,7 @@ int main(int argc, char **argv) {
         if (!strcmp(command, "fill") || !strcmp(command, "check")) on_all_threads(sweep);
         else if (!strcmp(command, "uniform") || !strcmp(command, "skewed")) on_all_threads(storm);
         else if (!strcmp(command, "chase")) on_all_threads(chase);
+        else if (!strcmp(command, "load") || !strcmp(command, "store")) on_all_threads(walk);
         else if (!strcmp(command, "fork")) end = fork_and_diverge();
         else errx(2, "unknown command %s", command);
         printf("{\"seconds\": %.6f, \"touches\": %lu, \"misses\": %lu, ", ((end ?: now_ns()) - start) / 1e9, touches, misses);

@@ -7,6 +7,7 @@ mod churn;
 mod day;
 mod differential;
 mod distant;
+mod exchange;
 mod failover;
 mod file_work;
 mod files;
@@ -54,6 +55,8 @@ enum Benchmark {
     Suites(suites::Options),
     /// What moving pages to and from memory nodes costs, with no pager in the way
     Transfer(transfer::Options),
+    /// How fast a job exchanges pages: scattered, in runs, dense, and one dependent miss at a time
+    Exchange(exchange::Options),
     /// Runs a command, such as another benchmark, with a real network's delay on 127.0.0.1
     Distant(distant::Options),
     /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
@@ -101,6 +104,7 @@ fn main() -> ExitCode {
         Benchmark::Differential(options) => differential::run(options),
         Benchmark::Ltp(options) => ltp::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
+        Benchmark::Exchange(options) => exchange::run(options),
         Benchmark::Distant(options) => distant::run(options),
         Benchmark::Failover(options) => failover::run(options),
         Benchmark::Storm(options) => storm::run(options),
