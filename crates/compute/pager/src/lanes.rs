@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sk_cache::{Fill, Host, Waiter};
+use sk_time_budget::time;
 
 use crate::job::Job;
 use crate::store::Fetcher;
@@ -135,6 +136,7 @@ pub fn open(job: &Job) -> Lane {
 }
 
 pub fn prefetch(lane: &mut Lane) -> bool {
+    let _timer = time!("prefetch: plan");
     may_prefetch(lane) && lane.prefetch()
 }
 

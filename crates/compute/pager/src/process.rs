@@ -17,6 +17,7 @@ use sk_sys::pagemap::Pagemap;
 use sk_sys::process_memory::ProcessMemory;
 use sk_sys::scheduling;
 use sk_sys::userfaultfd::{Features, MOVE, MOVE_WITHOUT_WAKING, Userfaultfd};
+use sk_time_budget::time;
 use zerocopy::IntoBytes;
 
 /// The job's threads wait for ours, so ours go first. They use the job's CPUs, and take from no other job.
@@ -99,6 +100,7 @@ impl Process {
 
 impl sk_cache::Process for Process {
     fn install(&self, piece: &Piece) -> Result<(), Stopped> {
+        let _timer = time!("install: copy", piece.contents.len() / PAGE_BYTES);
         self.uffd.install(piece.first * PAGE, piece.contents, piece.is_protected).map_err(|stop| Stopped {
             pages: stop.bytes / PAGE_BYTES,
             why: match stop.error.raw_os_error() {
@@ -121,6 +123,7 @@ impl sk_cache::Process for Process {
     /// The kernel refuses until a thread that has reported a `fork` or an `mremap` has run again. Giving up at once
     /// would go through the whole cache in that time, and find nothing that can be evicted.
     fn protect(&self, pages: &Range<Page>) -> io::Result<()> {
+        let _timer = time!("evict: protect");
         let began = Instant::now();
         loop {
             match self.uffd.protect(addresses_of(pages)) {
@@ -135,10 +138,12 @@ impl sk_cache::Process for Process {
     }
 
     fn unprotect(&self, pages: &Range<Page>) -> io::Result<()> {
+        let _timer = time!("evict: lift protection");
         self.uffd.unprotect(addresses_of(pages))
     }
 
     fn read(&self, runs: &[Range<Page>], into: &mut [u8]) -> io::Result<()> {
+        let _timer = time!("evict: copy out", count(runs));
         let (inside, runs): (_, Arc<[_]>) = (self.inside()?, runs.iter().map(addresses_of).collect());
         inside.being_read.lock().push(runs.clone());
         let outcome = inside.memory.gather(&runs, into);
@@ -154,6 +159,7 @@ impl sk_cache::Process for Process {
     }
 
     fn drop_pages(&self, runs: &[Range<Page>]) -> io::Result<Vec<Range<Page>>> {
+        let _timer = time!("evict: drop", count(runs));
         let (inside, runs): (_, Vec<_>) = (self.inside()?, runs.iter().map(addresses_of).collect());
         let mut kept = Vec::new();
         // A run that crosses into a locked or sealed mapping is dropped only in part.
@@ -165,6 +171,7 @@ impl sk_cache::Process for Process {
 
     /// From outside a process the kernel installs only 4 KiB pages, at twice the cost of fetching them.
     fn stage(&self, pieces: &[Piece], is_prefetch: bool) -> Option<Slot> {
+        let _timer = time!("install: stage a huge page", REGION_BYTES / PAGE_BYTES);
         let inside = self.inside().ok().filter(|_| self.features.can_move)?;
         let slot = inside.take_slot(is_prefetch)?;
         let addresses = inside.addresses_of(slot);
@@ -186,6 +193,7 @@ impl sk_cache::Process for Process {
     }
 
     fn land(&self, slot: Slot, region: &Range<Page>) -> Vec<Page> {
+        let _timer = time!("install: move a huge page", REGION_BYTES / PAGE_BYTES);
         let inside = self.inside().expect("it has slots");
         let (agent, from, to) = (&inside.agent, inside.addresses_of(slot), addresses_of(region));
         let calls = [
@@ -213,6 +221,10 @@ impl sk_cache::Process for Process {
             })
             .collect())
     }
+}
+
+fn count(runs: &[Range<Page>]) -> usize {
+    runs.iter().map(|run| (run.end - run.start) as usize).sum()
 }
 
 fn advise(range: &Range<u64>, advice: i32) -> Syscall {
@@ -251,6 +263,7 @@ impl Inside {
 
     /// Keeps the agent on the caller's CPU. Left to the scheduler, it would preempt some other poller.
     fn call_agent_here(&self) -> MutexGuard<'_, Option<usize>> {
+        let _timer = time!("agent: wait for it, and move it");
         let began = Instant::now();
         let mut cpu = loop {
             match self.agent_cpu.try_lock() {

@@ -6,6 +6,7 @@ use hdrhistogram::Histogram;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::thread::sched_getcpu;
 use sk_protocol::job::JobReport;
+use sk_time_budget::waited;
 
 /// Each CPU mostly writes to a part of its own.
 pub struct Statistics(Box<[Part]>);
@@ -33,6 +34,14 @@ impl Statistics {
     /// A thread waited this long, from when we saw its fault until we woke it. `is_delay` says that a larger cache would
     /// have spared it that.
     pub fn record_stall(&self, thread: u32, stall: Duration, is_delay: bool) {
+        match stall.as_micros() {
+            _ if !is_delay => waited!("first touches and the like", stall),
+            ..30 => waited!("misses of    0 to 30 µs", stall),
+            30..100 => waited!("misses of   30 to 100 µs", stall),
+            100..1000 => waited!("misses of  100 to 1000 µs", stall),
+            1000..8000 => waited!("misses of 1000 to 8000 µs", stall),
+            8000.. => waited!("misses of 8000 µs or more", stall),
+        }
         let mut times = self.here();
         times.stalled += stall;
         times

@@ -8,6 +8,7 @@ use std::time::Instant;
 use sk_cache::{Cache, Fill, Outgoing, PageStore};
 use sk_memory_client::{JobPages, PageSource, Urgency, WriteBatch};
 use sk_protocol::page::{Mapping, PageNumber, PageVersion, SpaceId};
+use sk_time_budget::time;
 
 use crate::signals::Signals;
 
@@ -31,11 +32,13 @@ impl PageSource for Source {
 
 impl PageStore for Store {
     fn write(&self, space: SpaceId, pages: Arc<Outgoing>) {
+        let mut timer = time!("write back: send");
         let batch = WriteBatch {
             spaces: vec![space],
             pages: pages.versions(),
             data: Arc::new(Source(pages.clone())),
         };
+        timer.pages = batch.pages.len();
         let (cache, signals) = (self.cache.clone(), self.signals.clone());
         signals.write_backs_begun.fetch_add(1, SeqCst);
         let done = move |outcome| match outcome {

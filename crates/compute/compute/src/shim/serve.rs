@@ -145,6 +145,10 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
             Question::Finish => {
                 // So that nothing is sent after we have said where anything was.
                 tenant.memory.close();
+                if tenant.memory.report().fetched_bytes > 0 {
+                    let rows = serde_json::to_string(&sk_time_budget::rows())?;
+                    tracing::info!("{}{rows}", sk_time_budget::LOG_LABEL);
+                }
                 let answer = Answer::Finished(tenant.status().into(), tenant.memory.pages().used_groups());
                 return Ok(FromShim::Answer(number, Ok(answer)));
             }

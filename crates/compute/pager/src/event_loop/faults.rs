@@ -19,6 +19,7 @@ use sk_cache::{Fault, FaultKind, Missed, Waiter};
 use sk_protocol::page::SpaceId;
 use sk_sys::fault_log::{FaultLog, Registers};
 use sk_sys::userfaultfd::{self, Event};
+use sk_time_budget::time;
 
 use super::EventLoop;
 use crate::KillReason;
@@ -303,7 +304,10 @@ impl EventLoop {
         since: Instant,
     ) -> (Missed, Waiter) {
         let waiter = Waiter { space: paged.space.clone(), page, thread, since, is_delayed: false };
-        let missed = self.with_lane(|lane| lane.fault(Fault { waiter: waiter.clone(), kind, site }));
+        let missed = self.with_lane(|lane| {
+            let _timer = time!("fault: plan");
+            lane.fault(Fault { waiter: waiter.clone(), kind, site })
+        });
         self.faults.misses += u64::from(matches!(missed, Missed::Fill { fetched: 1.., .. }));
         if let Some(cpus) = self.all.job.cpus.get().filter(|_| self.faults.misses == MISSES_BEFORE_LOG) {
             self.all.logs.0.get_or_init(|| {

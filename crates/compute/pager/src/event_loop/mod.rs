@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_cache::{Host, Waiter};
+use sk_time_budget::time;
 
 use self::faults::{Faults, KnownThreads, Logs};
 use self::watchdog::Watchdog;
@@ -120,6 +121,7 @@ impl EventLoops {
 
     /// Takes one step towards fitting the cache, and says whether any could be taken.
     fn reclaim(&self) -> bool {
+        let _timer = time!("evict: choose, digest, records");
         let (job, began) = (&self.job, Instant::now());
         let has_worked = job.reclaimer.step(&job.cache);
         if has_worked {
@@ -160,6 +162,7 @@ impl EventLoop {
     }
 
     fn with_runahead<T>(&mut self, work: impl FnOnce(&mut Context) -> T) -> T {
+        let _timer = time!("runahead, with its waits");
         let EventLoops { job, lanes, runahead, .. } = &*self.all;
         work(&mut Context { job, lanes, lane: self.index, engine: &mut self.engine, all: runahead })
     }

@@ -257,7 +257,10 @@ impl EventLoop {
                 me.promote();
             }
         }
-        (times.holding, times.clock) = (None, Instant::now());
+        times.clock = Instant::now();
+        if let Some(since) = times.holding.take() {
+            sk_time_budget::waited!("of those, with the page in", times.clock - since);
+        }
         if !self.ready.is_empty() {
             self.wake_ready();
         } else if self.may_rest(me, times) && all.job.signals.is_polling() {

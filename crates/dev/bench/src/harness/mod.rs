@@ -7,5 +7,6 @@ pub mod parallel;
 pub mod procfs;
 pub mod rack;
 pub mod stats;
+pub mod time_budget;
 pub mod warm;
 pub mod workloads;

@@ -84,6 +84,9 @@ pub struct Options {
     /// Records each job here, for `sk-cache-replay`. Give one small cache, such as `--caches 10 --pairs 1`
     #[arg(long, value_name = "FOLDER")]
     record: Option<PathBuf>,
+    /// Prints where the time of each run went, step by step
+    #[arg(long)]
+    time_budget: bool,
     /// Writes every run here, for `sk-bench render`
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,

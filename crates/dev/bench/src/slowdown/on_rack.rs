@@ -12,8 +12,8 @@ use super::Conditions;
 use super::footprint::NodeWatch;
 use super::job::{COMMAND, Job, environment};
 use super::results::{Measured, Verdict};
-use crate::harness::procfs;
 use crate::harness::rack::{Rack, RackOptions};
+use crate::harness::{procfs, time_budget};
 
 pub fn measure(
     job: &Job,
@@ -59,7 +59,9 @@ pub fn measure(
         rack.print_logs();
     }
     let report = fs::read(report).ok().and_then(|json| serde_json::from_slice(&json).ok());
-    Ok(Measured { seconds, verdict, cpu_seconds: cpu, footprint: Some(footprint), report })
+    let time_budget =
+        if conditions.options.time_budget { time_budget::of_last_job(&rack) } else { Vec::new() };
+    Ok(Measured { seconds, verdict, cpu_seconds: cpu, footprint: Some(footprint), report, time_budget })
 }
 
 /// A new rack that has the job's files, and room for its reservation.

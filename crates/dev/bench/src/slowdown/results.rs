@@ -11,6 +11,7 @@ use sk_protocol::job::JobReport;
 use sk_protocol::size::ByteSize;
 
 use super::footprint::Footprint;
+use crate::harness::time_budget;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -129,6 +130,9 @@ pub struct Measured {
     pub cpu_seconds: BTreeMap<String, f64>,
     pub footprint: Option<Footprint>,
     pub report: Option<JobReport>,
+    /// Empty unless `--time-budget` asks for it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub time_budget: Vec<sk_time_budget::Row>,
 }
 
 /// A native run and the measured run that followed it.
@@ -177,6 +181,10 @@ impl fmt::Display for Run {
             write!(f, "p50 {fault_p50_us} µs, p99 {fault_p99_us} µs, stalled {stall_seconds:.1} s")?;
             let advised = 100 * report.needed_cache_bytes() / self.native_peak_bytes.max(1);
             write!(f, "; delayed {:.1} s, advised {advised}%", report.delay_seconds)?;
+            if !measured.time_budget.is_empty() {
+                let pages = report.fetched_bytes / 4096;
+                write!(f, "\n{}", time_budget::table(&measured.time_budget, &measured.cpu_seconds, pages))?;
+            }
         }
         Ok(())
     }

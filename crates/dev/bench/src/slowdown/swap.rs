@@ -44,7 +44,14 @@ pub fn measure(job: &Job, system: System, limit_bytes: u64, conditions: &Conditi
         verdict = Verdict::Failed("the kernel killed it for lack of memory".into());
     }
     let cpu_seconds = [("job".into(), time.cpu_seconds)].into();
-    Ok(Measured { seconds: time.seconds, verdict, cpu_seconds, footprint: None, report: None })
+    Ok(Measured {
+        seconds: time.seconds,
+        verdict,
+        cpu_seconds,
+        footprint: None,
+        report: None,
+        time_budget: Vec::new(),
+    })
 }
 
 /// A cgroup, on a machine that has swap for as long as this lives.

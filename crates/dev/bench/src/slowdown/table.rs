@@ -274,6 +274,7 @@ mod tests {
                 cpu_seconds: [].into(),
                 footprint: None,
                 report: None,
+                time_budget: Vec::new(),
             },
         };
         Results { runs: runs.iter().map(run).collect(), ..Results::default() }

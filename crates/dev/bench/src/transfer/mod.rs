@@ -1,5 +1,6 @@
 //! What moving pages costs the compute node, with no pager or program in the way.
 
+mod exchange;
 mod scattered;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use sk_protocol::size::ByteSize;
 use sk_sys::buffer::PageBuffer;
 use sk_testkit::stand_in::{Pages, StandIn};
 
+use self::exchange::Exchange;
 use self::scattered::Scattered;
 use crate::harness::rack::{Rack, RackOptions};
 use crate::harness::stats::{median, percentile};
@@ -39,6 +41,9 @@ pub struct Options {
     rounds: u64,
     #[arg(long, default_value_t = 3)]
     memory_nodes: u32,
+    /// Stop after the first table, of reads alone and beside writes
+    #[arg(long)]
+    exchange_only: bool,
 }
 
 /// The same pages, cut up in two ways.
@@ -89,6 +94,25 @@ pub fn run(options: Options) -> Result<()> {
 
     let mut jobs = (1..).map(|job| compute.open_job(job, size.0));
     let mut job = jobs.next().expect("numbers do not run out");
+    let memory_nodes = rack.nodes()?.into_iter().filter(|node| node.name.role == Role::Memory);
+    let memory_pids: Vec<u32> = memory_nodes.map(|node| node.pid()).collect::<Result<_>>()?;
+    dense.iter().for_each(|batch| drop(batch.write(&job, SPACE)));
+    job.flush()?;
+    let rewritten = &scattered[..scattered.len().div_ceil(2)];
+    let changed = rewritten.iter().map(|old| Pages::new(old.versions.iter().map(|page| page.number.0), 1));
+    Exchange {
+        client: &compute.client,
+        read_job: &job,
+        stored: &versions,
+        written_job: &jobs.next().expect("numbers do not run out"),
+        rewrites: &rewritten.iter().cloned().chain(changed).collect::<Vec<_>>(),
+        writes_begun: 0.into(),
+        memory_pids: &memory_pids,
+    }
+    .run()?;
+    if options.exchange_only {
+        return Ok(());
+    }
     for (name, batches) in [("write 64 scattered pages", &scattered), ("write 2 MiB", &dense)] {
         measure(name, size, rounds, || {
             job = jobs.next().expect("numbers do not run out");
@@ -102,8 +126,6 @@ pub fn run(options: Options) -> Result<()> {
         Ok(began.elapsed().as_secs_f64() * 1e6)
     });
     print_latencies("write 2 MiB, one by one", &acknowledged.collect::<Result<Vec<_>>>()?);
-    let memory_nodes = rack.nodes()?.into_iter().filter(|node| node.name.role == Role::Memory);
-    let memory_pids = memory_nodes.map(|node| node.pid()).collect::<Result<_>>()?;
     Scattered { client: &compute.client, job: &job, pages: &versions, rack: &rack, memory_pids }.run()?;
     for (name, urgency, pages) in [
         ("prefetch 2 MiB", Urgency::Prefetch, REGION_PAGES),

@@ -18,6 +18,7 @@ use std::time::Instant;
 use sk_protocol::memory::MAX_PAGES;
 use sk_protocol::page::PageVersion;
 use sk_protocol::view::RackView;
+use sk_time_budget::time;
 use tokio::sync::watch;
 
 pub(crate) use self::connector::Connector;
@@ -98,6 +99,7 @@ impl Driver {
 
     pub fn submit(&mut self, job: &JobPages, urgency: Urgency, wanted: Vec<PageVersion>) -> ReadId {
         assert!((1..=MAX_PAGES).contains(&wanted.len()));
+        let _timer = time!("fetch: ask", wanted.len());
         let now = Instant::now();
         if self.reads.is_empty() {
             self.next_expiry = None;
@@ -173,6 +175,7 @@ impl Driver {
 
     fn receive(&mut self, now: Instant, buffers: &mut dyn Buffers) {
         let Some(source) = self.next_source() else { return };
+        let timer = time!("fetch: receive");
         let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
         match source {
             Source::Connector => {
@@ -181,7 +184,9 @@ impl Driver {
                 self.datagrams.finish_opening(now).into_iter().for_each(|request| self.ask(now, request));
                 self.next_expiry = Some(now);
             }
-            Source::Port(urgency) if !self.datagrams.receive(context, urgency, buffers) => return,
+            Source::Port(urgency) if !self.datagrams.receive(context, urgency, buffers) => {
+                return timer.cancel();
+            }
             Source::Port(_) => {}
             Source::Line(index, urgency) => self.lines.attend(context, (index, urgency), buffers),
         }

@@ -11,6 +11,7 @@ use sk_protocol::ids::{Epoch, NodeId};
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::view::RackView;
+use sk_time_budget::{time, waited};
 use slab::Slab;
 
 use super::avoidance::Avoidance;
@@ -31,6 +32,7 @@ pub struct Read {
     pub urgency: Urgency,
     pub wanted: Vec<PageVersion>,
     clock: GraceClock,
+    began: Instant,
     /// How many pages were missing when the last round began, and the most that a round asks for.
     last_missing: usize,
     round_pages: usize,
@@ -116,6 +118,7 @@ impl Reads {
             job,
             urgency,
             clock: GraceClock::new(now),
+            began: now,
             last_missing: wanted.len(),
             round_pages: wanted.len(),
             wanted,
@@ -174,6 +177,7 @@ impl Reads {
 
     /// Call it as soon as a page has landed in `into`, while it is in the CPU's cache.
     pub fn check(&mut self, request: &mut Request, place: usize, its_map: Epoch, into: &[u8]) {
+        let _timer = time!("fetch: check the digest", 1);
         let read = &mut self.reads[request.read.0];
         let page = read.wanted[place];
         if !page.matches(read.job.0.digest_key, &into[place * PAGE_BYTES..][..PAGE_BYTES]) {
@@ -225,7 +229,13 @@ impl Reads {
 
     pub fn take_finished(&mut self) -> Option<(ReadId, Result<(), MemoryLost>)> {
         let (id, outcome) = self.finished.iter_mut().find_map(VecDeque::pop_front)?;
-        self.reads.remove(id.0);
+        let Read { urgency, wanted, began, .. } = self.reads.remove(id.0);
+        match (urgency, wanted.len()) {
+            (Urgency::Demand, 1) => waited!("round trips of 1 page", began.elapsed()),
+            (Urgency::Demand, ..=16) => waited!("round trips of 2 to 16 pages", began.elapsed()),
+            (Urgency::Demand, _) => waited!("round trips of more", began.elapsed()),
+            (Urgency::Prefetch, _) => waited!("round trips of prefetches", began.elapsed()),
+        }
         Some((id, outcome))
     }
 }
