@@ -9,11 +9,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// 11. Fields and variants are named, and the handshake has a range. Versions 1 to 10 were positional.
+/// 12. Suspending and moving jobs, shares and priorities, and credit for small files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 /// The oldest is the newest of the release before, so that a rack can run both.
-const SPOKEN: Versions = Versions { oldest: Version(11), newest: Version(11) };
+const SPOKEN: Versions = Versions { oldest: Version(11), newest: Version(12) };
 
 /// Stands before the two versions in the binary. Tests make an older or a newer build by changing those in a copy.
 pub const MARK: [u8; 24] = *b"splitkernel's versions:\0";
@@ -24,7 +25,7 @@ struct Marked([u8; 24], u32, u32);
 static MARKED: Marked = Marked(MARK, SPOKEN.oldest.0, SPOKEN.newest.0);
 
 impl Version {
-    /// The first that can be upgraded from while the rack runs. Every rack starts at it.
+    /// The first that can be upgraded from while the rack runs. A new rack has it until all its nodes are up.
     pub const FIRST: Self = Self(11);
 
     /// Called on the rack's version, before anything is sent or stored that only builds of version `since` understand.

@@ -17,7 +17,7 @@ use crate::monitor::Monitor;
 use crate::state::Command;
 use crate::status::{Survey, some_of};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// After the last node's restart, older clients need a moment to connect again and so be seen.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 
@@ -61,6 +61,8 @@ impl Survey<'_> {
 impl Monitor {
     /// A duty of the leader's, which ends when the rack has this build's version.
     pub async fn raise_version(self: Arc<Self>) {
+        // A rack that no node has joined yet has no clients from an older release.
+        let is_new = self.news.view.borrow().members.is_empty();
         let mut possible_since = Instant::now();
         while self.news.view.borrow().version < Versions::of_this_build().newest {
             sleep(CHECK_INTERVAL).await;
@@ -68,7 +70,7 @@ impl Monitor {
                 self.survey(|survey| (survey.next_version(), survey.state.members.view.epoch));
             match next {
                 None => possible_since = Instant::now(),
-                Some(version) if possible_since.elapsed() > SETTLING_TIME => {
+                Some(version) if is_new || possible_since.elapsed() > SETTLING_TIME => {
                     tracing::info!("raising the rack's version to {version}");
                     _ = self.propose(Command::RaiseVersion { version, as_of }).await;
                 }

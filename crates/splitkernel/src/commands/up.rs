@@ -156,6 +156,9 @@ fn obstacle(config: &RackConfig, status: &RackStatus, is_new: bool) -> Option<St
         let note = late.note.as_ref().map(|note| format!(" ({note})")).unwrap_or_default();
         return Some(format!("{} is {}{note}", late.name, late.state));
     }
+    if let Some(upgrade) = status.upgrade.as_ref().filter(|upgrade| upgrade.waits_for.is_empty()) {
+        return Some(format!("its version is rising to {}", upgrade.to));
+    }
     let runs_jobs = config.nodes_of(Role::Compute).next().is_some();
     let is_ready =
         status.leader.is_some() && (status.admitting || !runs_jobs) && (status.fully_replicated || !is_new);
