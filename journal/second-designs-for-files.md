@@ -106,7 +106,7 @@ The other runs are from a machine with Linux 7.3 and a load of 50 to 100 on its 
 ## Checks of leases and delegations
 
 On `31f0023`, pjdfstest and fsx pass, and [two audits](earlier-audits.md#the-first-audits-of-the-present-pager) found nothing. So did one more of 20 faults, before the file client was split into parts. `sk-simulator --files` passed
-100,000 seeds, with 374,578 fences of nodes that lived on. The simulator has no kernel, and the audit lists no folder, so cached listings rest on the tests in `kernel_cache.rs`.
+100,000 seeds, with 374,578 fences of nodes that lived on. The simulator has no kernel, and the audit lists no folder, so cached listings rest on the tests in `kernel_cache/mod.rs`.
 
 ## A write that was not read back
 

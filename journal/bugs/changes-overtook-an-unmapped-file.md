@@ -6,7 +6,7 @@
 
 **Cause.** `munmap` waits only until we have taken its write-backs. No `close` follows, and nobody waits for a release.
 
-**Fix** (`open_files.rs`). A job's changes to names and attributes, its `fsync`s and its `close`s of written files first commit the stores that have been written back, to any of its files. A login machine counts as one job.
+**Fix** (`file-client/src/files/`). A job's changes to names and attributes, its `fsync`s and its `close`s of written files first commit the stores that have been written back, to any of its files. A login machine counts as one job.
 
 **Test.** `a_file_that_was_filled_and_unmapped_is_saved_before_its_writers_next_change`.
 

@@ -9,7 +9,7 @@ another node's write, the read succeeds and the mapping keeps its old bytes. Job
 
 **A wrong guess.** We first took this for incurable, since the read may be from any file system and nothing shows us a pin. But most drops did not need the page to go, and other calls than FUSE's own do see pins.
 
-**Fix** (`mapped_pages.rs`, `kernel_cache.rs`). On a login machine, with a descriptor of our own:
+**Fix** (`mapped_pages.rs`, `kernel_cache/mod.rs`). On a login machine, with a descriptor of our own:
 
 | Drop | Now |
 |---|---|

@@ -9,7 +9,7 @@ held it at once. `flock` and open file description locks both did this.
 release unlocked the new file's lock. By reading, shared locks that had been granted under a lease could also be stored after a later one, and undo it.
 
 **Fix.** A `flock` is owned by its handle, whose number is never used again. FUSE does not tell description locks from a process's, and nothing says which `close` is the last. So if
-a descriptor of another lock's handle has been closed, a request first passes a barrier (`file-client/src/release_barrier.rs`), after which every queued release has been
+a descriptor of another lock's handle has been closed, a request first passes a barrier (`file-client/src/files/release_barrier.rs`), after which every queued release has been
 handled. So does a job's end. Locks under a lease are stored before any other. We found no way to have FUSE send a release synchronously.
 
 Another node could still be refused in the moment after `close`. So before a lock is refused, or reported by `F_GETLK`, the names group's leader has each holder pass that barrier

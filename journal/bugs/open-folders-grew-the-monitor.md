@@ -6,7 +6,7 @@
 
 **Cause.** Each handle keeps a page of up to 1,024 names, and nobody was charged for it.
 
-**Fix.** The monitor counts its records of each job's open files and folders (`file-client/src/records.rs`), and kills a job whose records pass half of its bound.
+**Fix.** The monitor counts its records of each job's open files and folders (`file-client/src/client/records.rs`), and kills a job whose records pass half of its bound.
 
 **Test.** `a_job_is_charged_for_the_monitors_records_of_its_open_files`.
 

@@ -8,7 +8,7 @@ And a user whose folder root had given away called `fchown` on a descriptor that
 **Cause.** The kernel checks a change against what its lookup found, or against the owner that it has cached. The names group then changed whatever
 was there by that time, and asked nobody's name.
 
-**Fix.** Each change to names or attributes carries its caller's user, groups and capabilities (`file-client/src/identity.rs`). `Tree::check_permission` checks
+**Fix.** Each change to names or attributes carries its caller's user, groups and capabilities (`file-client/src/callers/identity.rs`). `Tree::check_permission` checks
 them where the change is made: in the names group, or on the node that holds the delegation. Root needs no check, nor does `ftruncate`, nor a job's own `/tmp`.
 An `open` is checked against the attributes that it fetches, since one through `/proc/self/fd` makes no lookup, and let a former owner in for a second.
 

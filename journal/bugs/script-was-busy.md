@@ -4,7 +4,7 @@
 
 **Cause.** The kernel opens a script for running just as it does a program, so it counted as [a running program that had been overwritten](overwritten-program.md) until that handle's release reached us.
 
-**Fix** (`open_files.rs`). A handle counts as running only if the file begins as ELF. The kernel maps no other kind: it hands it to an interpreter, which opens it like any reader.
+**Fix** (`file-client/src/files/`). A handle counts as running only if the file begins as ELF. The kernel maps no other kind: it hands it to an interpreter, which opens it like any reader.
 The answer is kept for each version. A file whose start cannot be read counts as ELF.
 
 **Not chosen.** Looking only once the file has been overwritten, when its old bytes are gone. Noting the first bytes of the kernel's own read, which it does not make if a `write` has left the page in its cache.

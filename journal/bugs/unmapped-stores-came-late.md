@@ -11,7 +11,7 @@
 | Wait after the call | It needs a second stop, and there is none between a dying process's last write-back and its parent's `wait` |
 | **Save before the call** | Chosen. It covers only jobs |
 
-**Fix** (`tracer/file_calls.rs`, `open_files.rs`). Once a job has mapped one of the rack's files for writing, the supervisor looks up the shared mappings that each `munmap`, `mremap`, `MAP_FIXED`, `execve` or exit would end.
+**Fix** (`tracer/file_calls.rs`, `file-client/src/files/`). Once a job has mapped one of the rack's files for writing, the supervisor looks up the shared mappings that each `munmap`, `mremap`, `MAP_FIXED`, `execve` or exit would end.
 The thread stays stopped while the file client has those files written back, commits them, and waits for other nodes' mappings. A process that dies of a signal is held at its last thread's exit.
 The child of a `vfork` is not held, since its `execve` ends no mapping. Nor is anything saved before a descriptor of the file has been closed: the `close` to come will do it.
 

@@ -6,46 +6,15 @@
 //! committed, and so does `close`, though the commit of a delegated file is saved later.
 //! `docs/internals/file-client.md` has the whole picture.
 
-mod absent_names;
-mod batch;
-mod budget;
-mod buffers;
+mod callers;
 mod client;
+mod coherence;
 mod commit;
-mod databases;
-mod directories;
-mod gate;
-mod handles;
-mod housekeeping;
-mod identity;
+mod files;
 mod inode;
-mod inquiries;
-mod job_files;
-mod jobs;
 mod kernel;
 mod kernel_cache;
-mod leases;
-mod locks;
-mod mapped_pages;
-mod mappings;
-mod moved_folders;
-mod namespace;
-mod open_files;
-mod pace;
-mod placement;
-mod prober;
-mod quota;
-mod range_reader;
-mod reader;
-mod records;
-mod release_barrier;
-mod resizer;
-mod revalidator;
-mod scratch;
-mod system_calls;
-mod truncations;
-mod watcher;
-mod writer;
+mod names;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -62,11 +31,11 @@ use sk_protocol::job::User;
 use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
 use sk_storage_client::{Session, StorageClient};
 
-use crate::client::Client;
-pub use crate::job_files::{CachedFiles, JobFiles};
+pub use crate::client::job_files::{CachedFiles, JobFiles};
+use crate::client::leases::Dependents;
+use crate::client::{Client, housekeeping, inquiries};
 use crate::kernel::Volume;
 use crate::kernel_cache::WHOLE_FILE;
-use crate::leases::Dependents;
 
 type Result<T, E = FileError> = std::result::Result<T, E>;
 

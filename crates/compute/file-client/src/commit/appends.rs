@@ -14,7 +14,7 @@ use sk_storage_client::Session;
 
 use super::Committer;
 use crate::Result;
-use crate::batch::{Batch, BatchKind};
+use crate::inode::batch::{Batch, BatchKind};
 use crate::inode::{Inode, Sealed, State};
 
 impl Committer {

@@ -13,8 +13,8 @@ use tokio::runtime::Handle;
 use self::appends::{await_turn, end_turn};
 use self::patch::commit_patch;
 use crate::Result;
-use crate::batch::{Batch, BatchKind};
-use crate::handles::OpenFile;
+use crate::inode::batch::{Batch, BatchKind};
+use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, Sealed, State};
 use crate::kernel_cache::KernelCache;
 

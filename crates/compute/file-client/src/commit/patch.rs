@@ -10,9 +10,9 @@ use sk_storage_client::Session;
 
 use super::commit;
 use crate::Result;
-use crate::batch::{Batch, Segment};
 use crate::inode::Inode;
-use crate::range_reader::RangeReader;
+use crate::inode::batch::{Batch, Segment};
+use crate::inode::range_reader::RangeReader;
 
 /// An extent for each run of changed bytes is exact, but an array of small numbers has a run in every word.
 const RUNS_MAX: usize = 512;

@@ -6,7 +6,7 @@
 //!
 //! So we keep a *ceiling*, which no answer that we have given can make its size exceed. A read may end short only at
 //! or above the ceiling. The ceiling rises only when the zeros below it are gone, and falls only when the kernel is
-//! seen to have a smaller size, with no larger one on its way. [`crate::resizer`] does the waiting.
+//! seen to have a smaller size, with no larger one on its way. [`crate::coherence::resizer`] does the waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,7 +1,7 @@
 //! Finds the pages that the kernel may have read again behind the back of a write.
 //!
 //! `write` copies into the cached page, unlocks it, and only then sends us the bytes (`fs/fuse/file.c`). If the page is
-//! dropped and read again in between, the kernel keeps a copy that lacks them. Our drops wait at [`crate::gate`], but
+//! dropped and read again in between, the kernel keeps a copy that lacks them. Our drops wait at [`crate::kernel_cache::gate`], but
 //! not the one for a size that lost writes have lowered. A file has one such write at a time, so
 //! only a page that was read after a drop, both since the last write, can be stale.
 //!

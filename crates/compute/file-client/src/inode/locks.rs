@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const NOTED_MAX: usize = 16;
 
-/// A lock on a file that was not mapped yet, which suggests that it is a [database's](crate::databases) index.
+/// A lock on a file that was not mapped yet, which suggests that it is a [database's](crate::files::databases) index.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum IndexSign {
     /// LMDB's first user has byte 0 to itself until it has mapped the file, and then shares it.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use sk_protocol::storage::{FileError, InodeId};
 
-use crate::jobs::JobRecord;
+use crate::callers::jobs::JobRecord;
 
 #[derive(Default)]
 pub struct Losses {

@@ -1,13 +1,17 @@
 //! What this machine knows of each inode, as plain values.
 
+pub mod batch;
+pub mod buffers;
 mod cached_writes;
 mod ceiling;
 mod exposure;
+pub mod handles;
 mod kernel_copy;
 mod layouts;
 mod locks;
 mod losses;
 mod pending;
+pub mod range_reader;
 mod slabs;
 mod table;
 mod twins;
@@ -109,7 +113,7 @@ pub struct State {
     /// The reads that wait for the ceiling, with their pages locked.
     pub short_reads: Vec<Range<u64>>,
     pub store_checks: StoreChecks,
-    /// It is a [database's](crate::databases) index, which this node has to itself.
+    /// It is a [database's](crate::files::databases) index, which this node has to itself.
     pub is_own_index: bool,
     pub was_mapped_since_sign: bool,
     /// It has had more than one name.
@@ -312,7 +316,7 @@ impl State {
         self.kernel_copy.has_permissions_of(&self.attributes) && !self.has_outdated_pages()
     }
 
-    /// Whether other nodes must tell us before they [truncate](crate::truncations) the file.
+    /// Whether other nodes must tell us before they [truncate](crate::coherence::truncations) the file.
     pub fn needs_guard(&self) -> bool {
         self.reading_handles > 0 && (self.appending_handles > 0 || self.cached_write_at.is_some())
     }

@@ -10,8 +10,8 @@ use sk_storage_client::StoredChunk;
 use tokio::task::JoinHandle;
 
 use crate::Result;
-use crate::batch::{Batch, BatchKind, Segment};
-use crate::buffers::{Buffer, Room};
+use crate::inode::batch::{Batch, BatchKind, Segment};
+use crate::inode::buffers::{Buffer, Room};
 
 /// A batch that takes no more writes. It stays readable until it is committed.
 pub struct Sealed {

@@ -9,7 +9,7 @@ use sk_protocol::storage::{Attributes, FileError, InodeId};
 
 use super::{Inode, Sharing};
 use crate::Result;
-use crate::jobs::JobRecord;
+use crate::callers::jobs::JobRecord;
 
 /// Locks are taken in this order: the table, an inode's state, the unsettled inodes.
 #[derive(Default)]

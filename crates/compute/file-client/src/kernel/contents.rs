@@ -15,15 +15,15 @@ use sk_protocol::storage::{AttributeChanges, InodeId};
 use super::Volume;
 use super::replies::fail;
 use crate::Result;
-use crate::buffers::Parked;
+use crate::callers::jobs::Caller;
 use crate::client::Client;
-use crate::gate::{Gate, Paused};
-use crate::handles::OpenFile;
+use crate::coherence::resizer::{Growth, Resizer};
+use crate::files::writer::{Source, Write};
+use crate::inode::buffers::Parked;
+use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, SizePromise};
-use crate::jobs::Caller;
-use crate::placement;
-use crate::resizer::{Growth, Resizer};
-use crate::writer::{Source, Write};
+use crate::kernel::placement;
+use crate::kernel_cache::gate::{Gate, Paused};
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
 /// Such a file may have been fetched ahead, and then needs no other thread.

@@ -5,15 +5,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
 use fuser::{
-    Errno, FileHandle, FopenFlags, INodeNo, ReplyAttr, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl,
-    ReplyOpen, Request,
+    Errno, FileHandle, FopenFlags, INodeNo, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, Request,
 };
-use sk_protocol::storage::{FileError, FileKind, InodeId, LockMode, NAME_BYTES_MAX, NewInode};
+use sk_protocol::storage::{FileError, FileKind, InodeId, NAME_BYTES_MAX, NewInode, Place, RenameMode};
 
 use super::{Volume, convert};
+use crate::callers::jobs::Caller;
 use crate::client::Client;
 use crate::inode::directory;
-use crate::jobs::Caller;
 
 impl Volume {
     pub(super) fn serve_lookup(&self, caller: Caller, parent: InodeId, name: &OsStr, reply: ReplyEntry) {
@@ -36,43 +35,6 @@ impl Volume {
         });
     }
 
-    pub(super) fn serve_getattr(
-        &self,
-        request: &Request,
-        id: InodeId,
-        names_a_handle: bool,
-        reply: ReplyAttr,
-    ) {
-        if id == InodeId::SCRATCH {
-            // Only root may enter the root of that mount.
-            return self.root.answer_attr(reply, &directory(id, 0o700));
-        }
-        let is_ours = self.client.kernel_cache.prober().is_probing(request.pid());
-        if is_ours && let Ok(inode) = self.client.inodes.get(id) {
-            let attributes = self.client.revalidator.for_own_thread(&inode, request.pid());
-            return self.root.answer_attr(reply, &attributes);
-        }
-        let thread = request.pid();
-        self.serve_attr(self.asking(request), reply, async move |client| {
-            let inode = client.inodes.get(id)?;
-            if names_a_handle {
-                // A `read` asks so if it would pass the end.
-                inode.state.lock().ceiling.note_reader(thread);
-            }
-            client.namespace.refresh_attributes(&inode).await?;
-            client.moved_folders.catch_up(thread, &inode).await;
-            Ok((client.revalidator.for_getattr(&inode, names_a_handle.then_some(thread)).await, None))
-        });
-    }
-
-    /// The `setattr` of one of our own threads, which changes nothing.
-    pub(super) fn serve_touch(&self, request: &Request, id: InodeId, reply: ReplyAttr) {
-        let thread = request.pid();
-        self.serve_attr(self.asking(request), reply, async move |client| {
-            client.revalidator.for_touch(id, thread).await
-        });
-    }
-
     pub(super) fn serve_make(
         &self,
         request: &Request,
@@ -87,6 +49,51 @@ impl Volume {
             let made = client.namespace.make(parent, name, inode, user.as_ref()).await?;
             client.namespace.note_made_or_moved(&made);
             Ok(made)
+        });
+    }
+
+    pub(super) fn serve_link(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+    ) {
+        let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
+        let (user, root, thread) = (self.user(request), self.root, request.pid());
+        let work = async move |client: Arc<Client>| {
+            let _locked = client.note_locked(inode);
+            let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
+            client.revalidator.for_change(linked, false, thread).await
+        };
+        self.client.files.end_writes_to(inode);
+        self.serve(self.naming(request), reply, work, move |reply, answer| {
+            root.answer_entry(reply, &answer.0)
+        });
+    }
+
+    pub(super) fn serve_rename(
+        &self,
+        request: &Request,
+        from: Place,
+        to: Place,
+        mode: RenameMode,
+        reply: ReplyEmpty,
+    ) {
+        let user = self.user(request);
+        let (job, is_shared) = (self.client.jobs.of_thread(request.pid()), !self.root.is_scratch());
+        let mut caller = self.naming(request);
+        caller.locked = vec![from.clone(), to.clone()];
+        self.serve_empty(caller, reply, async move |client| {
+            if is_shared {
+                client.files.prepare_rename(job.as_ref(), &from).await?;
+            }
+            let (parent, moves_both) = (from.0, is_shared && mode == RenameMode::Exchange && from.0 != to.0);
+            let other = if moves_both { client.moved_folders.folder_at(to.0, &to.1).await } else { None };
+            client.namespace.rename(from, to, mode, user.as_ref()).await?;
+            other.inspect(|&folder| client.moved_folders.note_parent(folder, parent));
+            Ok(())
         });
     }
 
@@ -122,28 +129,6 @@ impl Volume {
             }
             reply.ok();
         });
-    }
-
-    /// A `flock` that a job's supervisor has turned into an `ioctl`.
-    pub(super) fn serve_directory_lock(
-        &self,
-        request: &Request,
-        id: InodeId,
-        handle: FileHandle,
-        operation: i32,
-        reply: ReplyIoctl,
-    ) {
-        let Ok(inode) = self.client.inodes.get(id) else { return reply.error(Errno::ESTALE) };
-        let directory = self.client.directories.get(handle.0);
-        let file = directory.for_locks.get_or_init(|| self.client.files.open_for_locks(inode)).clone();
-        file.note_user(self.client.jobs.of_thread(request.pid()).as_ref());
-        let mode = match operation & !libc::LOCK_NB {
-            libc::LOCK_SH => LockMode::Shared,
-            libc::LOCK_EX => LockMode::Exclusive,
-            _ => LockMode::Unlocked,
-        };
-        let (lock, wait) = (file.flock(mode, request.pid()), operation & libc::LOCK_NB == 0);
-        self.serve_lock(request, file, lock, wait, reply, |reply| reply.ioctl(0, &[]));
     }
 
     /// For a directory.

@@ -3,9 +3,13 @@
 //! No handler ever waits. It answers at once or hands the request to the runtime, so a slow storage node,
 //! a blocked lock or an eviction cannot hold up the requests that would end the wait.
 
+mod attributes;
 mod contents;
 mod convert;
 mod directories;
+mod handles;
+mod locks;
+mod placement;
 mod replies;
 mod requests;
 
@@ -16,24 +20,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fuser::{
-    Errno, FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, OpenFlags,
-    ReplyAttr, ReplyEntry, Request, RequestId, Version,
+    FileAttr, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, OpenAccMode, OpenFlags, ReplyAttr,
+    ReplyEntry, Request, RequestId, Version,
 };
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
 use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread};
-use sk_protocol::storage::{Attributes, Identity, InodeId, Lock, LockMode};
+use sk_protocol::storage::{Attributes, Identity, InodeId};
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
 
-use self::replies::Refuse;
+use crate::callers::identity;
+use crate::callers::jobs::{Caller, Purpose};
 use crate::client::Client;
-use crate::handles::OpenFile;
-use crate::identity;
+use crate::inode::handles::OpenFile;
 use crate::inode::{Sharing, directory};
-use crate::jobs::{Caller, Purpose};
-use crate::locks::LockOutcome;
-use crate::namespace::SCRATCH_LIFETIME;
+use crate::names::namespace::SCRATCH_LIFETIME;
 
 const THREADS: usize = 2;
 const REQUEST_BYTES_MAX: u32 = 1 << 20;
@@ -206,49 +208,5 @@ impl Volume {
     fn user(&self, request: &Request) -> Option<Identity> {
         let (uid, gid) = request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch())?;
         identity::of_thread(request.pid(), uid, gid)
-    }
-
-    fn serve_lock<Reply: Refuse>(
-        &self,
-        request: &Request,
-        file: Arc<OpenFile>,
-        lock: Lock,
-        wait: bool,
-        reply: Reply,
-        done: fn(Reply),
-    ) {
-        self.client.committer.note_other_call(&file.inode, request.pid());
-        // The wait for another program's lock is not the rack's doing.
-        let caller =
-            if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };
-        let unsupervised = self.root.is_unsupervised().then_some(request.pid());
-        let request = request.request_id();
-        let waiters = self.lock_waiters.clone();
-        let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
-        let work = async move |client: Arc<Client>| {
-            let set = async {
-                client.files.await_closed_locks(&file).await;
-                let sign = client.databases.claim_if_mapped(&file, &lock, unsupervised).await?;
-                client.databases.before_lock(&file, &lock).await?;
-                let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
-                if let LockOutcome::Done = outcome {
-                    client.databases.after_lock(&file, &lock, sign).await?;
-                }
-                Ok(outcome)
-            };
-            let outcome = set.await;
-            waiters.lock().remove(&request);
-            // Giving up a lock has committed the file's writes, and the next holder will build on them.
-            match file.job() {
-                _ if lock.mode != LockMode::Unlocked => outcome,
-                Some(job) => job.check_losses().and(outcome),
-                None if file.access == OpenAccMode::O_RDONLY => outcome,
-                None => file.inode.state.lock().losses.since(file.losses_at_open).and(outcome),
-            }
-        };
-        self.serve(caller, reply, work, move |reply, outcome| match outcome {
-            LockOutcome::Done => done(reply),
-            LockOutcome::Interrupted => reply.refuse(Errno::EINTR),
-        });
     }
 }

@@ -9,9 +9,9 @@ use sk_protocol::storage::{Attributes, FileError, NAME_BYTES_MAX, Space};
 
 use super::Volume;
 use crate::Result;
+use crate::callers::jobs::{Caller, Purpose};
 use crate::client::Client;
-use crate::jobs::{Caller, Purpose};
-use crate::revalidator::Answer;
+use crate::coherence::revalidator::Answer;
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no fixed number of inodes, but programs want to see some free.

@@ -7,22 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
-use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode, RenameMode};
+use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode};
 use sk_sys::rack_files;
 
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
 use super::{Volume, convert};
 use crate::client::Client;
-use crate::gate::Gate;
-use crate::handles::OpenFile;
-use crate::identity::check_open;
-use crate::jobs::JobRecord;
-use crate::kernel_cache::KernelCache;
-use crate::open_files::WRITE_TIMEOUT;
-use crate::placement;
-use crate::release_barrier::SENTINEL;
-use crate::system_calls;
+use crate::files::release_barrier::SENTINEL;
 
 type Contexts<'a> = [SecurityContext<'a>];
 
@@ -57,41 +49,7 @@ impl Filesystem for Volume {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
-        if self.client.kernel_cache.prober().is_probing(request.pid()) {
-            return self.serve_touch(request, inode, reply);
-        }
-        // `ftruncate` needs only its descriptor, whatever has become of the file's mode.
-        let is_open_for_writing = |handle| self.file(handle).access != OpenAccMode::O_RDONLY;
-        let is_allowed = changes.size.is_some() && handle.is_some_and(is_open_for_writing);
-        let user = if is_allowed { None } else { self.user(request) };
-        let thread = request.pid();
-        self.client.files.end_writes_to(inode);
-        self.serve_attr(self.changing(request), reply, async move |client| {
-            if let Some(size) = changes.size.filter(|_| handle.is_some()) {
-                placement::refuse_rollback(&client, &*client.inodes.get(inode)?, size, thread).await?;
-            }
-            // A `write` that has announced itself clears set-id bits before it copies.
-            let is_mode = changes.size.is_none() && (changes.mode.is_some() || changes.clears_set_id);
-            let written = client.inodes.get(inode).ok();
-            let written = written.filter(|it| is_mode && !it.state.lock().cached_writes.is_idle());
-            let locked = client.note_locked(inode);
-            // Earlier stores to a mapping must not move the time later. A truncation holds write-backs up.
-            if changes.modified.is_some()
-                && changes.size.is_none()
-                && let Ok(known) = client.inodes.get(inode)
-                && known.state.lock().mappable_handles > 0
-            {
-                client.kernel_cache.collect_stores(&known).await;
-            }
-            let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
-            let answer = client.revalidator.for_change(changed, changes.size.is_some(), thread).await;
-            drop(locked);
-            if let Some(inode) = written {
-                Gate::announce(&inode).await;
-            }
-            answer
-        });
+        self.serve_setattr(request, ino, changes, handle, reply);
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
@@ -162,17 +120,7 @@ impl Filesystem for Volume {
     }
 
     fn link(&self, request: &Request, ino: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
-        let (user, root, thread) = (self.user(request), self.root, request.pid());
-        let work = async move |client: Arc<Client>| {
-            let _locked = client.note_locked(inode);
-            let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
-            client.revalidator.for_change(linked, false, thread).await
-        };
-        self.client.files.end_writes_to(inode);
-        self.serve(self.naming(request), reply, work, move |reply, answer| {
-            root.answer_entry(reply, &answer.0)
-        });
+        self.serve_link(request, ino, parent, name, reply);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -205,45 +153,11 @@ impl Filesystem for Volume {
         let Some(mode) = convert::rename_mode(flags) else { return reply.error(Errno::EINVAL) };
         let from = (self.root.inode(parent), convert::name(name));
         let to = (self.root.inode(new_parent), convert::name(new_name));
-        let user = self.user(request);
-        let (job, is_shared) = (self.client.jobs.of_thread(request.pid()), !self.root.is_scratch());
-        let mut caller = self.naming(request);
-        caller.locked = vec![from.clone(), to.clone()];
-        self.serve_empty(caller, reply, async move |client| {
-            if is_shared {
-                client.files.prepare_rename(job.as_ref(), &from).await?;
-            }
-            let (parent, moves_both) = (from.0, is_shared && mode == RenameMode::Exchange && from.0 != to.0);
-            let other = if moves_both { client.moved_folders.folder_at(to.0, &to.1).await } else { None };
-            client.namespace.rename(from, to, mode, user.as_ref()).await?;
-            other.inspect(|&folder| client.moved_folders.note_parent(folder, parent));
-            Ok(())
-        });
+        self.serve_rename(request, from, to, mode, reply);
     }
 
     fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags));
-        let is_probe = self.client.kernel_cache.prober().is_probing(request.pid());
-        let (thread, ids) =
-            (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
-        let check = move |file: &_| ids.map_or(Ok(()), |ids| check_open(file, flags, thread, ids));
-        let is_unsupervised = self.root.is_unsupervised();
-        let work = async move |client: Arc<Client>| {
-            if is_probe {
-                return client.files.open_for_probe(inode);
-            }
-            if flags.acc_mode() != OpenAccMode::O_RDONLY {
-                client.databases.claim_joined(thread).await?;
-            }
-            let file = client.files.open(inode, flags, check).await?;
-            if is_unsupervised {
-                client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
-            }
-            Ok(file)
-        };
-        let caller = self.asking(request);
-        let job = caller.job().cloned();
-        self.serve(caller, reply, work, move |reply, file| reply.opened(handle_for(&file, job), open_flags));
+        self.serve_open(request, ino, flags, reply);
     }
 
     fn create(
@@ -259,34 +173,8 @@ impl Filesystem for Volume {
         _: &Contexts,
         reply: ReplyCreate,
     ) {
-        let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags));
-        let (inode, user) = (convert::new_inode(FileKind::Regular, mode, owner), self.user(request));
-        let thread = request.pid();
-        let work = async move |client: Arc<Client>| {
-            client.databases.claim_joined(thread).await?;
-            let (answer, file) =
-                client.files.create(root.inode(parent), name, inode, flags, user.as_ref(), thread).await?;
-            if root.is_unsupervised() {
-                client.mappings.claim_for(&file).await.inspect_err(|_| {
-                    client.files.release(file.id);
-                    client.kernel_cache.forget(file.inode.id, 1);
-                })?;
-            }
-            Ok((answer, file))
-        };
-        let caller = self.naming(request);
-        let job = caller.job().cloned();
-        self.serve(caller, reply, work, move |reply, ((attributes, _promise), file)| {
-            let (attr, handle) = (root.attr(&attributes), handle_for(&file, job));
-            reply.created_with_ttls(
-                &root.lifetime(),
-                &root.lifetime(),
-                &attr,
-                Generation(0),
-                handle,
-                open_flags,
-            );
-        });
+        let inode = convert::new_inode(FileKind::Regular, mode, owner);
+        self.serve_create(request, parent, name, inode, flags, reply);
     }
 
     fn read(
@@ -328,27 +216,7 @@ impl Filesystem for Volume {
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        if self.root.is_scratch() {
-            // Nobody else can open the file, and the kernel keeps its locks.
-            return reply.error(Errno::ENOSYS);
-        }
-        let file = self.file(handle);
-        // A new agent closes its copies of a process's descriptors, while the whole job waits. That is no `close` of the program's.
-        let has_work =
-            file.access != OpenAccMode::O_RDONLY || !file.inode.state.lock().lock_owners.is_empty();
-        if has_work && !self.root.is_unsupervised() && system_calls::is_agent(request.pid()) {
-            return reply.ok();
-        }
-        for held in &mut file.inode.state.lock().lock_owners {
-            held.may_be_closed |= held.handle == file.id;
-        }
-        self.client.committer.note_other_call(&file.inode, request.pid());
-        if !has_work {
-            return reply.ok();
-        }
-        self.serve_empty(self.saving(request), reply, async move |client| {
-            client.files.close(&file, owner.0).await
-        });
+        self.serve_flush(request, handle, owner, reply);
     }
 
     fn release(
@@ -366,20 +234,7 @@ impl Filesystem for Volume {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        let (file, thread) = (self.file(handle), request.pid());
-        self.client.committer.note_end_of_write(&file.inode);
-        self.serve_empty(self.saving(request), reply, async move |client| {
-            let _locked = client.note_locked(file.inode.id);
-            let syncing = async {
-                client.databases.claim_joined(thread).await?;
-                if file.inode.is_shared() {
-                    client.files.commit_stores_of(file.job().as_ref()).await;
-                }
-                client.files.fsync(&file).await
-            };
-            // It may be waiting for the mapping of a node whose truncation waits for this lock.
-            KernelCache::lend_lock_during(&file.inode, syncing).await
-        });
+        self.serve_fsync(request, handle, reply);
     }
 
     fn ioctl(
@@ -399,42 +254,7 @@ impl Filesystem for Volume {
         {
             return self.serve_directory_lock(request, self.root.inode(ino), handle, operation, reply);
         }
-        // With the write-back cache, the kernel has no bytes that we will not get, and nobody else sees the files.
-        if request.uid() != Some(0) || self.root.is_scratch() {
-            return reply.error(Errno::ENOTTY);
-        }
-        let (caller, done) = (self.asking(request), |reply: ReplyIoctl, ()| reply.ioctl(0, &[]));
-        match (command, argument.try_into().map(u64::from_ne_bytes)) {
-            (sk_sys::write_back::DROP_PAGES, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
-                let file = self.file(handle);
-                let work = async move |client: Arc<Client>| {
-                    // Another thread's write may be waiting for the supervisor that asks.
-                    _ = tokio::time::timeout(WRITE_TIMEOUT, client.kernel_cache.drop_all_pages(&file.inode))
-                        .await;
-                    Ok(())
-                };
-                self.serve(caller, reply, work, done)
-            }
-            (rack_files::SAVE_ALL, _) => {
-                self.serve(caller, reply, async |client| client.files.save_all().await, done)
-            }
-            (rack_files::NOTE_MAPPING | rack_files::NOTE_READ_MAPPING, Ok(number)) => {
-                let is_writable = command == rack_files::NOTE_MAPPING;
-                let id = self.root.inode(INodeNo(number));
-                let work = async move |client: Arc<Client>| {
-                    client.databases.before_mapping(&client.inodes.get(id)?, is_writable).await
-                };
-                self.serve(caller, reply, work, done)
-            }
-            (rack_files::SAVE_STORES, Ok(number)) => {
-                let id = self.root.inode(INodeNo(number));
-                let work = async move |client: Arc<Client>| {
-                    client.files.save_stores_after_close(&client.inodes.get(id)?).await
-                };
-                self.serve(caller, reply, work, done)
-            }
-            _ => reply.error(Errno::ENOTTY),
-        }
+        self.serve_ioctl(request, handle, flags, command, argument, reply);
     }
 
     fn fallocate(
@@ -530,20 +350,7 @@ impl Filesystem for Volume {
     ) {
         let (file, mode) = (self.file(handle), convert::lock_mode(lock_type));
         let lock = Lock { family: LockFamily::Record, owner: owner.0, pid: 0, mode, first, last };
-        let work = async move |client: Arc<Client>| {
-            client.files.await_closed_locks(&file).await;
-            match client.session.test_lock(file.inode.id, lock).await? {
-                Some(_) => {
-                    client.databases.after_conflict(&file, &lock).await?;
-                    client.session.confirm_conflict(file.inode.id, lock).await
-                }
-                None => Ok(None),
-            }
-        };
-        self.serve(self.asking(request), reply, work, move |reply, conflict| match conflict {
-            Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
-            None => reply.locked(first, last, LockType::Unlock, 0),
-        });
+        self.serve_getlk(request, file, lock, reply);
     }
 
     fn setlk(
@@ -580,9 +387,4 @@ impl Filesystem for Volume {
         let lock = file.flock(mode, pid);
         self.serve_lock(request, file, lock, wait, reply, ReplyEmpty::ok);
     }
-}
-
-fn handle_for(file: &OpenFile, opener: Option<Arc<JobRecord>>) -> FileHandle {
-    file.note_user(opener.as_ref());
-    FileHandle(file.id)
 }

@@ -1,0 +1,6 @@
+//! Who has sent a request: the job, the user's rights, and the system call that FUSE does not name.
+
+pub mod identity;
+pub mod jobs;
+pub mod quota;
+pub mod system_calls;

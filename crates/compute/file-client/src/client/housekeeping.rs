@@ -1,0 +1,63 @@
+//! What happens with the passing of time: write-behind, and giving memory back.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use sk_protocol::storage::{AttributeChanges, Change, SetTime};
+
+use crate::client::Client;
+use crate::client::records::{INODES_MAX, count_records};
+use crate::inode::Inode;
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// How long writes may wait for company. Somebody may be following a shared file, such as a log.
+const SHARED_WRITE_DELAY: Duration = Duration::from_millis(500);
+/// Most scratch files are deleted sooner than this, and so are never sent.
+const SCRATCH_WRITE_DELAY: Duration = Duration::from_secs(5);
+/// Counting jobs' records may take this share of a CPU.
+const COUNTING_TIME_SHARE: u32 = 100;
+const LONGEST_COUNTING_INTERVAL: Duration = Duration::from_secs(2);
+
+pub async fn run(client: Weak<Client>) {
+    let mut count_due = Instant::now();
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let Some(client) = client.upgrade() else { return };
+        for inode in client.inodes.unsettled() {
+            write_behind(&client, &inode);
+            client.inodes.unmark_if_settled(&inode);
+        }
+        client.writer.trim();
+        client.jobs.forget_threads();
+        client.jobs.fail_those_with_old_losses();
+        client.kernel_cache.prune(client.inodes.surplus(INODES_MAX));
+        let began = Instant::now();
+        if began >= count_due {
+            count_records(&client);
+            count_due = began + (began.elapsed() * COUNTING_TIME_SHARE).min(LONGEST_COUNTING_INTERVAL);
+        }
+    }
+}
+
+fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
+    let delay = if inode.is_shared() { SHARED_WRITE_DELAY } else { SCRATCH_WRITE_DELAY };
+    let mut state = inode.state.lock();
+    if state.pending.open_since().is_some_and(|since| since.elapsed() >= delay) {
+        client.committer.seal_between_writes(inode, &mut state);
+    }
+    if state.pending.is_empty()
+        && let Some(times) = state.unsaved_times
+        && !std::mem::replace(&mut state.saving_times, true)
+    {
+        let (namespace, inode) = (client.namespace.clone(), inode.clone());
+        client.runtime.spawn(async move {
+            let (accessed, modified) = (Some(SetTime::To(times.0)), Some(SetTime::To(times.1)));
+            let changes = AttributeChanges { accessed, modified, ..Default::default() };
+            // It fails only if the file or the session is gone.
+            _ = namespace.change(Change::SetAttributes { inode: inode.id, changes }).await;
+            let mut state = inode.state.lock();
+            state.saving_times = false;
+            state.unsaved_times.take_if(|unsaved| *unsaved == times);
+        });
+    }
+}

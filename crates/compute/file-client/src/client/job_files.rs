@@ -1,0 +1,75 @@
+//! What a compute monitor sees of one job's use of files.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use sk_protocol::storage::FileError;
+
+use crate::callers::jobs::JobRecord;
+use crate::client::Client;
+
+/// Once it is dropped, the job's pages are cached only as far as the node's own bound has room.
+pub struct JobFiles {
+    client: Arc<Client>,
+    record: Arc<JobRecord>,
+}
+
+/// The pages of the files that a job opened last.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CachedFiles {
+    pub bytes: u64,
+    /// At least as many of them as the node's own bound has no room for.
+    pub charged_bytes: u64,
+}
+
+impl JobFiles {
+    pub(crate) fn new(client: Arc<Client>, record: Arc<JobRecord>) -> Self {
+        client.kernel_cache.pages().set_allowance(record.owner, 0);
+        Self { client, record }
+    }
+
+    /// Call it once the job's processes are gone. Fails if changes were lost that it took for saved.
+    pub async fn check_saved(&self) -> Result<(), FileError> {
+        self.client.files.commit_writes_of(&self.record).await;
+        // A loss is for the jobs that it hits.
+        _ = self.client.session.flush().await;
+        self.client.files.announce_stores_of(&self.record).await;
+        self.record.check_losses()
+    }
+
+    /// The time during which at least one of its requests was unanswered.
+    pub fn waited(&self) -> Duration {
+        self.record.waited()
+    }
+
+    /// What this process kept for its open files and folders, a moment ago.
+    pub fn record_bytes(&self) -> u64 {
+        self.record.record_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Bounds the copies of its writes that wait for room. Beyond that a write gives `ENOMEM`.
+    pub fn limit_waiting_writes(&self, bytes: u64) {
+        self.record.parked_writes.set(bytes);
+    }
+
+    pub fn had_too_many_waiting_writes(&self) -> bool {
+        self.record.parked_writes.was_exceeded()
+    }
+
+    pub fn cached(&self) -> CachedFiles {
+        let (bytes, charged_bytes) = self.client.kernel_cache.pages().usage(self.record.owner);
+        CachedFiles { bytes, charged_bytes }
+    }
+
+    /// Lets its files use this much of its cache. After a cut, pages leave in the background.
+    pub fn set_allowance(&self, bytes: u64) {
+        self.client.kernel_cache.pages().set_allowance(self.record.owner, bytes);
+    }
+}
+
+impl Drop for JobFiles {
+    fn drop(&mut self) {
+        self.client.kernel_cache.pages().close_account(self.record.owner);
+    }
+}

@@ -1,0 +1,344 @@
+//! Keeps the kernel's copy of a shared file's size, mode and pages in step with what we know.
+//!
+//! The kernel cannot be relied on to take attributes from a lookup or a `getattr`. It discards an answer that a write has
+//! overtaken, and it applies the others with no lock: a larger size then shows the zeros behind its old last page, and a
+//! count of links is lowered again by an `unlink` that is still on its way out (`fs/fuse/inode.c`, `fs/fuse/dir.c`).
+//!
+//! So we have it discard those answers, which `stat` passes on all the same. What it believes changes only in the
+//! answer to a `setattr`, which it always takes, and for which it holds the inode's lock. When its copy is out of date, a
+//! thread of ours [touches](crate::kernel_cache::prober::Prober::touch) the inode to bring one about.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::MutexGuard;
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::storage::{Attributes, FileKind, InodeId};
+
+use crate::Result;
+use crate::callers::system_calls;
+use crate::coherence::resizer::Resizer;
+use crate::commit::Committer;
+use crate::inode::{Inode, Inodes, KernelCopy, SizePromise, State};
+use crate::kernel_cache::gate::Gate;
+use crate::kernel_cache::prober::Resize;
+use crate::kernel_cache::{KernelCache, WHOLE_FILE};
+
+/// For a request whose sender may itself hold the inode's lock. After this long the kernel gets an ordinary answer.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+
+/// For a sender that holds the lock in some other call than `lseek`, and needs no size.
+const GATE_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub type Answer = (Attributes, Option<SizePromise>);
+
+pub struct Revalidator {
+    inodes: Arc<Inodes>,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
+    resizer: Arc<Resizer>,
+}
+
+fn has_current_access(state: &State) -> bool {
+    state.kernel_copy.has_permissions_of(&state.attributes)
+        && state.kernel_copy.has_links_of(&state.attributes)
+}
+
+/// The file may have shrunk since they were chosen, and its pages been read again.
+fn within_ceiling(state: &State, attributes: Attributes) -> Attributes {
+    Attributes { size: attributes.size.min(state.ceiling.size()), ..attributes }
+}
+
+/// Whether all the kernel's pages stay right if it takes this size. A last page that is only partly in the file would not,
+/// since the rest of it must be zeroed.
+fn can_keep_pages(state: &State, size: u64) -> bool {
+    size > state.kernel_size
+        && state.kernel_size > 0
+        && state.kernel_size.is_multiple_of(PAGE_BYTES as u64)
+        && !state.has_outdated_pages()
+        && state.ceiling.is_quiet()
+        && !state.ceiling.has_zeros_below(size, size)
+}
+
+impl Revalidator {
+    pub fn new(
+        inodes: Arc<Inodes>,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        resizer: Arc<Resizer>,
+    ) -> Self {
+        Self { inodes, kernel_cache, committer, resizer }
+    }
+
+    /// Returns once the kernel has the size, pages and permissions that we knew at the call. It waits for the inode's lock.
+    pub async fn revalidate(&self, inode: &Arc<Inode>) {
+        self.touch_unless(inode, State::kernel_is_current).await;
+    }
+
+    async fn touch_unless(&self, inode: &Arc<Inode>, is_needless: fn(&State) -> bool) {
+        if inode.is_shared() && !is_needless(&inode.state.lock()) {
+            let _turn = inode.touching.lock().await;
+            if !is_needless(&inode.state.lock()) {
+                self.touch(inode).await;
+            }
+        }
+    }
+
+    /// With the inode's turn to be touched.
+    async fn touch(&self, inode: &Arc<Inode>) {
+        if !self.kernel_cache.touch(inode).await {
+            // The kernel has forgotten the inode, or we lack the right to touch it. So the drop must not wait for a touch.
+            let _locked = Gate::note_locked(inode);
+            self.drop_outdated_pages(inode).await;
+        }
+    }
+
+    /// Returns once a touch that began after the call has ended, or the kernel is up to date. If this is dropped, that
+    /// touch goes on, so however many give up, at most one is left waiting.
+    async fn try_to_revalidate(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let turn = inode.touching.clone().lock_owned().await;
+        if !inode.state.lock().kernel_is_current() {
+            let (this, inode) = (self.clone(), inode.clone());
+            _ = tokio::spawn(async move {
+                this.touch(&inode).await;
+                drop(turn);
+            })
+            .await;
+        }
+    }
+
+    /// The kernel's size is too large. Never waits.
+    pub fn correct_size(self: &Arc<Self>, inode: &Arc<Inode>) {
+        if !inode.state.lock().ceiling.is_descending() {
+            let (resizer, inode) = (self.resizer.clone(), inode.clone());
+            tokio::spawn(async move { resizer.shrink(&inode).await });
+        }
+        // An append that has begun raises it again, and so does the next, until a touch comes between.
+        _ = self.try_to_revalidate(inode).now_or_never();
+    }
+
+    /// The answer to a lookup that has found these attributes. The size can wait for an `open`.
+    pub async fn for_lookup(self: &Arc<Self>, found: Attributes) -> Result<Attributes> {
+        let inode = self.inodes.get(found.inode)?;
+        if found.kind == FileKind::Directory {
+            // A rename may look up the very directory that it has locked.
+            return Ok(self.for_getattr(&inode, None).await);
+        }
+        self.touch_unless(&inode, has_current_access).await;
+        Ok(self.for_show(&inode))
+    }
+
+    /// The answer to a `getattr`. One that names a handle comes with its thread, which may be in `lseek` and hold the inode's lock.
+    pub async fn for_getattr(self: &Arc<Self>, inode: &Arc<Inode>, handle_of: Option<u32>) -> Attributes {
+        if !inode.is_shared() || inode.state.lock().kernel_is_current() {
+            return self.for_show(inode);
+        }
+        // With no writer, an ordinary answer can neither be overtaken nor cut off a write.
+        if handle_of.is_none() || inode.state.lock().writing_handles > 0 {
+            _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
+            if inode.state.lock().kernel_is_current() {
+                return self.for_show(inode);
+            }
+        }
+        let may_be_written = {
+            let state = inode.state.lock();
+            state.mappable_handles > 0 || !state.cached_writes.is_idle()
+        };
+        let _locked = match handle_of {
+            _ if !may_be_written => None,
+            Some(thread) if system_calls::is_seeking(thread).await => Some(Gate::note_locked(inode)),
+            _ => {
+                // The kernel drops all pages when an answer changes its size, and would not wait for a write.
+                _ = tokio::time::timeout(
+                    GATE_TIMEOUT,
+                    tokio::spawn(self.clone().grow_between_writes(inode.clone())),
+                )
+                .await;
+                return self.for_show(inode);
+            }
+        };
+        let attributes = self.drop_outdated_pages(inode).await;
+        let attributes = Resizer::when_quiet(inode, |state| {
+            state.kernel_copy.forget();
+            state.exposure.note_unexpected_size();
+            within_ceiling(state, attributes)
+        })
+        .await;
+        _ = self.try_to_revalidate(inode).now_or_never();
+        attributes
+    }
+
+    /// Returns once the kernel has no page of an older version than we knew at the call. It does without the inode's
+    /// lock, whose holder may be waiting for another node.
+    pub async fn refresh_pages(self: &Arc<Self>, inode: &Arc<Inode>) {
+        if !inode.state.lock().kernel_is_current() {
+            _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
+        }
+        if !inode.state.lock().kernel_is_current() {
+            self.drop_outdated_pages(inode).await;
+            _ = self.try_to_revalidate(inode).now_or_never();
+        }
+    }
+
+    async fn grow_between_writes(self: Arc<Self>, inode: Arc<Inode>) {
+        let size = self.drop_outdated_pages(&inode).await.size;
+        let _pass = self.kernel_cache.gate().pass(&inode, WHOLE_FILE).await;
+        self.kernel_cache.prober().grow_to(inode.id, size).await;
+    }
+
+    /// The answer to a `getattr` of one of our own threads.
+    pub fn for_own_thread(&self, inode: &Inode, thread: u32) -> Attributes {
+        let mut state = inode.state.lock();
+        let attributes = state.visible_attributes();
+        match self.kernel_cache.prober().resize_of(thread) {
+            Some(Resize::Up(size)) if !state.ceiling.is_falling() => {
+                return within_ceiling(&state, Attributes { size, ..attributes });
+            }
+            Some(Resize::Down(descent)) if state.ceiling.is_under_way(descent) => {
+                state.kernel_copy.forget();
+                state.exposure.note_unexpected_size();
+                return Attributes { size: descent.size, ..attributes };
+            }
+            // The kernel then ignores the answer, in which a new size would have it drop the file's pages.
+            _ => MutexGuard::unlocked(&mut state, || self.kernel_cache.drop_attributes(inode)),
+        }
+        attributes
+    }
+
+    /// Attributes for an answer that is to change nothing in the kernel's copy of a file. Never waits.
+    pub fn for_show(&self, inode: &Inode) -> Attributes {
+        let (attributes, was_linked) = {
+            let state = inode.state.lock();
+            (state.visible_attributes(), state.was_linked)
+        };
+        // Of a scratch file, only the count of links can go wrong.
+        if (inode.is_shared() || was_linked) && attributes.kind != FileKind::Directory {
+            // This makes void every answer to a request that has been sent.
+            self.kernel_cache.drop_attributes(inode);
+        }
+        attributes
+    }
+
+    /// The answer to the `setattr` of a touch.
+    pub async fn for_touch(&self, id: InodeId, thread: u32) -> Result<Answer> {
+        let inode = self.inodes.get(id)?;
+        inode.state.lock().ceiling.note_promises_kept();
+        let _locked = Gate::note_locked(&inode);
+        self.committer.note_end_of_write(&inode);
+        KernelCache::lend_lock(&inode).await;
+        let attributes = self.catch_up(&inode).await;
+        let answer = |state: &mut State| {
+            let attributes = within_ceiling(state, attributes);
+            (state.kernel_copy, state.kernel_size) = (KernelCopy::offered(&attributes), attributes.size);
+            // Somebody who could not wait for the lock may have begun to drop pages for a later version.
+            if attributes.size != state.size() || inode.revalidating.try_lock().is_err() {
+                state.kernel_copy.forget();
+            }
+            (attributes, Some(SizePromise::make(&inode, state, attributes.size, thread)))
+        };
+        Ok(Resizer::when_quiet(&inode, answer).await)
+    }
+
+    /// The answer to a program's `setattr` or `link`, for which the kernel holds the inode's lock too.
+    pub async fn for_change(&self, changed: Attributes, is_truncation: bool, thread: u32) -> Result<Answer> {
+        let inode = self.inodes.get(changed.inode)?;
+        if !inode.is_shared() {
+            return Ok((changed, None));
+        }
+        let answer = |state: &mut State, attributes: Attributes| {
+            state.kernel_size = attributes.size;
+            // We never learn when the kernel has taken it in.
+            if !state.kernel_copy.has_permissions_of(&attributes) {
+                state.kernel_copy.forget();
+            } else if !state.kernel_copy.has_links_of(&attributes) {
+                state.kernel_copy.forget_links();
+            }
+            (attributes, Some(SizePromise::make(&inode, state, attributes.size, thread)))
+        };
+        if is_truncation {
+            // It holds write-backs up, so no page can be dropped. Nor need it be, since the size is the caller's.
+            let may_have_pinned_pages = self.kernel_cache.may_have_pinned_pages(&inode);
+            let (answer, keeps_pages) = {
+                let mut state = inode.state.lock();
+                let keeps_pages = may_have_pinned_pages && can_keep_pages(&state, changed.size);
+                if changed.size < state.ceiling.size() && !keeps_pages {
+                    state.ceiling.note_truncation(changed.size, Some(thread));
+                }
+                state.truncated_version =
+                    (changed.size == state.attributes.size).then_some(state.attributes.version);
+                (answer(&mut state, changed), keeps_pages)
+            };
+            if keeps_pages {
+                // The kernel drops all pages if the answer has another size than its own.
+                self.kernel_cache.raise_size(&inode, changed.size).await;
+            }
+            return Ok(answer);
+        }
+        let attributes = self.catch_up(&inode).await;
+        Ok(Resizer::when_quiet(&inode, |state| answer(state, within_ceiling(state, attributes))).await)
+    }
+
+    /// With the inode's lock held.
+    async fn catch_up(&self, inode: &Arc<Inode>) -> Attributes {
+        let (has_misplaced_appends, may_grow) = {
+            let state = inode.state.lock();
+            let is_being_read = state.open_handles > 0 && state.attributes.kind == FileKind::Regular;
+            (
+                state.has_outdated_pages() && state.pending.has_appends(),
+                is_being_read && !state.kernel_is_current(),
+            )
+        };
+        if has_misplaced_appends {
+            // Only then is the size known.
+            self.committer.commit_all(inode).await;
+        }
+        let size_before = inode.state.lock().kernel_size;
+        let attributes = self.drop_outdated_pages(inode).await;
+        if may_grow || attributes.size > size_before {
+            // If a `setattr` makes the file longer, the kernel takes the new part for a hole, and zeroes it in its old
+            // last page. That may have been read again by now.
+            self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
+        }
+        inode.state.lock().exposure.settle();
+        attributes
+    }
+
+    /// Gives attributes whose size is safe for the kernel to take: it has no page of an older version.
+    async fn drop_outdated_pages(&self, inode: &Arc<Inode>) -> Attributes {
+        let _turn = inode.revalidating.lock().await;
+        if self.kernel_cache.may_have_pinned_pages(inode) && inode.state.lock().may_await_own_commit() {
+            inode.outwait_own_commits().await;
+        }
+        let has_shrunk = {
+            let state = inode.state.lock();
+            state.size() < state.kernel_size
+        };
+        if has_shrunk {
+            self.resizer.shrink(inode).await;
+        }
+        let begin = |state: &mut State| {
+            let size = state.size();
+            state.let_kernel_grow(size);
+            state.ceiling.raise(size);
+            if !state.has_outdated_pages() && !state.ceiling.has_zeros_below(size, size) {
+                return Err(state.visible_attributes());
+            }
+            state.cached_version = Some(state.attributes.version);
+            state.kernel_copy.forget();
+            state.store_checks.last_outdated = u64::MAX;
+            Ok(size)
+        };
+        let size = match Resizer::when_quiet(inode, begin).await {
+            Ok(size) => size,
+            Err(current) => return current,
+        };
+        self.kernel_cache.drop_all_pages(inode).await;
+        let mut state = inode.state.lock();
+        state.store_checks.last_outdated = state.pending.newest_batch();
+        let newest = state.visible_attributes();
+        let size = if state.has_outdated_pages() { size } else { newest.size };
+        state.let_kernel_grow(size);
+        Attributes { size, ..newest }
+    }
+}

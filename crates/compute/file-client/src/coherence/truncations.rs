@@ -1,0 +1,260 @@
+//! Keeps other nodes' truncations from falling within an append or a `write` through the cache, where the file is being read too.
+//!
+//! A read that finds the file truncated keeps its page locked until the kernel has a smaller size. The kernel takes none
+//! during a `write` that extends the file, which may be waiting for that page. During any other it would drop the pages
+//! whose new bytes it has shown, but not yet sent us. And after an append it takes its own end of the file for the size.
+//!
+//! So a node where a file is open for reading and has such a writer *guards* its size, by a lease or by a shared lock of
+//! [`LockFamily::Size`]. A truncation is then refused, and takes a second lock. The guard sees that, keeps its writers
+//! out by the inode's lock, and makes way until the truncation is over and its kernel has the new size.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sk_protocol::storage::{Change, FileError, GUARDING, Lock, LockFamily, LockMode, TRUNCATING};
+use sk_storage_client::Session;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::Result;
+use crate::coherence::pace::Paces;
+use crate::coherence::resizer::Resizer;
+use crate::commit::Committer;
+use crate::inode::{HeldLock, Inode};
+use crate::kernel_cache::KernelCache;
+
+/// No call but a `write` through the cache holds another node's truncation up for longer than this.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Nor does a truncation that is stuck hold writers up for longer.
+const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A truncation then fails. An honest `write` waits for its memory no longer than the grace time.
+const GUARD_TIMEOUT: Duration = Duration::from_secs(120);
+/// A recall waits until these are stored, one commit each.
+const NOTED_GUARDS_MAX: usize = 32;
+/// Each file that a job guards makes a truncation of its others wait longer.
+const IDLE_TIME: Duration = Duration::from_secs(2);
+const LOOK_PERIOD: Duration = Duration::from_millis(1);
+
+pub struct Truncations {
+    session: Session,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
+    resizer: Arc<Resizer>,
+    paces: Paces,
+    places_for_notes: Arc<Semaphore>,
+}
+
+fn lock_on(purpose: u64, mode: LockMode) -> Lock {
+    Lock { family: LockFamily::Size, owner: 0, pid: 0, mode, first: purpose, last: purpose }
+}
+
+fn needs_guard(inode: &Inode) -> bool {
+    inode.is_shared() && inode.state.lock().needs_guard()
+}
+
+impl Truncations {
+    pub fn new(
+        session: Session,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        resizer: Arc<Resizer>,
+    ) -> Self {
+        let places_for_notes = Semaphore::new(NOTED_GUARDS_MAX).into();
+        Self { session, kernel_cache, committer, resizer, paces: Paces::default(), places_for_notes }
+    }
+
+    /// Call it when the file has a new handle or a new kind of writer, and then bring the kernel's size down.
+    pub async fn guard(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
+        if needs_guard(inode) {
+            let mut is_guarded = inode.is_guarded.lock().await;
+            if !*is_guarded && !self.note_under_lease(inode) {
+                self.store_guard(inode, &mut is_guarded).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it before a `write` through the cache begins.
+    pub async fn guard_cached_write(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
+        {
+            // The kernel's size stays 0 until the `write` is over, so it reads nothing.
+            let mut state = inode.state.lock();
+            if state.ceiling.size() > 0 && state.writing_handles > 0 {
+                state.cached_write_at = Some(Instant::now());
+            }
+        }
+        let outcome = self.guard(inode).await;
+        self.resizer.finish_shrinking(inode).await;
+        outcome
+    }
+
+    /// Says whether a lease keeps truncations out. Its end then finds the note.
+    fn note_under_lease(&self, inode: &Inode) -> bool {
+        if self.session.leased(inode.id).is_none() {
+            return false;
+        }
+        let is_new = {
+            let mut state = inode.state.lock();
+            let is_new = state.noted_guard.is_none();
+            if is_new && state.needs_guard() {
+                state.noted_guard = self.places_for_notes.clone().try_acquire_owned().ok();
+            }
+            if state.noted_guard.is_none() {
+                return false;
+            }
+            is_new
+        };
+        let (asked_at, leased) = (Instant::now(), self.session.leased(inode.id));
+        if let Some(attributes) = leased.filter(|_| is_new) {
+            inode.learn(attributes, asked_at);
+        }
+        leased.is_some()
+    }
+
+    async fn store_guard(self: &Arc<Self>, inode: &Arc<Inode>, is_guarded: &mut bool) -> Result<()> {
+        let outcome = self.set(inode, GUARDING, LockMode::Shared).await;
+        inode.state.lock().noted_guard = None;
+        outcome?;
+        *is_guarded = true;
+        tokio::spawn(self.clone().watch(inode.clone()));
+        Ok(())
+    }
+
+    /// Call it before the file's lease is given back.
+    pub async fn store_noted_guard(self: &Arc<Self>, inode: &Arc<Inode>) {
+        while inode.state.lock().noted_guard.is_some() {
+            // A truncation that holds this may be waiting for the lease, but has stored the note first.
+            match inode.is_guarded.try_lock() {
+                Ok(mut is_guarded) => self.store_any_note(inode, &mut is_guarded).await,
+                Err(_) => tokio::time::sleep(LOOK_PERIOD).await,
+            }
+        }
+    }
+
+    async fn store_any_note(self: &Arc<Self>, inode: &Arc<Inode>, is_guarded: &mut bool) {
+        if inode.state.lock().noted_guard.is_some() {
+            // The next `write` tries again.
+            _ = self.store_guard(inode, is_guarded).await;
+        }
+    }
+
+    async fn set(&self, inode: &Inode, purpose: u64, mode: LockMode) -> Result<()> {
+        let (change, asked_at) =
+            (Change::SetLock { inode: inode.id, lock: lock_on(purpose, mode) }, Instant::now());
+        inode.learn(self.session.change(change).await?.attributes, asked_at);
+        Ok(())
+    }
+
+    async fn is_held_elsewhere(&self, inode: &Inode, purpose: u64) -> Result<bool> {
+        Ok(self.session.test_lock(inode.id, lock_on(purpose, LockMode::Exclusive)).await?.is_some())
+    }
+
+    async fn await_free(&self, inode: &Inode, purpose: u64) -> Result<()> {
+        while self.is_held_elsewhere(inode, purpose).await? {
+            self.session.await_lock(inode.id, lock_on(purpose, LockMode::Exclusive), Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+
+    /// Until the guard is no longer needed.
+    async fn watch(self: Arc<Self>, inode: Arc<Inode>) {
+        let pace = self.paces.of(&inode);
+        loop {
+            pace.await_turn_if(|| needs_guard(&inode)).await;
+            self.forget_idle_writer(&inode).await;
+            if let Ok(mut is_guarded) = inode.is_guarded.try_lock()
+                && !needs_guard(&inode)
+            {
+                *is_guarded = false;
+                // It fails only if the file or the session is gone, and the lock with it.
+                _ = self.set(&inode, GUARDING, LockMode::Unlocked).await;
+                return;
+            }
+            match self.make_way(&inode).await {
+                Ok(()) => {}
+                Err(FileError::SessionEnded) => return,
+                Err(error) => tracing::debug!(%error, "cannot guard a file's size, and will try again"),
+            }
+        }
+    }
+
+    /// Its next `write` takes the guard again.
+    async fn forget_idle_writer(&self, inode: &Arc<Inode>) {
+        let is_idle = inode.state.lock().cached_write_at.is_some_and(|at| at.elapsed() > IDLE_TIME);
+        if is_idle && let Some(_no_writes) = self.keep_writes_out(inode).await {
+            inode.state.lock().cached_write_at = None;
+        }
+    }
+
+    async fn make_way(&self, inode: &Arc<Inode>) -> Result<()> {
+        if self.session.is_delegated(inode.id) || !self.is_held_elsewhere(inode, TRUNCATING).await? {
+            return Ok(());
+        }
+        let no_writes = self.keep_writes_out(inode).await;
+        _ = timeout(WRITE_TIMEOUT, self.committer.commit_all(inode)).await;
+        let _turn = inode.is_guarded.lock().await;
+        self.set(inode, GUARDING, LockMode::Unlocked).await?;
+        _ = timeout(TRUNCATION_TIMEOUT, self.await_free(inode, TRUNCATING)).await;
+        self.set(inode, GUARDING, LockMode::Shared).await?;
+        if no_writes.is_some() {
+            self.resizer.finish_shrinking(inode).await;
+        }
+        Ok(())
+    }
+
+    /// Gives up on any other holder of the inode's lock, which may be waiting for the truncating node.
+    async fn keep_writes_out(&self, inode: &Arc<Inode>) -> Option<HeldLock> {
+        let mut holding = std::pin::pin!(self.kernel_cache.hold_lock(inode));
+        loop {
+            match timeout(WRITE_TIMEOUT, &mut holding).await {
+                Ok(held) => return held,
+                Err(_) if inode.state.lock().cached_writes.may_be_under_way() => {}
+                Err(_) => return None,
+            }
+        }
+    }
+
+    /// For a truncation that was refused with `Locked`. No `write` to the file may be under way on this node.
+    pub async fn when_way_is_made<T, Attempt: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        truncate: impl Fn() -> Attempt,
+    ) -> Result<T> {
+        // A guard may have to commit an append first.
+        self.committer.note_end_of_write(inode);
+        let mut is_guarded = inode.is_guarded.lock().await;
+        self.store_any_note(inode, &mut is_guarded).await;
+        if *is_guarded {
+            self.set(inode, GUARDING, LockMode::Unlocked).await?;
+        }
+        let outcome = self.take_turn(inode, truncate).await;
+        // These fail only if the file or the session is gone.
+        if *is_guarded {
+            _ = self.set(inode, GUARDING, LockMode::Shared).await;
+        }
+        _ = self.set(inode, TRUNCATING, LockMode::Unlocked).await;
+        outcome
+    }
+
+    async fn take_turn<T, Attempt: Future<Output = Result<T>>>(
+        &self,
+        inode: &Inode,
+        truncate: impl Fn() -> Attempt,
+    ) -> Result<T> {
+        while let Err(error) = self.set(inode, TRUNCATING, LockMode::Exclusive).await {
+            match error {
+                FileError::Locked => self.await_free(inode, TRUNCATING).await?,
+                error => return Err(error),
+            }
+        }
+        loop {
+            timeout(GUARD_TIMEOUT, self.await_free(inode, GUARDING))
+                .await
+                .map_err(|_| FileError::Mapped)??;
+            match truncate().await {
+                Err(FileError::Locked) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Closing descriptors and releasing handles, and waiting for the locks that this frees.
+
+use std::sync::Arc;
+
+use fuser::OpenAccMode;
+
+use super::OpenFiles;
+use crate::Result;
+use crate::inode::Inode;
+use crate::inode::handles::OpenFile;
+
+impl OpenFiles {
+    /// One descriptor's `close`.
+    pub async fn close(&self, file: &OpenFile, lock_owner: u64) -> Result<()> {
+        file.inode.state.lock().may_be_mapped_after_close |= file.is_mappable();
+        let saved = if file.access == OpenAccMode::O_RDONLY {
+            Ok(())
+        } else {
+            self.commit_stores_of(file.job().as_ref()).await;
+            self.committer.sync(file).await
+        };
+        self.locks.unlock_where(file, |held| held.is_record_lock_of(lock_owner)).await?;
+        saved?;
+        if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.mappings.announce(&file.inode).await }
+    }
+
+    /// Returns once the locks that other handles had on this file are free, if those were closed before the call. Until
+    /// then the kernel may also have given a newer handle the same owner for its open file description locks.
+    pub async fn await_closed_locks(&self, file: &OpenFile) {
+        self.await_closed_locks_of(&file.inode, Some(file.id)).await;
+    }
+
+    pub async fn await_closed_locks_of(&self, inode: &Inode, open_handle: Option<u64>) {
+        let owners = inode.state.lock().lock_owners.clone();
+        let others = owners.iter().filter(|held| held.may_be_closed && Some(held.handle) != open_handle);
+        self.await_queued_releases(others.filter_map(|held| self.handles.find(held.handle)).collect()).await;
+        inode.await_releases().await;
+    }
+
+    pub(super) async fn await_queued_releases(&self, files: Vec<Arc<OpenFile>>) {
+        if files.is_empty() {
+            return;
+        }
+        // The kernel queues a release only when the handle's read-ahead has been answered, which may be queued itself.
+        self.release_barrier.wait().await;
+        for file in files {
+            let begun = file.reads.borrow().begun;
+            _ = file.reads.subscribe().wait_for(|reads| reads.answered >= begun).await;
+        }
+        self.release_barrier.wait().await;
+    }
+
+    /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
+    pub fn release(self: &Arc<Self>, id: u64) {
+        let Some(file) = self.handles.find(id) else { return };
+        let mut state = file.inode.state.lock();
+        state.runners.retain(|&(handle, _)| handle != id);
+        // What a mapping wrote arrives after `close`.
+        let must_publish =
+            file.is_mappable() && (!state.pending.is_empty() || state.announced < state.attributes.version);
+        state.unannounced_releases += usize::from(must_publish);
+        let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
+        drop(state);
+        if !must_publish && !must_unlock {
+            self.handles.remove(id);
+            return self.end_handle(&file);
+        }
+        // In this order, so that a request for a lock always finds one or the other to wait for.
+        file.inode.releases.send_modify(|count| *count += 1);
+        self.handles.remove(id);
+        self.inodes.mark_unsettled(&file.inode);
+        let files = self.clone();
+        self.runtime.spawn(async move {
+            files.committer.commit_all(&file.inode).await;
+            if let Err(error) = files.locks.unlock_where(&file, |held| held.handle == id).await {
+                tracing::debug!(%error, "the locks went with the file or the session");
+            }
+            files.end_handle(&file);
+            file.inode.releases.send_modify(|count| *count -= 1);
+            if must_publish {
+                // Locks and other jobs' ends do not wait for this. It fails only if the file or the session is gone.
+                _ = files.mappings.announce(&file.inode).await;
+                file.inode.state.lock().unannounced_releases -= 1;
+            }
+        });
+    }
+}

@@ -1,0 +1,254 @@
+//! Databases that take a mapped file for memory which all their users share, as SQLite's WAL mode and LMDB do.
+//!
+//! They lock only that *index*, and read and write their other files by what it says. So one node at a time may map it
+//! ([`MappingClaim::Alone`]), and its locks stand for every file that the same job has open.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use fuser::OpenAccMode;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::storage::{FileError, FileKind, InodeId, Lock, LockFamily, LockMode};
+use sk_storage_client::Session;
+
+use crate::Result;
+use crate::coherence::mappings::{HANDOVER_TIME, Mappings};
+use crate::coherence::revalidator::Revalidator;
+use crate::commit::Committer;
+use crate::files::OpenFiles;
+use crate::inode::handles::OpenFile;
+use crate::inode::{IndexSign, Inode, MappingClaim};
+use crate::kernel_cache::KernelCache;
+
+const QUESTIONS_AT_ONCE: usize = 32;
+
+pub struct Databases {
+    session: Session,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
+    revalidator: Arc<Revalidator>,
+    mappings: Arc<Mappings>,
+    files: Arc<OpenFiles>,
+    /// The files that have had an [`IndexSign::Joiner`] lately.
+    joined: Mutex<HashMap<InodeId, Weak<Inode>>>,
+}
+
+/// An index is locked at its start. SQLite's other modes lock the database itself, a gigabyte in.
+fn may_be_on_an_index(lock: &Lock) -> bool {
+    lock.family == LockFamily::Record && lock.last < PAGE_BYTES as u64
+}
+
+/// Users of an index say so that they are alive, before they map it.
+fn may_be_a_users(lock: &Lock) -> bool {
+    may_be_on_an_index(lock) && lock.mode == LockMode::Shared && lock.first == lock.last
+}
+
+/// Nobody tells us of a mapping by a descriptor that cannot write.
+fn may_be_a_readers(file: &OpenFile, lock: &Lock) -> bool {
+    file.access == OpenAccMode::O_RDONLY && may_be_a_users(lock) && !file.inode.state.lock().is_own_index
+}
+
+fn note_own(index: &Inode) {
+    let mut state = index.state.lock();
+    state.is_own_index = state.mappable_handles > 0;
+}
+
+impl Databases {
+    pub fn new(
+        session: Session,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        revalidator: Arc<Revalidator>,
+        mappings: Arc<Mappings>,
+        files: Arc<OpenFiles>,
+    ) -> Self {
+        Self { session, kernel_cache, committer, revalidator, mappings, files, joined: Mutex::default() }
+    }
+
+    /// A job is about to map the file by a handle that can write.
+    pub async fn before_mapping(&self, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
+        let is_index = {
+            let mut state = inode.state.lock();
+            state.was_mapped_since_sign = true;
+            state.lock_owners.iter().any(|held| held.has_shared_one_byte)
+        };
+        if is_index && is_writable {
+            self.claim_index(inode, HANDOVER_TIME).await
+        } else {
+            self.mappings.claim(inode, MappingClaim::WithOthers, HANDOVER_TIME).await
+        }
+    }
+
+    async fn claim_index(&self, index: &Arc<Inode>, patience: Duration) -> Result<()> {
+        self.mappings.claim(index, MappingClaim::Alone, patience).await?;
+        if !index.state.lock().is_own_index {
+            // They may have been opened while another node had the index.
+            self.revalidate_companions(index).await?;
+            note_own(index);
+        }
+        Ok(())
+    }
+
+    /// Some indexes are known only by a lock that follows their mapping. Gives the sign that this lock is, if it is granted.
+    ///
+    /// `unsupervised` is the thread that asks, on a login machine.
+    pub async fn claim_if_mapped(
+        &self,
+        file: &OpenFile,
+        lock: &Lock,
+        unsupervised: Option<u32>,
+    ) -> Result<Option<IndexSign>> {
+        let (is_own, is_founder, has_users) = {
+            let state = &mut *file.inode.state.lock();
+            let (mut is_founder, mut has_users) = (false, false);
+            for held in &mut state.lock_owners {
+                if held.owns(lock) && lock.mode == LockMode::Unlocked && lock.first == 0 {
+                    held.index_sign.take_if(|sign| *sign != IndexSign::User);
+                }
+                is_founder |= held.owns(lock) && held.index_sign == Some(IndexSign::Founder);
+                has_users |= matches!(held.index_sign, Some(IndexSign::Joiner | IndexSign::User));
+            }
+            (state.is_own_index, is_founder, has_users)
+        };
+        if !file.is_mappable() || is_own || lock.mode == LockMode::Unlocked || !may_be_on_an_index(lock) {
+            return Ok(None);
+        }
+        let sign = match lock.mode {
+            LockMode::Exclusive if lock.last == 0 => Some(IndexSign::Founder),
+            _ if unsupervised.is_none() || !may_be_a_users(lock) => None,
+            _ if lock.last == 0 => Some(IndexSign::Joiner),
+            _ => Some(IndexSign::User),
+        };
+        let confirms = if is_founder { lock.mode == LockMode::Shared && lock.last == 0 } else { has_users };
+        if !confirms && sign.is_none() {
+            return Ok(None);
+        }
+        let is_mapped = match unsupervised {
+            Some(thread) => {
+                self.kernel_cache.prober().mapped_for_writing(thread).await.contains(&file.inode.id)
+            }
+            None => confirms && file.inode.state.lock().was_mapped_since_sign,
+        };
+        if is_mapped && confirms {
+            // SQLite asks again, a hundred times.
+            self.claim_index(&file.inode, if is_founder { HANDOVER_TIME } else { Duration::ZERO }).await?;
+        }
+        Ok(sign.filter(|_| !is_mapped))
+    }
+
+    /// The thread is about to open a file for writing, or to sync one. LMDB opens its data right after mapping its index.
+    ///
+    /// A `write` would be too late, and looking at the mappings could wait for the page that it has locked.
+    pub async fn claim_joined(&self, thread: u32) -> Result<()> {
+        let joined = self.joined();
+        if !joined.is_empty() {
+            let mapped = self.kernel_cache.prober().mapped_for_writing(thread).await;
+            for index in joined.iter().filter(|index| mapped.contains(&index.id)) {
+                // No other node has had it since the lock, which revalidated. Doing so again could wait for this call.
+                self.mappings.register(index, MappingClaim::Alone, HANDOVER_TIME).await?;
+                note_own(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// The files that somebody has joined as if they were an index, and that we have not claimed.
+    fn joined(&self) -> Vec<Arc<Inode>> {
+        let is_unclaimed = |inode: &Arc<Inode>| {
+            let state = inode.state.lock();
+            !state.is_own_index
+                && state.lock_owners.iter().any(|held| held.index_sign == Some(IndexSign::Joiner))
+        };
+        let mut joined = self.joined.lock();
+        joined.retain(|_, inode| inode.upgrade().as_ref().is_some_and(is_unclaimed));
+        joined.values().filter_map(Weak::upgrade).collect()
+    }
+
+    fn note_sign(&self, inode: &Arc<Inode>, lock: &Lock, sign: IndexSign) {
+        let mut state = inode.state.lock();
+        for held in state.lock_owners.iter_mut().filter(|held| held.owns(lock)) {
+            held.index_sign = Some(sign);
+        }
+        // We hear of no `munmap`, so only a later mapping counts.
+        state.was_mapped_since_sign = false;
+        drop(state);
+        if sign == IndexSign::Joiner {
+            self.joined.lock().insert(inode.id, Arc::downgrade(inode));
+        }
+    }
+
+    /// For any change to a lock.
+    pub async fn before_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        self.refuse_reader(file, lock).await?;
+        let publishes = lock.mode != LockMode::Exclusive && {
+            let state = file.inode.state.lock();
+            state.is_own_index && state.lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
+        };
+        if publishes {
+            // If this node dies, the next must find all that the index tells of.
+            join_all(self.companions(&file.inode).iter().map(|inode| self.committer.commit_all(inode))).await;
+        }
+        Ok(())
+    }
+
+    /// For a lock that was tested and found taken. SQLite gives up if this fails, but would try a refused lock for minutes.
+    pub async fn after_conflict(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        self.refuse_reader(file, &Lock { mode: LockMode::Shared, ..*lock }).await
+    }
+
+    async fn refuse_reader(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
+        let is_refused =
+            may_be_a_readers(file, lock) && self.mappings.is_claimed_elsewhere(&file.inode).await?;
+        if is_refused { Err(FileError::Mapped) } else { Ok(()) }
+    }
+
+    pub async fn after_lock(&self, file: &OpenFile, lock: &Lock, sign: Option<IndexSign>) -> Result<()> {
+        if let Some(sign) = sign {
+            self.note_sign(&file.inode, lock, sign);
+        }
+        // LMDB's readers open the data first, and look at it before they share byte 0.
+        let is_on_byte_0 = may_be_on_an_index(lock) && lock.last == 0 && lock.mode != LockMode::Unlocked;
+        let may_join =
+            is_on_byte_0 && file.is_mappable() && !file.has_locked_byte_0.swap(true, Ordering::Relaxed);
+        if may_join || may_be_a_readers(file, lock) {
+            self.revalidate_companions(&file.inode).await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn revalidate_companions(&self, index: &Inode) -> Result<()> {
+        let revalidate = async |inode: Arc<Inode>| {
+            let asked_at = Instant::now();
+            match self.session.attributes(inode.id).await {
+                Err(FileError::InodeGone) => return Ok(()),
+                attributes => inode.learn(attributes?, asked_at),
+            };
+            self.revalidator.revalidate(&inode).await;
+            Ok(())
+        };
+        let work: Vec<_> = self.companions(index).into_iter().map(revalidate).collect();
+        stream::iter(work).buffer_unordered(QUESTIONS_AT_ONCE).try_collect().await
+    }
+
+    /// The other files that are open for reading, in the jobs that have the index open. A login machine counts as one job.
+    fn companions(&self, index: &Inode) -> Vec<Arc<Inode>> {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.files.all().into_iter().partition(|file| file.inode.id == index.id);
+        let user_of = |file: &OpenFile| file.job().map(|job| job.owner.0);
+        let users: Vec<_> = own.iter().map(|file| user_of(file)).collect();
+        let mut inodes: Vec<_> = (others.iter())
+            .filter(|file| file.access != OpenAccMode::O_WRONLY && users.contains(&user_of(file)))
+            .map(|file| file.inode.clone())
+            .filter(|inode| inode.is_shared() && inode.state.lock().attributes.kind == FileKind::Regular)
+            .collect();
+        inodes.sort_unstable_by_key(|inode| inode.id);
+        inodes.dedup_by_key(|inode| inode.id);
+        inodes
+    }
+}

@@ -1,0 +1,248 @@
+//! Locks across nodes. Taking one revalidates the file, and giving one up first publishes the job's writes to any file.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use sk_protocol::storage::{Change, FileError, FileKind, Lock, LockFamily, LockMode};
+use sk_storage_client::Session;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::Result;
+use crate::coherence::revalidator::Revalidator;
+use crate::commit::Committer;
+use crate::inode::handles::OpenFile;
+use crate::inode::{Inode, Inodes, LockOwner, NotedLocks, is_full_unlock};
+use crate::kernel_cache::KernelCache;
+
+/// A recall waits until the noted locks are stored, one commit each, and a node that misses its deadline loses all its jobs.
+const FILES_WITH_NOTED_LOCKS_MAX: usize = 32;
+/// Each waiter keeps a request open and then tries again, every second, on the link that all the node's jobs share.
+/// More waiters than this take turns.
+const WAITS_FOR_A_USER_MAX: usize = 512;
+
+pub enum LockOutcome {
+    Done,
+    Interrupted,
+}
+
+pub struct Locks {
+    session: Session,
+    inodes: Arc<Inodes>,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
+    revalidator: Arc<Revalidator>,
+    places_for_notes: Arc<Semaphore>,
+    /// By the job's user. All of a login machine's users count as one.
+    turns_to_wait: Mutex<HashMap<Option<u32>, Arc<Semaphore>>>,
+}
+
+impl Locks {
+    pub fn new(
+        session: Session,
+        inodes: Arc<Inodes>,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        revalidator: Arc<Revalidator>,
+    ) -> Self {
+        Self {
+            session,
+            inodes,
+            kernel_cache,
+            committer,
+            revalidator,
+            places_for_notes: Semaphore::new(FILES_WITH_NOTED_LOCKS_MAX).into(),
+            turns_to_wait: Mutex::default(),
+        }
+    }
+
+    /// With `interrupt`, waits for the lock until that is notified.
+    pub async fn set(&self, file: &OpenFile, lock: Lock, interrupt: Option<&Notify>) -> Result<LockOutcome> {
+        let inode = &file.inode;
+        if lock.mode == LockMode::Unlocked {
+            self.unlock(file, lock).await?;
+            return Ok(LockOutcome::Done);
+        }
+        // A conversion lets others in, as an unlock does.
+        if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
+            self.publish_for(file, &lock).await;
+        }
+        if !self.lock_under_lease(file, lock).await?
+            && let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await?
+        {
+            return Ok(LockOutcome::Interrupted);
+        }
+        self.revalidator.revalidate(inode).await;
+        Ok(LockOutcome::Done)
+    }
+
+    async fn lock_under_lease(&self, file: &OpenFile, lock: Lock) -> Result<bool> {
+        if (lock.family, lock.mode) != (LockFamily::Record, LockMode::Shared) {
+            return Ok(false);
+        }
+        self.session.check_not_fenced().await?;
+        let (mut noted, asked_at) = (file.inode.noted_locks.lock().await, Instant::now());
+        let Some(attributes) = self.session.leased(file.inode.id) else {
+            self.session.note_demand(file.inode.id);
+            return Ok(false);
+        };
+        file.inode.learn(attributes, asked_at);
+        if noted.is_crowded() {
+            self.store_noted_locks(&file.inode, &mut noted).await?;
+        }
+        noted.is_overdrawn =
+            noted.is_overdrawn && file.inode.state.lock().lock_owners.iter().any(|held| held.is_stored);
+        if noted.is_overdrawn || !noted.note_lock(lock, &self.places_for_notes) {
+            return Ok(false);
+        }
+        Self::note_owner(file, &lock, false);
+        Ok(true)
+    }
+
+    async fn lock_at_storage(
+        &self,
+        file: &OpenFile,
+        lock: Lock,
+        interrupt: Option<&Notify>,
+    ) -> Result<LockOutcome> {
+        let (inode, began, mut has_inquired) = (&file.inode, Instant::now(), false);
+        loop {
+            if lock.family == LockFamily::Record {
+                // Stored later, they would undo this lock.
+                self.store_noted_locks(inode, &mut *inode.noted_locks.lock().await).await?;
+            }
+            let asked_at = Instant::now();
+            match (self.session.change(Change::SetLock { inode: inode.id, lock }).await, interrupt) {
+                (Ok(changed), _) => {
+                    inode.learn(changed.attributes, asked_at);
+                    Self::note_owner(file, &lock, true);
+                    return Ok(LockOutcome::Done);
+                }
+                (Err(FileError::Locked), Some(interrupt)) => {
+                    if lock.family == LockFamily::Flock {
+                        // As flock(2) says. Or else two readers that both want to write would wait for ever.
+                        self.unlock(file, Lock { mode: LockMode::Unlocked, ..lock }).await?;
+                    }
+                    tokio::select! {
+                        biased;
+                        () = interrupt.notified() => return Ok(LockOutcome::Interrupted),
+                        outcome = self.await_lock(file, lock, began) => outcome?,
+                    }
+                }
+                // Whoever has it after that has held it during this call.
+                (Err(FileError::Locked), None) if !std::mem::replace(&mut has_inquired, true) => {
+                    if self.session.confirm_conflict(inode.id, lock).await?.is_some() {
+                        return Err(FileError::Locked);
+                    }
+                }
+                (Err(error), _) => return Err(error),
+            }
+        }
+    }
+
+    async fn await_lock(&self, file: &OpenFile, lock: Lock, began: Instant) -> Result<()> {
+        let (user, new) = (file.job().map(|job| job.uid), || Semaphore::new(WAITS_FOR_A_USER_MAX).into());
+        let turns = self.turns_to_wait.lock().entry(user).or_insert_with(new).clone();
+        let _turn = turns.acquire().await;
+        self.session.await_lock(file.inode.id, lock, began.elapsed()).await
+    }
+
+    fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
+        let mut state = file.inode.state.lock();
+        // We hear of no `close` of a directory.
+        let (may_be_closed, owners) = (state.attributes.kind == FileKind::Directory, &mut state.lock_owners);
+        let Lock { family, owner, .. } = *lock;
+        let mut new = LockOwner {
+            family,
+            owner,
+            handle: file.id,
+            was_exclusive: lock.mode == LockMode::Exclusive,
+            has_shared_one_byte: lock.mode == LockMode::Shared && lock.first == lock.last,
+            index_sign: None,
+            is_stored,
+            may_be_closed,
+        };
+        for old in owners.extract_if(.., |held| held.owns(lock)) {
+            new.was_exclusive |= old.was_exclusive;
+            new.has_shared_one_byte |= old.has_shared_one_byte;
+            new.index_sign = old.index_sign;
+            new.is_stored |= old.is_stored;
+        }
+        owners.push(new);
+    }
+
+    pub async fn unlock_where(&self, file: &OpenFile, chosen: impl Fn(&LockOwner) -> bool) -> Result<()> {
+        let owners: Vec<_> = file.inode.state.lock().lock_owners.iter().copied().filter(chosen).collect();
+        for LockOwner { family, owner, .. } in owners {
+            let everything =
+                Lock { family, owner, pid: 0, mode: LockMode::Unlocked, first: 0, last: u64::MAX };
+            self.unlock(file, everything).await?;
+        }
+        Ok(())
+    }
+
+    async fn unlock(&self, file: &OpenFile, lock: Lock) -> Result<()> {
+        let inode = &file.inode;
+        if !inode.state.lock().lock_owners.iter().any(|held| held.owns(&lock)) {
+            return Ok(());
+        }
+        self.publish_for(file, &lock).await;
+        let mut noted = inode.noted_locks.lock().await;
+        if noted.is_crowded() {
+            self.store_noted_locks(inode, &mut noted).await?;
+        }
+        noted.note_unlock(lock);
+        let is_stored = {
+            let owners = &mut inode.state.lock().lock_owners;
+            let is_stored = owners.iter().any(|held| held.owns(&lock) && held.is_stored);
+            owners.retain(|held| !(held.owns(&lock) && is_full_unlock(&lock)));
+            is_stored
+        };
+        if is_stored {
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await.map(drop)
+        } else {
+            // That change would have waited for all before it.
+            drop(noted);
+            self.session.flush().await
+        }
+    }
+
+    async fn publish_for(&self, file: &OpenFile, lock: &Lock) {
+        let inode = &file.inode;
+        let may_have_dirty_mappings = {
+            let state = inode.state.lock();
+            // A database's readers, which lock single bytes, would otherwise lose its pages with every query.
+            let is_mapped = state.store_checks.first.is_some();
+            let may_store = |held: &LockOwner| held.was_exclusive || (is_mapped && !held.has_shared_one_byte);
+            state.mappable_handles > 0
+                && state.lock_owners.iter().any(|held| held.owns(lock) && may_store(held))
+        };
+        if may_have_dirty_mappings {
+            self.kernel_cache.collect_stores(inode).await;
+        }
+        // A lock file stands for others, which may stay open.
+        let is_held = inode.state.lock().lock_owners.iter().any(|held| held.owns(lock));
+        let others = if is_held { self.inodes.written_by(file.job().as_ref()) } else { Vec::new() };
+        join_all(others.iter().chain([inode]).map(|inode| self.committer.commit_all(inode))).await;
+    }
+
+    pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {
+        let locks = noted.take();
+        for held in &mut inode.state.lock().lock_owners {
+            held.is_stored |= locks.iter().any(|lock| held.owns(lock));
+        }
+        for lock in locks {
+            match self.session.change(Change::SetLock { inode: inode.id, lock }).await {
+                // The file has too many locks, which may all be another user's. A program relies on this one.
+                Err(FileError::NoSpace) => {
+                    noted.is_overdrawn = true;
+                    self.session.store_granted_lock(inode.id, lock).await?
+                }
+                outcome => _ = outcome?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! Opening and creating files.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use fuser::{OpenAccMode, OpenFlags};
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, FileError, FileKind, Identity, InodeId, Layout, Name, NewInode,
+};
+
+use super::OpenFiles;
+use crate::Result;
+use crate::callers::identity::is_for_running;
+use crate::coherence::revalidator::Answer;
+use crate::inode::handles::{ORPHAN_LIFETIME_MIN, OpenFile};
+use crate::inode::range_reader::RangeReader;
+use crate::inode::{Inode, Layouts};
+
+const ELF_MAGIC: &[u8] = b"\x7fELF";
+
+type Opened = (Answer, Arc<OpenFile>);
+
+impl OpenFiles {
+    /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere.
+    pub async fn open(
+        &self,
+        id: InodeId,
+        flags: OpenFlags,
+        check: impl FnOnce(&Attributes) -> Result<()>,
+    ) -> Result<Arc<OpenFile>> {
+        let inode = self.inodes.get(id)?;
+        let hold = self.session.hold(id);
+        let was_held = inode.state.lock().lookups_hold.strong_count() > 0;
+        let asked_at = Instant::now();
+        let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
+        check(&layout.attributes)?;
+        {
+            let mut state = inode.state.lock();
+            let held_in_time =
+                was_held || state.open_handles > 0 || asked_at < state.linked_at + ORPHAN_LIFETIME_MIN;
+            if layout.attributes.links == 0 && !held_in_time {
+                // Our hold may have come too late. This has the kernel look the name up again.
+                return Err(FileError::InodeGone);
+            }
+            state.learn_layout(0, layout, asked_at);
+        }
+        if flags.acc_mode() == OpenAccMode::O_RDONLY {
+            self.check_no_runner_is_outdated(&inode).await?;
+        }
+        let file = self.add_handle(inode, flags.acc_mode(), hold);
+        self.guard_size(&file, flags).await?;
+        if is_for_running(flags) && file.inode.is_shared() {
+            // A linker's last stores may still be on their way.
+            self.committer.commit_all(&file.inode).await;
+            if !self.is_interpreted(&file.inode).await {
+                let state = &mut *file.inode.state.lock();
+                state.runners.push((file.id, state.attributes.version));
+            }
+        }
+        self.revalidator.revalidate(&file.inode).await;
+        Ok(file)
+    }
+
+    /// Whether the file is known not to begin as ELF. The kernel runs none of such a file's pages: it only finds the
+    /// interpreter, which opens the file like any reader.
+    async fn is_interpreted(&self, inode: &Inode) -> bool {
+        let (version, known) = {
+            let state = inode.state.lock();
+            (state.attributes.version, state.is_elf)
+        };
+        if let Some((_, is_elf)) = known.filter(|&(of_version, _)| of_version == version) {
+            return !is_elf;
+        }
+        let Ok(start) = RangeReader::committed(&self.session, inode).read(0..ELF_MAGIC.len() as u64).await
+        else {
+            return false;
+        };
+        let is_elf = start.concat() == ELF_MAGIC;
+        inode.state.lock().is_elf = Some((version, is_elf));
+        !is_elf
+    }
+
+    async fn check_no_runner_is_outdated(&self, inode: &Inode) -> Result<()> {
+        let outdated = || inode.state.lock().outdated_runners().collect::<Vec<_>>();
+        let runners = outdated();
+        self.await_queued_releases(runners.iter().filter_map(|&id| self.handles.find(id)).collect()).await;
+        if runners.is_empty() || outdated().is_empty() { Ok(()) } else { Err(FileError::Running) }
+    }
+
+    /// The handle is released if it fails.
+    async fn guard_size(&self, file: &OpenFile, flags: OpenFlags) -> Result<()> {
+        if flags.0 & libc::O_APPEND != 0 {
+            file.note_appending();
+        }
+        self.truncations.guard(&file.inode).await.inspect_err(|_| {
+            self.handles.remove(file.id);
+            self.end_handle(file);
+        })
+    }
+
+    /// Leaves the kernel's pages as they are.
+    pub fn open_for_probe(&self, id: InodeId) -> Result<Arc<OpenFile>> {
+        Ok(self.add_handle(self.inodes.get(id)?, OpenAccMode::O_RDONLY, self.session.hold(id)))
+    }
+
+    pub fn open_for_locks(&self, directory: Arc<Inode>) -> Arc<OpenFile> {
+        let hold = self.session.hold(directory.id);
+        self.add_handle(directory, OpenAccMode::O_RDONLY, hold)
+    }
+
+    /// `open` with `O_CREAT`, for a name that the kernel has just found to be free.
+    pub async fn create(
+        &self,
+        parent: InodeId,
+        name: Name,
+        new: NewInode,
+        flags: OpenFlags,
+        user: Option<&Identity>,
+        thread: u32,
+    ) -> Result<Opened> {
+        let sharing = self.inodes.get(parent)?.sharing;
+        loop {
+            let asked_at = Instant::now();
+            match self.session.create(parent, name.clone(), new.clone(), user).await {
+                Ok((changed, hold)) => {
+                    let attributes = self.namespace.learn_change(changed, asked_at);
+                    let inode = self.inodes.remember(attributes, sharing, asked_at);
+                    inode.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
+                    let file = self.add_handle(inode, flags.acc_mode(), hold);
+                    let guarded = self.guard_size(&file, flags).await;
+                    guarded.inspect_err(|_| self.kernel_cache.forget(attributes.inode, 1))?;
+                    return Ok(((attributes, None), file));
+                }
+                Err(FileError::Exists) if flags.0 & libc::O_EXCL == 0 => {}
+                Err(error) => return Err(error),
+            }
+            // Another node was quicker. Leaving it to the kernel would do, but that tries only once more.
+            match self.namespace.lookup(parent, &name).await {
+                Ok(found) => {
+                    let opened = self.open_existing(parent, found, &new, flags, user, thread).await;
+                    return opened.inspect_err(|_| self.kernel_cache.forget(found.inode, 1));
+                }
+                Err(FileError::NotFound) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The kernel takes the file for a new one, so it neither checks permissions nor truncates.
+    async fn open_existing(
+        &self,
+        parent: InodeId,
+        found: Attributes,
+        caller: &NewInode,
+        flags: OpenFlags,
+        user: Option<&Identity>,
+        thread: u32,
+    ) -> Result<Opened> {
+        // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
+        let is_being_written = self.inodes.get(found.inode)?.state.lock().writing_handles > 0;
+        let folder = self.inodes.get(parent)?.state.lock().attributes;
+        if found.kind != FileKind::Regular
+            || is_being_written
+            || !surely_permitted(&folder, &found, caller, flags)
+        {
+            // This has the kernel start again, with all its checks.
+            return Err(FileError::InodeGone);
+        }
+        if flags.0 & libc::O_TRUNC != 0 {
+            self.namespace
+                .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
+                .await?;
+        }
+        let file = self.open(found.inode, flags, |_| Ok(())).await?;
+        Ok((self.revalidator.for_change(found, false, thread).await?, file))
+    }
+}
+
+/// We do not know the caller's other groups, so outside its own, the group and all others must both be allowed.
+fn surely_permitted(folder: &Attributes, file: &Attributes, caller: &NewInode, flags: OpenFlags) -> bool {
+    let wanted = match flags.acc_mode() {
+        OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
+        OpenAccMode::O_WRONLY => 0o2,
+        _ => 0o6,
+    };
+    let wanted = match caller {
+        _ if caller.uid == file.uid => wanted << 6,
+        _ if caller.gid == file.gid => wanted << 3,
+        _ => wanted << 3 | wanted,
+    };
+    let is_set_id = file.mode & 0o6000 != 0;
+    // The kernel refuses this if `fs.protected_regular` is set: see proc_sys_fs(5).
+    let may_be_planted = folder.mode & 0o1000 != 0 && ![caller.uid, folder.uid].contains(&file.uid);
+    file.mode & wanted == wanted && !is_set_id && !may_be_planted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inode::directory;
+
+    #[test]
+    fn the_kernel_judges_a_strangers_file_that_has_just_appeared_in_a_sticky_folder() {
+        let opens = |folder_mode, uid| {
+            let file = Attributes { kind: FileKind::Regular, uid, ..directory(InodeId(9), 0o666) };
+            let (folder, caller) =
+                (directory(InodeId(8), folder_mode), NewInode::new(file.kind, 0o600, 1, 1));
+            surely_permitted(&folder, &file, &caller, OpenFlags(libc::O_WRONLY))
+        };
+        assert_eq!([opens(0o1777, 2), opens(0o1777, 1), opens(0o777, 2)], [false, true, true]);
+    }
+}

@@ -1,0 +1,344 @@
+//! Taking writes into buffers.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::storage::{Change, FILE_BYTES_MAX, FileError};
+
+use crate::Result;
+use crate::commit::Committer;
+use crate::inode::batch::{Batch, BatchKind, Segment};
+use crate::inode::buffers::{Buffer, Buffers, LARGE_BYTES};
+use crate::inode::handles::OpenFile;
+use crate::inode::{Inode, Inodes, PageRequest, State};
+use crate::kernel_cache::KernelCache;
+use crate::names::namespace::Namespace;
+
+const PRESSURE_CHECK_PERIOD: Duration = Duration::from_millis(10);
+/// Appends that have waited this long for another node's may wait for any time.
+const HOLDUP_TIME: Duration = Duration::from_millis(250);
+/// A buffer to fill, and one that is on its way.
+const USERS_RESERVE_BYTES: u64 = 2 * LARGE_BYTES as u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// Straight from the program's memory.
+    Direct,
+    /// A `write` that the kernel has also put in its cache.
+    WriteThrough,
+    /// Dirty pages of the kernel's cache.
+    WriteBack,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Write {
+    pub offset: u64,
+    pub source: Source,
+    pub append: bool,
+    /// Its bytes are in the file already, so only the records of the kernel's cache must follow.
+    pub is_committed: bool,
+    /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
+    pub sequence: u64,
+    pub thread: u32,
+}
+
+impl Write {
+    /// Eviction writes dirty pages back one by one, and must not wait for itself.
+    fn waits_for_cache_room(&self, length: usize) -> bool {
+        self.source == Source::WriteThrough || (self.source == Source::WriteBack && length > PAGE_BYTES)
+    }
+}
+
+/// `data` is for `offset`.
+fn with_hole(offset: u64, data: &[u8], hole: &Range<u64>) -> Vec<u8> {
+    let place = |at: u64| at.saturating_sub(offset).min(data.len() as u64) as usize;
+    let mut data = data.to_vec();
+    data[place(hole.start)..place(hole.end)].fill(0);
+    data
+}
+
+fn held_up_bytes(inode: &Inode) -> usize {
+    let pending = &inode.state.lock().pending;
+    if pending.refused_at.is_some_and(|at| at.elapsed() > HOLDUP_TIME) { pending.capacity() } else { 0 }
+}
+
+/// A buffer for this many bytes is needed first.
+struct NeedsBuffer(usize);
+
+/// The numbers of a write's pages that the kernel may have without its bytes. They must be dropped before it returns.
+#[must_use]
+#[derive(Default)]
+pub struct StalePages {
+    whole: Vec<u64>,
+    /// The last, if the write covers only part of it.
+    partial: Option<u64>,
+}
+
+impl StalePages {
+    pub fn is_empty(&self) -> bool {
+        self.whole.is_empty() && self.partial.is_none()
+    }
+}
+
+pub struct Writer {
+    inodes: Arc<Inodes>,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
+    namespace: Arc<Namespace>,
+    buffers: Arc<Buffers>,
+    /// For the rest of an append whose first part is committed.
+    reserve: Arc<Buffers>,
+    /// For each job's user, while appends that are held up have the other buffers. A login machine's users share one.
+    users_reserves: Mutex<HashMap<Option<u32>, Arc<Buffers>>>,
+}
+
+impl Writer {
+    pub fn new(
+        inodes: Arc<Inodes>,
+        kernel_cache: Arc<KernelCache>,
+        committer: Arc<Committer>,
+        namespace: Arc<Namespace>,
+        buffer_bytes: u64,
+    ) -> Self {
+        Self {
+            inodes,
+            kernel_cache,
+            committer,
+            namespace,
+            buffers: Buffers::new(buffer_bytes),
+            reserve: Buffers::new(LARGE_BYTES as u64),
+            users_reserves: Mutex::default(),
+        }
+    }
+
+    /// Call it now and then.
+    pub fn trim(&self) {
+        self.buffers.trim();
+        self.reserve.trim();
+        self.users_reserves.lock().values().for_each(|reserve| reserve.trim());
+    }
+
+    /// Takes the write if that needs no waiting.
+    pub fn try_write(&self, file: &OpenFile, write: Write, data: &[u8]) -> Result<Option<StalePages>> {
+        if write.waits_for_cache_room(data.len()) && self.kernel_cache.pages().is_full() {
+            return Ok(None);
+        }
+        Ok(self.buffer_write(file, write, data, None)?.ok())
+    }
+
+    /// A `write` through the cache must wait for room afterwards, when eviction no longer waits for it.
+    pub async fn write(&self, file: &OpenFile, write: Write, data: &[u8]) -> Result<StalePages> {
+        let bytes = write.offset..write.offset + data.len() as u64;
+        let _request = (write.source == Source::WriteBack).then(|| PageRequest::begin(&file.inode, bytes));
+        if write.source == Source::WriteBack && write.waits_for_cache_room(data.len()) {
+            self.kernel_cache.wait_for_room().await;
+        }
+        let mut spare = None;
+        loop {
+            match self.buffer_write(file, write, data, spare)? {
+                Ok(stale) => return Ok(stale),
+                Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(file, bytes).await),
+            }
+        }
+    }
+
+    pub async fn drop_stale_pages(&self, inode: &Arc<Inode>, StalePages { whole, partial }: StalePages) {
+        let bytes = |first: u64, last: u64| first * PAGE_BYTES as u64..(last + 1) * PAGE_BYTES as u64;
+        // A write-back has none of these, and does not hold the inode's lock.
+        let is_in_write = !whole.is_empty() || partial.is_some();
+        for run in whole.chunk_by(|page, next| page + 1 == *next) {
+            self.kernel_cache.drop_pages(inode, bytes(run[0], run[run.len() - 1])).await;
+        }
+        if let Some(page) = partial {
+            self.kernel_cache.drop_unless_locked_for_write(inode, bytes(page, page)).await;
+        }
+        if is_in_write {
+            inode.state.lock().exposure.settle();
+        }
+    }
+
+    fn buffer_write(
+        &self,
+        file: &OpenFile,
+        write: Write,
+        data: &[u8],
+        spare: Option<Buffer>,
+    ) -> Result<Result<StalePages, NeedsBuffer>> {
+        let inode = &file.inode;
+        let mut state = inode.state.lock();
+        let is_overtaken = write.source == Source::WriteThrough
+            && !write.append
+            && state.exposure.is_overtaken(write.sequence);
+        let with_stores = is_overtaken.then(|| {
+            state.twins.with_later_stores(write.offset, data, write.sequence, |page| {
+                state.exposure.was_read_again(page)
+            })
+        });
+        let data = with_stores.as_deref().unwrap_or(data);
+        let erased = state.punching.as_ref().map(|hole| with_hole(write.offset, data, hole));
+        let data = erased.as_deref().unwrap_or(data);
+        let through_cache = write.source != Source::Direct;
+        let with_twins = state.keeps_twins(through_cache);
+        if through_cache {
+            self.kernel_cache.record(&state, write.offset..write.offset + data.len() as u64, with_twins);
+        }
+        let job = file.job();
+        if write.source == Source::WriteBack {
+            // It is taken even after a loss, since we would never learn whether the kernel passed a refusal on.
+            state.exposure.note_write_back(write.sequence);
+        } else {
+            state.losses.report_since(file.losses_at_open, job.as_ref())?;
+            job.as_ref().filter(|_| inode.is_shared()).map_or(Ok(()), |job| job.check_losses())?;
+        }
+
+        let (kind, offset) = match write.source {
+            Source::WriteBack if inode.is_shared() => (BatchKind::Patch, write.offset),
+            Source::Direct | Source::WriteThrough if write.append => (BatchKind::Append, state.size()),
+            _ => (BatchKind::Overwrite, write.offset),
+        };
+        if offset + data.len() as u64 > FILE_BYTES_MAX {
+            return Err(FileError::TooLarge);
+        }
+        if let Some(hole) = state.punching.clone() {
+            // Or its zeros would pass for stores, which the hole itself would then seem to have raced.
+            let within = |at: u64| at.clamp(offset, offset + data.len() as u64);
+            state.twins.zero(within(hole.start)..within(hole.end));
+        }
+        let before = (kind == BatchKind::Patch).then(|| state.twins.before(offset, data));
+        if kind == BatchKind::Patch {
+            state.twins.end_at(offset + data.len() as u64);
+        }
+        if data.is_empty() || before.as_deref() == Some(data) {
+            state.twins.note_write_back(offset, data.len(), write.sequence);
+            return Ok(Ok(StalePages::default()));
+        }
+        let segment = Segment { offset, after: data, before: before.as_deref() };
+        state.note_write();
+        if !write.is_committed
+            && let Err(needs) = self.push(inode, &mut state, (kind, write.thread), segment, spare)
+        {
+            return Ok(Err(needs));
+        }
+        let batch = state.pending.newest_batch();
+        job.inspect(|job| state.losses.note_write(job, batch));
+        if write.source == Source::WriteBack {
+            state.losses.note_write_back(batch);
+        }
+        let range = write.offset..write.offset + data.len() as u64;
+        state.let_kernel_grow(range.end);
+        if write.source == Source::WriteThrough {
+            state.ceiling.note_cached_write(&range);
+        }
+        let mut whole = match write.source {
+            Source::WriteThrough if kind == BatchKind::Append => {
+                state.exposure.take_misplaced(&range, write.sequence)
+            }
+            Source::WriteThrough => state.exposure.take_stale(&range, write.sequence),
+            Source::Direct | Source::WriteBack => Default::default(),
+        };
+        // A store to a page that lacks these bytes must not undo the write, so that page's twin must lack them too.
+        if with_twins && through_cache {
+            state.twins.update(write.offset, data, &whole);
+        }
+        if kind == BatchKind::Patch {
+            self.inodes.mark_patched(inode);
+            state.twins.note_write_back(offset, data.len(), write.sequence);
+        }
+        let page_bytes = PAGE_BYTES as u64;
+        let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
+        let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
+        Ok(Ok(StalePages { whole, partial }))
+    }
+
+    fn push(
+        &self,
+        inode: &Arc<Inode>,
+        state: &mut State,
+        (kind, thread): (BatchKind, u32),
+        segment: Segment<&[u8]>,
+        spare: Option<Buffer>,
+    ) -> Result<(), NeedsBuffer> {
+        if state.pending.open.as_ref().is_some_and(|(batch, _)| !batch.admits(kind, segment.buffer_bytes())) {
+            self.committer.seal(inode, state);
+        }
+        let needed = state.pending.open.as_ref().map_or(0, |(batch, _)| batch.len()) + segment.buffer_bytes();
+        if needed > state.pending.open_capacity() {
+            let spare = spare.filter(|buffer| buffer.capacity() >= needed);
+            let buffer = spare.or_else(|| self.buffers.try_take(needed)).ok_or(NeedsBuffer(needed))?;
+            match &mut state.pending.open {
+                Some((batch, _)) => batch.move_to(buffer),
+                open => *open = Some((Batch::new(kind, buffer), Instant::now())),
+            }
+            self.inodes.mark_unsettled(inode);
+        }
+        state.pending.open.as_mut().expect("it has room").0.push(segment);
+        if kind == BatchKind::Append && inode.is_shared() {
+            state.pending.appender = Some(thread);
+        }
+        if needed == LARGE_BYTES {
+            self.committer.seal(inode, state);
+        }
+        Ok(())
+    }
+
+    /// Sealed batches free their buffers by themselves. Open ones are sent early only if they crowd those out.
+    async fn wait_for_buffer(&self, file: &OpenFile, bytes: usize) -> Buffer {
+        let mut buffer = std::pin::pin!(self.buffers.take(bytes));
+        loop {
+            let inodes = self.inodes.unsettled();
+            let open_bytes: usize =
+                inodes.iter().map(|inode| inode.state.lock().pending.open_capacity()).sum();
+            let is_crowded_out = held_up_bytes(&file.inode) == 0
+                && inodes.iter().map(|inode| held_up_bytes(inode)).sum::<usize>()
+                    > self.buffers.total_bytes() / 2;
+            if is_crowded_out && let Some(buffer) = self.take_from_users_reserve(file, bytes) {
+                return buffer;
+            }
+            if is_crowded_out || open_bytes > self.buffers.total_bytes() / 2 {
+                inodes.iter().for_each(|inode| self.committer.seal(inode, &mut inode.state.lock()));
+            }
+            if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
+                return buffer;
+            }
+            // All buffers may be waiting for another node's `write` to end, and all of that node's for this one.
+            let keeps_others_waiting = {
+                let pending = &file.inode.state.lock().pending;
+                pending.has_part && pending.sealed.is_empty()
+            };
+            if keeps_others_waiting && let Some(buffer) = self.reserve.try_take(bytes) {
+                return buffer;
+            }
+        }
+    }
+
+    fn take_from_users_reserve(&self, file: &OpenFile, bytes: usize) -> Option<Buffer> {
+        let user = file.job().map(|job| job.uid);
+        self.users_reserves
+            .lock()
+            .entry(user)
+            .or_insert_with(|| Buffers::new(USERS_RESERVE_BYTES))
+            .try_take(bytes)
+    }
+
+    /// The kernel drops the hole's pages only afterwards, so a thread that stores to one could have all of it written again.
+    /// Until we have had them dropped, write-backs are taken to have zeros there.
+    pub async fn punch(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        file.inode.state.lock().punching = Some(range.clone());
+        let outcome = self.commit_hole(file, range.clone()).await;
+        self.kernel_cache.drop_pages(&file.inode, range).await;
+        file.inode.state.lock().punching = None;
+        outcome
+    }
+
+    async fn commit_hole(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        self.committer.sync(file).await?;
+        let (offset, length) = (range.start, range.end - range.start);
+        self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
+        file.inode.state.lock().twins.zero(range);
+        Ok(())
+    }
+}

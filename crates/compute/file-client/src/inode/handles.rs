@@ -1,0 +1,153 @@
+//! An open file, and the table of handles.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use fuser::OpenAccMode;
+use parking_lot::{Mutex, RwLock};
+use sk_fuse::ReadPattern;
+use sk_protocol::storage::{FileKind, Lock, LockFamily, LockMode};
+use sk_storage_client::Hold;
+use tokio::sync::watch;
+
+use crate::callers::jobs::JobRecord;
+use crate::inode::{Inode, Sharing, State};
+
+/// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
+/// `open` that races a rename over the file still gets the old one, as it would on Linux.
+pub const ORPHAN_LIFETIME_MIN: Duration = Duration::from_millis(150);
+
+pub struct OpenFile {
+    pub id: u64,
+    pub inode: Arc<Inode>,
+    pub access: OpenAccMode,
+    /// Losses after this many are this handle's to report.
+    pub losses_at_open: u64,
+    pub read_pattern: Mutex<ReadPattern>,
+    job: OnceLock<Weak<JobRecord>>,
+    /// It has had `O_APPEND`.
+    appends: AtomicBool,
+    /// On a login machine, the thread and the end of its last write request.
+    pub last_write: Mutex<Option<(u32, u64)>>,
+    pub has_locked_byte_0: AtomicBool,
+    pub reads: watch::Sender<Reads>,
+    _hold: Hold,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Reads {
+    pub begun: u64,
+    pub answered: u64,
+}
+
+impl OpenFile {
+    pub fn new(id: u64, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Self {
+        let losses_at_open = match inode.sharing {
+            Sharing::Shared => inode.state.lock().losses.count,
+            Sharing::Scratch(_) => 0,
+        };
+        let (read_pattern, job, appends, last_write, has_locked_byte_0, reads) = Default::default();
+        Self {
+            id,
+            inode,
+            access,
+            losses_at_open,
+            read_pattern,
+            job,
+            appends,
+            last_write,
+            has_locked_byte_0,
+            reads,
+            _hold: hold,
+        }
+    }
+
+    /// The first job to use it. A job's output is opened before the job is known.
+    pub fn job(&self) -> Option<Arc<JobRecord>> {
+        self.job.get()?.upgrade()
+    }
+
+    pub fn note_user(&self, job: Option<&Arc<JobRecord>>) {
+        let Some(job) = job.filter(|_| self.job.get().is_none()) else { return };
+        let mut state = self.inode.state.lock();
+        if self.job.set(Arc::downgrade(job)).is_ok() {
+            state.owner = job.owner;
+            if self.is_mappable() {
+                state.losses.add_mappable_handle(job, self.inode.id);
+            }
+        }
+    }
+
+    /// The kernel's own name for its owner is an address, which it uses again before we hear that the file was closed.
+    pub fn flock(&self, mode: LockMode, pid: u32) -> Lock {
+        Lock { family: LockFamily::Flock, owner: self.id, pid, mode, first: 0, last: u64::MAX }
+    }
+
+    /// Says whether that is news.
+    pub fn note_appending(&self) -> bool {
+        let is_new = self.access != OpenAccMode::O_RDONLY && !self.appends.swap(true, Ordering::Relaxed);
+        if is_new {
+            self.inode.state.lock().appending_handles += 1;
+        }
+        is_new
+    }
+
+    pub fn has_appended(&self) -> bool {
+        self.appends.load(Ordering::Relaxed)
+    }
+
+    /// It may show a file without writes that were lost, as another node would.
+    pub fn is_onlooker(&self) -> bool {
+        self.access == OpenAccMode::O_RDONLY && self.inode.is_shared()
+    }
+
+    /// Whether it must be [shown](crate::coherence::watcher) other machines' writes.
+    pub fn is_watched(&self, state: &State) -> bool {
+        self.access != OpenAccMode::O_WRONLY
+            && self.inode.is_shared()
+            && state.attributes.kind == FileKind::Regular
+    }
+
+    pub fn is_mappable(&self) -> bool {
+        self.access == OpenAccMode::O_RDWR && self.inode.is_shared()
+    }
+}
+
+/// Open files or directories, by the number that the kernel has for them.
+pub struct Handles<T> {
+    open: RwLock<HashMap<u64, Arc<T>>>,
+    next_id: AtomicU64,
+}
+
+impl<T> Default for Handles<T> {
+    fn default() -> Self {
+        Self { open: RwLock::default(), next_id: AtomicU64::new(1) }
+    }
+}
+
+impl<T> Handles<T> {
+    pub fn insert(&self, make: impl FnOnce(u64) -> T) -> (u64, Arc<T>) {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let value = Arc::new(make(id));
+        self.open.write().insert(id, value.clone());
+        (id, value)
+    }
+
+    pub fn get(&self, id: u64) -> Arc<T> {
+        self.open.read().get(&id).expect("the kernel uses a handle only until it releases it").clone()
+    }
+
+    pub fn find(&self, id: u64) -> Option<Arc<T>> {
+        self.open.read().get(&id).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Arc<T>> {
+        self.open.read().values().cloned().collect()
+    }
+
+    pub fn remove(&self, id: u64) -> Option<Arc<T>> {
+        self.open.write().remove(&id)
+    }
+}

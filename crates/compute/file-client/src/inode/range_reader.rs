@@ -1,0 +1,155 @@
+//! Finds the bytes of a range of a file: committed extents, with this machine's pending writes laid over them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use sk_protocol::storage::{BLOCK_BYTES, Extent, FileError, Layout};
+use sk_storage_client::Session;
+
+use crate::Result;
+use crate::inode::batch::Segment;
+use crate::inode::{Inode, Layouts};
+
+const FETCHES_AT_ONCE: usize = 16;
+/// Extents this close in one chunk are fetched together.
+const GAP_BYTES_MAX: u32 = 2 * BLOCK_BYTES as u32;
+/// A read that keeps losing its chunks to other writers gives up in the end.
+const ATTEMPTS_MAX: u32 = 100;
+
+pub struct RangeReader<'a> {
+    session: &'a Session,
+    inode: &'a Inode,
+    with_pending: bool,
+}
+
+/// How to read `range`, as of one moment.
+struct Plan {
+    range: Range<u64>,
+    layout: Arc<Layout>,
+    pending: Vec<Segment<Bytes>>,
+}
+
+impl<'a> RangeReader<'a> {
+    pub fn committed(session: &'a Session, inode: &'a Inode) -> Self {
+        Self { session, inode, with_pending: false }
+    }
+
+    pub fn with_pending(session: &'a Session, inode: &'a Inode) -> Self {
+        Self { session, inode, with_pending: true }
+    }
+
+    pub async fn read(&self, mut range: Range<u64>) -> Result<Vec<Bytes>> {
+        let mut contents = Vec::new();
+        let mut attempts = 0;
+        while let Some(plan) = self.plan(range.clone()).await? {
+            match self.fetch(&plan).await {
+                Ok(committed) => {
+                    range.start = plan.range.end;
+                    assemble(plan, committed, &mut contents);
+                }
+                Err(FileError::ChunkGone) if attempts < ATTEMPTS_MAX => {
+                    attempts += 1;
+                    self.inode.state.lock().layouts.clear();
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(contents)
+    }
+
+    /// Plans as much of the range as one window of the layout covers, or nothing at the end of the file.
+    async fn plan(&self, range: Range<u64>) -> Result<Option<Plan>> {
+        loop {
+            let mut fetched = None;
+            if !range.is_empty() && self.inode.state.lock().layouts.covering(range.start).is_none() {
+                fetched = Some(self.layout_at(range.start).await?);
+            }
+            let state = self.inode.state.lock();
+            let pending_end = if self.with_pending { state.pending.end_without_appends() } else { 0 };
+            let end = range.end.min(state.attributes.size.max(pending_end));
+            if range.start >= end {
+                return Ok(None);
+            }
+            // A commit takes its writes out of the pending ones, so only the newest layout has them all.
+            let fetched = fetched.filter(|layout| layout.attributes.version == state.attributes.version);
+            if let Some(layout) = fetched.or_else(|| state.layouts.covering(range.start)) {
+                let range = range.start..end.min(layout.complete_until);
+                let pending =
+                    if self.with_pending { state.pending.segments(range.clone()) } else { Vec::new() };
+                return Ok(Some(Plan { range, layout, pending }));
+            }
+        }
+    }
+
+    pub async fn layout_at(&self, offset: u64) -> Result<Arc<Layout>> {
+        let _turn = self.inode.fetching_layout.lock().await;
+        loop {
+            if let Some(layout) = self.inode.state.lock().layouts.covering(offset) {
+                return Ok(layout);
+            }
+            let asked_at = Instant::now();
+            let layout = self.session.layout(self.inode.id, offset, Layouts::EXTENTS_PER_WINDOW).await?;
+            self.inode.state.lock().learn_layout(offset, layout, asked_at);
+        }
+    }
+
+    async fn fetch(&self, plan: &Plan) -> Result<Vec<Segment<Bytes>>> {
+        let mut extents = clip(&plan.layout.extents, &plan.range);
+        extents.sort_unstable_by_key(|extent| (extent.chunk, extent.chunk_offset));
+        let near = |left: &Extent, right: &Extent| {
+            left.chunk == right.chunk && right.chunk_offset <= left.chunk_offset + left.length + GAP_BYTES_MAX
+        };
+        let fetches: Vec<_> =
+            extents.chunk_by(near).map(|group| self.fetch_group(&plan.layout, group)).collect();
+        let mut segments = stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_concat().await?;
+        segments.sort_unstable_by_key(|segment| segment.offset);
+        Ok(segments)
+    }
+
+    async fn fetch_group(&self, layout: &Layout, extents: &[Extent]) -> Result<Vec<Segment<Bytes>>> {
+        let location = layout.location(extents[0].chunk).expect("a layout locates its chunks");
+        let start = extents[0].chunk_offset;
+        let end = extents.iter().map(|extent| extent.chunk_offset + extent.length).max().unwrap_or(start);
+        let data = self.session.read(location, start..end).await?;
+        let segment = |extent: &Extent| {
+            let from = (extent.chunk_offset - start) as usize;
+            Segment {
+                offset: extent.offset,
+                after: data.slice(from..from + extent.length as usize),
+                before: None,
+            }
+        };
+        Ok(extents.iter().map(segment).collect())
+    }
+}
+
+/// The parts of ascending, disjoint extents that lie in `range`.
+fn clip(extents: &[Extent], range: &Range<u64>) -> Vec<Extent> {
+    let first = extents.partition_point(|extent| extent.end() <= range.start);
+    let clip_one = |extent: &Extent| {
+        let offset = extent.offset.max(range.start);
+        let length = (extent.end().min(range.end) - offset) as u32;
+        Extent {
+            offset,
+            length,
+            chunk_offset: extent.chunk_offset + (offset - extent.offset) as u32,
+            ..*extent
+        }
+    };
+    extents[first..].iter().take_while(|extent| extent.offset < range.end).map(clip_one).collect()
+}
+
+/// Passes the fetched bytes on as they are if they fill the range, and copies them together if not.
+fn assemble(plan: Plan, committed: Vec<Segment<Bytes>>, contents: &mut Vec<Bytes>) {
+    let length = (plan.range.end - plan.range.start) as usize;
+    if plan.pending.is_empty() && committed.iter().map(|segment| segment.after.len()).sum::<usize>() == length
+    {
+        return contents.extend(committed.into_iter().map(|segment| segment.after));
+    }
+    let mut whole = vec![0; length];
+    committed.iter().chain(&plan.pending).for_each(|segment| segment.apply(&mut whole, plan.range.start));
+    contents.push(whole.into());
+}

@@ -1,0 +1,93 @@
+//! Requests that read and change an inode's attributes.
+
+use fuser::{FileHandle, INodeNo, OpenAccMode, ReplyAttr, Request, SetAttr};
+use sk_protocol::storage::InodeId;
+
+use super::{Volume, convert};
+use crate::inode::directory;
+use crate::kernel::placement;
+use crate::kernel_cache::gate::Gate;
+
+impl Volume {
+    pub(super) fn serve_getattr(
+        &self,
+        request: &Request,
+        id: InodeId,
+        names_a_handle: bool,
+        reply: ReplyAttr,
+    ) {
+        if id == InodeId::SCRATCH {
+            // Only root may enter the root of that mount.
+            return self.root.answer_attr(reply, &directory(id, 0o700));
+        }
+        let is_ours = self.client.kernel_cache.prober().is_probing(request.pid());
+        if is_ours && let Ok(inode) = self.client.inodes.get(id) {
+            let attributes = self.client.revalidator.for_own_thread(&inode, request.pid());
+            return self.root.answer_attr(reply, &attributes);
+        }
+        let thread = request.pid();
+        self.serve_attr(self.asking(request), reply, async move |client| {
+            let inode = client.inodes.get(id)?;
+            if names_a_handle {
+                // A `read` asks so if it would pass the end.
+                inode.state.lock().ceiling.note_reader(thread);
+            }
+            client.namespace.refresh_attributes(&inode).await?;
+            client.moved_folders.catch_up(thread, &inode).await;
+            Ok((client.revalidator.for_getattr(&inode, names_a_handle.then_some(thread)).await, None))
+        });
+    }
+
+    pub(super) fn serve_setattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        changes: SetAttr,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
+        let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
+        if self.client.kernel_cache.prober().is_probing(request.pid()) {
+            return self.serve_touch(request, inode, reply);
+        }
+        // `ftruncate` needs only its descriptor, whatever has become of the file's mode.
+        let is_open_for_writing = |handle| self.file(handle).access != OpenAccMode::O_RDONLY;
+        let is_allowed = changes.size.is_some() && handle.is_some_and(is_open_for_writing);
+        let user = if is_allowed { None } else { self.user(request) };
+        let thread = request.pid();
+        self.client.files.end_writes_to(inode);
+        self.serve_attr(self.changing(request), reply, async move |client| {
+            if let Some(size) = changes.size.filter(|_| handle.is_some()) {
+                placement::refuse_rollback(&client, &*client.inodes.get(inode)?, size, thread).await?;
+            }
+            // A `write` that has announced itself clears set-id bits before it copies.
+            let is_mode = changes.size.is_none() && (changes.mode.is_some() || changes.clears_set_id);
+            let written = client.inodes.get(inode).ok();
+            let written = written.filter(|it| is_mode && !it.state.lock().cached_writes.is_idle());
+            let locked = client.note_locked(inode);
+            // Earlier stores to a mapping must not move the time later. A truncation holds write-backs up.
+            if changes.modified.is_some()
+                && changes.size.is_none()
+                && let Ok(known) = client.inodes.get(inode)
+                && known.state.lock().mappable_handles > 0
+            {
+                client.kernel_cache.collect_stores(&known).await;
+            }
+            let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
+            let answer = client.revalidator.for_change(changed, changes.size.is_some(), thread).await;
+            drop(locked);
+            if let Some(inode) = written {
+                Gate::announce(&inode).await;
+            }
+            answer
+        });
+    }
+
+    /// The `setattr` of one of our own threads, which changes nothing.
+    fn serve_touch(&self, request: &Request, id: InodeId, reply: ReplyAttr) {
+        let thread = request.pid();
+        self.serve_attr(self.asking(request), reply, async move |client| {
+            client.revalidator.for_touch(id, thread).await
+        });
+    }
+}

@@ -1,0 +1,185 @@
+//! Requests that open, sync and close files, and the supervisor's `ioctl`s on them.
+
+use std::ffi::OsStr;
+use std::sync::Arc;
+
+use fuser::{
+    Errno, FileHandle, Generation, INodeNo, IoctlFlags, LockOwner, OpenAccMode, OpenFlags, ReplyCreate,
+    ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
+};
+use sk_protocol::storage::NewInode;
+use sk_sys::rack_files;
+
+use super::{Volume, convert};
+use crate::callers::identity::check_open;
+use crate::callers::jobs::JobRecord;
+use crate::callers::system_calls;
+use crate::client::Client;
+use crate::files::WRITE_TIMEOUT;
+use crate::inode::handles::OpenFile;
+use crate::kernel_cache::KernelCache;
+
+impl Volume {
+    pub(super) fn serve_open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags));
+        let is_probe = self.client.kernel_cache.prober().is_probing(request.pid());
+        let (thread, ids) =
+            (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
+        let check = move |file: &_| ids.map_or(Ok(()), |ids| check_open(file, flags, thread, ids));
+        let is_unsupervised = self.root.is_unsupervised();
+        let work = async move |client: Arc<Client>| {
+            if is_probe {
+                return client.files.open_for_probe(inode);
+            }
+            if flags.acc_mode() != OpenAccMode::O_RDONLY {
+                client.databases.claim_joined(thread).await?;
+            }
+            let file = client.files.open(inode, flags, check).await?;
+            if is_unsupervised {
+                client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
+            }
+            Ok(file)
+        };
+        let caller = self.asking(request);
+        let job = caller.job().cloned();
+        self.serve(caller, reply, work, move |reply, file| reply.opened(handle_for(&file, job), open_flags));
+    }
+
+    pub(super) fn serve_create(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        inode: NewInode,
+        flags: OpenFlags,
+        reply: ReplyCreate,
+    ) {
+        let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags));
+        let user = self.user(request);
+        let thread = request.pid();
+        let work = async move |client: Arc<Client>| {
+            client.databases.claim_joined(thread).await?;
+            let (answer, file) =
+                client.files.create(root.inode(parent), name, inode, flags, user.as_ref(), thread).await?;
+            if root.is_unsupervised() {
+                client.mappings.claim_for(&file).await.inspect_err(|_| {
+                    client.files.release(file.id);
+                    client.kernel_cache.forget(file.inode.id, 1);
+                })?;
+            }
+            Ok((answer, file))
+        };
+        let caller = self.naming(request);
+        let job = caller.job().cloned();
+        self.serve(caller, reply, work, move |reply, ((attributes, _promise), file)| {
+            let (attr, handle) = (root.attr(&attributes), handle_for(&file, job));
+            reply.created_with_ttls(
+                &root.lifetime(),
+                &root.lifetime(),
+                &attr,
+                Generation(0),
+                handle,
+                open_flags,
+            );
+        });
+    }
+
+    pub(super) fn serve_flush(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        if self.root.is_scratch() {
+            // Nobody else can open the file, and the kernel keeps its locks.
+            return reply.error(Errno::ENOSYS);
+        }
+        let file = self.file(handle);
+        // A new agent closes its copies of a process's descriptors, while the whole job waits. That is no `close` of the program's.
+        let has_work =
+            file.access != OpenAccMode::O_RDONLY || !file.inode.state.lock().lock_owners.is_empty();
+        if has_work && !self.root.is_unsupervised() && system_calls::is_agent(request.pid()) {
+            return reply.ok();
+        }
+        for held in &mut file.inode.state.lock().lock_owners {
+            held.may_be_closed |= held.handle == file.id;
+        }
+        self.client.committer.note_other_call(&file.inode, request.pid());
+        if !has_work {
+            return reply.ok();
+        }
+        self.serve_empty(self.saving(request), reply, async move |client| {
+            client.files.close(&file, owner.0).await
+        });
+    }
+
+    pub(super) fn serve_fsync(&self, request: &Request, handle: FileHandle, reply: ReplyEmpty) {
+        let (file, thread) = (self.file(handle), request.pid());
+        self.client.committer.note_end_of_write(&file.inode);
+        self.serve_empty(self.saving(request), reply, async move |client| {
+            let _locked = client.note_locked(file.inode.id);
+            let syncing = async {
+                client.databases.claim_joined(thread).await?;
+                if file.inode.is_shared() {
+                    client.files.commit_stores_of(file.job().as_ref()).await;
+                }
+                client.files.fsync(&file).await
+            };
+            // It may be waiting for the mapping of a node whose truncation waits for this lock.
+            KernelCache::lend_lock_during(&file.inode, syncing).await
+        });
+    }
+
+    pub(super) fn serve_ioctl(
+        &self,
+        request: &Request,
+        handle: FileHandle,
+        flags: IoctlFlags,
+        command: u32,
+        argument: &[u8],
+        reply: ReplyIoctl,
+    ) {
+        // With the write-back cache, the kernel has no bytes that we will not get, and nobody else sees the files.
+        if request.uid() != Some(0) || self.root.is_scratch() {
+            return reply.error(Errno::ENOTTY);
+        }
+        let (caller, done) = (self.asking(request), |reply: ReplyIoctl, ()| reply.ioctl(0, &[]));
+        match (command, argument.try_into().map(u64::from_ne_bytes)) {
+            (sk_sys::write_back::DROP_PAGES, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
+                let file = self.file(handle);
+                let work = async move |client: Arc<Client>| {
+                    // Another thread's write may be waiting for the supervisor that asks.
+                    _ = tokio::time::timeout(WRITE_TIMEOUT, client.kernel_cache.drop_all_pages(&file.inode))
+                        .await;
+                    Ok(())
+                };
+                self.serve(caller, reply, work, done)
+            }
+            (rack_files::SAVE_ALL, _) => {
+                self.serve(caller, reply, async |client| client.files.save_all().await, done)
+            }
+            (rack_files::NOTE_MAPPING | rack_files::NOTE_READ_MAPPING, Ok(number)) => {
+                let is_writable = command == rack_files::NOTE_MAPPING;
+                let id = self.root.inode(INodeNo(number));
+                let work = async move |client: Arc<Client>| {
+                    client.databases.before_mapping(&client.inodes.get(id)?, is_writable).await
+                };
+                self.serve(caller, reply, work, done)
+            }
+            (rack_files::SAVE_STORES, Ok(number)) => {
+                let id = self.root.inode(INodeNo(number));
+                let work = async move |client: Arc<Client>| {
+                    client.files.save_stores_after_close(&client.inodes.get(id)?).await
+                };
+                self.serve(caller, reply, work, done)
+            }
+            _ => reply.error(Errno::ENOTTY),
+        }
+    }
+}
+
+fn handle_for(file: &OpenFile, opener: Option<Arc<JobRecord>>) -> FileHandle {
+    file.note_user(opener.as_ref());
+    FileHandle(file.id)
+}

@@ -1,0 +1,99 @@
+//! Requests that take and test locks.
+
+use std::sync::Arc;
+
+use fuser::{Errno, FileHandle, LockType, OpenAccMode, ReplyIoctl, ReplyLock, Request};
+use sk_protocol::storage::{InodeId, Lock, LockMode};
+
+use super::replies::Refuse;
+use super::{Volume, convert};
+use crate::callers::jobs::{Caller, Purpose};
+use crate::client::Client;
+use crate::files::locks::LockOutcome;
+use crate::inode::handles::OpenFile;
+
+impl Volume {
+    pub(super) fn serve_lock<Reply: Refuse>(
+        &self,
+        request: &Request,
+        file: Arc<OpenFile>,
+        lock: Lock,
+        wait: bool,
+        reply: Reply,
+        done: fn(Reply),
+    ) {
+        self.client.committer.note_other_call(&file.inode, request.pid());
+        // The wait for another program's lock is not the rack's doing.
+        let caller =
+            if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };
+        let unsupervised = self.root.is_unsupervised().then_some(request.pid());
+        let request = request.request_id();
+        let waiters = self.lock_waiters.clone();
+        let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
+        let work = async move |client: Arc<Client>| {
+            let set = async {
+                client.files.await_closed_locks(&file).await;
+                let sign = client.databases.claim_if_mapped(&file, &lock, unsupervised).await?;
+                client.databases.before_lock(&file, &lock).await?;
+                let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
+                if let LockOutcome::Done = outcome {
+                    client.databases.after_lock(&file, &lock, sign).await?;
+                }
+                Ok(outcome)
+            };
+            let outcome = set.await;
+            waiters.lock().remove(&request);
+            // Giving up a lock has committed the file's writes, and the next holder will build on them.
+            match file.job() {
+                _ if lock.mode != LockMode::Unlocked => outcome,
+                Some(job) => job.check_losses().and(outcome),
+                None if file.access == OpenAccMode::O_RDONLY => outcome,
+                None => file.inode.state.lock().losses.since(file.losses_at_open).and(outcome),
+            }
+        };
+        self.serve(caller, reply, work, move |reply, outcome| match outcome {
+            LockOutcome::Done => done(reply),
+            LockOutcome::Interrupted => reply.refuse(Errno::EINTR),
+        });
+    }
+
+    pub(super) fn serve_getlk(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, reply: ReplyLock) {
+        let Lock { first, last, .. } = lock;
+        let work = async move |client: Arc<Client>| {
+            client.files.await_closed_locks(&file).await;
+            match client.session.test_lock(file.inode.id, lock).await? {
+                Some(_) => {
+                    client.databases.after_conflict(&file, &lock).await?;
+                    client.session.confirm_conflict(file.inode.id, lock).await
+                }
+                None => Ok(None),
+            }
+        };
+        self.serve(self.asking(request), reply, work, move |reply, conflict| match conflict {
+            Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
+            None => reply.locked(first, last, LockType::Unlock, 0),
+        });
+    }
+
+    /// A `flock` that a job's supervisor has turned into an `ioctl`.
+    pub(super) fn serve_directory_lock(
+        &self,
+        request: &Request,
+        id: InodeId,
+        handle: FileHandle,
+        operation: i32,
+        reply: ReplyIoctl,
+    ) {
+        let Ok(inode) = self.client.inodes.get(id) else { return reply.error(Errno::ESTALE) };
+        let directory = self.client.directories.get(handle.0);
+        let file = directory.for_locks.get_or_init(|| self.client.files.open_for_locks(inode)).clone();
+        file.note_user(self.client.jobs.of_thread(request.pid()).as_ref());
+        let mode = match operation & !libc::LOCK_NB {
+            libc::LOCK_SH => LockMode::Shared,
+            libc::LOCK_EX => LockMode::Exclusive,
+            _ => LockMode::Unlocked,
+        };
+        let (lock, wait) = (file.flock(mode, request.pid()), operation & libc::LOCK_NB == 0);
+        self.serve_lock(request, file, lock, wait, reply, |reply| reply.ioctl(0, &[]));
+    }
+}

@@ -1,0 +1,298 @@
+//! Operations on names and attributes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sk_protocol::page::PAGE_BYTES;
+use sk_protocol::storage::{
+    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
+    NewInode, RenameMode, SetTime,
+};
+use sk_storage_client::Session;
+
+use crate::Result;
+use crate::coherence::truncations::Truncations;
+use crate::commit::Committer;
+use crate::inode::handles::ORPHAN_LIFETIME_MIN;
+use crate::inode::range_reader::RangeReader;
+use crate::inode::{Inode, Inodes, Sharing};
+use crate::names::scratch::ScratchFolders;
+
+/// How old the attributes of an open file may be. A path always gives current ones.
+const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+/// Nobody else can change scratch names and attributes.
+pub const SCRATCH_LIFETIME: Duration = Duration::from_secs(3600);
+/// Generous: the kernel may ask for attributes in between, and a link may be getting worse.
+const ROUND_TRIPS_UNTIL_OPEN: u32 = 8;
+const HOLD_MAX: Duration = Duration::from_secs(20);
+
+pub struct Namespace {
+    session: Session,
+    inodes: Arc<Inodes>,
+    committer: Arc<Committer>,
+    scratch: Arc<ScratchFolders>,
+    truncations: Arc<Truncations>,
+}
+
+impl Namespace {
+    pub fn new(
+        session: Session,
+        inodes: Arc<Inodes>,
+        committer: Arc<Committer>,
+        scratch: Arc<ScratchFolders>,
+        truncations: Arc<Truncations>,
+    ) -> Self {
+        Self { session, inodes, committer, scratch, truncations }
+    }
+
+    pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
+        if parent == InodeId::SCRATCH {
+            return self.scratch.lookup(name).await;
+        }
+        let sharing = self.inodes.get(parent)?.sharing;
+        loop {
+            let asked_at = Instant::now();
+            let _orphans_kept = self.session.keep_new_orphans();
+            let attributes = self.session.lookup(parent, name).await?;
+            if attributes.inode == InodeId::SCRATCH {
+                // It has a mount of its own.
+                return Err(FileError::NotFound);
+            }
+            if let Some(inode) = self.inodes.remember_if_current(attributes, sharing, asked_at) {
+                if attributes.kind == FileKind::Regular && asked_at.elapsed() > ORPHAN_LIFETIME_MIN / 4 {
+                    self.hold_until_opened(attributes.inode, &inode, asked_at.elapsed());
+                }
+                return Ok(inode.learn(attributes, asked_at));
+            }
+        }
+    }
+
+    /// Over a slow link, a file that keeps being replaced would always be gone before its `open`.
+    fn hold_until_opened(&self, id: InodeId, inode: &Inode, round_trip: Duration) {
+        let hold = Arc::new(self.session.hold(id));
+        inode.state.lock().lookups_hold = Arc::downgrade(&hold);
+        tokio::spawn(async move {
+            tokio::time::sleep((round_trip * ROUND_TRIPS_UNTIL_OPEN).min(HOLD_MAX)).await;
+            drop(hold);
+        });
+    }
+
+    /// Asks for the attributes, unless those that we have will do.
+    pub async fn refresh_attributes(&self, inode: &Inode) -> Result<()> {
+        let (kind, asked_at) = {
+            let state = inode.state.lock();
+            (state.attributes.kind, state.asked_at)
+        };
+        let lifetime = match (inode.sharing, kind) {
+            (Sharing::Scratch(_), _) => SCRATCH_LIFETIME,
+            // A path can reach it with no lookup: as `.`, as `..` or as the top of a mount.
+            (Sharing::Shared, FileKind::Directory) => Duration::ZERO,
+            (Sharing::Shared, _) => ATTRIBUTE_LIFETIME,
+        };
+        if asked_at.elapsed() >= lifetime || self.inodes.renamed_since(asked_at) {
+            let asked_at = Instant::now();
+            let attributes = match self.session.attributes(inode.id).await {
+                // Nothing holds a FIFO, a directory or what was opened with `O_PATH`, but their descriptors go on working.
+                Err(FileError::InodeGone) => Attributes { links: 0, ..inode.state.lock().attributes },
+                outcome => outcome?,
+            };
+            inode.learn(attributes, asked_at);
+            if lifetime.is_zero() && inode.id != InodeId::ROOT && self.session.leased(inode.id).is_none() {
+                self.session.note_demand(inode.id);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn set_attributes(
+        &self,
+        id: InodeId,
+        changes: AttributeChanges,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
+        if id == InodeId::SCRATCH {
+            return Err(FileError::NotPermitted);
+        }
+        let inode = self.inodes.get(id)?;
+        if let Some(attributes) = self.defer_times(&inode, changes) {
+            return Ok(attributes);
+        }
+        if changes.size.is_some() || changes.modified.is_some() {
+            self.committer.commit_all(&inode).await;
+        }
+        if changes.size.is_some_and(|size| size < inode.state.lock().size()) {
+            // Until it has our answer, its size is too large for what reads will find.
+            inode.state.lock().kernel_copy.forget();
+        }
+        let asked_at = Instant::now();
+        let change = || self.session.change_for(Change::SetAttributes { inode: id, changes }, user);
+        let attributes = match change().await {
+            Err(FileError::Locked) => self.truncations.when_way_is_made(&inode, change).await,
+            outcome => outcome,
+        }?
+        .attributes;
+        if let Some(size) = changes.size {
+            let mut state = inode.state.lock();
+            state.twins.zero(size..u64::MAX);
+            state.learn_own_commit(attributes, asked_at);
+            if size == 0 {
+                state.losses.reported = state.losses.count;
+                state.losses.last.take_if(|_| !inode.is_shared());
+            }
+        }
+        let newest = inode.learn(attributes, asked_at);
+        Ok(Attributes { size: changes.size.unwrap_or(newest.size), ..newest })
+    }
+
+    /// The kernel sets a scratch file's times at each close, which should not wait for the file's data.
+    /// Gives the new attributes if there is nothing else to change.
+    fn defer_times(&self, inode: &Arc<Inode>, changes: AttributeChanges) -> Option<Attributes> {
+        let mut state = inode.state.lock();
+        let old = state.visible_attributes();
+        if inode.is_shared() || old.kind != FileKind::Regular {
+            return None;
+        }
+        let resolve = |time, old: FileTime| match time {
+            Some(SetTime::Now) => sk_sys::clock::file_time().into(),
+            Some(SetTime::To(time)) => time,
+            None => old,
+        };
+        let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
+        state.unsaved_times =
+            Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
+        self.inodes.mark_unsettled(inode);
+        let size = changes.size.filter(|&size| size != old.size || state.losses.last.is_some());
+        let others = AttributeChanges { accessed: None, modified: None, size, ..changes };
+        (others == AttributeChanges::default()).then(|| state.visible_attributes())
+    }
+
+    pub async fn make(
+        &self,
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
+        let sharing = self.inodes.get(parent)?.sharing;
+        self.add_name(Change::Create { parent, name, inode }, sharing, user).await
+    }
+
+    pub async fn link(
+        &self,
+        inode: InodeId,
+        parent: InodeId,
+        name: Name,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
+        let sharing = self.inodes.get(parent)?.sharing;
+        self.add_name(Change::Link { inode, parent, name }, sharing, user).await
+    }
+
+    async fn add_name(
+        &self,
+        change: Change,
+        sharing: Sharing,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
+        let asked_at = Instant::now();
+        let attributes = self.learn_change(self.session.change_for(change, user).await?, asked_at);
+        Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
+    }
+
+    pub fn note_made_or_moved(&self, attributes: &Attributes) {
+        let is_shared_folder =
+            |inode: &Arc<Inode>| inode.is_shared() && attributes.kind == FileKind::Directory;
+        if let Some(inode) = self.inodes.get(attributes.inode).ok().filter(is_shared_folder) {
+            inode.state.lock().kernel_parent = Some(attributes.parent);
+        }
+    }
+
+    pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
+        let asked_at = Instant::now();
+        let changed = self.session.change_for(Change::Unlink { parent, name }, user).await?;
+        if let Ok(inode) = self.inodes.get(self.learn_change(changed, asked_at).inode) {
+            // The kernel counts down from what it had, which another node's `link` may have made too low.
+            inode.state.lock().kernel_copy.forget_links();
+        }
+        Ok(())
+    }
+
+    pub async fn remove_directory(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
+        self.change_for(Change::RemoveDirectory { parent, name }, user).await
+    }
+
+    pub async fn rename(
+        &self,
+        from: (InodeId, Name),
+        to: (InodeId, Name),
+        mode: RenameMode,
+        user: Option<&Identity>,
+    ) -> Result<()> {
+        let ((parent, name), (new_parent, new_name)) = (from, to);
+        let asked_at = Instant::now();
+        let outcome =
+            self.session.change_for(Change::Rename { parent, name, new_parent, new_name, mode }, user).await;
+        self.inodes.note_rename();
+        self.note_made_or_moved(&self.learn_change(outcome?, asked_at));
+        // Many programs that save by `fsync` and `rename` never sync the directory, and any node may have made the `fsync`.
+        if self.inodes.get(parent)?.is_shared() { self.session.flush().await } else { Ok(()) }
+    }
+
+    /// Makes the file at least this long.
+    pub async fn extend(&self, inode: &Inode, size: u64) -> Result<()> {
+        let (before, asked_at) = (inode.state.lock().attributes, Instant::now());
+        let after = self.session.change(Change::Extend { inode: inode.id, size }).await?.attributes;
+        // The next version may be another machine's. But one that is longer and stores no more bytes has only added a hole.
+        let adds_only_a_hole = after.version.0 == before.version.0 + 1
+            && after.size > before.size
+            && after.stored_bytes == before.stored_bytes;
+        let mut state = inode.state.lock();
+        if adds_only_a_hole && before.size.is_multiple_of(PAGE_BYTES as u64) {
+            state.learn_own_commit(after, asked_at);
+        } else {
+            state.learn(after, asked_at);
+        }
+        Ok(())
+    }
+
+    pub async fn change(&self, change: Change) -> Result<()> {
+        self.change_for(change, None).await
+    }
+
+    async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<()> {
+        let asked_at = Instant::now();
+        self.learn_change(self.session.change_for(change, user).await?, asked_at);
+        Ok(())
+    }
+
+    pub fn learn_change(&self, changed: Changed, asked_at: Instant) -> Attributes {
+        for attributes in changed.directory.into_iter().chain([changed.attributes]) {
+            if let Ok(inode) = self.inodes.get(attributes.inode) {
+                inode.learn(attributes, asked_at);
+            }
+        }
+        changed.attributes
+    }
+
+    /// Reads what is committed of a file, apart from any mount. Gives its owner too.
+    pub async fn read_path(
+        &self,
+        root: InodeId,
+        path: &Path,
+        offset: u64,
+        length: u32,
+    ) -> Result<(u32, Vec<u8>)> {
+        let mut found = None::<Attributes>;
+        for name in path {
+            let parent = found.map_or(root, |directory| directory.inode);
+            found = Some(self.session.lookup(parent, name.as_encoded_bytes()).await?);
+        }
+        let attributes = found.ok_or(FileError::NotFound)?;
+        let inode = Inode::new(attributes, Sharing::Shared, Instant::now());
+        let contents = RangeReader::committed(&self.session, &inode)
+            .read(offset..offset.saturating_add(length.into()))
+            .await?;
+        Ok((attributes.uid, contents.concat()))
+    }
+}
