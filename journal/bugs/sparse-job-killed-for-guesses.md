@@ -15,5 +15,6 @@ That alone left 3 of 10 killed, since a cache may be twice the reservation. So t
 
 **Cost.** A sparse or much forked job whose cache is near its `--mem` pages a little sooner.
 
-**Still open.** A fork counts the guesses that it shares as real, so a sparse job that forks can be killed for outgrowing its reservation
-(`a_sparse_job_that_forks_is_not_killed_for_the_zeros_that_were_guessed_for_it`, expected to fail). No fix has been tried.
+**After a fork.** A sparse job that forked was still killed. Pages that relatives share are charged by their frame, and a frame had no record of being a guess, so the job
+lost the benefit of the doubt, and those pages were never examined. Now a shared frame counts as a guess until a sharer has stored it, and a job past its reservation has such pages evicted from
+every sharer, which drops the zeros (`a_sparse_job_that_forks_is_not_killed_for_the_zeros_that_were_guessed_for_it`). A forked job that really has outgrown its reservation is killed that much later.

@@ -51,6 +51,19 @@ fn a_sparse_job_is_not_killed_for_the_zeros_that_were_guessed_for_it() {
 }
 
 #[test]
+fn a_sparse_job_that_forks_is_not_killed_for_the_zeros_that_were_guessed_for_it() {
+    const MAIN: &str = "
+        long bytes = 2L << 30, wrong = 0;
+        volatile char *memory = mmap(0, bytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+        for (long at = 0; at < bytes; at += 2 << 20) memory[at] = 1;
+        if (fork() == 0) _exit(sleep(2));
+        for (long at = 0; at < bytes; at += 2 << 20) wrong += memory[at] != 1;
+        return wait(0) < 0 || wrong > 0;";
+    let rack = Rack::up("");
+    (0..3).for_each(|_| _ = succeeds(&rack, "-c 2 --mem 400M", MAIN));
+}
+
+#[test]
 fn a_job_with_more_file_mappings_than_its_node_has_descriptors_still_reaches_its_memory() {
     const MAIN: &str = r#"
         char *volatile memory = malloc(48 << 20);
@@ -93,21 +106,6 @@ fn an_idle_jobs_shim_adds_little_to_what_it_shares_with_the_zygote() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    fn a_sparse_job_that_forks_is_not_killed_for_the_zeros_that_were_guessed_for_it() {
-        const MAIN: &str = "
-            long bytes = 2L << 30, wrong = 0;
-            volatile char *memory = mmap(0, bytes, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-            for (long at = 0; at < bytes; at += 2 << 20) memory[at] = 1;
-            if (fork() == 0) _exit(sleep(2));
-            for (long at = 0; at < bytes; at += 2 << 20) wrong += memory[at] != 1;
-            return wait(0) < 0 || wrong > 0;";
-        let rack = Rack::up("");
-        sk_testkit::may_fail_with("it outgrew its reservation", || {
-            (0..3).for_each(|_| _ = succeeds(&rack, "-c 2 --mem 400M", MAIN))
-        });
-    }
 
     /// A node runs a job for each CPU, so this measures two and reckons with 64.
     #[test]

@@ -83,8 +83,7 @@ impl Sweep {
         let found = match aim {
             Aim::Guessed => {
                 self.take_survey(cache);
-                let is_doubted =
-                    |entry: Entry| entry.has(Entry::GUESSED) && !entry.has(Entry::STORED | Entry::SHARED);
+                let is_doubted = |entry: Entry| entry.has(Entry::GUESSED) && !entry.has(Entry::STORED);
                 self.revolve(cache, &|_, _| true, &|entry| entry.is_settled() && is_doubted(entry))
             }
             Aim::Probe => {

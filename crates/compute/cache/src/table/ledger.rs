@@ -58,13 +58,16 @@ pub struct Ledger {
     /// Regions in all tables. They cost memory as page tables do, so the job pays for them.
     pub regions: u64,
     frames: FxHashMap<u32, SharedFrame>,
+    /// Those of `frames` that the memory nodes have never seen, and those of these that may never have been used.
     fresh_frames: u64,
+    guessed_frames: u64,
 }
 
 #[derive(Debug)]
 struct SharedFrame {
     sharers: u32,
     fresh: bool,
+    guessed: bool,
 }
 
 impl Ledger {
@@ -75,7 +78,7 @@ impl Ledger {
             total: self.stored - duplicates + self.fresh + self.fresh_frames + 2 * self.regions,
             duplicates,
             stored: self.stored,
-            guessed: self.guessed,
+            guessed: self.guessed + self.guessed_frames,
             inherited: self.inherited,
             shared: self.frames.len() as u64,
             regions: self.regions,
@@ -123,10 +126,14 @@ impl Ledger {
         self.duplicates = self.stored - distinct_stored;
     }
 
-    pub fn join_frame(&mut self, frame: u32, fresh: bool) {
+    /// `entry` is that of the page that joins.
+    pub fn join_frame(&mut self, frame: u32, entry: Entry) {
         let shared = self.frames.entry(frame).or_insert_with(|| {
+            let fresh = !entry.has(Entry::STORED);
+            let guessed = fresh && entry.has(Entry::GUESSED);
             self.fresh_frames += u64::from(fresh);
-            SharedFrame { sharers: 0, fresh }
+            self.guessed_frames += u64::from(guessed);
+            SharedFrame { sharers: 0, fresh, guessed }
         });
         shared.sharers += 1;
     }
@@ -135,6 +142,7 @@ impl Ledger {
     pub fn frame_stored(&mut self, frame: u32) {
         let shared = self.frames.get_mut(&frame).expect("it has a sharer");
         self.fresh_frames -= u64::from(std::mem::take(&mut shared.fresh));
+        self.guessed_frames -= u64::from(std::mem::take(&mut shared.guessed));
     }
 
     /// `stored` says that the leaver took the frame's contents to the memory nodes, where they count now.
@@ -144,8 +152,9 @@ impl Ledger {
         };
         let shared = slot.get_mut();
         shared.sharers -= 1;
-        if (stored || shared.sharers == 0) && std::mem::take(&mut shared.fresh) {
-            self.fresh_frames -= 1;
+        if stored || shared.sharers == 0 {
+            self.fresh_frames -= u64::from(std::mem::take(&mut shared.fresh));
+            self.guessed_frames -= u64::from(std::mem::take(&mut shared.guessed));
         }
         if shared.sharers == 0 {
             slot.remove();

@@ -110,6 +110,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_guess_that_relatives_share_stays_a_guess_until_one_of_them_stores_it() {
+        let (mut parent, mut ledger) = (PageTable::default(), Ledger::default());
+        parent.update(&[0, 1], &mut ledger, |entry| entry.with(Entry::CACHED | Entry::GUESSED));
+        (0..2).for_each(|page| parent.region_mut(page, &mut ledger).share(page, page as u32, &mut ledger));
+        let child = parent.fork(&mut ledger);
+        assert_eq!(ledger.counts().guessed, 2);
+        parent.region_mut(0, &mut ledger).set_digest(0, Some(Digest::default()), &mut ledger);
+        assert_eq!(ledger.counts().guessed, 1);
+        [parent, child].into_iter().for_each(|table| table.release(&mut ledger));
+        assert_eq!(ledger.counts().guessed, 0);
+    }
+
+    #[test]
     fn a_forked_child_needs_cache_for_stored_pages_but_no_reservation() {
         const PAGES: u64 = 6 * REGION;
         let (mut table, mut ledger) = (PageTable::default(), Ledger::default());

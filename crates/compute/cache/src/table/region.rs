@@ -229,7 +229,7 @@ impl Region {
     pub fn share(&mut self, page: Page, frame: u32, ledger: &mut Ledger) {
         let entry = self.entry(page);
         assert!(entry.has(Entry::CACHED) && !entry.has(Entry::SHARED));
-        ledger.join_frame(frame, !entry.has(Entry::STORED));
+        ledger.join_frame(frame, entry);
         self.set(page, entry.without(Entry::INHERITED).with(Entry::SHARED), ledger);
         self.frames.get_or_insert_with(|| Box::new([0; REGION_PAGES]))[slot(page)] = frame;
     }
