@@ -17,7 +17,7 @@ const WITHOUT: &str = "SPLITKERNEL_WITHOUT";
 // Gains a trace on which `sk-cache-replay` compares policies in up to 25 s, free of the 20% by which real runs vary.
 // Unset because it stops most prefetching: recordings took 35 to 260 s and 40 to 200 MB each. Set it on a rack of
 // your own before changing a policy. See journal/replaying-jobs.md.
-/// The file to record to. Each job replaces the last one's recording.
+/// The file to record to, outside `/tmp`, of which a shim has its own. Each job replaces the last one's recording.
 const RECORD: &str = "SPLITKERNEL_RECORD";
 pub const STUDY_VARIABLES: [&str; 2] = [WITHOUT, RECORD];
 

@@ -15,6 +15,7 @@ mod fuzz;
 mod grow;
 mod harness;
 mod large;
+mod layouts;
 mod ltp;
 mod matrix;
 mod redundancy;
@@ -39,6 +40,8 @@ enum Benchmark {
     Matrix(matrix::Options),
     /// Puts the results of `slowdown` into docs/performance.md, with a plot
     Render(render::Options),
+    /// Plain passes over memory in many layouts, directions and strides
+    Layouts(layouts::Options),
     /// What a short process (fork, exec, exit) costs inside a job, against plain Linux
     Spawn(spawn::Options),
     /// Shared memory many times the cache, against plain Linux
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Matrix(options) => matrix::run(options),
         Benchmark::Render(options) => render::run(options),
+        Benchmark::Layouts(options) => layouts::run(options),
         Benchmark::Calls(options) => calls::run(options),
         Benchmark::Suites(options) => suites::run(options),
         Benchmark::Spawn(options) => spawn::run(options),
