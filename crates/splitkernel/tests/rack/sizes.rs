@@ -18,11 +18,15 @@ def near(mib, *found): assert all(mib - 5 <= size <= mib + 30 for size in found)
 def peak(who): return resource.getrusage(who).ru_maxrss >> 10
 "#;
 
-/// It must hold on plain Linux too.
 fn check(script: &str) {
+    check_with("--mem 600M --cache 48M", script);
+}
+
+/// It must hold on plain Linux too.
+fn check_with(options: &str, script: &str) {
     let program = ["/usr/bin/python3", "-c", &format!("{HELPERS}{script}")];
     sk_testkit::finish(std::process::Command::new(program[0]).args(&program[1..])).succeeded();
-    Rack::up("").run("--mem 600M --cache 48M", &program).succeeded();
+    Rack::up("").run(options, &program).succeeded();
 }
 
 #[test]
@@ -120,4 +124,42 @@ for mask in range(100):
     assert f"Umask:\t{mask:04o}" in read("/proc/self/status"), "an old text"
 "#;
     check(script);
+}
+
+#[test]
+fn a_status_that_is_half_read_when_its_process_becomes_paged_goes_on() {
+    let script = r#"
+labels = lambda text: [line.split(":")[0] for line in text.split("\n")]
+os.umask(0o11)
+early = os.open("/proc/self/status", os.O_RDONLY)
+text = os.read(early, 3)
+assert f"/proc/{os.getpid()}/" not in read("/proc/mounts"), "it is paged already"
+os.umask(0o22)
+kept = hold(100)
+present = read("/proc/self/status")
+text = (text + b"".join(iter(lambda: os.read(early, 100), b""))).decode()
+assert labels(text) == labels(present) and "Umask:\t0011" in text, text
+assert "Umask:\t0022" in present and "Umask:\t0022" in read("/proc/self/status")
+near(100, labelled(os.pread(early, 4096, 0).decode(), "VmRSS"))
+"#;
+    check_with("--mem 600M --cache 96M", script);
+}
+
+#[test]
+fn slow_readers_of_a_status_each_get_the_text_that_they_began() {
+    check(
+        r#"
+from concurrent.futures import ThreadPoolExecutor
+kept = hold(100)
+def begin(mask):
+    os.umask(mask)
+    file = os.open("/proc/self/status", os.O_RDONLY)
+    return mask, file, os.read(file, 1)
+def finish(begun):
+    mask, file, text = begun
+    text = (text + b"".join(iter(lambda: os.read(file, 5), b""))).decode()
+    assert f"Umask:\t{mask:04o}" in text, (mask, text)
+list(ThreadPoolExecutor(3).map(finish, [begin(mask) for mask in (0o111, 0o222, 0o333)]))
+"#,
+    );
 }

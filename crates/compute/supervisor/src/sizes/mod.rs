@@ -69,6 +69,16 @@ impl Sizes {
         Ok(())
     }
 
+    /// The process's only thread has just opened this file, in place of the kernel's, and is to go on reading `text`.
+    pub fn hand_down(&self, thread: Tracee, kind: Kind, text: &[u8]) {
+        let Some(covers) = &self.covers else { return };
+        let mut covers = covers.lock();
+        let own = covers
+            .values_mut()
+            .filter(|it| it.process == thread && it.kind == kind && !it.path.contains("task"));
+        own.for_each(|cover| cover.snapshot.hand_down(thread.0, text));
+    }
+
     /// Covers the files of threads that have lasted since the last scan, and forgets those of tasks that have been reaped.
     ///
     /// `threads` lists the job's, each with its process. It may leave them out until the job has evicted a page.

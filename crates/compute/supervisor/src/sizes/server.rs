@@ -15,8 +15,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, OpenAccMode, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry, ReplyOpen,
-    Request,
+    KernelConfig, LockOwner, Notifier, OpenAccMode, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyEntry,
+    ReplyOpen, Request,
 };
 use parking_lot::Mutex;
 use rustix::fs::{CWD, Mode, OFlags};
@@ -84,13 +84,14 @@ pub fn start(folders: ProcFolders) -> io::Result<Covers> {
         let mounted = open_tree(CWD, folders.jobs, OpenTreeFlags::OPEN_TREE_CLONE)
             .map_err(io::Error::from)
             .and_then(|proc| Ok((proc, Mount::unwatched(server, &folders.covers, &SETTINGS)?)));
-        let (proc, _mount) = match mounted {
+        let (proc, mount) = match mounted {
             Ok(mounted) => mounted,
             Err(error) => return drop(report.send(Err(error))),
         };
         _ = report.send(Ok(()));
+        let kernel = mount.notifier();
         for Inquiry { inode, handle, thread, reply } in waiting {
-            match refresh(&covers, &proc, inode, handle.map(|handle| handle.0), thread) {
+            match refresh(&covers, &proc, &kernel, inode, handle.map(|handle| handle.0), thread) {
                 Ok(attributes) => reply.attr(&Duration::ZERO, &attributes),
                 Err(error) => reply.error(error.into()),
             }
@@ -103,19 +104,18 @@ pub fn start(folders: ProcFolders) -> io::Result<Covers> {
 fn refresh(
     covers: &Covers,
     proc: &OwnedFd,
+    kernel: &Notifier,
     inode: INodeNo,
     handle: Option<u64>,
     reader: i32,
 ) -> io::Result<FileAttr> {
     let gone = || io::Error::from_raw_os_error(libc::ESRCH);
-    if let Some(handle) = handle {
-        outwait_other_readers(covers, inode, handle, reader);
-    }
+    let own_text = handle.and_then(|handle| outwait_other_readers(covers, inode, handle, reader));
     let work = {
         let covers = covers.lock();
         let Cover { path, kind, thread, meter, snapshot, .. } = covers.get(&inode.0).ok_or_else(gone)?;
         let may_go_on = handle.is_some_and(|handle| snapshot.has_been_read_by(handle));
-        let is_due = snapshot.is_due(*kind, handle, Instant::now());
+        let is_due = own_text.is_none() && snapshot.is_due(*kind, handle, Instant::now());
         is_due.then(|| (path.clone(), *kind, thread.0 == reader, meter.clone(), may_go_on))
     };
     let text = match work {
@@ -129,24 +129,51 @@ fn refresh(
     };
     let mut covers = covers.lock();
     let Cover { kind, snapshot, .. } = covers.get_mut(&inode.0).ok_or_else(gone)?;
+    let (length, swaps_old_text) =
+        (snapshot.text.len(), own_text.is_some() || text.is_some() && snapshot.is_restored);
+    own_text.into_iter().for_each(|text| snapshot.restore(text));
     text.into_iter().for_each(|text| snapshot.replace(*kind, text, Instant::now()));
-    handle.into_iter().for_each(|handle| snapshot.note_read(handle));
+    handle.into_iter().for_each(|handle| snapshot.note_read(*kind, handle, Instant::now()));
     let mtime = SystemTime::UNIX_EPOCH + Duration::from_secs(snapshot.version);
-    Ok(FileAttr { size: snapshot.text.len() as u64, mtime, ..blank_attributes(inode) })
+    let size = snapshot.text.len();
+    drop(covers);
+    // The kernel ignores attributes that it asked for before it last got some, so a new time may not make it drop the text.
+    // After this it ignores our answer too, which is why a new length has to do without.
+    if swaps_old_text && size == length {
+        _ = kernel.inval_inode(inode, 0, 0);
+    }
+    Ok(FileAttr { size: size as u64, mtime, ..blank_attributes(inode) })
 }
 
-/// `stat` and `status` hold a state, a name and a umask, which must not be old. So a read from their start waits until
-/// the other readers of the present text have closed it, or have had their time.
-fn outwait_other_readers(covers: &Covers, inode: INodeNo, handle: u64, reader: i32) {
-    let is_held = |Cover { kind, snapshot, .. }: &Cover| {
-        matches!(kind, Kind::Stat | Kind::Status) && !snapshot.is_due(*kind, Some(handle), Instant::now())
-    };
-    let must_wait = || covers.lock().get(&inode.0).is_some_and(is_held);
-    if must_wait() && procfs::read_offset(reader).is_none_or(|offset| offset == 0) {
-        while must_wait() {
+/// A read that needs another short text waits until the readers of the present one have closed it, or have had their time.
+/// Returns the reader's own text, if it is in the middle of one that has to be put back.
+///
+/// `stat` and `status` hold a state, a name and a umask, which must not be old, so a read from their start always needs another.
+fn outwait_other_readers(covers: &Covers, inode: INodeNo, handle: u64, reader: i32) -> Option<Arc<[u8]>> {
+    let holds = |test: &dyn Fn(&Cover) -> bool| covers.lock().get(&inode.0).is_some_and(test);
+    let wait_while = |test: &dyn Fn(&Cover) -> bool| {
+        while holds(test) {
             std::thread::sleep(HOLD_POLL);
         }
+    };
+    let is_being_copied = |cover: &Cover| cover.snapshot.is_being_copied(handle, Instant::now());
+    let is_held = |cover: &Cover| match cover.snapshot.is_due(cover.kind, Some(handle), Instant::now()) {
+        true => cover.kind.slack_bytes().is_some() && is_being_copied(cover),
+        false => matches!(cover.kind, Kind::Stat | Kind::Status),
+    };
+    let own_text = covers.lock().get(&inode.0)?.snapshot.replaced_text_of(handle);
+    if own_text.is_none() && !holds(&is_held) {
+        return None;
     }
+    let offset = procfs::read_offset(reader).unwrap_or(0) as usize;
+    if offset == 0 {
+        wait_while(&is_held);
+        return None;
+    }
+    let own_text =
+        own_text.filter(|own| holds(&|cover| offset < own.len().max(cover.snapshot.text.len())))?;
+    wait_while(&is_being_copied);
+    Some(own_text)
 }
 
 fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: &Meter) -> io::Result<Vec<u8>> {
@@ -188,15 +215,21 @@ impl Filesystem for Server {
         if inode == INodeNo::ROOT {
             return reply.attr(&Duration::from_secs(u32::MAX.into()), &blank_attributes(inode));
         }
+        if let Some(handle) = handle {
+            self.covers.lock().entry(inode.0).and_modify(|cover| cover.snapshot.note_waiting(handle.0));
+        }
         _ = self.inquiries.send(Inquiry { inode, handle, thread: request.pid() as i32, reply });
     }
 
-    fn open(&self, _: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         if flags.acc_mode() != OpenAccMode::O_RDONLY {
             return reply.error(Errno::EACCES);
         }
         let handle = self.opened.fetch_add(1, Relaxed);
-        self.covers.lock().entry(inode.0).and_modify(|cover| cover.snapshot.open(handle));
+        self.covers
+            .lock()
+            .entry(inode.0)
+            .and_modify(|cover| cover.snapshot.open(handle, request.pid() as i32));
         reply.opened(FileHandle(handle), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
     }
 

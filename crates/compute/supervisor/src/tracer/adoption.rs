@@ -102,20 +102,25 @@ fn show_true_size(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -> io
     processes.sort_by_key(|process| process.0);
     processes.dedup();
     processes.iter().try_for_each(|&process| job.sizes.borrow_mut().watch(process, paged.meter()))?;
-    rewire(thread, paged, space.users.len() == 1)?;
+    rewire(thread, paged, &job.sizes.borrow(), space.users.len() == 1)?;
     processes.retain(|&process| process != tracees.task(tracee).process);
     tracees.space_of_mut(tracee).left_out = processes;
     Ok(())
 }
 
 /// Does for such a parent what its child could not. The thread is at the entry to a layout call, and no other is in one.
-pub fn rewire_if_left_out(stops: &mut Stops, tracees: &mut Tracees, tracee: Tracee) -> io::Result<()> {
+pub fn rewire_if_left_out(
+    job: &Job,
+    stops: &mut Stops,
+    tracees: &mut Tracees,
+    tracee: Tracee,
+) -> io::Result<()> {
     let process = tracees.task(tracee).process;
     let space = tracees.space_of_mut(tracee);
     let was_left_out = space.left_out.extract_if(.., |other| *other == process).count() > 0;
     let Some(paged) = space.paged().filter(|_| was_left_out) else { return Ok(()) };
     let mut thread = Borrowed::new(stops, tracee, Position::Trapped)?;
-    rewire(&mut thread, paged, space.users.len() == 1)?;
+    rewire(&mut thread, paged, &job.sizes.borrow(), space.users.len() == 1)?;
     let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
     tracees.task_mut(tracee).must_pause |= was_stopped;
     Ok(())

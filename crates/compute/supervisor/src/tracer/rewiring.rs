@@ -1,6 +1,8 @@
 //! The calls that a process makes for us as it becomes paged, so that it goes on seeing its true size.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 
 use sk_sys::agent::{Area, checked};
 use sk_sys::ptrace::Tracee;
@@ -9,13 +11,13 @@ use sk_sys::seccomp;
 use crate::addresses::pages_touched;
 use crate::inject::Borrowed;
 use crate::paged::Paged;
-use crate::sizes::Kind;
+use crate::sizes::{Kind, Sizes};
 use crate::{filter, procfs};
 
 const RSEQ_BYTES: u64 = 32;
 
 /// The process's files must have been covered. No layout call may be under way in it.
-pub fn rewire(thread: &mut Borrowed, paged: &Paged, is_alone: bool) -> io::Result<()> {
+pub fn rewire(thread: &mut Borrowed, paged: &Paged, sizes: &Sizes, is_alone: bool) -> io::Result<()> {
     let (tracee, area) = (thread.tracee(), paged.agent().area());
     // The kernel stores there as the thread goes on, and a fault that waited for room could be waiting for us.
     let rseq = tracee.rseq_area().ok().filter(|&address| address != 0);
@@ -23,7 +25,7 @@ pub fn rewire(thread: &mut Borrowed, paged: &Paged, is_alone: bool) -> io::Resul
         rseq.and_then(|address| pages_touched(address, RSEQ_BYTES)).map(|pages| paged.space().pin(pages));
     // Another thread could close a descriptor, and open something else under its number, just before we replace it.
     if is_alone && !procfs::has_own_filter(tracee.0)? {
-        reopen_descriptors(thread, area)?;
+        reopen_descriptors(thread, area, sizes)?;
     }
     if !procfs::has_usage_filter(tracee.0)? {
         tracee.write(area.scratch(), &seccomp::encode(&filter::for_usage(), area.scratch()))?;
@@ -38,7 +40,7 @@ pub fn rewire(thread: &mut Borrowed, paged: &Paged, is_alone: bool) -> io::Resul
 }
 
 /// A program may open its `statm` once, while it is small, and read it from the start again and again.
-fn reopen_descriptors(thread: &mut Borrowed, area: Area) -> io::Result<()> {
+fn reopen_descriptors(thread: &mut Borrowed, area: Area, sizes: &Sizes) -> io::Result<()> {
     let tracee = thread.tracee();
     for (descriptor, kind) in own_size_files(tracee) {
         let Some(flags) = procfs::descriptor_flags(tracee.0, descriptor) else { continue };
@@ -49,14 +51,33 @@ fn reopen_descriptors(thread: &mut Borrowed, area: Area) -> io::Result<()> {
         else {
             continue;
         };
-        // These texts are read in one piece, so a reader who has begun has had it all.
-        if procfs::descriptor_offset(tracee.0, descriptor) != Some(0) {
-            thread.call(area, libc::SYS_lseek, &[new, 0, libc::SEEK_END as u64])?;
+        if let Some((text, unread_bytes)) = begun_text(tracee, descriptor) {
+            thread.call(area, libc::SYS_lseek, &[new, unread_bytes.wrapping_neg(), libc::SEEK_END as u64])?;
+            sizes.hand_down(tracee, kind, &text);
         }
         thread.call(area, libc::SYS_dup3, &[new, descriptor as u64, (flags & libc::O_CLOEXEC) as u64])?;
         thread.call(area, libc::SYS_close, &[new])?;
     }
     Ok(())
+}
+
+/// The text that the process has begun to read by this descriptor, and how much of it is left.
+///
+/// The kernel keeps the rest for a read at the offset where the last one ended, and makes the text anew for any other.
+fn begun_text(process: Tracee, descriptor: i32) -> Option<(Vec<u8>, u64)> {
+    let offset = procfs::descriptor_offset(process.0, descriptor).filter(|&offset| offset > 0)?;
+    let file = File::from(process.descriptor(descriptor).ok()?);
+    let read_from = |start: u64| {
+        let (mut text, mut piece) = (Vec::new(), [0; 4096]);
+        while let Ok(length @ 1..) = file.read_at(&mut piece, start + text.len() as u64) {
+            text.extend(&piece[..length]);
+        }
+        text
+    };
+    let (rest, mut text) = (read_from(offset), read_from(0));
+    text.truncate(offset as usize);
+    text.extend(&rest);
+    Some((text, rest.len() as u64))
 }
 
 fn own_size_files(process: Tracee) -> Vec<(i32, Kind)> {

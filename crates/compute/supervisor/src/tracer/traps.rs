@@ -311,7 +311,7 @@ impl Trap<'_> {
         if call == LayoutCall::AddFilter {
             job.has_added_filters.set(true);
         }
-        adoption::rewire_if_left_out(self.stops, self.tracees, tracee)?;
+        adoption::rewire_if_left_out(job, self.stops, self.tracees, tracee)?;
         if let Some(errno) = layout_calls::objection(job, self.tracees, tracee, &call)? {
             return Ok(Some(failure(errno)));
         }
