@@ -168,6 +168,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [slurms-values-misread](bugs/slurms-values-misread.md): options and variables of Slurm's were accepted, and meant something else
+- [half-read-status](bugs/half-read-status.md): a `/proc/PID/status` that was half read ended early, or went on in another text
+- [size-lacked-shared-memory](bugs/size-lacked-shared-memory.md): a process's size left out its evicted shared pages
 - [size-counted-only-the-cache](bugs/size-counted-only-the-cache.md): a program that spills when it grows never saw itself grow, and was killed
 - [same-pids](bugs/same-pids.md): every job had the same pids, so the tasks of an array delivered each other's results
 - [node-names-were-not-host-names](bugs/node-names-were-not-host-names.md): a job could not reach its own node by the name that Slurm's variables gave

@@ -27,6 +27,8 @@ closing its output, and so never closed its socket. Any job with an open file in
 Telling the kernel not to report those closes (`FOPEN_NOFLUSH`) would have done too, but a process's `fcntl` locks on its output would then outlive it.
 
 **Logs keep their pipe.** No job can name its log, so nothing can be doubled, and the copy is where a log's bound is kept exactly. Long writes can mingle there, as in any pipe and as with `run`.
+POSIX keeps a write to a pipe whole only up to `PIPE_BUF`, and `fstat` tells the job that it has one. Of 2,000 lines from two processes, none of 4,096 bytes was torn. At 10,000 bytes, 12 were torn in a log, and 26 on plain Linux through `| cat`.
+A larger pipe only makes that rarer, and a local file would have no bound while pid 1 lags. Giving the job the log itself would end it, but 20,000 `echo`s take 0.32 to 0.35 s to a file and 0.07 to 0.09 s to the pipe.
 
 **Cost.** Seconds for a whole job, the least and most of three runs on four CPUs of a busy machine:
 

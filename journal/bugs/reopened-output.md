@@ -22,6 +22,13 @@ The supervisor, which stops every `ftruncate` anyway, skips one to length 0 and 
 | Leave the open alone while the file is empty | `tee /dev/stderr` would overwrite what others append later |
 
 **What it costs.** Programs that see a regular file and insist on seeking now fail with `ESPIPE`: `cp` of a sparse file, and Python's `shutil.copyfile`, which refused the pipe too.
+`cp` says so and exits with 1, and the earlier output stays. On plain Linux the same `cp` succeeds and wipes that output out. We looked for a way to let it succeed, and kept the refusal:
+
+| Way | Why not |
+|---|---|
+| Allow seeks, and append zeros for a gap | FUSE is not told of a seek, so it cannot allow only forward ones. Programs that test for seeking and then go back to a header work now, and would fail |
+| Stop each forward `lseek` in the supervisor | A filter cannot tell descriptors apart, so every program that skips through a file would pay a stop for each skip |
+| Put writes at their offset from where the file ended at the open | They would overwrite what other writers have appended since |
 
 **What remains.** A link of the user's own to `/dev/stdout` empties the file, as under Slurm. To follow it, the supervisor's one thread would have to wait for the storage nodes at every open.
 

@@ -35,6 +35,8 @@ out, the job takes the next free range of its node's pool, which goes round 2,09
 
 **What remains.** Forks that fail after they have drawn a pid are not seen, so more than 64 of those in a row, at a cgroup's `pids.max`, can carry the next child past its range.
 A program that looks for a lock file's owner in `/proc`, as `ps -p` and psutil do, takes a living owner in another job for dead.
+For one live pid of another job on the node, `kill -0` gave 0 and `ps -p` gave 1. That is a limit. Nothing can be mounted on a `/proc/PID` that does not exist, so showing it would mean serving all of `/proc`, at
+[a dozen times the cost of a read](size-counted-only-the-cache.md). And the script would still be wrong whenever its jobs land on two nodes, as it is under Slurm.
 
 **Tests.** `jobs_and_their_steps_have_pids_of_their_own`, `jobs_that_outgrow_their_first_pids_do_not_get_each_others`, `the_jobs_of_64_full_nodes_begin_with_different_pids`,
 `a_pid_is_given_again_only_when_it_is_free_and_the_pool_has_gone_round`, `the_owner_of_a_lock_file_is_alive_to_other_jobs_on_its_node_until_its_job_ends`,

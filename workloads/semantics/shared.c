@@ -155,10 +155,12 @@ PROMISE(shared_memory_is_paged_between_calls_that_pin_it) {
 }
 
 // The kernel's count at one instant. A scan that kept pace with the writer would find every page resident in its turn.
+// `/proc/self` counts evicted pages too, so a thread other than the first must call this, whose `/proc/TID` is the kernel's.
 static long mapped_file_bytes(void) {
-    char text[256] = "";
+    char text[256] = "", path[64];
     long pages;
-    int sizes = open("/proc/self/statm", O_RDONLY);
+    snprintf(path, sizeof path, "/proc/%d/statm", gettid());
+    int sizes = open(path, O_RDONLY);
     CHECK(read(sizes, text, sizeof text - 1) > 0 && sscanf(text, "%*d %*d %ld", &pages) == 1 && close(sizes) == 0);
     return pages * PAGE;
 }

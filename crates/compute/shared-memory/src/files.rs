@@ -6,11 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::INodeNo;
+use parking_lot::MutexGuard;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use crate::Pinned;
 use crate::numbering::volume_of;
 use crate::seals::Seals;
+use crate::touches::{MappedPart, Touches};
 use crate::tree::Inode;
 use crate::volume::Volume;
 
@@ -43,6 +45,23 @@ impl SharedFiles {
     /// A write that has begun goes on. An `fsync` of the file waits for that.
     pub fn set_seals(&self, path: &Path, seals: Seals) {
         self.with_inode(path, |inode| inode.seals = seals);
+    }
+
+    pub fn device(&self) -> u64 {
+        self.0.page_cache.device
+    }
+
+    /// Every miss in shared memory waits while this is held.
+    pub fn touches(&self) -> MutexGuard<'_, Touches> {
+        self.0.touches.lock()
+    }
+
+    /// Counts the pages of this part that its process has used, and that only the memory nodes have.
+    pub fn evicted_pages(&self, part: &MappedPart) -> u64 {
+        let runs = self.touches().runs(part);
+        let object = self.0.with_tree(|tree| tree.inode(INodeNo(part.inode)).ok()?.object);
+        let objects = self.0.shared.objects();
+        object.map_or(0, |object| runs.iter().map(|run| objects.evicted_pages(object, run)).sum())
     }
 
     /// For a call that writes to pages behind the page tables. Waits for eviction to catch up first.

@@ -15,6 +15,7 @@ mod object_files;
 mod page_cache;
 mod seals;
 mod throttle;
+mod touches;
 mod tree;
 mod volume;
 mod writes;
@@ -35,6 +36,7 @@ use crate::kernel::Kernel;
 use crate::numbering::VOLUME_NUMBERS;
 use crate::page_cache::PageCache;
 pub use crate::seals::{AGAINST_WRITES, Seals};
+pub use crate::touches::{MappedPart, Sharing, Touches};
 pub use crate::volume::PUNCHED;
 use crate::volume::Volume;
 

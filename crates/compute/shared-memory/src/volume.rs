@@ -17,6 +17,7 @@ use crate::object_files::ObjectFiles;
 use crate::page_cache::PageCache;
 use crate::seals::{self, AGAINST_RESIZING, AGAINST_WRITES};
 use crate::throttle::Throttle;
+use crate::touches::Touches;
 use crate::tree::{Inode, Tree};
 
 pub const FOREVER: Duration = Duration::from_secs(u32::MAX as u64);
@@ -38,6 +39,7 @@ pub struct Volume {
     pub memory: JobMemory,
     pub throttle: Arc<Throttle>,
     pub files: Arc<ObjectFiles>,
+    pub touches: Mutex<Touches>,
     tree: Mutex<Tree>,
     names: Account,
     inodes: AtomicU64,
@@ -56,8 +58,8 @@ impl Volume {
         let (shared, names) = (memory.share(files.clone()), memory.account());
         let tree = Mutex::new(Tree::new(root_of(number)));
         let throttle = Arc::new(Throttle::new(page_cache.clone(), memory.account()));
-        let (memory, inodes) = (memory.clone(), AtomicU64::new(0));
-        Self { number, size_bytes, page_cache, shared, memory, throttle, files, tree, names, inodes }
+        let (memory, inodes, touches) = (memory.clone(), AtomicU64::new(0), Mutex::default());
+        Self { number, size_bytes, page_cache, shared, memory, throttle, files, touches, tree, names, inodes }
     }
 
     pub fn root(&self) -> INodeNo {
@@ -79,7 +81,8 @@ impl Volume {
         }
         let dead = std::mem::take(&mut tree.dead);
         drop(tree);
-        for object in dead.into_iter().filter_map(|(_, object)| object) {
+        for (ino, object) in dead.into_iter().filter_map(|(ino, object)| Some((ino, object?))) {
+            self.touches.lock().forget_file(ino.0);
             self.files.remove(object);
             self.shared.ask(0, Box::new(|_| {}), |objects, asker| objects.remove(object, asker));
         }
@@ -100,6 +103,11 @@ impl Volume {
             Err(error) => return reply.error(error),
         };
         let (bytes, reply) = (within_limit(offset, length), Box::new(|data: &_| reply.data(data)));
+        self.touches.lock().note_miss(
+            asked.thread,
+            asked.ino.0,
+            bytes.start / PAGE..bytes.end.div_ceil(PAGE),
+        );
         self.ask(asked, reply, |objects, asker| objects.read(object, bytes, asker));
     }
 

@@ -163,3 +163,48 @@ list(ThreadPoolExecutor(3).map(finish, [begin(mask) for mask in (0o111, 0o222, 0
 "#,
     );
 }
+
+#[test]
+fn a_process_counts_the_shared_memory_that_it_has_used() {
+    check(
+        r#"
+import mmap
+def resident():
+    maps = [labelled(read(f"/proc/self/{name}"), "Rss") for name in ("smaps", "smaps_rollup")]
+    return brief("/proc/self")[:3] + maps + [int(read("/proc/self/statm").split()[2]) >> 8]
+def fill(mib):
+    for block in range(mib): shared[block << 20:block + 1 << 20] = b"x" * 2**20
+shared = mmap.mmap(-1, 300 << 20)
+filler = threading.Thread(target=fill, args=[200])
+filler.start(), filler.join()
+near(200, *resident())
+if os.fork() == 0:
+    near(0, *resident())
+    fill(100)
+    near(100, *resident())
+    os._exit(0)
+assert os.wait()[1] == 0
+fill(260)
+shared.close()
+near(0, *resident())
+near(260, labelled(read("/proc/self/status"), "VmHWM"), peak(resource.RUSAGE_SELF))
+"#,
+    );
+}
+
+#[test]
+fn a_small_process_counts_a_named_shared_file_that_it_has_mapped() {
+    let script = r#"
+import mmap
+file = os.open("/dev/shm", os.O_RDWR | os.O_TMPFILE)
+os.ftruncate(file, 200 << 20)
+assert f"/proc/{os.getpid()}/" not in read("/proc/mounts"), "it is paged already"
+shared = mmap.mmap(file, 0)
+for page in range(200 << 8): shared[page << 12] = 1
+near(200, *brief("/proc/self")[:3])
+shared.close()
+shared = mmap.mmap(file, 0)
+near(0, *brief("/proc/self")[:3])
+"#;
+    check_with("--mem 600M --cache 96M", script);
+}

@@ -268,6 +268,14 @@ impl SharedObjects {
         self.count(&[object::ALL_OBJECTS], Entry::STORED | Entry::CACHED)
     }
 
+    /// How many of the pages with these indexes only the memory nodes have.
+    pub fn evicted_pages(&self, object: Object, indexes: &Range<u64>) -> u64 {
+        object
+            .runs(indexes)
+            .map(|run| crate::footprint::within(&self.cache, SHARED_SPACE, &run).evicted)
+            .sum()
+    }
+
     pub fn cached_pages(&self) -> u64 {
         count::cached(&self.cache)
     }

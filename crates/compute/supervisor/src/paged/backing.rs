@@ -40,7 +40,12 @@ pub fn must_be_paged(job: &Job, tracee: Tracee, map: &Map) -> bool {
         Backing::Anonymous => {
             !map.has(libc::MAP_ANONYMOUS) || map.has(libc::MAP_GROWSDOWN | libc::MAP_LOCKED)
         }
-        Backing::Other => false,
+        // Only a paged process's size counts the shared pages that have been evicted.
+        Backing::Other => {
+            map.is_shared()
+                && map.length >= LARGE_FILE_MAPPING
+                && job.shared_files.seals(&procfs::descriptor_path(tracee.0, map.descriptor)).is_some()
+        }
     }
 }
 

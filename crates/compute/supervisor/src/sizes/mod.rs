@@ -1,4 +1,4 @@
-//! Makes a process's size count all of its private memory, wherever that is.
+//! Makes a process's size count all of its memory, wherever that is.
 //!
 //! Programs spill to disk, or report their use, by figures in which the kernel counts only the cached pages. So when a
 //! process becomes paged, we mount files of our own over those in the job's `/proc` that have such figures, and begin to
@@ -7,6 +7,7 @@
 mod meter;
 mod peaks;
 mod server;
+mod shared;
 mod snapshot;
 mod texts;
 
@@ -18,11 +19,13 @@ use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::{PidNamespace, Tracee};
 
 pub use self::meter::Meter;
 use self::peaks::Peaks;
 use self::server::{Cover, Covers};
+use self::shared::SharedMappings;
 pub use self::texts::Kind;
 use crate::procfs;
 
@@ -58,7 +61,14 @@ impl Sizes {
     }
 
     /// The process has become paged, perhaps again after an `execve`.
-    pub fn watch(&mut self, process: Tracee, meter: &Arc<Meter>) -> io::Result<()> {
+    pub fn watch(
+        &mut self,
+        process: Tracee,
+        meter: &Arc<Meter>,
+        files: &SharedFiles,
+        agent: i32,
+    ) -> io::Result<()> {
+        meter.include(SharedMappings { files: files.clone(), process, agent });
         if self.peaks.set_meter(process, meter.clone()) {
             return self.cover(process, None, meter);
         }

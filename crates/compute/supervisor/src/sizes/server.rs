@@ -22,10 +22,11 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use sk_fuse::{Mount, MountSettings, fresh_attributes};
+use sk_pager::Footprint;
 use sk_sys::ptrace::Tracee;
 
 use super::ProcFolders;
-use super::meter::Meter;
+use super::meter::{Meter, Uncounted};
 use super::snapshot::Snapshot;
 use super::texts::{self, Kind};
 use crate::procfs;
@@ -185,8 +186,22 @@ fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: &Meter) -> io::Result<V
         Kind::Statm => texts::statm(&text, whole),
         Kind::Stat => texts::stat(&text, whole),
         Kind::Status => texts::status(&text, whole, |resident| meter.note_resident(resident, whole)),
-        Kind::SmapsRollup => texts::smaps(&text, |_| whole),
-        Kind::Smaps => texts::smaps(&text, |addresses| meter.within(addresses)),
+        Kind::SmapsRollup => {
+            let mut shared = Footprint::default();
+            for mapping in meter.shared_footprints().values() {
+                shared.evicted += mapping.evicted;
+                shared.shared += mapping.shared;
+                shared.proportional += mapping.proportional;
+            }
+            texts::smaps(&text, |_| Uncounted { shared, ..whole })
+        }
+        Kind::Smaps => {
+            let shared = meter.shared_footprints();
+            texts::smaps(&text, |addresses| Uncounted {
+                private: meter.within(addresses),
+                shared: shared.get(&addresses.start).copied().unwrap_or_default(),
+            })
+        }
     })
 }
 

@@ -4,8 +4,7 @@
 
 use std::ops::Range;
 
-use sk_pager::Footprint;
-
+use super::meter::Uncounted;
 use crate::addresses::PAGE;
 
 const PAGE_KIB: u64 = PAGE >> 10;
@@ -75,22 +74,24 @@ fn push_resized(out: &mut Vec<u8>, line: &[u8], resize: impl FnOnce(&[u8], u64) 
     out.extend(format!("{:>width$} kB\n", resize(label, kib)).bytes());
 }
 
-pub fn statm(text: &[u8], whole: Footprint) -> Vec<u8> {
-    add_to_field(text, 1, whole.evicted)
+pub fn statm(text: &[u8], whole: Uncounted) -> Vec<u8> {
+    add_to_field(&add_to_field(text, 1, whole.pages()), 2, whole.shared.evicted)
 }
 
-pub fn stat(text: &[u8], whole: Footprint) -> Vec<u8> {
-    add_to_field(text, STAT_RESIDENT, whole.evicted)
+pub fn stat(text: &[u8], whole: Uncounted) -> Vec<u8> {
+    add_to_field(text, STAT_RESIDENT, whole.pages())
 }
 
 /// `peak_of` is given the bytes that the kernel counts as resident.
-pub fn status(text: &[u8], whole: Footprint, peak_of: impl FnOnce(u64) -> u64) -> Vec<u8> {
+pub fn status(text: &[u8], whole: Uncounted, peak_of: impl FnOnce(u64) -> u64) -> Vec<u8> {
     let resident = lines(text).filter_map(parse_size).find(|(label, _)| *label == b"VmRSS:");
     let peak_kib = resident.map_or(0, |(_, kib)| peak_of(kib << 10) >> 10);
     let mut out = Vec::new();
     for line in lines(text) {
         push_resized(&mut out, line, |label, kib| match label {
-            b"VmRSS:" | b"RssAnon:" => kib + whole.evicted * PAGE_KIB,
+            b"VmRSS:" => kib + whole.pages() * PAGE_KIB,
+            b"RssAnon:" => kib + whole.private.evicted * PAGE_KIB,
+            b"RssShmem:" => kib + whole.shared.evicted * PAGE_KIB,
             b"VmHWM:" => kib.max(peak_kib),
             _ => kib,
         });
@@ -99,19 +100,23 @@ pub fn status(text: &[u8], whole: Footprint, peak_of: impl FnOnce(u64) -> u64) -
 }
 
 /// Also for `smaps_rollup`, which looks like one mapping of all addresses.
-pub fn smaps(text: &[u8], footprint_of: impl Fn(&Range<u64>) -> Footprint) -> Vec<u8> {
-    let (mut out, mut mapping) = (Vec::with_capacity(text.len()), Footprint::default());
+pub fn smaps(text: &[u8], footprint_of: impl Fn(&Range<u64>) -> Uncounted) -> Vec<u8> {
+    let (mut out, mut mapping) = (Vec::with_capacity(text.len()), Uncounted::default());
     for line in lines(text) {
         if let Some(addresses) = parse_addresses(line) {
             mapping = footprint_of(&addresses);
         }
+        let Uncounted { private, shared } = mapping;
         push_resized(&mut out, line, |label, kib| {
             kib + PAGE_KIB
                 * match label {
-                    b"Rss:" | b"Referenced:" | b"Anonymous:" => mapping.evicted,
-                    b"Pss:" | b"Pss_Dirty:" | b"Pss_Anon:" => mapping.proportional,
-                    b"Shared_Dirty:" => mapping.shared,
-                    b"Private_Dirty:" => mapping.evicted - mapping.shared,
+                    b"Rss:" | b"Referenced:" => mapping.pages(),
+                    b"Anonymous:" => private.evicted,
+                    b"Pss:" | b"Pss_Dirty:" => private.proportional + shared.proportional,
+                    b"Pss_Anon:" => private.proportional,
+                    b"Pss_Shmem:" => shared.proportional,
+                    b"Shared_Dirty:" => private.shared + shared.shared,
+                    b"Private_Dirty:" => mapping.pages() - private.shared - shared.shared,
                     _ => 0,
                 }
         });
@@ -154,9 +159,14 @@ pub fn pad(kind: Kind, mut text: Vec<u8>, bytes: usize) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use sk_pager::Footprint;
+
     use super::*;
 
-    const FOOTPRINT: Footprint = Footprint { cached: 1, evicted: 1000, shared: 400, proportional: 800 };
+    const FOOTPRINT: Uncounted = Uncounted {
+        private: Footprint { cached: 1, evicted: 1000, shared: 400, proportional: 800 },
+        shared: Footprint { cached: 0, evicted: 0, shared: 0, proportional: 0 },
+    };
 
     #[test]
     fn evicted_pages_are_added_whatever_a_process_is_called() {
@@ -181,7 +191,7 @@ mod tests {
             )
         };
         let footprint_of =
-            |at: &Range<u64>| if *at == (0x5000..0x9000) { FOOTPRINT } else { Footprint::default() };
+            |at: &Range<u64>| if *at == (0x5000..0x9000) { FOOTPRINT } else { Uncounted::default() };
         assert_eq!(smaps(text(8, 8, 8).as_bytes(), footprint_of), text(4008, 3208, 2408).as_bytes());
     }
 }

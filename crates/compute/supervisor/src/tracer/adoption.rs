@@ -101,7 +101,9 @@ fn show_true_size(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -> io
     let mut processes: Vec<_> = space.users.iter().map(|&user| tracees.task(user).process).collect();
     processes.sort_by_key(|process| process.0);
     processes.dedup();
-    processes.iter().try_for_each(|&process| job.sizes.borrow_mut().watch(process, paged.meter()))?;
+    processes.iter().try_for_each(|&process| {
+        job.sizes.borrow_mut().watch(process, paged.meter(), &job.shared_files, paged.agent().pid())
+    })?;
     rewire(thread, paged, &job.sizes.borrow(), space.users.len() == 1)?;
     processes.retain(|&process| process != tracees.task(tracee).process);
     tracees.space_of_mut(tracee).left_out = processes;

@@ -43,6 +43,7 @@ pub fn add_child(
         child,
         Task { creator, tid_address, is_vfork_child, holds_up_parent, is_guest, ..Task::new(process, space) },
     );
+    job.shared_files.touches().note_thread(child.0 as u32, process.0 as u32);
     let own_pid = job.pids.borrow_mut().note_child(child, tracees.count())?;
     if process == child {
         job.sizes.borrow_mut().peaks.note_birth(tracees.task(parent).process, child, own_pid);

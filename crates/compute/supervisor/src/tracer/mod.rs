@@ -304,6 +304,7 @@ impl Tracer {
             Stop::Dead => {
                 self.remove(tracee)?;
                 self.job.sizes.borrow_mut().peaks.note_death(tracee);
+                self.job.shared_files.touches().forget_task(tracee.0 as u32);
                 Ok(())
             }
             Stop::Paused { job_control } => self.on_pause(tracee, job_control),

@@ -141,6 +141,15 @@ fn a_program_that_opens_a_standard_stream_by_name_cannot_seek_in_it() {
     assert_eq!(Login::up("").output_of("", script), "False\n");
 }
 
+#[test]
+fn a_sparse_copy_to_a_standard_stream_fails_aloud_and_costs_no_earlier_output() {
+    let script = "echo earlier; truncate -s 1M /tmp/sparse; echo tail >> /tmp/sparse
+        cp --sparse=always /tmp/sparse /dev/stdout 2> /dev/null || echo refused
+        cp --sparse=never /tmp/sparse /dev/stdout";
+    let output = Login::up("").output_of("", script);
+    assert_eq!(output.replace(&"\0".repeat(1 << 20), "hole "), "earlier\nrefused\nhole tail\n");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_job_that_ignores_a_failed_write_of_its_output_does_not_succeed() {
     let login = Login::up("--node-disk 32M");

@@ -52,6 +52,16 @@ impl Paged {
             let is_possible = ranges.iter().all(|range| range.end < USUAL_ADDRESS_LIMIT);
             return Ok(refuse(if is_possible { EPERM } else { EINVAL }));
         }
+        match &call {
+            LayoutCall::Map(_)
+            | LayoutCall::Unmap(_)
+            | LayoutCall::Attach(_)
+            | LayoutCall::Advise(_, MADV_DONTNEED | MADV_REMOVE) => {
+                ranges.iter().for_each(|range| self.meter.note_unmapping(range))
+            }
+            LayoutCall::Detach(start) => self.meter.note_detaching(*start),
+            _ => {}
+        }
         let hinted = match &call {
             LayoutCall::Map(map) => map.hinted(),
             LayoutCall::Attach(attach) => attach.destination(job),
