@@ -21,7 +21,11 @@ pub struct Options {
     #[arg(long, default_value_t = 3)]
     pairs: usize,
     /// Measure only these
-    #[arg(long, value_delimiter = ',', default_value = "import,tar,git,pip,pgbench,rows,mapping,spill")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "import,tar,git,writes,scratch,folder,pip,pgbench,rows,mapping,spill"
+    )]
     parts: Vec<Part>,
 }
 
@@ -30,6 +34,9 @@ enum Part {
     Import,
     Tar,
     Git,
+    Writes,
+    Scratch,
+    Folder,
     Pip,
     Pgbench,
     Rows,
@@ -52,20 +59,29 @@ impl Part {
         match self {
             Self::Import => vec![
                 step("import", 0, "import pandas, sklearn: cold (target 2x)"),
-                step("import", 0, "import pandas, sklearn: warm (target 1.2x)"),
+                step("import", 0, "import pandas, sklearn: warm (target 1.3x)"),
             ],
             Self::Tar => vec![
-                step("tar", 0, "tar x of 5,000 files (target 3x)"),
+                step("tar", 0, "tar x of 5,000 files (target 5x)"),
+                step("list", 0, "ls -lR of them, five times (target 2x)"),
                 step("grep", 1, "grep -r of them, from another node"),
-                step("remove", 1, "rm -r of them"),
+                step("remove", 1, "rm -r of them (target 2x)"),
             ],
             Self::Git => vec![
-                step("clone", 0, "git clone (target 3x)"),
+                step("clone", 0, "git clone (target 2x)"),
                 Step { name: "settle", node: 0, label: None },
-                step("status", 0, "git status, ten times (target 3x)"),
+                step("status", 0, "git status, ten times (target 4x)"),
                 Step { name: "pause", node: 0, label: None },
                 step("glance", 0, "git status, once after a pause"),
             ],
+            Self::Writes => vec![
+                step("blocks", 0, "10,000 writes of 8 KiB (target 5x)"),
+                step("echo", 0, "echo >> log, 1,000 times (target 15x)"),
+                step("replace", 0, "500 files written and renamed"),
+                step("sqlite", 0, "200 SQLite commits (target 3x)"),
+            ],
+            Self::Scratch => vec![step("temporary", 0, "3,000 small files in /tmp (target 5x)")],
+            Self::Folder => vec![step("names", 0, "40,000 names in one folder")],
             Self::Pip => vec![step("pip", 0, "pip install (target 3x)")],
             Self::Pgbench => vec![step("pgbench", 0, "pgbench, 1,000 transactions (target 1.67x)")],
             Self::Rows => vec![step("rows", 0, "random rows of a mapped file (target 1.5x)")],
