@@ -26,26 +26,41 @@ It needs Linux 6.16, before which `sync_file_range` returns without waiting for 
 - A store of one zero byte has a race. The size rises before the page is locked, so a program could store to the new last byte first, and we would overwrite that.
 - So the notice announces one byte, at an address that cannot be read. The kernel raises its size, and fails with `EFAULT` before it has changed a byte. Should a later kernel check the address first, it will drop the pages as before.
 
-It is done only if the kernel's pages are up to date, no reader can have made itself a page of zeros during an earlier shrink, and the old size is a whole number of pages. Otherwise the rest of the old last page must be zeroed, for which the kernel's own path is the only safe one:
-a truncation holds write-backs up, so we cannot drop that page, and a store of zeros has the race above.
-
 We guessed that `fallocate` was safe already, since the kernel drops nothing for it. The test showed that we did: we took its new version for another machine's. The answer does not say whose it is,
 but a version that is longer than the last and stores no more bytes has only added a hole, so the pages stay.
 
-**Still open.** In these cases `invalidate_inode_pages2` unmaps each page and takes it out of the file. Unlike reclaim, it does not look at the page's count of references. The read then fills a page that belongs to no file.
+**The second attempt.** The first left every shrink, growth from within a page or after a shrink, and every change by another machine. We had written that FUSE has no way to lower a size that spares the pages. That was wrong.
+
+| Case | Now |
+|---|---|
+| Another machine writes | `POSIX_FADV_DONTNEED` takes the pages that nobody maps. Of the others, only those whose twins differ from the file are dropped (`inode/changed_pages.rs`). A twin remembers the extents that it was read from, so only pages whose extents have changed are read again |
+| Another machine changes the size | With `FUSE_EXPLICIT_INVAL_DATA`, a `getattr` moves the size and takes only the pages beyond it |
+| Any growth | The old last page is judged by its twin too. Starting its write-back makes the kernel zero its rest, so no store of zeros is needed |
+| A shrink | We drop the pages beyond the new end, answer with the *old* size, and lower it by a `getattr` afterwards (`pinned_pages.rs`). Until then it is as if another machine had truncated the file: each use of the cut part comes to us, and waits |
+
+The `getattr` cannot come first, since the kernel ignores its answer during a truncation (`FUSE_I_SIZE_UNSTABLE`). A truncation also holds write-backs up, so no dirty page can be dropped in it. We therefore write the file back at the kernel's question about
+capabilities, which precedes it, if `/proc` shows that the asking thread is truncating.
+
+At first every truncation timed out: closing our own descriptor waited for the file's write-backs. Those descriptors now have `FOPEN_NOFLUSH`.
+
+**Still open.** A page that must go is removed whether or not it is pinned: unlike reclaim, `folio_unmap_invalidate` does not look at its count of references.
 
 | Case | Who drops | A local file system | NFS |
 |---|---|---|---|
-| The file shrinks, or grows from within a page or after a shrink | The kernel. FUSE has no way to lower its size that spares the pages | Keeps the read: `truncate_pagecache` takes only pages beyond the new end. On ext4, none of 10,000 reads was lost beside 80,000 truncations | Keeps it, by the same call in `nfs_vmtruncate` |
-| Another machine changes the file | We do | Does not arise | Loses it too: `nfs_invalidate_mapping` calls `invalidate_inode_pages2` |
+| Another machine changes the same page. The test loses a read within 30 such writes | We do | Does not arise | Loses it for a change to any page: `nfs_invalidate_mapping` calls `invalidate_inode_pages2` |
+| The same page is appended to, has a hole punched or the end put in it, or is written by a descriptor with `O_WRONLY` | We or the kernel | Keeps the read | Not looked into |
+| A shrink finds a page of the cut part dirty again, or being read. Or the file has an appender, whose offset would follow the old size | The kernel, in the whole file | Keeps it: on ext4, none of 10,000 reads was lost beside 80,000 truncations | Keeps it, by `truncate_pagecache` in `nfs_vmtruncate` |
 
-What is said of NFS is from its source, and was not run.
+What is said of NFS, and the table below, are from the kernel's source, and were not run.
 
 | Considered | Why not |
 |---|---|
-| Put other machines' bytes into the pages, by `FUSE_NOTIFY_STORE` | Every mapped page would be read again for each of their commits, while they wait. We would also overwrite stores and direct reads that we have not seen yet, unless we knew just which bytes they had written |
-| Drop only the ranges that were written | The same for sizes, and a page can be shared |
-| Wait until no page is pinned | Only `POSIX_FADV_DONTNEED` shows a pin, and only of a page that nobody maps |
+| Put other machines' bytes into the pages, by `FUSE_NOTIFY_STORE` | Storing only the changed bytes tears words. Storing whole words undoes local stores beside them. Either way a local store to the same byte is overwritten unseen, where today it gets `EBUSY` |
+| Wait until `move_pages` shows no pin, and then drop | A new read can pin the page in between. Nothing keeps a write fault out that does not also keep migration out |
+| Hold the drop's write-back until the pin is gone | A read marks its pages dirty before it unpins them, which takes the lock that the drop holds |
+| Keep the page dirty by a mapping of our own, so that the drop spares it | The drop unmaps the page and writes it back under its lock, and every way to dirty it again needs that lock |
+| Count pins in `/proc/vmstat`, or look for reads in `/proc/PID/task/*/syscall` | The counts are the whole machine's, and one registered buffer keeps them apart for ever. AIO and io_uring show no call |
+| Truncate at the question about capabilities, before the kernel's own request | An overlay file system asks the same question about its lower file, which we would then truncate |
 | Pin the pages ourselves, and compare them after the drop | We never learn when the read ends, so its program sees the old bytes first, and a late merge could undo a later store |
 | The same, only to fail the next `msync`, `fsync` or `close` | Every dropped page would be held until then, with no bound. A page that is first touched between our pin and the kernel's drop is still missed |
 | Fail those calls after every such drop | Nearly all of those errors would be false, since we cannot see whether a direct read was under way |

@@ -40,13 +40,23 @@ pub fn cached_bytes(file: impl AsFd) -> io::Result<u64> {
 
 /// The same for the pages of a range of bytes, which must not be empty.
 pub fn cached_bytes_within(file: impl AsFd, bytes: &std::ops::Range<u64>) -> io::Result<u64> {
+    Ok(cachestat(file, bytes)?[0] * PAGE_BYTES as u64)
+}
+
+/// Whether any page of the range is dirty, or is being written back.
+pub fn has_unsaved_pages(file: impl AsFd, bytes: &std::ops::Range<u64>) -> io::Result<bool> {
+    let [_, dirty, being_written, ..] = cachestat(file, bytes)?;
+    Ok(dirty + being_written > 0)
+}
+
+fn cachestat(file: impl AsFd, bytes: &std::ops::Range<u64>) -> io::Result<[u64; 5]> {
     const SYS_CACHESTAT: libc::c_long = 451;
     let range = [bytes.start, bytes.end - bytes.start];
     let mut counts = [0u64; 5];
     let descriptor = file.as_fd().as_raw_fd();
     // SAFETY: the arrays have the layouts of `cachestat_range` and `cachestat`, and outlive the call.
     match unsafe { libc::syscall(SYS_CACHESTAT, descriptor, &raw const range, &raw mut counts, 0) } {
-        0 => Ok(counts[0] * PAGE_BYTES as u64),
+        0 => Ok(counts),
         _ => Err(io::Error::last_os_error()),
     }
 }

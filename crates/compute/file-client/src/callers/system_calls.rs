@@ -83,6 +83,12 @@ pub async fn is_seeking(thread: u32) -> bool {
     call_of(thread).await.is_some_and(|(number, _)| number == libc::SYS_lseek)
 }
 
+pub async fn is_truncating(thread: u32) -> bool {
+    call_of(thread)
+        .await
+        .is_some_and(|(number, _)| [libc::SYS_truncate, libc::SYS_ftruncate].contains(&number))
+}
+
 /// Unlike the other questions, this one waits for nothing.
 pub fn is_agent(thread: u32) -> bool {
     std::fs::read(format!("/proc/{thread}/comm")).is_ok_and(|name| name == b"sk-agent\n")

@@ -154,6 +154,9 @@ impl Mappings {
             // A claim may have yet to lock these.
             let _claim = inode.mapping_claim.lock().await;
             self.set(inode, lock_on(1..=version.0, LockMode::Unlocked)).await?;
+        } else if inode.state.lock().cached_version.is_none() {
+            // Mapped pages are used with no request, so nothing else would replace those that are in doubt.
+            self.revalidator.refresh_pages(inode).await;
         }
         Ok(version)
     }

@@ -2,6 +2,7 @@
 
 pub mod mappings;
 mod pace;
+pub mod pinned_pages;
 pub mod resizer;
 pub mod revalidator;
 pub mod truncations;

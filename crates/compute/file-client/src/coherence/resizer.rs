@@ -3,7 +3,6 @@
 //! Readers take no lock, and a `write` that holds the inode's lock may be waiting for their pages. So nothing here
 //! waits for that lock. The rules are the [ceiling's](crate::inode::Ceiling).
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -43,6 +42,12 @@ async fn outwait(threads: impl IntoIterator<Item = u32>) {
     while !threads.have_let_go() && began.elapsed() < STRAGGLER_TIMEOUT {
         tokio::time::sleep(LOOK_PERIOD).await;
     }
+}
+
+/// A new read of the pages may be waiting for us, and the drop for that read. But it also shows that they are gone.
+async fn await_drop_unless(dropping: impl Future<Output = ()>, is_needless: impl Fn() -> bool) {
+    let mut dropping = std::pin::pin!(dropping);
+    while !is_needless() && tokio::time::timeout(LOOK_PERIOD, &mut dropping).await.is_err() {}
 }
 
 impl Resizer {
@@ -115,21 +120,17 @@ impl Resizer {
             let end = growth.first_written_page();
             let blank = inode.state.lock().ceiling.blank_below(growth.size.min(end));
             if let Some(from) = blank {
-                self.kernel_cache.drop_pages(inode, from..end).await;
+                self.kernel_cache.drop_outdated_pages(inode, from..end).await;
             }
             inode.state.lock().ceiling.is_about_to_rise = true;
             let padding = || inode.state.lock().ceiling.padding_below(growth.size);
             while let Some(pages) = padding() {
-                self.drop_unless(inode, pages.clone(), || padding().as_ref() != Some(&pages)).await;
+                inode.state.lock().let_kernel_grow(growth.size);
+                let dropping = self.kernel_cache.drop_outdated_pages(inode, pages.clone());
+                await_drop_unless(dropping, || padding().as_ref() != Some(&pages)).await;
             }
             Self::outwait_stragglers(inode).await;
         }
-    }
-
-    /// A new read of these pages may be waiting for us, and the drop for it. But it also shows that they are gone.
-    async fn drop_unless(&self, inode: &Arc<Inode>, pages: Range<u64>, is_needless: impl Fn() -> bool) {
-        let mut dropping = std::pin::pin!(self.kernel_cache.drop_pages(inode, pages));
-        while !is_needless() && tokio::time::timeout(LOOK_PERIOD, &mut dropping).await.is_err() {}
     }
 
     /// Brings the kernel's size down to the file's. That fails during a truncation, or a `write` through the cache that
@@ -185,7 +186,12 @@ impl Resizer {
                 || !state.ceiling.is_under_way(descent)
         };
         let last_page = size / PAGE_BYTES * PAGE_BYTES;
-        self.drop_unless(inode, last_page..last_page + PAGE_BYTES, is_needless).await;
+        await_drop_unless(
+            self.kernel_cache.drop_pages(inode, last_page..last_page + PAGE_BYTES),
+            is_needless,
+        )
+        .await;
+        let before = inode.state.lock().twins.clock();
 
         inode.state.lock().ceiling.begin_cut();
         let prober = self.kernel_cache.prober();
@@ -199,7 +205,11 @@ impl Resizer {
             }
         }
         Self::end_descent(inode, descent, false);
-        let ceiling = &mut inode.state.lock().ceiling;
+        let State { ceiling, twins, .. } = &mut *inode.state.lock();
+        if ceiling.size() == size {
+            // The kernel has removed these pages, and may put pages of zeros in their place.
+            twins.remove_older(size.next_multiple_of(PAGE_BYTES)..WHOLE_FILE.end, before);
+        }
         ceiling.note_truncation(size, None);
         ceiling.end_cut();
     }

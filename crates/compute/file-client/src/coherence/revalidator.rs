@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::MutexGuard;
-use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{Attributes, FileKind, InodeId};
 
 use crate::Result;
 use crate::callers::system_calls;
+use crate::coherence::pinned_pages;
 use crate::coherence::resizer::Resizer;
 use crate::commit::Committer;
 use crate::inode::{Inode, Inodes, KernelCopy, SizePromise, State};
@@ -48,17 +48,6 @@ fn has_current_access(state: &State) -> bool {
 /// The file may have shrunk since they were chosen, and its pages been read again.
 fn within_ceiling(state: &State, attributes: Attributes) -> Attributes {
     Attributes { size: attributes.size.min(state.ceiling.size()), ..attributes }
-}
-
-/// Whether all the kernel's pages stay right if it takes this size. A last page that is only partly in the file would not,
-/// since the rest of it must be zeroed.
-fn can_keep_pages(state: &State, size: u64) -> bool {
-    size > state.kernel_size
-        && state.kernel_size > 0
-        && state.kernel_size.is_multiple_of(PAGE_BYTES as u64)
-        && !state.has_outdated_pages()
-        && state.ceiling.is_quiet()
-        && !state.ceiling.has_zeros_below(size, size)
 }
 
 impl Revalidator {
@@ -241,7 +230,12 @@ impl Revalidator {
     }
 
     /// The answer to a program's `setattr` or `link`, for which the kernel holds the inode's lock too.
-    pub async fn for_change(&self, changed: Attributes, is_truncation: bool, thread: u32) -> Result<Answer> {
+    pub async fn for_change(
+        self: &Arc<Self>,
+        changed: Attributes,
+        is_truncation: bool,
+        thread: u32,
+    ) -> Result<Answer> {
         let inode = self.inodes.get(changed.inode)?;
         if !inode.is_shared() {
             return Ok((changed, None));
@@ -249,7 +243,7 @@ impl Revalidator {
         let answer = |state: &mut State, attributes: Attributes| {
             state.kernel_size = attributes.size;
             // We never learn when the kernel has taken it in.
-            if !state.kernel_copy.has_permissions_of(&attributes) {
+            if !state.kernel_copy.has_permissions_of(&attributes) || attributes.size > state.size() {
                 state.kernel_copy.forget();
             } else if !state.kernel_copy.has_links_of(&attributes) {
                 state.kernel_copy.forget_links();
@@ -257,21 +251,19 @@ impl Revalidator {
             (attributes, Some(SizePromise::make(&inode, state, attributes.size, thread)))
         };
         if is_truncation {
-            // It holds write-backs up, so no page can be dropped. Nor need it be, since the size is the caller's.
-            let may_have_pinned_pages = self.kernel_cache.may_have_pinned_pages(&inode);
-            let (answer, keeps_pages) = {
-                let mut state = inode.state.lock();
-                let keeps_pages = may_have_pinned_pages && can_keep_pages(&state, changed.size);
-                if changed.size < state.ceiling.size() && !keeps_pages {
-                    state.ceiling.note_truncation(changed.size, Some(thread));
-                }
-                state.truncated_version =
-                    (changed.size == state.attributes.size).then_some(state.attributes.version);
-                (answer(&mut state, changed), keeps_pages)
-            };
-            if keeps_pages {
-                // The kernel drops all pages if the answer has another size than its own.
-                self.kernel_cache.raise_size(&inode, changed.size).await;
+            // Unless pages may be pinned, the kernel is left to drop them, as it does when this answer changes its size.
+            let size = pinned_pages::size_for_truncation(&self.kernel_cache, &inode, changed.size).await;
+            let mut state = inode.state.lock();
+            if size.is_none() && changed.size < state.ceiling.size() {
+                state.ceiling.note_truncation(changed.size, Some(thread));
+            }
+            let size = size.unwrap_or(changed.size);
+            state.truncated_version = (size == state.attributes.size).then_some(state.attributes.version);
+            let answer = answer(&mut state, Attributes { size, ..changed });
+            if size > changed.size {
+                state.kernel_copy.forget();
+                let (this, inode) = (self.clone(), inode.clone());
+                tokio::spawn(async move { this.revalidate(&inode).await });
             }
             return Ok(answer);
         }
@@ -294,11 +286,15 @@ impl Revalidator {
             self.committer.commit_all(inode).await;
         }
         let size_before = inode.state.lock().kernel_size;
-        let attributes = self.drop_outdated_pages(inode).await;
+        let mut attributes = self.drop_outdated_pages(inode).await;
         if may_grow || attributes.size > size_before {
             // If a `setattr` makes the file longer, the kernel takes the new part for a hole, and zeroes it in its old
             // last page. That may have been read again by now.
             self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
+            if self.kernel_cache.may_have_pinned_pages(inode) {
+                attributes.size =
+                    pinned_pages::size_for_change(&self.kernel_cache, inode, attributes.size).await;
+            }
         }
         inode.state.lock().exposure.settle();
         attributes
@@ -333,7 +329,7 @@ impl Revalidator {
             Ok(size) => size,
             Err(current) => return current,
         };
-        self.kernel_cache.drop_all_pages(inode).await;
+        self.kernel_cache.drop_all_outdated_pages(inode).await;
         let mut state = inode.state.lock();
         state.store_checks.last_outdated = state.pending.newest_batch();
         let newest = state.visible_attributes();

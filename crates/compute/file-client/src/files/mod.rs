@@ -98,6 +98,7 @@ impl OpenFiles {
         if file.is_mappable() {
             if std::mem::take(&mut state.lacks_twins) {
                 state.cached_version = None;
+                state.twins.mark_incomplete();
             }
             state.mappable_handles += 1;
         }

@@ -96,6 +96,11 @@ impl Reader {
             self.kernel_cache.wait_for_room().await;
         }
         let fills_shared_pages = into_cache && inode.is_shared();
+        let settled = self
+            .kernel_cache
+            .may_have_pinned_pages(inode)
+            .then(|| inode.state.lock().settled_contents())
+            .flatten();
         let mut contents = match fills_shared_pages {
             true => self.fetch_pages(inode, &range, thread).await,
             false => RangeReader::with_pending(&self.session, inode).read(range.clone()).await,
@@ -122,6 +127,9 @@ impl Reader {
                 Ok([whole]) if with_twins => state.twins.fill(range.start, whole),
                 Ok(pieces) if with_twins => state.twins.fill(range.start, &pieces.concat()),
                 _ => {}
+            }
+            if let (Ok(pieces), Some(settled)) = (&contents, settled) {
+                state.note_sources(range.start..end_of(&range, pieces), settled);
             }
             self.kernel_cache.record(&state, range, with_twins);
         }

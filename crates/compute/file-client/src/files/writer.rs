@@ -209,8 +209,8 @@ impl Writer {
             state.twins.zero(within(hole.start)..within(hole.end));
         }
         let before = (kind == BatchKind::Patch).then(|| state.twins.before(offset, data));
-        if kind == BatchKind::Patch {
-            state.twins.end_at(offset + data.len() as u64);
+        if kind == BatchKind::Patch && state.twins.end_at(offset + data.len() as u64) {
+            state.distrust_cache();
         }
         if data.is_empty() || before.as_deref() == Some(data) {
             state.twins.note_write_back(offset, data.len(), write.sequence);

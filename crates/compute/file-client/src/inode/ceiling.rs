@@ -219,6 +219,15 @@ impl Ceiling {
         }
     }
 
+    /// The same where pages have stayed if they matched a file of this size. Its last page may then still be padded.
+    pub fn end_check(&mut self, bytes: &Range<u64>, size: u64, ticket: u64) {
+        let last = self.padded.get(&(size / PAGE_BYTES)).copied().filter(|_| bytes.contains(&size));
+        self.end_drop(bytes, ticket);
+        self.padded.extend(
+            last.map(|(start, at)| (size / PAGE_BYTES, (if at < ticket { size } else { start }, at))),
+        );
+    }
+
     fn forget_padding(&mut self, bytes: &Range<u64>, before: u64) {
         if !bytes.is_empty() {
             let pages = bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES);

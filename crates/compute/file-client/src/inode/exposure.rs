@@ -67,6 +67,11 @@ impl Exposure {
         self.busy.swap_remove(index.expect("the request has begun"));
     }
 
+    /// The pages of each read and write-back that we have not answered.
+    pub fn busy_pages(&self) -> &[Range<u64>] {
+        &self.busy
+    }
+
     pub fn is_busy(&self, page: u64) -> bool {
         self.busy.iter().any(|pages| pages.contains(&page))
     }

@@ -4,6 +4,7 @@ pub mod batch;
 pub mod buffers;
 mod cached_writes;
 mod ceiling;
+pub mod changed_pages;
 mod exposure;
 pub mod handles;
 mod kernel_copy;

@@ -11,7 +11,7 @@ use sk_storage_client::Session;
 
 use crate::Result;
 use crate::inode::batch::Segment;
-use crate::inode::{Inode, Layouts};
+use crate::inode::{Inode, Layouts, State};
 
 const FETCHES_AT_ONCE: usize = 16;
 /// Extents this close in one chunk are fetched together.
@@ -26,10 +26,10 @@ pub struct RangeReader<'a> {
 }
 
 /// How to read `range`, as of one moment.
-struct Plan {
-    range: Range<u64>,
-    layout: Arc<Layout>,
-    pending: Vec<Segment<Bytes>>,
+pub(super) struct Plan {
+    pub range: Range<u64>,
+    pub layout: Arc<Layout>,
+    pub pending: Vec<Segment<Bytes>>,
 }
 
 impl<'a> RangeReader<'a> {
@@ -44,24 +44,44 @@ impl<'a> RangeReader<'a> {
     pub async fn read(&self, mut range: Range<u64>) -> Result<Vec<Bytes>> {
         let mut contents = Vec::new();
         let mut attempts = 0;
-        while let Some(plan) = self.plan(range.clone()).await? {
-            match self.fetch(&plan).await {
-                Ok(committed) => {
-                    range.start = plan.range.end;
-                    assemble(plan, committed, &mut contents);
-                }
-                Err(FileError::ChunkGone) if attempts < ATTEMPTS_MAX => {
-                    attempts += 1;
-                    self.inode.state.lock().layouts.clear();
-                }
-                Err(error) => return Err(error),
+        while let Some((plan, ())) = self.plan(range.clone(), |_, _| ()).await? {
+            let end = plan.range.end;
+            if self.carry_out(plan, &mut attempts, &mut contents).await? {
+                range.start = end;
             }
         }
         Ok(contents)
     }
 
+    /// Adds the planned bytes to `contents`. Gives false if their chunks are gone, and the range must be planned again.
+    pub(super) async fn carry_out(
+        &self,
+        plan: Plan,
+        attempts: &mut u32,
+        contents: &mut Vec<Bytes>,
+    ) -> Result<bool> {
+        match self.fetch(&plan).await {
+            Ok(committed) => {
+                assemble(plan, committed, contents);
+                Ok(true)
+            }
+            Err(FileError::ChunkGone) if *attempts < ATTEMPTS_MAX => {
+                *attempts += 1;
+                self.inode.state.lock().layouts.clear();
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// Plans as much of the range as one window of the layout covers, or nothing at the end of the file.
-    async fn plan(&self, range: Range<u64>) -> Result<Option<Plan>> {
+    ///
+    /// `look` sees the state of the same moment.
+    pub(super) async fn plan<T>(
+        &self,
+        range: Range<u64>,
+        look: impl FnOnce(&State, &Plan) -> T,
+    ) -> Result<Option<(Plan, T)>> {
         loop {
             let mut fetched = None;
             if !range.is_empty() && self.inode.state.lock().layouts.covering(range.start).is_none() {
@@ -79,7 +99,9 @@ impl<'a> RangeReader<'a> {
                 let range = range.start..end.min(layout.complete_until);
                 let pending =
                     if self.with_pending { state.pending.segments(range.clone()) } else { Vec::new() };
-                return Ok(Some(Plan { range, layout, pending }));
+                let plan = Plan { range, layout, pending };
+                let seen = look(&state, &plan);
+                return Ok(Some((plan, seen)));
             }
         }
     }
@@ -127,7 +149,7 @@ impl<'a> RangeReader<'a> {
 }
 
 /// The parts of ascending, disjoint extents that lie in `range`.
-fn clip(extents: &[Extent], range: &Range<u64>) -> Vec<Extent> {
+pub(super) fn clip(extents: &[Extent], range: &Range<u64>) -> Vec<Extent> {
     let first = extents.partition_point(|extent| extent.end() <= range.start);
     let clip_one = |extent: &Extent| {
         let offset = extent.offset.max(range.start);

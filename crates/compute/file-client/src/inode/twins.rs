@@ -6,16 +6,22 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use sk_protocol::storage::Extent;
+
 use super::slabs::{Slabs, Slot};
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const KEPT_PAGES_MIN: usize = 256;
+/// A page that is made of more extents is compared by its bytes each time.
+const SOURCE_EXTENTS_MAX: usize = 4;
 
 struct Twin {
     slot: Slot,
     stamp: u64,
     /// The sequence number and the length of the write-back that it last followed.
     written_back: (u64, usize),
+    /// The extents that hold just these bytes, if they are known. Chunks never change, so equal extents mean equal bytes.
+    source: Option<Box<[Extent]>>,
 }
 
 #[derive(Default)]
@@ -23,6 +29,8 @@ pub struct Twins {
     pages: BTreeMap<u64, Twin>,
     memory: Slabs,
     clock: u64,
+    /// The kernel may still have pages from before twins were kept.
+    are_incomplete: bool,
 }
 
 /// Cuts a range at page boundaries, into the page's number, the part of it, and that part's place in the range.
@@ -42,7 +50,7 @@ impl Twins {
             let slot = self.pages.get(&page).map_or_else(|| self.memory.allocate(), |twin| twin.slot);
             self.memory[slot][within.end..].fill(0);
             self.memory[slot][within].copy_from_slice(&data[source]);
-            self.pages.insert(page, Twin { slot, stamp: self.clock, written_back: (0, 0) });
+            self.pages.insert(page, Twin { slot, stamp: self.clock, written_back: (0, 0), source: None });
         }
     }
 
@@ -51,7 +59,8 @@ impl Twins {
         for (page, within, source) in parts(offset, data.len()).filter(|(page, ..)| !except.contains(page)) {
             if within.len() == PAGE_BYTES as usize {
                 self.fill(page * PAGE_BYTES, &data[source]);
-            } else if let Some(twin) = self.pages.get(&page) {
+            } else if let Some(twin) = self.pages.get_mut(&page) {
+                twin.source = None;
                 self.memory[twin.slot][within].copy_from_slice(&data[source]);
             }
         }
@@ -99,16 +108,49 @@ impl Twins {
 
     /// Follows a truncation or a punched hole.
     pub fn zero(&mut self, range: Range<u64>) {
-        for (page, twin) in self.pages.range(range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)) {
+        for (page, twin) in self.pages.range_mut(range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)) {
+            twin.source = None;
             let place = |offset: u64| offset.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize;
             self.memory[twin.slot][place(range.start)..place(range.end)].fill(0);
         }
     }
 
     /// Follows a write-back that ends here. If that is within a page, it is the kernel's last, and the kernel zeroes the
-    /// rest of it. We may have filled that with what another node has appended.
-    pub fn end_at(&mut self, end: u64) {
-        self.zero(end..end.next_multiple_of(PAGE_BYTES));
+    /// rest of it. Says whether that has erased any bytes, which another node must have appended.
+    pub fn end_at(&mut self, end: u64) -> bool {
+        let rest = end..end.next_multiple_of(PAGE_BYTES);
+        let had_bytes = self.get(&rest).is_some_and(|bytes| bytes.iter().any(|&byte| byte != 0));
+        self.zero(rest);
+        had_bytes
+    }
+
+    /// For a range within one page.
+    pub fn get(&self, range: &Range<u64>) -> Option<&[u8]> {
+        let twin = self.pages.get(&(range.start / PAGE_BYTES))?;
+        Some(
+            &self.memory[twin.slot][(range.start % PAGE_BYTES) as usize..]
+                [..(range.end - range.start) as usize],
+        )
+    }
+
+    /// The page at this offset has the bytes of these extents, and zeros between them.
+    pub fn note_source(&mut self, offset: u64, extents: Vec<Extent>) {
+        if let Some(twin) = self.pages.get_mut(&(offset / PAGE_BYTES)) {
+            twin.source = (extents.len() <= SOURCE_EXTENTS_MAX).then(|| extents.into());
+        }
+    }
+
+    pub fn has_source(&self, offset: u64, extents: &[Extent]) -> bool {
+        self.pages.get(&(offset / PAGE_BYTES)).is_some_and(|twin| twin.source.as_deref() == Some(extents))
+    }
+
+    pub fn mark_incomplete(&mut self) {
+        self.are_incomplete = true;
+    }
+
+    /// Says whether the caller must drop every page that has no twin.
+    pub fn take_incomplete(&mut self) -> bool {
+        std::mem::take(&mut self.are_incomplete)
     }
 
     /// Read it before the kernel drops pages, and give it to `remove_older` after: pages may have come back.

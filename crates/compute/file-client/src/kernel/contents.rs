@@ -17,6 +17,7 @@ use super::replies::fail;
 use crate::Result;
 use crate::callers::jobs::Caller;
 use crate::client::Client;
+use crate::coherence::pinned_pages;
 use crate::coherence::resizer::{Growth, Resizer};
 use crate::files::writer::{Source, Write};
 use crate::inode::buffers::Parked;
@@ -235,6 +236,7 @@ impl Volume {
         match self.client.inodes.get(id).ok().filter(may_be_written) {
             Some(inode) if !self.client.kernel_cache.prober().is_probing(thread) => {
                 let work = async move |client: Arc<Client>| {
+                    pinned_pages::prepare_truncation(&client.kernel_cache, &inode, thread).await;
                     // The kernel ignores our error. Whatever caused it will fail the write's commit too.
                     _ = client.truncations.guard_cached_write(&inode).await;
                     Gate::announce(&inode).await;

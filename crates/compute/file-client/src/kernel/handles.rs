@@ -4,8 +4,8 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use fuser::{
-    Errno, FileHandle, Generation, INodeNo, IoctlFlags, LockOwner, OpenAccMode, OpenFlags, ReplyCreate,
-    ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
+    Errno, FileHandle, FopenFlags, Generation, INodeNo, IoctlFlags, LockOwner, OpenAccMode, OpenFlags,
+    ReplyCreate, ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
 };
 use sk_protocol::storage::NewInode;
 use sk_sys::rack_files;
@@ -23,6 +23,8 @@ impl Volume {
     pub(super) fn serve_open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         let (inode, open_flags) = (self.root.inode(ino), self.open_flags(flags));
         let is_probe = self.client.kernel_cache.prober().is_probing(request.pid());
+        // A `close` would wait for all the file's write-backs, which a truncation holds up.
+        let open_flags = if is_probe { open_flags | FopenFlags::FOPEN_NOFLUSH } else { open_flags };
         let (thread, ids) =
             (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
         let check = move |file: &_| ids.map_or(Ok(()), |ids| check_open(file, flags, thread, ids));

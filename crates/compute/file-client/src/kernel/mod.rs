@@ -156,6 +156,8 @@ impl Volume {
         }
         if self.root.is_unsupervised() && config.kernel_abi() >= AWAITED_WRITE_BACKS {
             self.client.kernel_cache.spare_mapped_pages();
+            // Without this, a `getattr` that changes a file's size drops all its pages. Every such kernel has it.
+            _ = config.add_capabilities(InitFlags::FUSE_EXPLICIT_INVAL_DATA);
         }
         // With it, the parts of one append could arrive out of order.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);

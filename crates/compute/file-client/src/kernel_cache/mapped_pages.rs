@@ -1,4 +1,4 @@
-//! Evicts a login machine's pages without taking any from a mapping.
+//! Evicts and refreshes a login machine's pages without taking from a mapping any that is still right.
 //!
 //! A read with `O_DIRECT`, from any file system, pins its buffer's pages and fills them later. FUSE's way to drop a page
 //! removes it from its file, pinned or not, so such a read into a mapping would be lost. Jobs cannot make one.
@@ -15,20 +15,25 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
-use sk_protocol::storage::InodeId;
+use sk_protocol::storage::{FILE_BYTES_MAX, InodeId};
+use sk_storage_client::Session;
 use sk_sys::measuring::cached_bytes_within;
 use tokio::sync::Notify;
 
+use crate::inode::changed_pages::{self, by_page};
 use crate::inode::{Inode, Inodes};
 use crate::kernel_cache::prober::Prober;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const BLOCK_BYTES: u64 = 64 * PAGE_BYTES;
+const LAST_PAGE: u64 = FILE_BYTES_MAX / PAGE_BYTES * PAGE_BYTES;
+const LOOK_PERIOD: Duration = Duration::from_millis(1);
 const SWEEP_PERIOD_MIN: Duration = Duration::from_millis(500);
 /// Sweeps take at most one part in this many of a CPU.
 const SWEEP_TIME_SHARE: u32 = 10;
 
 pub struct MappedPages {
+    session: Session,
     inodes: Arc<Inodes>,
     prober: Arc<Prober>,
     /// The blocks that are yet to be evicted. Opening a file takes longer than evicting a batch, so batches gather here.
@@ -75,9 +80,29 @@ impl Outcome {
     }
 }
 
+/// Joins numbered units of this many bytes into ranges of bytes.
+fn runs_of(numbers: BTreeSet<u64>, bytes: u64) -> Vec<Range<u64>> {
+    let numbers = Vec::from_iter(numbers);
+    numbers
+        .chunk_by(|number, next| number + 1 == *next)
+        .map(|run| run[0] * bytes..(run[run.len() - 1] + 1) * bytes)
+        .collect()
+}
+
+/// A read that has begun may yet fill its pages from an older version.
+async fn await_requests(inode: &Inode, bytes: &Range<u64>) {
+    let mut begun = inode.state.lock().exposure.busy_pages().to_vec();
+    begun.retain(|pages| pages.start * PAGE_BYTES < bytes.end && bytes.start < pages.end * PAGE_BYTES);
+    while !begun.is_empty() {
+        tokio::time::sleep(LOOK_PERIOD).await;
+        let exposure = &inode.state.lock().exposure;
+        begun.retain(|pages| exposure.busy_pages().contains(pages));
+    }
+}
+
 impl MappedPages {
-    pub fn start(inodes: Arc<Inodes>, prober: Arc<Prober>) -> Arc<Self> {
-        let pages = Arc::new(Self { inodes, prober, due: Mutex::default(), wake: Notify::new() });
+    pub fn start(session: Session, inodes: Arc<Inodes>, prober: Arc<Prober>) -> Arc<Self> {
+        let pages = Arc::new(Self { session, inodes, prober, due: Mutex::default(), wake: Notify::new() });
         tokio::spawn(Self::run(Arc::downgrade(&pages)));
         pages
     }
@@ -104,17 +129,16 @@ impl MappedPages {
 
     async fn evict_blocks(&self, blocks: Blocks, spared: &mut Blocks) {
         for (id, blocks) in blocks.0 {
-            let (Ok(inode), blocks) = (self.inodes.get(id), Vec::from_iter(blocks)) else { continue };
-            let runs = blocks.chunk_by(|block, next| block + 1 == *next);
-            let ranges = runs.map(|run| run[0] * BLOCK_BYTES..(run[run.len() - 1] + 1) * BLOCK_BYTES);
-            spared.add(id, self.evict_ranges(&inode, ranges.collect()).await);
+            let Ok(inode) = self.inodes.get(id) else { continue };
+            let ranges = runs_of(blocks, BLOCK_BYTES);
+            spared.add(id, self.evict_ranges(&inode, ranges.clone()).await.unwrap_or(ranges));
         }
     }
 
     /// Gives the ranges that have stayed. It needs no turn at the [gate](crate::kernel_cache::gate), since the kernel also spares a page
-    /// that a `write` has yet to send.
-    async fn evict_ranges(&self, inode: &Inode, ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-        let (before, wanted) = (inode.state.lock().twins.clock(), ranges.clone());
+    /// that a `write` has yet to send. It fails while a program has a write lease, since the file cannot be opened then.
+    async fn evict_ranges(&self, inode: &Inode, wanted: Vec<Range<u64>>) -> Option<Vec<Range<u64>>> {
+        let before = inode.state.lock().twins.clock();
         let outcome = self.prober.with_file(inode.id, move |file| {
             let mut outcome = Outcome::default();
             for range in wanted {
@@ -123,10 +147,39 @@ impl MappedPages {
             }
             Ok(outcome)
         });
-        // The file cannot be opened while a program has a write lease on it.
-        let Some(Outcome { gone, spared }) = outcome.await else { return ranges };
+        let Outcome { gone, spared } = outcome.await?;
         let mut state = inode.state.lock();
         gone.into_iter().for_each(|range| state.twins.remove_older(range, before));
-        spared
+        Some(spared)
+    }
+
+    /// Evicts the pages of `range` that nobody has mapped or pinned, and gives those of the others that are out of date.
+    /// Gives nothing if it cannot tell, and then all must be dropped.
+    pub async fn find_outdated(&self, inode: &Inode, range: Range<u64>) -> Option<Vec<Range<u64>>> {
+        let range = range.start..range.end.min(LAST_PAGE).next_multiple_of(PAGE_BYTES);
+        await_requests(inode, &range).await;
+        let untwinned_from = {
+            let mut state = inode.state.lock();
+            let is_whole = range.start == 0 && range.end == LAST_PAGE;
+            if is_whole && state.twins.take_incomplete() {
+                0
+            } else {
+                state.ceiling.blank_below(u64::MAX).unwrap_or(u64::MAX)
+            }
+        };
+        let mut outdated = BTreeSet::new();
+        // Nearly all cached pages are below the ceiling, which saves halving the rest.
+        let middle =
+            inode.state.lock().ceiling.size().next_multiple_of(PAGE_BYTES).max(range.start).min(range.end);
+        let parts = [range.start..middle, middle..range.end].into_iter().filter(|part| !part.is_empty());
+        for spared in self.evict_ranges(inode, parts.collect()).await? {
+            outdated.extend(changed_pages::find(&self.session, inode, spared.clone()).await.ok()?);
+            // Any other page that has no twin is about to be filled, from the present version.
+            let twins = &inode.state.lock().twins;
+            let untwinned =
+                by_page(&spared).filter(|page| page.start >= untwinned_from && twins.get(page).is_none());
+            outdated.extend(untwinned.map(|page| page.start / PAGE_BYTES));
+        }
+        Some(runs_of(outdated, PAGE_BYTES))
     }
 }

@@ -119,7 +119,9 @@ impl KernelCache {
     /// For a mount whose programs can read with `O_DIRECT`: see [`MappedPages`].
     pub fn spare_mapped_pages(&self) {
         let _runtime = self.runtime.enter();
-        self.mapped_pages.get_or_init(|| MappedPages::start(self.inodes.clone(), self.prober.clone()));
+        self.mapped_pages.get_or_init(|| {
+            MappedPages::start(self.session.clone(), self.inodes.clone(), self.prober.clone())
+        });
     }
 
     /// Whether a drop of the file's pages could lose a direct read.
@@ -249,6 +251,41 @@ impl KernelCache {
     pub async fn drop_pages(&self, inode: &Arc<Inode>, range: Range<u64>) {
         sk_colocation::unpin();
         _ = self.notifiers.begin_drop(inode, range).await;
+    }
+
+    /// The same, but pages that a direct read may have pinned stay if they are still right.
+    pub async fn drop_outdated_pages(&self, inode: &Arc<Inode>, range: Range<u64>) {
+        let Some(mapped_pages) =
+            self.mapped_pages.get().filter(|_| self.may_have_pinned_pages(inode)).cloned()
+        else {
+            return self.drop_pages(inode, range).await;
+        };
+        let (notifiers, inode) = (self.notifiers.clone(), inode.clone());
+        inode.drops.send_modify(|drops| drops.under_way += 1);
+        let dropping = async move {
+            let ticket = inode.state.lock().ceiling.tick();
+            let outdated = mapped_pages.find_outdated(&inode, range.clone()).await;
+            for pages in outdated.unwrap_or_else(|| vec![range.clone()]) {
+                _ = notifiers.begin_drop(&inode, pages).await;
+            }
+            let mut state = inode.state.lock();
+            let size = state.size().max(state.kernel_size);
+            state.ceiling.end_check(&range, size, ticket);
+            inode.drops.send_modify(|drops| drops.under_way -= 1);
+        };
+        sk_colocation::unpin();
+        _ = self.runtime.spawn(dropping).await;
+    }
+
+    /// Leaves no page of an older version in the whole file. It waits at the [`Gate`].
+    pub async fn drop_all_outdated_pages(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let (this, inode) = (self.clone(), inode.clone());
+        let dropping = async move {
+            let _pass = this.gate.pass(&inode, WHOLE_FILE).await;
+            this.drop_outdated_pages(&inode, WHOLE_FILE).await;
+        };
+        sk_colocation::unpin();
+        _ = self.runtime.spawn(dropping).await;
     }
 
     /// See [`Prober::touch`]. Call it with the inode's turn to be touched.

@@ -3,21 +3,21 @@
 use sk_protocol::size::ByteSize;
 use sk_testkit::Rack;
 
-use super::Puppet;
+use super::{Puppet, SecondMount};
 
-/// The mapping `m` is of the first pages of the file `f`, which is called `a`. The puppet reads into it, by a descriptor
+/// The mapping `m` is of most of the first two pages of the file `f`, which is called `a`. The puppet reads into it, by a descriptor
 /// with these flags, while another of its threads does something else, at least `rounds` times.
 fn are_reads_kept(rack: &Rack, flags: &str, meanwhile: &str, rounds: u32) -> bool {
     let mut user = Puppet::on_login_machine();
     user.run(&format!("chdir({:?}); f, g = (open(name, O_CREAT | O_RDWR) for name in 'ab')", rack.files()));
     user.run("write(g, b''.join(bytes([n]) * 8192 for n in range(200))); fsync(g); ftruncate(f, 1 << 20)");
-    user.run(&format!("m, g = mmap.mmap(f, 8192), open('b', {flags}); import ctypes as c, threading"));
+    user.run(&format!("m, g = mmap.mmap(f, 7680), open('b', {flags}); import ctypes as c, threading"));
     user.run(&format!(
         "rounds = []; work = lambda: [rounds.append(({meanwhile}) and 0) for _ in iter(int, 1)]"
     ));
     user.run("threading.Thread(daemon=True, target=work).start()");
     user.run(&format!("from itertools import count, takewhile; turns = takewhile(lambda n: n < 1000 or len(rounds) < {rounds}, count())"));
-    user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * 8192 for n in turns)")
+    user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * 7680 for n in turns)")
         == "True"
 }
 
@@ -66,6 +66,58 @@ fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_is_ext
     ];
     for meanwhile in extenders {
         assert!(are_reads_kept(&rack, DIRECT, meanwhile, 1000), "{meanwhile}");
+    }
+}
+
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_shrinks_and_grows_by_any_length() {
+    let rack = Rack::up("");
+    let resizers = [
+        "ftruncate(f, fstat(f).st_size - 1)",
+        "ftruncate(f, fstat(f).st_size + 1)",
+        "truncate('a', 8192), truncate('a', 100000)",
+        "pwrite(f, b'x', 50000), ftruncate(f, 9000), pread(f, 100, 8950)",
+        "ftruncate(f, 1 << 20), (end := mmap.mmap(f, 0)).__setitem__(-1, 1), ftruncate(f, (1 << 20) - 1)",
+    ];
+    for meanwhile in resizers {
+        assert!(are_reads_kept(&rack, DIRECT, meanwhile, 100), "{meanwhile}");
+    }
+}
+
+/// Another machine does this to the file, which it calls `h`.
+fn elsewhere(other: &SecondMount, change: &str) -> String {
+    format!("(h := open({:?}, O_WRONLY)), {change}, close(h)", other.folder.join("a"))
+}
+
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_another_machine_changes_other_pages() {
+    let rack = Rack::up("");
+    let other = SecondMount::of(&rack);
+    for change in [
+        "pwrite(h, urandom(9), 8192)",
+        "pwrite(h, b'x', fstat(h).st_size)",
+        "ftruncate(h, 9000 + len(rounds) % 2 * 9000)",
+    ] {
+        assert!(are_reads_kept(&rack, DIRECT, &elsewhere(&other, change), 30), "{change}");
+    }
+}
+
+#[test]
+fn a_mapped_file_that_is_cut_on_a_login_machine_shows_nothing_beyond_its_end_at_once() {
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    user.run(&format!("chdir({:?}); f = open('file', O_CREAT | O_RDWR); r, w = pipe()", rack.files()));
+    let uses = [
+        ("len(pread(f, 20000, 0))", "5000"),
+        ("pread(f, 1, 9000)", "b''"),
+        ("lseek(f, 0, SEEK_END)", "5000"),
+        ("fstat(f).st_size", "5000"),
+        ("write(w, memoryview(m)[9000:9001])", "EFAULT"),
+        ("ftruncate(f, 16384); m[:].count(1)", "5000"),
+        ("pwrite(f, b'x', 16383); m[:].count(1)", "5000"),
+    ];
+    for (usage, outcome) in [uses; 10].concat() {
+        user.run("ftruncate(f, 16384); m = mmap.mmap(f, 0); m[:] = b'\\1' * 16384");
+        assert_eq!(user.ask(&format!("ftruncate(f, 5000); {usage}")), outcome, "{usage}");
     }
 }
 
@@ -125,8 +177,10 @@ mod known_issues {
     use super::*;
 
     #[test]
-    fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_shrinks() {
-        let are_kept = are_reads_kept(&Rack::up(""), DIRECT, "ftruncate(f, fstat(f).st_size - 1)", 100);
+    fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_another_machine_changes_the_same_page() {
+        let rack = Rack::up("");
+        let other = SecondMount::of(&rack);
+        let are_kept = are_reads_kept(&rack, DIRECT, &elsewhere(&other, "pwrite(h, urandom(8), 8184)"), 30);
         sk_testkit::may_fail_with("a read was lost", || assert!(are_kept, "a read was lost"));
     }
 }
