@@ -108,6 +108,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [accounts-with-a-silent-gap](bugs/accounts-with-a-silent-gap.md): after a recovery, `sacct` lacked records and said nothing
+- [retry-after-a-clock-leap](bugs/retry-after-a-clock-leap.md): a submission that was sent again could run twice, once the first had been forgotten
+- [jobs-ended-just-after-recover](bugs/jobs-ended-just-after-recover.md): a job that started just after a recovery was ended with the older ones
 - [vanishing-accounts](bugs/vanishing-accounts.md): after 20,000 later jobs, a job was missing from `sacct` and its log was deleted
 - [undecodable-taken-for-torn](bugs/undecodable-taken-for-torn.md): a record or a snapshot that a replica could not decode cost it its log or its only snapshot
 - [job-ran-in-the-wrong-folder](bugs/job-ran-in-the-wrong-folder.md): after another machine had renamed a shell's folder, its `sbatch` ran in a new one of that name

@@ -2,8 +2,7 @@
 
 use crate::{MemberId, Vote};
 
-/// An override skips to a multiple of this, so every later leader knows of it from its term.
-pub const TERMS_PER_ERA: u64 = 1 << 32;
+pub const TERMS_PER_ERA: u64 = sk_protocol::ids::LogMark::TERMS_PER_RECOVERY_EPOCH;
 /// A leader that hears of a higher vote for itself neither steps down nor commits.
 const NOBODY: MemberId = MemberId::MAX;
 /// Leaves room for further eras after one that was begun by a wild clock.

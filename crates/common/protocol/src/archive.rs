@@ -130,6 +130,17 @@ pub struct LogFile {
     pub bytes: u64,
 }
 
+/// What the archive needs from the managers in order to notice that their log, or the storage nodes', has lost records.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ManagersPast {
+    /// Rises whenever the managers may have lost the end of their log. It is 0 if they never have.
+    pub recovery_epoch: u64,
+    /// The archive has confirmed records before, so it must exist.
+    pub has_archived: bool,
+    /// By the clock that dates the records.
+    pub now: Timestamp,
+}
+
 pub struct ArchiveRpc;
 
 impl Rpc for ArchiveRpc {
@@ -147,6 +158,7 @@ pub enum Request {
     Append {
         records: Vec<Record>,
         lost_until: Timestamp,
+        managers: Option<ManagersPast>,
     },
     /// From a manager. It says that `elapsed` has passed since the archive's clock showed `seen`. The node advances the
     /// clock, removes what has expired by it, and merges small segments.
@@ -184,10 +196,12 @@ pub enum Request {
 pub enum Response {
     Done,
     Clock(Duration),
-    /// Records of attempts that ended up to `missing_until` may be absent.
+    /// Records of attempts that ended up to `missing_until` may be absent. Up to `lost_until`, they may have been lost
+    /// before they expired.
     Segments {
         segments: Vec<SegmentName>,
         missing_until: Option<Timestamp>,
+        lost_until: Option<Timestamp>,
     },
     Records(Vec<Record>),
     LogFolders(Vec<u64>),

@@ -162,6 +162,14 @@ pub struct LogMark {
 }
 
 impl LogMark {
+    /// A recovery skips to a multiple of this, so every later leader knows of it from its term.
+    pub const TERMS_PER_RECOVERY_EPOCH: u64 = 1 << 32;
+
+    /// Rises whenever the group may have lost the end of its log. It begins at 0.
+    pub fn recovery_epoch(self) -> u64 {
+        self.term / Self::TERMS_PER_RECOVERY_EPOCH
+    }
+
     pub fn has_same_leader(self, other: Self) -> bool {
         (self.term, self.nonce) == (other.term, other.nonce)
     }

@@ -103,11 +103,16 @@ impl Attempt {
     async fn begin(&self) -> anyhow::Result<()> {
         let (manager, node, attempt) =
             (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
+        // `recover` ends every session, and this node may not have heard yet. A job that has not begun outlives that.
+        let leave = async {
+            self.monitor.files.confirm_session().await;
+            manager.begin(node, attempt).await
+        };
         // After a refusal comes an order to stop, or the news of a fence.
         tokio::select! {
             biased;
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
-            Ok(()) = manager.begin(node, attempt) => {}
+            Ok(()) = leave => {}
         }
         if let Some(limit) = self.spec.time_limit() {
             let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);

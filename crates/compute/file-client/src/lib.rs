@@ -150,6 +150,13 @@ impl FileClient {
         self.0.session.ended().await;
     }
 
+    /// Returns once the storage monitors have shown that the session is still alive, and never if it is not.
+    pub async fn confirm_session(&self) {
+        if self.0.session.confirm_alive().await.is_err() && self.0.session.has_ended() {
+            std::future::pending().await
+        }
+    }
+
     /// After [`Self::fenced`]. The kernel would go on serving open files from its cache, though their locks are gone.
     ///
     /// A drop that waits for one of the kernel's requests goes on when the mount has been dropped.

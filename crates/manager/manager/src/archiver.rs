@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use sk_protocol::archive::{ArchiveError, ManagersPast, Record};
 use sk_protocol::job::Timestamp;
 use tokio::time::sleep;
 
@@ -22,34 +23,57 @@ impl Monitor {
         (self.config.retention().logs / 8).clamp(LOOK_INTERVAL, usual)
     }
 
+    /// With no records, this only has the archive note whether any have been lost.
+    pub async fn append_to_archive(&self, records: Vec<Record>) -> Result<(), ArchiveError> {
+        let (lost_until, past) = self.read(|RackState { members, queue, .. }| {
+            let past = ManagersPast {
+                recovery_epoch: members.view.first_incarnation.0,
+                has_archived: queue
+                    .history
+                    .submissions
+                    .front()
+                    .is_some_and(|&(id, ..)| queue.is_archived(id)),
+                now: Timestamp::now(),
+            };
+            (queue.unarchived().lost_until, past)
+        });
+        self.archive.append(records, lost_until, Some(past)).await
+    }
+
+    /// Changes whenever records may have been lost. The sooner the archive hears of that, the shorter the gap it reports.
+    fn signs_of_loss(&self) -> impl PartialEq + use<> {
+        let storage = self.storage_position.lock().map(|position| (position.group, position.term));
+        self.read(|state| {
+            (state.queue.unarchived().lost_until, state.members.view.first_incarnation, storage)
+        })
+    }
+
     /// A leader that fails between the append and its entry in the log leaves its successor to append those attempts
     /// again. Readers drop the duplicates.
     pub async fn archive_ended_attempts(self: Arc<Self>) {
-        let (mut idle_at, mut told_of_loss, mut is_failing) = (Instant::now(), Timestamp(0), false);
+        let (mut idle_at, mut told_of_loss, mut is_failing) = (Instant::now(), None, false);
         loop {
-            let (waiting, lost_until) = self.read(|state| {
-                let unarchived = state.queue.unarchived();
-                (unarchived.attempts(), unarchived.lost_until)
-            });
+            let waiting = self.read(|state| state.queue.unarchived().attempts());
+            let signs = Some(self.signs_of_loss());
             if waiting == 0 {
                 idle_at = Instant::now();
             }
             let is_due =
                 waiting >= APPEND_ATTEMPTS || idle_at.elapsed() >= self.archive_interval(APPEND_DELAY);
-            if !is_due && lost_until <= told_of_loss {
+            if !is_due && signs == told_of_loss {
                 sleep(LOOK_INTERVAL).await;
                 continue;
             }
             let records = self.read(RackState::records_to_archive);
             let attempts: Vec<_> = records.iter().map(|record| record.attempt).collect();
-            if let Err(error) = self.archive.append(records, lost_until).await {
-                if !std::mem::replace(&mut is_failing, true) {
+            if let Err(error) = self.append_to_archive(records).await {
+                if !attempts.is_empty() && !std::mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "ended jobs cannot be archived, so the managers keep them");
                 }
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
-            (told_of_loss, is_failing) = (lost_until, false);
+            (told_of_loss, is_failing) = (signs, false);
             if attempts.len() >= waiting {
                 idle_at = Instant::now();
             }

@@ -54,11 +54,13 @@ impl Monitor {
 
     async fn act_on_verdicts(self: Arc<Self>) {
         // A leader's first entry begins its era, and has whatever it would decide that its predecessor did not.
-        while self.propose(Command::Members(Vec::new())).await.is_err() {
-            sleep(RETRY_PAUSE).await;
-        }
+        self.decide_afresh().await;
         loop {
             self.pass_lost_views().await;
+            let vouched_after = *self.vouched_after.borrow();
+            if vouched_after.is_some_and(|censuses| self.proposer.allow_starts(censuses)) {
+                self.decide_afresh().await;
+            }
             // The detector's lock is never held while waiting for the state's.
             let (mut changes, past) =
                 self.read(|state| (self.detector.lock().verdicts(&state.members), state.past));
@@ -87,6 +89,13 @@ impl Monitor {
             if self.propose(Command::Members(changes)).await.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
+        }
+    }
+
+    /// Logs an entry with no request, for the decisions that come with each.
+    async fn decide_afresh(&self) {
+        while self.propose(Command::Members(Vec::new())).await.is_err() {
+            sleep(RETRY_PAUSE).await;
         }
     }
 

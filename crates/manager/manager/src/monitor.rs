@@ -10,7 +10,7 @@ use sk_archive::ArchiveClient;
 use sk_consensus::{Group, GroupError};
 use sk_membership::Heartbeats;
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, LogMark, NodeId, NodeName};
 use sk_protocol::manager::ManagerRelayRpc;
 use sk_storage_client::StorageClient;
 use sk_transport::Client;
@@ -41,6 +41,8 @@ pub struct Monitor {
     pub vouched_after: watch::Sender<Option<u64>>,
     /// The newest view that any node has said it has.
     pub newest_heard: Mutex<Epoch>,
+    /// How far the storage nodes' log had come when this replica last asked.
+    pub storage_position: Mutex<Option<LogMark>>,
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,
     pub announcements: Announcements,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sk_consensus::{Group, GroupError};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::Timestamp;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::leader::{Ask, Leader};
@@ -27,13 +27,22 @@ struct Request {
 
 pub struct Proposer {
     requests: mpsc::Sender<Request>,
+    /// The count of [`Group::censuses`] after which the log was last found whole.
+    whole_after: watch::Sender<Option<u64>>,
 }
 
 impl Proposer {
     pub fn start(group: Group<Replicated>) -> Self {
         let (requests, waiting) = mpsc::channel(WAITING_MAX);
-        tokio::spawn(serve(group, waiting));
-        Self { requests }
+        let whole_after = watch::Sender::default();
+        tokio::spawn(serve(group, waiting, whole_after.subscribe()));
+        Self { requests, whole_after }
+    }
+
+    /// Lets jobs start until the next census. Before the log has been found whole, the news that it has lost its end
+    /// would end them, along with those that the lost part may have begun. Returns whether they were held until now.
+    pub fn allow_starts(&self, censuses: u64) -> bool {
+        self.whole_after.send_replace(Some(censuses)) != Some(censuses)
     }
 
     /// Returns once the command and all that follows from it are committed, and applied here.
@@ -47,7 +56,11 @@ impl Proposer {
     }
 }
 
-async fn serve(group: Group<Replicated>, mut waiting: mpsc::Receiver<Request>) {
+async fn serve(
+    group: Group<Replicated>,
+    mut waiting: mpsc::Receiver<Request>,
+    whole_after: watch::Receiver<Option<u64>>,
+) {
     let (mut status, mut leader) = (group.watch(), None);
     loop {
         let request = tokio::select! {
@@ -65,6 +78,7 @@ async fn serve(group: Group<Replicated>, mut waiting: mpsc::Receiver<Request>) {
         };
         match current {
             Ok(mut current) => {
+                current.hold_starts(*whole_after.borrow() != Some(*group.censuses().borrow()));
                 // After a failure, nobody knows whether the leader's copy of the state is what the replicas have.
                 leader = commit(&group, &mut current, request, &mut waiting).await.then_some(current);
             }

@@ -41,6 +41,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         alarm: Notify::new(),
         vouched_after: Default::default(),
         newest_heard: Mutex::default(),
+        storage_position: Mutex::default(),
         watched: Mutex::default(),
         announcements: Default::default(),
     });

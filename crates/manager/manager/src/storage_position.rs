@@ -10,10 +10,11 @@ const PERIOD: Duration = Duration::from_secs(2);
 
 pub async fn keep(monitor: Arc<Monitor>) {
     loop {
-        if let Some(position) = monitor.storage.log_position().await
-            && let Err(error) = monitor.group.keep_storage_position(position).await
-        {
-            tracing::warn!(%error, "cannot save the position of the storage nodes' log");
+        if let Some(position) = monitor.storage.log_position().await {
+            *monitor.storage_position.lock() = Some(position);
+            if let Err(error) = monitor.group.keep_storage_position(position).await {
+                tracing::warn!(%error, "cannot save the position of the storage nodes' log");
+            }
         }
         tokio::time::sleep(PERIOD).await;
     }

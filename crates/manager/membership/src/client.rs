@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName};
 use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome};
-use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Token};
+use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Since, Token};
 use sk_protocol::view::RackView;
 use sk_transport::Endpoint;
 
@@ -62,9 +62,16 @@ impl ManagerClient {
 
     /// For an array, gives the task that has the array's id.
     pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo, ManagerError> {
-        let request =
-            Request::Submit { token: Token(rand::random()), age: Duration::ZERO, spec: spec.into() };
-        ask!(self, request, Response::Job(job) => *job)
+        let (token, mut since, spec) = (Token(rand::random()), Since::NotYet, Box::new(spec));
+        let began = Instant::now();
+        loop {
+            match self.ask(Request::Submit { token, age: began.elapsed(), since, spec: spec.clone() }).await?
+            {
+                Response::Position(position) => since = Since::Position(position),
+                Response::Job(job) => return Ok(*job),
+                _ => return Err(wrong_kind()),
+            }
+        }
     }
 
     pub async fn job(&self, job: JobId) -> Result<JobInfo, ManagerError> {

@@ -38,7 +38,8 @@ impl Queue {
         let attempts = found.attempts.chunk_by(|a, b| a.job.attempt.job == b.job.attempt.job);
         let latest: Vec<_> = attempts.filter_map(<[_]>::last).collect();
         let Some(first) = latest.first() else {
-            let or_expired = if found.missing_until.is_some() { ", or its record has expired" } else { "" };
+            let or_expired =
+                if found.missing_until.is_some() { ", or its record has expired or was lost" } else { "" };
             bail!("you have no job {name}{or_expired}; `splitkernel jobs` lists your latest")
         };
         let is_whole_array =

@@ -39,6 +39,26 @@ fn accounts(rack: &Rack, options: &str) -> Vec<String> {
     rack.cli(&format!("sacct -nP -S 2020-01-01 {options}")).succeeded().lines().map(String::from).collect()
 }
 
+/// For a rack that has just recovered from a loss of its managers' or storage nodes' newest changes.
+#[track_caller]
+pub fn assert_accounts_admit_a_gap(rack: &Rack) {
+    for user in [rack.cli("sacct -S 2020-01-01"), rack.account(1001).cli("sacct -S 2020-01-01")] {
+        assert!(!user.status.success() && user.stderr.contains("may have been lost"), "{user:?}");
+    }
+    let poll = rack.cli("sacct -S 2020-01-01 --name mine");
+    assert!(poll.status.success() && poll.stderr.contains("may be missing"), "{poll:?}");
+    let later = rack.cli("sacct -S now");
+    assert!(later.status.success() && later.stderr.is_empty(), "{later:?}");
+}
+
+/// Has a job's record archived, and leaves the rack up.
+pub fn archive_a_job(rack: &Rack) {
+    rack.reconfigure(|config| config.keep_logs_days = seconds(1.0));
+    let job = submit(rack, "--mem 32M", "true");
+    wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
+    rack.cli("sacct -S 2020-01-01").succeeded();
+}
+
 fn finished_job(user: &Account, options: &str, script: &str) -> String {
     let mut submit = user.command(&format!("submit --parsable --mem 32M {options} -- sh -c"));
     let id = finish(submit.arg(script)).succeeded().trim().to_owned();
@@ -130,8 +150,8 @@ async fn records_that_are_appended_twice_and_merged_under_a_reader_are_each_foun
     for (count, &id) in (1..).zip(&later.jobs) {
         job.attempt.job = id;
         let records = vec![sk_protocol::archive::Record::new(&job, 1)];
-        archive.append(records.clone(), Default::default()).await.unwrap();
-        archive.append(records, Default::default()).await.unwrap();
+        archive.append(records.clone(), Default::default(), None).await.unwrap();
+        archive.append(records, Default::default(), None).await.unwrap();
         archive.maintain(Duration::ZERO, Duration::ZERO, retention).await.unwrap();
         assert_eq!(archive.find(&later).await.unwrap().attempts.len(), count);
     }

@@ -243,7 +243,12 @@ fn submission(fuzzer: &mut Fuzzer) -> manager::Request {
         spec.resources.memory.0 = 64 << 20;
         (spec.resources.cache, spec.resources.node, spec.dependency) = Default::default();
     }
-    manager::Request::Submit { token: fuzzer.value(), age: Duration::ZERO, spec: spec.into() }
+    manager::Request::Submit {
+        token: fuzzer.value(),
+        age: Duration::ZERO,
+        since: manager::Since::Unknown,
+        spec: spec.into(),
+    }
 }
 
 fn fuzz_decoder<T: Serialize + DeserializeOwned>(fuzzer: &mut Fuzzer) {

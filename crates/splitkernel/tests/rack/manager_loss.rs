@@ -6,6 +6,7 @@ use std::thread;
 
 use sk_testkit::{Rack, Running, wait_until};
 
+use crate::archive::assert_accounts_admit_a_gap;
 use crate::storage_histories::back_up_frozen;
 
 const STORAGE: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
@@ -187,6 +188,7 @@ fn job_ids_and_epochs_do_not_go_back_when_an_override_loses_the_end_of_the_log()
     assert!(id.trim() != "1" && epoch() > before);
     assert_eq!(rack.cli(&format!("logs {id}")).succeeded(), "the later job\n");
     assert!(!lost.finish_without_closing_input().status.success());
+    assert_accounts_admit_a_gap(&rack);
 }
 
 fn go_on_from_the_disk_of_manager_2(rack: &Rack) {
@@ -263,6 +265,7 @@ fn job_ids_and_epochs_do_not_begin_again_when_all_managers_disks_are_emptied() {
     jobs.push(submit("1"));
     assert!(rack.json("status")["epoch"].as_u64() > epoch);
     assert!(!lost.finish_without_closing_input().status.success());
+    assert_accounts_admit_a_gap(&rack);
 
     rack.cli("down").succeeded();
     managers.iter().for_each(|manager| rack.wipe(manager));
@@ -297,9 +300,8 @@ fn managers_with_old_disks_give_no_id_again_while_the_storage_nodes_are_down() {
     }
     assert_eq!(BTreeSet::from_iter(&jobs).len(), 3, "{jobs:?}");
     STORAGE.iter().for_each(|name| rack.start(name));
-    // If it has a node by the time that the loss is noticed, it ends like all that have one.
-    let outcome = rack.cli(&format!("wait {}", jobs[2]));
-    assert!(outcome.status.success() || outcome.stdout.contains("NODE_FAIL"), "{outcome:?}");
+    // It gets no node before the loss is noticed, so it does not end with those that had one.
+    rack.cli(&format!("wait {}", jobs[2])).succeeded();
     rack.shell("", "true");
 }
 

@@ -6,6 +6,8 @@ use std::process::Command;
 use sk_protocol::config::RackConfig;
 use sk_testkit::{Rack, finish, wait_until};
 
+use crate::archive::{archive_a_job, assert_accounts_admit_a_gap};
+use crate::batch::submit;
 use crate::manager_loss::MANAGERS;
 use crate::storage::{lose, save, storage_rack, verify};
 use crate::storage_histories::{
@@ -155,6 +157,7 @@ fn what_two_old_disks_lost_while_the_whole_rack_was_down_is_reported() {
     rack.cli("down").succeeded();
     put_in_two_old_disks(&rack);
     start_and_accept_the_loss(&rack);
+    assert_accounts_admit_a_gap(&rack);
     assert_eq!(rack.shell("", "cat /rack/log; echo later > /rack/log"), "");
     rack.reconfigure(|_| {});
     assert_eq!(rack.shell("", "cat /rack/log"), "later\n");
@@ -190,12 +193,35 @@ fn old_disks_that_follow_a_crash_serve_nothing_and_spoil_nothing_for_the_newest(
 fn storage_nodes_that_all_have_empty_disks_begin_no_empty_file_system_unasked() {
     let rack = storage_rack(3);
     save(&rack, 0..1);
+    archive_a_job(&rack);
     rack.cli("down").succeeded();
     FOUNDERS.iter().for_each(|node| rack.wipe(node));
     start_and_accept_the_loss(&rack);
+    assert_accounts_admit_a_gap(&rack);
     wait_until("a job runs", || rack.cli("run -- touch /rack/new").status.success());
     rack.reconfigure(|_| {});
     assert_eq!(rack.shell("", "ls /rack"), "new\n");
+}
+
+#[test]
+fn a_job_is_not_ended_because_its_node_had_yet_to_hear_of_recover() {
+    let rack = storage_rack(3);
+    rack.reconfigure(|config| config.silence_ms = 60_000);
+    FOUNDERS.iter().for_each(|node| rack.kill(node));
+    FOUNDERS.iter().for_each(|node| rack.wait_for_state(node, "down"));
+    let job = submit(&rack, "--no-requeue --mem 32M", "true");
+    rack.freeze("compute-0");
+    FOUNDERS[..2].iter().for_each(|node| rack.start(node));
+    wait_until("the job has left the queue", || {
+        rack.cli("recover --without storage-2");
+        rack.json(&format!("jobs {job}"))[0]["state"] != "PENDING"
+    });
+    // The compute node hears of the job before it can hear that its session has ended.
+    FOUNDERS[..2].iter().for_each(|node| rack.freeze(node));
+    rack.resume("compute-0");
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    FOUNDERS[..2].iter().for_each(|node| rack.resume(node));
+    rack.cli(&format!("wait {job}")).succeeded();
 }
 
 mod limits {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sk_protocol::archive::{Retention, SEGMENT_BYTES_MAX};
+use sk_protocol::job::Timestamp;
 
 use crate::folder::UNFINISHED_PREFIX;
 use crate::segment::Segment;
@@ -13,7 +14,7 @@ const SMALL_SEGMENTS_MAX: usize = 16;
 const PERIODS_PER_RETENTION: u32 = 16;
 const PERIOD_MAX: Duration = Duration::from_secs(86_400);
 
-/// A number of milliseconds that only rises. It is kept in the name of an empty file, which a full rack lets us change.
+/// A number that only rises, in milliseconds if it is a time. It is kept in the name of an empty file, which a full rack lets us change.
 #[derive(Clone, Copy, Debug)]
 pub enum Counter {
     /// How long the rack has run since it has had an archive.
@@ -22,6 +23,11 @@ pub enum Counter {
     LogsRemovedBefore,
     /// Records of attempts that ended up to this date may have been removed or lost.
     MissingUntil,
+    /// Records of attempts that ended up to this date may have been lost.
+    LostUntil,
+    /// The recovery epochs of the managers and of the storage nodes whose losses `LostUntil` covers.
+    ManagersEpoch,
+    StorageEpoch,
 }
 
 impl Counter {
@@ -30,6 +36,9 @@ impl Counter {
             Self::Clock => "clock.",
             Self::LogsRemovedBefore => "logs-removed-before.",
             Self::MissingUntil => "missing-until.",
+            Self::LostUntil => "lost-until.",
+            Self::ManagersEpoch => "managers-epoch.",
+            Self::StorageEpoch => "storage-epoch.",
         }
     }
 
@@ -61,6 +70,14 @@ impl Catalog {
     /// Two servers may each have made a file for it. The higher counts.
     pub fn value(&self, counter: Counter) -> Option<u64> {
         self.other_names.iter().filter_map(|name| name.strip_prefix(counter.prefix())?.parse().ok()).max()
+    }
+
+    pub fn date(&self, counter: Counter) -> Option<Timestamp> {
+        self.value(counter).filter(|&at| at > 0).map(Timestamp)
+    }
+
+    pub fn is_below(&self, counter: Counter, value: u64) -> bool {
+        self.value(counter).unwrap_or(0) < value
     }
 
     fn duration(&self, counter: Counter) -> Duration {

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use sk_protocol::archive::{
-    ArchiveError, ArchiveRpc, LOGS_AT_ONCE_MAX, LogFile, Record, RecordFilter, Request, Response, Retention,
-    SegmentName,
+    ArchiveError, ArchiveRpc, LOGS_AT_ONCE_MAX, LogFile, ManagersPast, Record, RecordFilter, Request,
+    Response, Retention, SegmentName,
 };
 use sk_protocol::codec;
 use sk_protocol::config::RackConfig;
@@ -46,6 +46,8 @@ pub struct Found {
     pub attempts: Vec<Archived>,
     /// Records of attempts that ended up to this moment may have expired, or been lost.
     pub missing_until: Option<Timestamp>,
+    /// The same, for those that were lost.
+    pub lost_until: Option<Timestamp>,
     /// Why other records that may match could not be read.
     pub unreadable: Vec<String>,
 }
@@ -68,8 +70,13 @@ impl ArchiveClient {
     }
 
     /// On success the records are durable. After a failure they may be too, and it does no harm to send them again.
-    pub async fn append(&self, records: Vec<Record>, lost_until: Timestamp) -> Result<()> {
-        ask!(self, Request::Append { records, lost_until }, Response::Done => ())
+    pub async fn append(
+        &self,
+        records: Vec<Record>,
+        lost_until: Timestamp,
+        managers: Option<ManagersPast>,
+    ) -> Result<()> {
+        ask!(self, Request::Append { records, lost_until, managers }, Response::Done => ())
     }
 
     /// See [`Request::Maintain`]. Gives the archive's clock.
@@ -86,10 +93,10 @@ impl ArchiveClient {
     pub async fn find(&self, filter: &RecordFilter) -> Result<Found> {
         let (mut found, mut done) = (Found::default(), BTreeSet::new());
         loop {
-            let (mut segments, missing_until) = ask!(
+            let (mut segments, missing_until, lost_until) = ask!(
                 self,
                 Request::Segments { filter: filter.clone() },
-                Response::Segments { segments, missing_until } => (segments, missing_until)
+                Response::Segments { segments, missing_until, lost_until } => (segments, missing_until, lost_until)
             )?;
             segments.retain(|segment| !done.contains(segment));
             let reads =
@@ -112,7 +119,7 @@ impl ArchiveClient {
                 let identity = |it: &Archived| (it.job.attempt, it.job.submitted);
                 found.attempts.sort_by_cached_key(|it| (identity(it), std::cmp::Reverse(it.job.ended)));
                 found.attempts.dedup_by_key(|it| identity(it));
-                return Ok(Found { missing_until, ..found });
+                return Ok(Found { missing_until, lost_until, ..found });
             }
         }
     }

@@ -14,7 +14,7 @@ use sk_storage_client::{Session, StorageClient};
 use sk_transport::{Peer, Turns};
 use tokio::sync::Mutex;
 
-use crate::catalog::{Catalog, Counter};
+use crate::catalog::Counter;
 use crate::folder::Folder;
 use crate::logs::Recorded;
 use crate::segment::{self, Segment};
@@ -53,21 +53,22 @@ impl Archive {
     async fn carry_out(self: &Arc<Self>, request: Request) -> Result<Response> {
         let all_logs = Folder::of_logs(self.session().await?);
         Ok(match request {
-            Request::Append { records, lost_until } => {
-                upkeep::append(&all_logs.enter_or_create(FOLDER_NAME).await?, records, lost_until).await?;
+            Request::Append { records, lost_until, managers } => {
+                upkeep::append(&all_logs, records, lost_until, managers, self.storage_epoch().await?).await?;
                 Response::Done
             }
             Request::Maintain { seen, elapsed, retention } => {
                 Response::Clock(self.maintain(all_logs, seen, elapsed, retention).await?)
             }
             Request::Segments { filter } => {
-                let catalog = match all_logs.enter(FOLDER_NAME).await? {
-                    Some(archive) => upkeep::catalog_of(&archive).await?,
-                    None => Catalog::default(),
-                };
-                let missing_until = catalog.value(Counter::MissingUntil).filter(|&at| at > 0).map(Timestamp);
+                let catalog = upkeep::catalog_in(&all_logs).await?;
+                // A loss has no end until a manager has given it a date.
+                let is_undated = catalog.is_below(Counter::StorageEpoch, self.storage_epoch().await?);
+                let lost_until = catalog.date(Counter::LostUntil).max(is_undated.then(Timestamp::now));
+                let missing_until = catalog.date(Counter::MissingUntil).max(lost_until);
                 let wanted = catalog.segments.into_iter().filter(|segment| segment.may_match(&filter));
-                Response::Segments { segments: wanted.map(|segment| segment.name).collect(), missing_until }
+                let segments = wanted.map(|segment| segment.name).collect();
+                Response::Segments { segments, missing_until, lost_until }
             }
             Request::Read { segment, filter, uid } => {
                 Response::Records(read(&all_logs, &segment, filter, uid).await?)
@@ -101,6 +102,10 @@ impl Archive {
             }
         });
         Ok(clock)
+    }
+
+    async fn storage_epoch(&self) -> Result<u64> {
+        Ok(self.storage.log_position().await.ok_or(ArchiveError::Unreachable)?.recovery_epoch())
     }
 
     async fn session(self: &Arc<Self>) -> Result<Session> {

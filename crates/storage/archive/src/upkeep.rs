@@ -2,17 +2,25 @@
 
 use std::time::Duration;
 
-use sk_protocol::archive::{ArchiveError, Record, Retention};
+use sk_protocol::archive::{ArchiveError, ManagersPast, Record, Retention};
 use sk_protocol::job::Timestamp;
 use sk_protocol::storage::{FileError, FileKind};
 
 use crate::catalog::{Catalog, Counter};
 use crate::folder::{Folder, if_present};
 use crate::segment::{self, Segment};
-use crate::{Result, logs};
+use crate::{FOLDER_NAME, Result, logs};
 
 pub async fn catalog_of(archive: &Folder) -> Result<Catalog> {
     Ok(Catalog::new(archive.names().await?))
+}
+
+/// It is empty if the rack has no archive yet.
+pub async fn catalog_in(all_logs: &Folder) -> Result<Catalog> {
+    match all_logs.enter(FOLDER_NAME).await? {
+        Some(archive) => catalog_of(&archive).await,
+        None => Ok(Catalog::default()),
+    }
 }
 
 pub async fn read(
@@ -33,12 +41,42 @@ pub async fn read(
     })
 }
 
-pub async fn append(archive: &Folder, records: Vec<Record>, lost_until: Timestamp) -> Result<()> {
-    // The counters are made early, since a rack that has no room for names must still be able to remove logs.
-    raise(archive, Counter::LogsRemovedBefore, 0).await?;
-    raise(archive, Counter::MissingUntil, lost_until.0).await?;
-    let clock = raise(archive, Counter::Clock, 0).await?.clock();
-    if records.is_empty() { Ok(()) } else { write(archive, records, clock).await }
+/// Also notes a loss, if either group has recovered since the last append, or the archive is gone.
+pub async fn append(
+    all_logs: &Folder,
+    records: Vec<Record>,
+    given_up_until: Timestamp,
+    managers: Option<ManagersPast>,
+    storage_epoch: u64,
+) -> Result<()> {
+    let catalog = catalog_in(all_logs).await?;
+    let epochs = [
+        (Counter::ManagersEpoch, managers.map_or(0, |it| it.recovery_epoch)),
+        (Counter::StorageEpoch, managers.map_or(0, |_| storage_epoch)),
+    ];
+    let loss = managers.filter(|it| {
+        epochs.iter().any(|&(counter, epoch)| catalog.is_below(counter, epoch))
+            || (it.has_archived && catalog.value(Counter::Clock).is_none())
+    });
+    let lost_until = loss.map_or(given_up_until, |it| it.now.max(given_up_until));
+    if records.is_empty() && lost_until == Timestamp(0) {
+        return Ok(());
+    }
+    // The loss comes first, since the other counters say that it has been noted. All are made early, since a rack that
+    // has no room for names must still be able to change them.
+    let counters = [
+        (Counter::LostUntil, lost_until.0),
+        (Counter::MissingUntil, given_up_until.0),
+        (Counter::LogsRemovedBefore, 0),
+        (Counter::Clock, 0),
+    ];
+    let archive = all_logs.enter_or_create(FOLDER_NAME).await?;
+    for (counter, value) in counters.into_iter().chain(epochs) {
+        if catalog.value(counter) < Some(value) {
+            raise(&archive, counter, value).await?;
+        }
+    }
+    if records.is_empty() { Ok(()) } else { write(&archive, records, catalog.clock()).await }
 }
 
 async fn write(archive: &Folder, records: Vec<Record>, written: Duration) -> Result<()> {

@@ -100,10 +100,13 @@ pub enum Request {
         node: NodeId,
         attempt: AttemptId,
     },
-    /// `age` is the time since the first try. The manager remembers tokens only as long as their jobs.
+    /// The manager remembers tokens only as long as their jobs. `since` shows whether it may have forgotten this one.
+    /// Builds of version 11 go by `age`, which is the time since the first try.
     Submit {
         token: Token,
         age: Duration,
+        #[serde(default)]
+        since: Since,
         spec: Box<JobSpec>,
     },
     /// Waits a moment for the job to differ from what was `seen`.
@@ -144,7 +147,8 @@ pub enum Request {
         filter: JobFilter,
         uid: u32,
     },
-    /// A page of the attempts that ended in a requeue, and that the archive may not have yet.
+    /// A page of the attempts that ended in a requeue, and that the archive may not have yet. Before the first page, the
+    /// archive is told of any records that have been lost.
     RequeuedAttempts {
         after: Option<AttemptId>,
         uid: u32,
@@ -161,6 +165,24 @@ pub enum Request {
     AwaitCopies,
     /// Any replica that has caught up answers this.
     View,
+}
+
+/// When a submission can first have been admitted, in terms that depend on no clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Since {
+    /// From a build of version 11.
+    #[default]
+    Unknown,
+    /// This try is not to be admitted. It asks for a [`Response::Position`], for the later ones.
+    NotYet,
+    Position(QueuePosition),
+}
+
+/// How far the queue has come.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueuePosition {
+    pub last_job: JobId,
+    pub last_ended: Option<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -197,6 +219,8 @@ pub enum Response {
     },
     Orders(Vec<(OrderNumber, Order)>, LogMark),
     Job(Box<JobInfo>),
+    /// Only a caller that has sent [`Since::NotYet`] gets this.
+    Position(QueuePosition),
     /// All that is left of a watched job that has dropped out of the history.
     Forgotten(JobState, Exit),
     Jobs {

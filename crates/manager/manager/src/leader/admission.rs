@@ -1,11 +1,8 @@
 //! What the rack refuses outright, and when it holds all new work back.
 
-use std::time::Duration;
-
 use sk_protocol::codec::encoded_bytes;
-use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, Resources, Timestamp};
-use sk_protocol::manager::Token;
+use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
+use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::{self, DURABLE_COPIES};
@@ -21,8 +18,6 @@ use crate::state::{Admitted, Application, CAPACITY_BYTES_MAX, Members, RackState
 /// For new work, and once more for the children of running jobs. No one user may fill more than half of either bound.
 pub const ACTIVE_JOBS_MAX: usize = 250_000;
 const ACTIVE_BYTES_MAX: usize = 256 << 20;
-/// A token this young cannot have been forgotten in practice, and replicas' clocks may differ by this much.
-const TOKEN_SLACK: Duration = Duration::from_secs(5);
 const REQUEUES_MAX: u32 = 3;
 const CPUS_MAX: u32 = 1 << 14;
 const INCARNATION_MAX: Incarnation = Incarnation(1 << 60);
@@ -32,25 +27,6 @@ const SPEC_BYTES_MAX: usize = MIB as usize;
 /// What stays in the history, which is all but the arguments and environment: 16K, and the names of the fields.
 const SUMMARY_BYTES_MAX: usize = 17 << 10;
 const ARRAY_TASKS_MAX: usize = 10_000;
-
-/// The job that an earlier try with this token made, if there was one.
-pub fn earlier_submission(
-    queue: &Queue,
-    now: Timestamp,
-    token: Token,
-    age: Duration,
-) -> Result<Option<JobId>, String> {
-    let known = queue.tokens.get(&token).copied();
-    let first_try = now.0.saturating_sub(age.saturating_add(TOKEN_SLACK).as_millis() as u64);
-    if known.is_none() && age > TOKEN_SLACK && first_try < queue.history.newest_forgotten.0 {
-        return Err(
-            "this submission was interrupted for so long that the rack cannot tell whether it already \
-                    ran; check for its results before you submit it again"
-                .into(),
-        );
-    }
-    Ok(known)
-}
 
 pub fn admit(
     state: &RackState,

@@ -13,6 +13,7 @@ mod expectation;
 pub(crate) mod explain;
 pub(crate) mod forgetting;
 mod job_ids;
+mod retries;
 mod rooms;
 mod schedule;
 mod stuck;
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp, shortened};
-use sk_protocol::manager::Token;
+use sk_protocol::manager::{Since, Token};
 use sk_protocol::view::MemberState;
 
 use self::draft::Draft;
@@ -44,12 +45,18 @@ pub enum Ask {
 pub struct Submit {
     pub token: Token,
     pub age: Duration,
+    pub since: Since,
     pub spec: Box<JobSpec>,
     /// Until then, no request can be judged too large.
     pub all_nodes_known: bool,
 }
 
 impl Submit {
+    /// For tests and models.
+    pub fn first_try(token: Token, spec: JobSpec) -> Self {
+        Self { token, age: Duration::ZERO, since: Since::Unknown, spec: spec.into(), all_nodes_known: true }
+    }
+
     /// How many ids it takes.
     pub fn jobs(&self) -> u64 {
         self.spec
@@ -79,6 +86,7 @@ impl From<Submit> for Ask {
 pub struct Leader {
     draft: Draft,
     scheduler: Scheduler,
+    holds_starts: bool,
 }
 
 impl Default for Leader {
@@ -89,7 +97,7 @@ impl Default for Leader {
 
 impl Leader {
     pub fn new(state: RackState) -> Self {
-        Self { scheduler: Scheduler::new(&state.queue), draft: Draft::new(state) }
+        Self { scheduler: Scheduler::new(&state.queue), draft: Draft::new(state), holds_starts: false }
     }
 
     /// `era` rises when an operator's override may have lost the end of the log.
@@ -116,8 +124,16 @@ impl Leader {
         self.draft.bytes()
     }
 
+    /// While this is set, no job is given a node.
+    pub fn hold_starts(&mut self, holds: bool) {
+        self.holds_starts = holds;
+    }
+
     pub fn finish_entry(&mut self) -> Entry {
-        self.scheduler.schedule(&mut self.draft);
+        self.scheduler.follow(&mut self.draft);
+        if !self.holds_starts {
+            self.scheduler.schedule(&mut self.draft);
+        }
         forgetting::forget_excess(&mut self.draft);
         self.draft.finish()
     }
@@ -138,7 +154,7 @@ impl Leader {
 
     fn submit(&mut self, by: Option<AttemptId>, submit: Submit, ids: JobIds) -> Result<Reply, String> {
         let (state, now) = (self.draft.state(), self.draft.now());
-        if let Some(job) = admission::earlier_submission(&state.queue, now, submit.token, submit.age)? {
+        if let Some(job) = retries::earlier_submission(state, now, &submit)? {
             return Ok(Reply::Submitted(job));
         }
         let jobs = submit.jobs();

@@ -69,7 +69,6 @@ impl Scheduler {
     }
 
     pub fn schedule(&mut self, draft: &mut Draft) {
-        self.follow(draft);
         if draft.state().queue.runnable.is_empty() || draft.state().members.admission_hold().is_some() {
             return;
         }
@@ -87,7 +86,7 @@ impl Scheduler {
     }
 
     /// Brings the index up to date with the state. Returns whether any job has become runnable.
-    fn follow(&mut self, draft: &mut Draft) -> bool {
+    pub fn follow(&mut self, draft: &mut Draft) -> bool {
         let (touched, mut has_new) = (draft.take_touched(), false);
         let queue = &draft.state().queue;
         for id in touched.runnable {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
+use sk_protocol::archive::ArchiveError;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName, Role};
 use sk_protocol::job::{JobInfo, JobState, shortened};
-use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen};
+use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen, Since};
 use sk_transport::Peer;
 use tokio::sync::Notify;
 use tokio::time::timeout_at;
@@ -22,6 +23,8 @@ use crate::state::{Application, Command, ROOT, RackState, Reply};
 /// A configured node that has never joined is waited for this long.
 const START_UP: Duration = Duration::from_secs(120);
 const VOUCHING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough to pass over one silent storage node.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(3500);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 
 type Answer = Result<Response, GroupError>;
@@ -115,10 +118,13 @@ impl Monitor {
                 command(Command::Ended { node, attempt, outcome }, ROOT).await
             }
             Request::Overdue { node, attempt } => command(Command::Overdue { node, attempt }, ROOT).await,
-            Request::Submit { token, age, spec } => {
+            Request::Submit { since: Since::NotYet, .. } => {
+                self.group.read(|it| Response::Position(it.state.queue.position())).await
+            }
+            Request::Submit { token, age, since, spec } => {
                 let (uid, all_nodes_known) = (spec.user.uid, self.all_nodes_known());
-                Ok(self
-                    .response_to(self.submit(by, Submit { token, age, spec, all_nodes_known }).await?, uid))
+                let reply = self.submit(by, Submit { token, age, since, spec, all_nodes_known }).await?;
+                Ok(self.response_to(reply, uid))
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
             Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
@@ -153,6 +159,11 @@ impl Monitor {
                 Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
             }
             Request::RequeuedAttempts { after, uid } => {
+                if after.is_none()
+                    && let Some(failure) = self.note_lost_records().await
+                {
+                    return Ok(failure);
+                }
                 let (jobs, more) = self.group.read(|it| it.state.requeued_attempts(after, uid)).await?;
                 Ok(Response::Jobs { jobs, more })
             }
@@ -165,6 +176,17 @@ impl Monitor {
         let (mut vouched, censuses) = (self.vouched_after.subscribe(), self.group.censuses());
         let is_current = |after: &Option<u64>| *after == Some(*censuses.borrow());
         tokio::time::timeout(VOUCHING_TIMEOUT, vouched.wait_for(is_current)).await.is_ok()
+    }
+
+    /// `sacct` reads the archive next, so that must know of every loss by then. Gives the answer for it, if that fails.
+    async fn note_lost_records(&self) -> Option<Response> {
+        if self.await_vouching().await
+            && let Ok(outcome) =
+                tokio::time::timeout(ARCHIVE_TIMEOUT, self.append_to_archive(Vec::new())).await
+        {
+            return outcome.err().map(|error| Response::Refused(error.to_string()));
+        }
+        Some(Response::NotLeader { leader: None, reason: Some(ArchiveError::Unreachable.to_string()) })
     }
 
     async fn command(&self, by: Option<AttemptId>, ask: Ask, uid: u32) -> Answer {

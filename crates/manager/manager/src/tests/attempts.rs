@@ -30,7 +30,10 @@ impl Rack {
     fn submit_from(&mut self, era: u64, by: Option<AttemptId>) -> Reply {
         let (token, spec) = (Token(rand::random()), batch(|_| ()).into());
         self.era = era;
-        self.commit(by, Submit { token, age: Duration::ZERO, spec, all_nodes_known: true }.into())
+        self.commit(
+            by,
+            Submit { token, age: Duration::ZERO, since: Since::Unknown, spec, all_nodes_known: true }.into(),
+        )
     }
 
     fn node_of(&self, job: JobId) -> String {

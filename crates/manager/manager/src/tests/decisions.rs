@@ -67,7 +67,11 @@ fn an_entry_that_was_decided_on_an_earlier_state_does_nothing() {
     let mut deposed = Leader::new(rack.state.clone());
     deposed.begin_entry(rack.now, 0);
     let spec = attached(4, 1).into();
-    deposed.handle(None, Submit { token: Token(1), age: Duration::ZERO, spec, all_nodes_known: true }.into());
+    deposed.handle(
+        None,
+        Submit { token: Token(1), age: Duration::ZERO, since: Since::Unknown, spec, all_nodes_known: true }
+            .into(),
+    );
     rack.submit(attached(4, 1));
     let before = rack.state.clone();
     assert!(!rack.state.apply_entry(deposed.finish_entry()));
@@ -109,4 +113,14 @@ fn a_snapshot_that_lacks_a_job_which_others_refer_to_is_refused() {
     let mut stored = rack.state.to_stored();
     stored.submissions.remove(0);
     assert!(RackState::from_stored(stored).unwrap_err().to_string().contains("not stored"));
+}
+
+#[test]
+fn a_job_that_is_submitted_while_the_log_is_in_doubt_outlives_the_news_of_a_loss() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    rack.leader.hold_starts(true);
+    let (job, node) = (rack.submit(batch(|_| ())), rack.id("compute-0"));
+    rack.era = 1;
+    rack.apply(Command::FenceHolds(node));
+    assert_eq!(rack.state_of(job), Pending);
 }

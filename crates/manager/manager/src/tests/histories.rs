@@ -95,7 +95,8 @@ impl History {
                 let by = started.map(|(_, attempt)| attempt).filter(|_| random.random());
                 let token = Token(random.random());
                 let spec = self.draw_spec(&jobs[jobs.len().saturating_sub(8)..], by).into();
-                let submit = Submit { token, age: Duration::ZERO, spec, all_nodes_known: true };
+                let submit =
+                    Submit { token, age: Duration::ZERO, since: Since::Unknown, spec, all_nodes_known: true };
                 return self.submit(by, submit);
             }
         };

@@ -22,9 +22,10 @@ use sk_protocol::job::{
     Array, Batch, Condition, Dependency, Exit, JobInfo, JobSpec, JobState, Milestone, Outcome, Program,
     Resources, Timestamp, User,
 };
-use sk_protocol::manager::Token;
+use sk_protocol::manager::{Since, Token};
 use sk_protocol::placement::Filled;
 use sk_protocol::size::{ByteSize, GIB};
+use sk_protocol::version::Versions;
 
 use crate::leader::{Ask, JobIds, Leader, Submit};
 use crate::state::{Application, Command, MemberChange, RackState, Reply};
@@ -82,6 +83,8 @@ impl Rack {
             .enumerate()
             .for_each(|(index, &gib)| _ = rack.join(&format!("memory-{index}"), gib));
         rack.finish_copying();
+        let as_of = rack.state.members.view.epoch;
+        rack.apply(Command::RaiseVersion { version: Versions::of_this_build().newest, as_of });
         rack
     }
 
@@ -188,7 +191,7 @@ impl Rack {
 
     fn try_submit(&mut self, spec: JobSpec) -> Result<JobId, String> {
         let token = Token(rand::random());
-        match self.apply(Submit { token, age: Duration::ZERO, spec: spec.into(), all_nodes_known: true }) {
+        match self.apply(Submit::first_try(token, spec)) {
             Reply::Submitted(job) => Ok(job),
             Reply::Refused(reason) => Err(reason),
             other => panic!("{other:?}"),

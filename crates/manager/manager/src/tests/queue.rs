@@ -15,6 +15,7 @@ fn submission(token: u128, age_seconds: u64) -> Submit {
     Submit {
         token: Token(token),
         age: Duration::from_secs(age_seconds),
+        since: Since::Unknown,
         spec: attached(1, 1).into(),
         all_nodes_known: true,
     }
@@ -45,6 +46,34 @@ fn the_history_is_bounded_and_a_forgotten_submission_cannot_run_again() {
     rack.now = Timestamp(200_000);
     assert!(matches!(rack.apply(submission(1, 100)), Reply::Refused(_)));
     assert!(matches!(rack.apply(submission(2, 50)), Reply::Submitted(_)));
+}
+
+#[test]
+fn a_forgotten_submission_cannot_run_again_and_a_new_one_can_whatever_the_clock_does() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let end_many = |rack: &mut Rack, arrays: [JobId; 3]| {
+        for job in arrays {
+            rack.apply(Command::Cancel { job, uid: UID });
+            rack.end(JobId(job.0 - 9_999), Cancelled);
+        }
+    };
+    for (token, clock) in [(1, 1 << 50), (2, 1 << 60), (3, 0)] {
+        let since = Since::Position(rack.state.queue.position());
+        let Reply::Submitted(job) = rack.apply(Submit { since, ..submission(token, 100) }) else { panic!() };
+        rack.end(job, Completed);
+        let arrays = [(); 3].map(|()| rack.submit(array(10_000, Some(1))));
+        let later = Since::Position(rack.state.queue.position());
+        end_many(&mut rack, arrays);
+        rack.now = Timestamp(clock);
+        // A try that a frozen replica passes on late still has the age with which it was sent.
+        for age in [0, 100] {
+            assert!(matches!(rack.apply(Submit { since, ..submission(token, age) }), Reply::Refused(_)));
+        }
+        let Reply::Submitted(new) = rack.apply(Submit { since: later, ..submission(token + 10, 100) }) else {
+            panic!("a submission that was never admitted was refused")
+        };
+        rack.end(new, Completed);
+    }
 }
 
 #[test]

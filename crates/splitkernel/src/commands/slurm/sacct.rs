@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use sk_protocol::archive::RecordFilter;
 use sk_protocol::job::{JobInfo, Timestamp};
 
@@ -160,6 +160,14 @@ async fn add_archived(
         let is_later = |id| attempts.iter().any(|job| job.attempt.job == id && job.submitted > until);
         period.since <= until && (filter.jobs.is_empty() || !filter.jobs.iter().copied().all(is_later))
     };
+    // Workflow tools poll for their own jobs by id or name, and must not be stopped by a gap that is older than those.
+    let is_a_poll = !filter.jobs.is_empty() || !selection.names.is_empty();
+    if let Some(until) = found.lost_until.filter(|&until| may_lack(until) && !is_a_poll) {
+        bail!(
+            "records of jobs that ended up to {} may have been lost, as after `recover`; a period that starts later is whole",
+            local_time(Timestamp(until.0.saturating_add(999))).unwrap_or_default()
+        );
+    }
     if let Some(until) = found.missing_until.filter(|&until| may_lack(until)) {
         output::notice(format_args!(
             "jobs that ended up to {} may be missing, since records expire after keep_records_days, or were lost",

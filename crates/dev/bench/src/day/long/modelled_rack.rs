@@ -1,7 +1,5 @@
 //! The manager's state machine, on a virtual clock, with compute nodes that only count down their jobs' seconds.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result, bail};
 use sk_manager::leader::{Ask, Leader, Submit};
 use sk_manager::state::{Application, Command, MemberChange, RackState, Reply};
@@ -145,7 +143,7 @@ impl Manager {
         let name = job.kind.to_string().bytes().map(|digit| char::from(digit - b'0' + b'a')).collect();
         let spec = JobSpec { batch: Some(Batch::default()), ..JobSpec::new(name, user, resources) };
         let token = self.token();
-        match self.apply(Submit { token, age: Duration::ZERO, spec: spec.into(), all_nodes_known: true }) {
+        match self.apply(Submit::first_try(token, spec)) {
             Reply::Submitted(id) => Ok(id.0),
             other => bail!("a job was not accepted: {other:?}"),
         }

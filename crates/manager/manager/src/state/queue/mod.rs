@@ -336,7 +336,7 @@ impl Queue {
         self.last_job.0 = self.last_job.0.max(now.0.saturating_mul(1000));
     }
 
-    pub(super) fn last_job(&self) -> JobId {
+    pub(crate) fn last_job(&self) -> JobId {
         self.last_job
     }
 
