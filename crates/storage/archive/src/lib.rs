@@ -15,6 +15,9 @@ mod server;
 mod upkeep;
 
 pub use client::{ArchiveClient, Archived, Found};
-pub use server::{Archive, FOLDER_NAME};
+pub use server::Archive;
+
+/// Among the logs' folders, whose names are numbers.
+pub const FOLDER_NAME: &str = "archive";
 
 type Result<T, E = sk_protocol::archive::ArchiveError> = std::result::Result<T, E>;

@@ -18,10 +18,8 @@ use crate::catalog::Counter;
 use crate::folder::Folder;
 use crate::logs::Recorded;
 use crate::segment::{self, Segment};
-use crate::{Result, logs, upkeep};
+use crate::{FOLDER_NAME, Result, logs, upkeep};
 
-/// Among the logs' folders, whose names are numbers.
-pub const FOLDER_NAME: &str = "archive";
 /// The session of a node that crashes keeps deleted files' space for the grace time, so we seldom have one.
 const SESSION_REUSE: Duration = Duration::from_secs(1);
 /// A request waits for the names group for as long as that takes. Its caller has long given up by then.
