@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::rpc::{Rpc, Service};
 use sk_protocol::version::Version;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 
@@ -18,6 +18,7 @@ use crate::allowance::Allowances;
 use crate::endpoint::CONNECT_TIMEOUT;
 use crate::handshake::{Caller, Mode};
 use crate::older_clients::OlderClients;
+use crate::socket::Congestion;
 use crate::{CallError, Endpoint, Link, Peer, server};
 
 const BACKLOG: u32 = 4096;
@@ -47,7 +48,8 @@ impl Listener {
     /// Must be called inside a tokio runtime.
     pub fn bind(endpoint: &Endpoint, address: &str) -> io::Result<Self> {
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        let socket =
+            endpoint.identity().node().map_or(Congestion::Default, Congestion::of).new_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let port = socket.listen(BACKLOG)?;

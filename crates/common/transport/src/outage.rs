@@ -25,7 +25,7 @@ pub async fn ping(address: &str) -> bool {
 
 pub async fn answers_within(address: &str, limit: Duration) -> bool {
     let addresses: Vec<_> = lookup_host(address).await.into_iter().flatten().collect();
-    let mut attempt = std::pin::pin!(maybe_done(socket::attempt(&addresses)));
+    let mut attempt = std::pin::pin!(maybe_done(socket::attempt(&addresses, socket::Congestion::Default)));
     // The time counts from when the packet has gone, however long this thread took to get that far.
     _ = futures::poll!(&mut attempt);
     _ = timeout(limit, &mut attempt).await;

@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::{Outbox, Parcel, Receiver, Sender, Writing};
+use crate::{Outbox, Parcel, Priority, Reactor, Receiver, Sender, Writing};
 
 /// A link that has carried something is pinged this long afterwards. An idle one costs nothing.
 const PING_DELAY: Duration = Duration::from_millis(200);
@@ -26,9 +26,16 @@ const LATE_AFTER: Duration = Duration::from_millis(300);
 const TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
+const MESSAGES_A_TURN: u64 = 8;
 
 pub trait LinkOwner: Send + Sync + 'static {
     fn receive(&self, from: NodeId, message: Upstream);
+
+    /// A poller calls this first. It gives the message back if `receive` might keep the poller waiting.
+    fn try_receive(&self, from: NodeId, message: Upstream) -> Option<Upstream> {
+        self.receive(from, message);
+        None
+    }
 
     /// Must call `open` under the lock that orders its messages. If that returns true, messages to the peer
     /// may have been lost, and the owner must make up for them before it queues any other.
@@ -46,6 +53,7 @@ struct Route {
     endpoint: Endpoint,
     membership: Observer,
     owner: Weak<dyn LinkOwner>,
+    reactor: Arc<Reactor>,
     /// Shared by all links, since a peer refuses every session up to the latest that it has seen, also from a
     /// link that we have forgotten.
     next_session: Arc<AtomicU64>,
@@ -62,13 +70,16 @@ struct Outgoing {
 }
 
 impl Dialer {
+    /// The runtime makes links and watches them, and the reactor carries their messages.
     pub fn new(
         endpoint: Endpoint,
         membership: impl Into<Observer>,
         runtime: Handle,
+        reactor: Arc<Reactor>,
         owner: Weak<dyn LinkOwner>,
     ) -> Self {
-        let route = Route { endpoint, membership: membership.into(), owner, next_session: Arc::default() };
+        let route =
+            Route { endpoint, membership: membership.into(), owner, reactor, next_session: Arc::default() };
         Self { route, runtime, links: Mutex::default() }
     }
 
@@ -141,7 +152,7 @@ impl Route {
     }
 
     /// Makes a link, and uses it until it fails.
-    async fn dial(&self, peer: NodeId, address: &str, link: &Outgoing) -> CallError {
+    async fn dial(&self, peer: NodeId, address: &str, link: &Arc<Outgoing>) -> CallError {
         match self.report_if_late(peer, timeout(TIMEOUT, self.connect(peer, address))).await {
             Ok(Ok((receiver, writing))) => self.converse(peer, address, link, receiver, writing).await,
             Ok(Err(error)) => error,
@@ -167,7 +178,7 @@ impl Route {
 
     async fn connect(&self, peer: NodeId, address: &str) -> Result<(Receiver, Writing), CallError> {
         let (receiver, mut writing) =
-            crate::split(self.endpoint.connect(peer.name, address, CHANGES).await?)?;
+            crate::split(self.endpoint.connect(peer.name, address, CHANGES).await?, &self.reactor)?;
         let session = Session(self.next_session.fetch_add(1, Ordering::Relaxed));
         let mut hello = Outbox::default();
         hello.push(Parcel::of(&Hello { node: self.membership.id(), job: self.membership.job(), session }));
@@ -179,27 +190,19 @@ impl Route {
         &self,
         peer: NodeId,
         address: &str,
-        link: &Outgoing,
-        mut receiver: Receiver,
+        link: &Arc<Outgoing>,
+        receiver: Receiver,
         writing: Writing,
     ) -> CallError {
         let Some(owner) = self.owner.upgrade() else { return CallError::Reset };
         let socket = writing.readiness.clone();
-        let retransmissions = || sk_sys::socket::retransmissions(socket.get_ref()).unwrap_or(0);
+        let retransmissions = || sk_sys::socket::retransmissions(socket.socket()).unwrap_or(0);
         let mut writing = Some(writing);
         owner.connected(peer, &mut || link.sender.open(writing.take().expect("a link opens once")));
-        let listen = async {
-            loop {
-                let message = receiver.message().await?;
-                link.messages_heard.fetch_add(1, Ordering::Relaxed);
-                link.pongs_heard.fetch_add(matches!(message, Upstream::Pong).into(), Ordering::Relaxed);
-                owner.receive(peer, message);
-            }
-        };
         let is_late = || self.membership.unreachable(peer, &CallError::TimedOut);
         let outcome: io::Result<()> = tokio::select! {
-            outcome = listen => outcome,
-            outcome = link.sender.run() => outcome,
+            outcome = self.reactor.spawn(Priority::Demand, link.clone().listen(peer, receiver, owner)) => outcome,
+            outcome = self.reactor.spawn(Priority::Changes, link.sender.clone().run()) => outcome,
             outcome = link.watch_for_silence(address, is_late, retransmissions) => outcome,
             () = self.either_end_returns(peer) => Err(ErrorKind::TimedOut.into()),
         };
@@ -216,6 +219,28 @@ fn serves(view: &RackView, peer: NodeId) -> bool {
 }
 
 impl Outgoing {
+    async fn listen(
+        self: Arc<Self>,
+        peer: NodeId,
+        mut receiver: Receiver,
+        owner: Arc<dyn LinkOwner>,
+    ) -> io::Result<()> {
+        loop {
+            // The kernel would put us to sleep until the sender lets go of the socket.
+            crate::spin_for(|| (!self.sender.is_sending()).then_some(()));
+            let message = receiver.message().await?;
+            let heard = self.messages_heard.fetch_add(1, Ordering::Relaxed);
+            self.pongs_heard.fetch_add(matches!(message, Upstream::Pong).into(), Ordering::Relaxed);
+            if let Some(message) = owner.try_receive(peer, message) {
+                let owner = owner.clone();
+                tokio::task::spawn_blocking(move || owner.receive(peer, message)).await?;
+            }
+            if heard.is_multiple_of(MESSAGES_A_TURN) {
+                crate::yield_now().await;
+            }
+        }
+    }
+
     /// Any answer will do as a sign of life, because a ping may wait behind many pages.
     async fn watch_for_silence(
         &self,

@@ -11,14 +11,18 @@ use sk_protocol::page::PAGE_BYTES;
 use sk_sys::splice::Splicer;
 use sk_transport::SyncWriter;
 
-/// The kernel's limit for one call.
-const MAX_SLICES: usize = 1024;
+use crate::urgent;
+
+/// A demand read that nobody expected may have to wait for one call.
+const MAX_SLICES: usize = 128;
 /// More than an encrypted link takes at a time.
 const MAX_ENCRYPTED_SLICES: usize = 72;
 /// Lending takes two more system calls than copying.
 const MIN_LENT_PAGES: usize = 8;
 /// As many as a splicer's pipe holds.
 const MAX_LENT_SLICES: usize = 64;
+/// While demand reads are expected. A header and this many pages fit in one packet of 64 KiB.
+const FEW_PAGES: usize = 15;
 
 thread_local! {
     static SPLICER: RefCell<Option<Splicer>> = RefCell::new(Splicer::new().ok());
@@ -114,13 +118,18 @@ impl Outbox {
             while let Some(parcel) = self.parcels.pop_front_if(|parcel| parcel.bytes() <= self.sent) {
                 self.sent -= parcel.bytes();
             }
+            urgent::serve();
         }
         writer.flush()
     }
 
+    fn slice_limit(&self, most: usize) -> usize {
+        if urgent::is_expected() { most.min(FEW_PAGES + usize::from(self.sent == 0)) } else { most }
+    }
+
     /// Sends from the first parcel, and those after it that are not to be lent.
     fn copy(&self, writer: &mut SyncWriter) -> io::Result<usize> {
-        let limit = if writer.is_encrypted() { MAX_ENCRYPTED_SLICES } else { MAX_SLICES };
+        let limit = self.slice_limit(if writer.is_encrypted() { MAX_ENCRYPTED_SLICES } else { MAX_SLICES });
         let mut slices = Vec::with_capacity(limit.min(self.bytes / PAGE_BYTES + self.parcels.len()));
         self.parcels[0].add_slices(self.sent, &mut slices, limit);
         for parcel in self.parcels.iter().take(limit).skip(1).take_while(|parcel| !parcel.is_lent) {

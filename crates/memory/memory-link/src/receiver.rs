@@ -1,40 +1,31 @@
 //! The receiving half of a link.
 
 use std::io::{self, ErrorKind, IoSliceMut, Read};
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use sk_transport::SyncReader;
 
-use crate::{Readiness, WakeThreshold};
+use crate::{Direction, Readiness, WakeThreshold};
 
 /// The largest messages have a layout of [`MAX_MAPPINGS`](sk_protocol::memory::MAX_MAPPINGS).
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// Pages that are read along with their message must be copied again, so this is small.
-const READ_AHEAD_BYTES: usize = 16 << 10;
+const READ_AHEAD_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 1 << 20;
 
 pub struct Receiver {
     reader: SyncReader,
-    readiness: Readiness,
+    readiness: Arc<Readiness>,
     buffer: Vec<u8>,
     start: usize,
     end: usize,
-    /// TLS may hold bytes from the handshake, of which the socket's readiness says nothing.
-    has_blocked: bool,
     threshold: WakeThreshold,
 }
 
 impl Receiver {
-    pub(crate) fn new(reader: SyncReader, readiness: Readiness) -> Self {
-        Self {
-            reader,
-            readiness,
-            buffer: Vec::new(),
-            start: 0,
-            end: 0,
-            has_blocked: false,
-            threshold: WakeThreshold::default(),
-        }
+    pub(crate) fn new(reader: SyncReader, readiness: Arc<Readiness>) -> Self {
+        Self { reader, readiness, buffer: Vec::new(), start: 0, end: 0, threshold: WakeThreshold::default() }
     }
 
     pub async fn message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
@@ -47,13 +38,14 @@ impl Receiver {
             .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
     }
 
-    /// Fills the slices with the pages that follow a message.
-    pub async fn pages(&mut self, mut slices: &mut [IoSliceMut<'_>]) -> io::Result<()> {
+    /// Fills the slices with the pages that follow a message. `later_bytes` more are sure to come after them.
+    pub async fn pages(&mut self, mut slices: &mut [IoSliceMut<'_>], later_bytes: usize) -> io::Result<()> {
         let buffered = (&self.buffer[self.start..self.end]).read_vectored(slices)?;
         self.start += buffered;
         IoSliceMut::advance_slices(&mut slices, buffered);
         while !slices.is_empty() {
-            let length = self.read(slices, slices.iter().map(|slice| slice.len()).sum()).await?;
+            let bytes: usize = slices.iter().map(|slice| slice.len()).sum();
+            let length = self.read(slices, bytes + later_bytes).await?;
             IoSliceMut::advance_slices(&mut slices, length);
         }
         Ok(())
@@ -79,20 +71,14 @@ impl Receiver {
     }
 
     async fn read(&mut self, slices: &mut [IoSliceMut<'_>], expected_bytes: usize) -> io::Result<usize> {
-        let length = loop {
-            if self.has_blocked {
-                let mut readable = self.readiness.readable().await?;
-                if let Ok(outcome) = readable.try_io(|_| self.reader.read_vectored(slices)) {
-                    break outcome?;
-                }
+        let attempt = || {
+            let outcome = self.reader.read_vectored(slices);
+            if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
                 self.threshold.expect(&self.reader, expected_bytes)?;
-                continue;
             }
-            match self.reader.read_vectored(slices) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.has_blocked = true,
-                outcome => break outcome?,
-            }
+            outcome
         };
+        let length = self.readiness.retry(Direction::Read, attempt).await?;
         if length == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(length) }
     }
 }

@@ -2,20 +2,21 @@
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use sk_transport::SyncWriter;
 use tokio::sync::Notify;
 
-use crate::{Outbox, Parcel, Readiness};
+use crate::{Direction, Outbox, Parcel, Readiness};
 
 /// Writers' windows keep a queue far below this. Beyond it the link is broken off, and made again.
 const MAX_BACKLOG_BYTES: usize = 1 << 30;
 
 pub struct Writing {
     pub(crate) writer: SyncWriter,
-    pub(crate) readiness: Readiness,
+    pub(crate) readiness: Arc<Readiness>,
 }
 
 /// Queueing and sending are separate steps, so that the order can be fixed under a lock that is released
@@ -64,6 +65,15 @@ impl Sender {
         }
     }
 
+    /// Leaves the sending to [`Self::run`], so that what is queued until its turn shares one system call.
+    pub fn flush_soon(&self) {
+        self.stalled.notify_one();
+    }
+
+    pub(crate) fn is_sending(&self) -> bool {
+        self.wire.is_locked()
+    }
+
     pub fn backlog_bytes(&self) -> usize {
         self.backlog_bytes.load(Ordering::Relaxed)
     }
@@ -90,18 +100,13 @@ impl Sender {
     }
 
     /// Sends whatever the socket had no room for, until the link fails.
-    pub async fn run(&self) -> io::Result<()> {
+    pub async fn run(self: Arc<Self>) -> io::Result<()> {
         let Some(readiness) = self.wire.lock().as_ref().map(|(writing, _)| writing.readiness.clone()) else {
             return Err(ErrorKind::NotConnected.into());
         };
         while !self.overflowed.load(Ordering::Relaxed) {
-            let mut writable = readiness.writable().await?;
-            if let Ok(outcome) = writable.try_io(|_| self.write(&mut self.wire.lock())) {
-                outcome?;
-                if !self.has_queued() {
-                    self.stalled.notified().await;
-                }
-            }
+            readiness.retry(Direction::Write, || self.write(&mut self.wire.lock())).await?;
+            if self.has_queued() { crate::yield_now().await } else { self.stalled.notified().await }
         }
         Err(io::Error::other("the peer has fallen too far behind"))
     }

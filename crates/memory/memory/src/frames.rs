@@ -221,6 +221,10 @@ impl Media<SharedFrame> for Hardware {
         self.disk().read(first_slot, pages)
     }
 
+    fn give_way(&self) {
+        sk_memory_link::urgent::serve();
+    }
+
     fn note_corrupt_slot(&self) {
         self.disk().note_corrupt_page();
     }

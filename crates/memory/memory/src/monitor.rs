@@ -5,9 +5,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sk_membership::Membership;
-use sk_memory_link::{Dialer, LinkOwner, Parcel, Sender};
+use sk_memory_link::{Dialer, LinkOwner, Parcel, Reactor, Sender, spin_for, urgent};
 use sk_protocol::ids::{Epoch, NodeId};
 use sk_protocol::memory::{Upstream, Writer};
 use sk_protocol::page::PAGE_BYTES;
@@ -71,7 +71,12 @@ pub struct Figures {
 }
 
 impl Monitor {
-    pub fn new(context: &NodeContext, membership: Membership, hardware: Hardware) -> Arc<Self> {
+    pub fn new(
+        context: &NodeContext,
+        membership: Membership,
+        hardware: Hardware,
+        reactor: Arc<Reactor>,
+    ) -> Arc<Self> {
         let (view, metrics) = (membership.view(), &context.metrics);
         let (pool, disk) = (hardware.pool.clone(), hardware.disk.clone());
         let store = Arc::new(Store::new(view.placement.group_count(), Arc::new(hardware)));
@@ -84,6 +89,7 @@ impl Monitor {
                 context.endpoint.clone(),
                 membership.clone(),
                 Handle::current(),
+                reactor,
                 owner.clone(),
             ),
             map_epoch: watch::Sender::new(view.placement.epoch),
@@ -133,12 +139,45 @@ impl Monitor {
 
     /// Acts on the node, then sends what that gave rise to.
     pub fn act<T>(&self, act: impl FnOnce(&mut Node<SharedFrame>) -> T) -> T {
-        let mut node = self.node.lock();
+        self.act_on(self.node.lock(), act)
+    }
+
+    /// As `act`, for a poller. Another thread does it unless it `is_brief` and the node's lock is soon free.
+    pub async fn act_without_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        is_brief: bool,
+        act: impl FnOnce(&Self, &mut Node<SharedFrame>) -> T + Send + 'static,
+    ) -> std::io::Result<T> {
+        if is_brief && let Some(node) = self.lock_node_soon() {
+            return Ok(self.act_on(node, |node| act(self, node)));
+        }
+        let monitor = self.clone();
+        Ok(tokio::task::spawn_blocking(move || monitor.act(|node| act(&monitor, node))).await?)
+    }
+
+    fn lock_node_soon(&self) -> Option<MutexGuard<'_, Node<SharedFrame>>> {
+        spin_for(|| {
+            self.node.try_lock().or_else(|| {
+                urgent::serve();
+                None
+            })
+        })
+    }
+
+    fn act_on<T>(
+        &self,
+        mut node: MutexGuard<Node<SharedFrame>>,
+        act: impl FnOnce(&mut Node<SharedFrame>) -> T,
+    ) -> T {
         let result = act(&mut node);
         let senders: Vec<_> =
             node.take_actions().into_iter().filter_map(|action| self.queue(action)).collect();
         drop(node);
-        senders.iter().for_each(|sender| sender.flush());
+        urgent::serve();
+        // Acknowledgements wait for the turn after those that are due, so that several share a packet.
+        senders.iter().for_each(|sender| {
+            if sender.backlog_bytes() < PAGE_BYTES { sender.flush_soon() } else { sender.flush() }
+        });
         result
     }
 
@@ -195,6 +234,12 @@ impl Monitor {
 impl LinkOwner for Monitor {
     fn receive(&self, from: NodeId, message: Upstream) {
         self.act(|node| node.handle_reply(from, message));
+    }
+
+    fn try_receive(&self, from: NodeId, message: Upstream) -> Option<Upstream> {
+        let Some(node) = self.lock_node_soon() else { return Some(message) };
+        self.act_on(node, |node| node.handle_reply(from, message));
+        None
     }
 
     fn connected(&self, peer: NodeId, open: &mut dyn FnMut() -> bool) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use sk_membership::Membership;
+use sk_protocol::config::NodeConfig;
 use sk_protocol::ids::Role;
 use sk_protocol::memory::{CHANGES, MemoryRpc};
 use sk_protocol::size::ByteSize;
@@ -13,6 +14,7 @@ use crate::budget::Budget;
 use crate::disk::Disk;
 use crate::frames::{Hardware, Pool};
 use crate::monitor::Monitor;
+use crate::service::pollers::Pollers;
 use crate::service::{changes, queries, reads, repair, scrub, tiering};
 use crate::status;
 
@@ -31,13 +33,16 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
     let (changes, reads) = (context.listener.accept(CHANGES), reads::Offered::on(&context.listener));
     let membership = Membership::join(&context, capacity.0, 0).await?;
-    let monitor = Monitor::new(&context, membership, Hardware { pool, disk });
+    let sharers = neighbours(&context).filter(|node| node.cpus == context.node().cpus).count();
+    let pollers = Pollers::new(sharers.max(1))?;
+    let monitor = Monitor::new(&context, membership, Hardware { pool, disk }, pollers.bulk.clone());
     tiering::review_room(&monitor);
 
     let answering = monitor.clone();
     context.listener.serve::<MemoryRpc, _>(move |peer, query| queries::serve(answering.clone(), peer, query));
-    tokio::spawn(changes::accept(monitor.clone(), changes));
-    reads.serve(&monitor).context("cannot serve reads")?;
+    tokio::spawn(changes::accept(monitor.clone(), pollers.bulk.clone(), changes));
+    let ports = reads.serve(&monitor, [&pollers.demand, &pollers.bulk]).context("cannot serve reads")?;
+    pollers.start(ports)?;
     tokio::spawn(repair::hand_over_tables(monitor.clone()));
     tokio::spawn(repair::pull_pages(monitor.clone(), context.config.repair_rate));
     tokio::spawn(status::keep_reporting(monitor.clone()));
@@ -55,12 +60,17 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     monitor.follow_views().await
 }
 
+/// The memory nodes on this host, this one included.
+fn neighbours(context: &NodeContext) -> impl Iterator<Item = &NodeConfig> {
+    let host = |node: &NodeConfig| node.address.rsplit_once(':').map(|(host, _)| host.to_owned());
+    let nodes = context.config.nodes_of(Role::Memory).map(|(_, node)| node);
+    nodes.filter(move |node| host(node) == host(context.node()))
+}
+
 /// A node does without a disk that cannot serve, unless the rack's file counts on one.
 fn open_disk(context: &NodeContext, capacity_bytes: u64) -> anyhow::Result<Option<Arc<Disk>>> {
     let (size, folder) = (context.config.spill, context.data_dir());
-    let host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
-    let nodes = context.config.nodes_of(Role::Memory);
-    let sharers = nodes.filter(|(_, node)| host(&node.address) == host(&context.node().address)).count();
+    let sharers = neighbours(context).count();
     let size_bytes = size.map(|size| size.0.min(Budget::spill_bytes_max(capacity_bytes)));
     if size_bytes == Some(0) {
         return Ok(None);

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use sk_memory_client::{JobPages, MemoryLost, Urgency};
-use sk_memory_link::{Dialer, LinkOwner, Parcel};
+use sk_memory_link::{Dialer, LinkOwner, Parcel, Standby};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::memory::{
     DEMAND_READS, Downstream, JobKey, MemoryRpc, Query, ReadEntry, ReadRequest, Upstream,
@@ -283,7 +283,9 @@ fn a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try() {
     let (witness, events) = mpsc::channel();
     let witness: Arc<dyn LinkOwner> = Arc::new(Witness(witness));
     let runtime = compute.runtime.handle().clone();
-    let dialer = Dialer::new(compute.endpoint, compute.membership, runtime, Arc::downgrade(&witness));
+    let reactor = Standby::start(&runtime).unwrap().reactor.clone();
+    let dialer =
+        Dialer::new(compute.endpoint, compute.membership, runtime, reactor, Arc::downgrade(&witness));
     let next_event = || events.recv_timeout(TIMEOUT).unwrap();
 
     for _ in 0..3 {
@@ -320,7 +322,8 @@ fn pages_that_are_queued_for_a_suspected_node_are_let_go() {
     let (owner, pages) = (Arc::new(Witness(mpsc::channel().0)), Pages::new([0], 0));
     let weak = Arc::downgrade(&owner);
     let runtime = compute.runtime.handle().clone();
-    let dialer = Dialer::new(compute.endpoint.clone(), compute.membership.clone(), runtime, weak);
+    let reactor = Standby::start(&runtime).unwrap().reactor.clone();
+    let dialer = Dialer::new(compute.endpoint.clone(), compute.membership.clone(), runtime, reactor, weak);
     dialer.queue(node, Parcel::raw(Vec::new()).with_pages(1, Held(pages.clone())));
     wait_until("the pages are let go", || Arc::strong_count(&pages) == 1);
     rack.resume("memory-0");

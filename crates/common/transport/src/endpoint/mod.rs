@@ -161,7 +161,7 @@ impl Endpoint {
         hello: Hello,
     ) -> Result<Link, CallError> {
         let connect = async {
-            let socket = socket::open(address).await?.into_std()?;
+            let socket = socket::open(address, socket::Congestion::of(name)).await?.into_std()?;
             Dial::new(self.tls()?, versions, name, hello, socket)?.finish().await
         };
         tokio::time::timeout(CONNECT_TIMEOUT, connect).await.unwrap_or(Err(CallError::TimedOut))

@@ -123,6 +123,9 @@ impl EventLoops {
     fn reclaim(&self) -> bool {
         let _timer = time!("evict: choose, digest, records");
         let (job, began) = (&self.job, Instant::now());
+        if job.signals.is_polling() {
+            job.pages.poll_writes();
+        }
         let has_worked = job.reclaimer.step(&job.cache);
         if has_worked {
             job.signals.statistics.record_background_work(began.elapsed());

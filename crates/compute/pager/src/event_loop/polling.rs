@@ -77,6 +77,7 @@ impl EventLoop {
             }
         }
         me.leave();
+        all.job.pages.stop_polling_writes();
         self.faults.forget();
         all.known.forget();
         self.wake_ready();
@@ -117,6 +118,9 @@ impl EventLoop {
                     .filter(|other| other.is_resting())
                     .for_each(Poller::rouse);
             }
+        }
+        if self.ready.is_empty() {
+            self.all.job.pages.poll_writes();
         }
         if self.all.lanes.is_idle(self.index) {
             self.load = lanes::Load::default();

@@ -198,6 +198,9 @@ impl Context<'_> {
             .get(self.lane)
             .inspect(|me| _ = me.served.fetch_add(u64::from(has_started), Relaxed));
         ready.into_iter().for_each(|waiter| job.signals.resume(waiter));
+        if job.signals.is_polling() {
+            job.pages.poll_writes();
+        }
         let has_reclaimed =
             !has_started && job.reclaimer.is_urgent(&job.cache) && job.reclaimer.step(&job.cache);
         !job.signals.is_killed()

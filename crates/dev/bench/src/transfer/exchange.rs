@@ -96,7 +96,13 @@ impl Exchange<'_> {
                 in_flight.push_back(batch.write(self.written_job, SPACE));
                 written += batch.versions.len();
                 if in_flight.len() > WRITES_IN_FLIGHT {
-                    in_flight.pop_front().expect("it is not empty").recv()??;
+                    let oldest = in_flight.pop_front().expect("it is not empty");
+                    loop {
+                        self.written_job.poll_writes();
+                        if let Ok(outcome) = oldest.try_recv() {
+                            break outcome?;
+                        }
+                    }
                 }
             }
         }

@@ -1,6 +1,8 @@
 //! One job's changes to its address spaces.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Condvar, Mutex};
@@ -26,7 +28,7 @@ pub struct WriteBatch {
     pub data: Arc<dyn PageSource>,
 }
 
-/// Runs on the client's own thread, and must not wait for a write or a flush.
+/// Runs on the client's own thread or in [`JobPages::poll_writes`], and must not wait for a write or a flush.
 pub type Done = Box<dyn FnOnce(Result<(), MemoryLost>) + Send>;
 
 type Tell = Box<dyn FnOnce(MemoryLost) + Send>;
@@ -44,6 +46,7 @@ pub(crate) struct Job {
     on_failure: Mutex<Option<Tell>>,
     pages_in_flight: Mutex<usize>,
     window_opened: Condvar,
+    writes_in_flight: AtomicUsize,
 }
 
 impl Job {
@@ -95,6 +98,7 @@ impl JobPages {
             on_failure: Mutex::default(),
             pages_in_flight: Mutex::new(0),
             window_opened: Condvar::new(),
+            writes_in_flight: AtomicUsize::new(0),
         });
         job.client.jobs.lock().insert(attempt, Arc::downgrade(&job));
         Self(job)
@@ -111,6 +115,7 @@ impl JobPages {
         self.0.window_opened.wait_while(&mut in_flight, |pages| *pages >= WINDOW_PAGES);
         *in_flight += pages.len();
         drop(in_flight);
+        self.0.writes_in_flight.fetch_add(1, Relaxed);
 
         let batch = Arc::new(Batch(Some(InFlight {
             job: self.0.clone(),
@@ -122,6 +127,26 @@ impl JobPages {
             let edit = Edit::Write { spaces: spaces.clone(), pages: pages.to_vec() };
             self.0.record(edit, Some(Part { batch: batch.clone(), first }));
         }
+    }
+
+    /// Takes the acknowledgements that have come, runs the [`Done`]s that are then due, and says whether there was anything.
+    ///
+    /// Nobody has to call it. While somebody does, the client's own thread is not woken, and looks only every few milliseconds.
+    pub fn poll_writes(&self) -> bool {
+        if self.0.writes_in_flight.load(Relaxed) == 0 {
+            return false;
+        }
+        let timer = sk_time_budget::time!("write back: acknowledgements");
+        let has_worked = self.0.client.standby.poll();
+        if !has_worked {
+            timer.cancel();
+        }
+        has_worked
+    }
+
+    /// Has the client's own thread take acknowledgements at once again, until the next [`Self::poll_writes`].
+    pub fn stop_polling_writes(&self) {
+        self.0.client.standby.recall();
     }
 
     /// Gives the new space `child` the pages and the layout that `parent` has now.
@@ -148,6 +173,7 @@ impl JobPages {
     /// Waits until every earlier change has all its copies.
     pub fn flush(&self) -> Result<(), MemoryLost> {
         let Job { client, attempt, .. } = &*self.0;
+        self.stop_polling_writes();
         let mut log = client.log.lock();
         let mark = log.mark(*attempt);
         client.acknowledged.wait_while(&mut log, |log| !log.has_passed(*attempt, &mark));
@@ -194,6 +220,7 @@ impl Drop for Batch {
         let callbacks = job.client.callbacks.clone();
         let _ = callbacks.send(Box::new(move || {
             drop(data);
+            job.writes_in_flight.fetch_sub(1, Relaxed);
             *job.pages_in_flight.lock() -= pages;
             job.window_opened.notify_all();
             done.into_inner()(job.outcome());

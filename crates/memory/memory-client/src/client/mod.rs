@@ -1,4 +1,5 @@
-//! Drives the change log: one thread hears acknowledgements and views, and callers send for themselves.
+//! Drives the change log: callers send for themselves. One thread follows views, and hears acknowledgements unless
+//! callers poll for them.
 
 mod fetch;
 mod fetcher;
@@ -12,7 +13,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex};
 use sk_membership::Observer;
-use sk_memory_link::{Dialer, LinkOwner, PageSource, Parcel, Sender};
+use sk_memory_link::{Dialer, LinkOwner, PageSource, Parcel, Priority, Sender, Standby, spin_for};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeId};
 use sk_protocol::memory::{Downstream, Upstream};
@@ -45,6 +46,7 @@ pub(crate) struct Shared {
     pub callbacks: mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>,
     connector: Arc<Connector>,
     dialer: Dialer,
+    pub standby: Arc<Standby>,
     pub worker: Worker,
 }
 
@@ -54,10 +56,18 @@ impl MemoryClient {
         let new_log = if membership.job().is_some() { ChangeLog::for_one_job } else { ChangeLog::new };
         let worker = Worker::new("memory-client");
         let runtime = worker.runtime.clone();
+        let standby = Standby::start(&runtime).expect("a compute node can open two descriptors as it starts");
         let (callbacks, mut due) = mpsc::unbounded_channel();
         let (me, mut views) = (membership.id(), membership.watch());
         let shared = Arc::new_cyclic(|owner: &Weak<Shared>| Shared {
-            dialer: Dialer::new(endpoint.clone(), membership.clone(), runtime.clone(), owner.clone()),
+            dialer: Dialer::new(
+                endpoint.clone(),
+                membership.clone(),
+                runtime.clone(),
+                standby.reactor.clone(),
+                owner.clone(),
+            ),
+            standby,
             log: Mutex::new(new_log(me, views.borrow_and_update().clone())),
             connector: Connector::start(endpoint, membership, config),
             me,
@@ -77,11 +87,11 @@ impl MemoryClient {
                 follower.dialer.forget(|node| view.is_fenced(node));
             }
         });
-        runtime.spawn(async move {
+        runtime.spawn(shared.standby.reactor.spawn(Priority::Demand, async move {
             while let Some(callback) = due.recv().await {
                 callback();
             }
-        });
+        }));
         // A monitor must follow every view. A job's log can catch up when it has something to send.
         if shared.connector.membership.job().is_none() {
             shared.worker.start();
@@ -128,7 +138,7 @@ impl MemoryClient {
 impl Shared {
     /// Acts on the log, then sends what that gave rise to.
     pub fn change<T>(&self, act: impl FnOnce(&mut ChangeLog<Part>) -> T) -> T {
-        let mut log = self.log.lock();
+        let mut log = spin_for(|| self.log.try_lock()).unwrap_or_else(|| self.log.lock());
         let result = act(&mut log);
         let senders: Vec<Arc<Sender>> =
             log.take_outgoing().into_iter().map(|outgoing| self.queue(outgoing)).collect();

@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use nix::errno::Errno;
 use nix::sys::socket::sockopt::UdpGroSegment;
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg, setsockopt};
+use rustix::net::sockopt::Ipv4PathMtuDiscovery;
 use rustix::net::{RecvFlags, SendFlags, sockopt};
 
 /// The most that one call sends or receives.
@@ -27,6 +28,8 @@ impl DatagramSocket {
             .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, BUFFER_BYTES))?;
         sockopt::set_socket_send_buffer_size_force(&socket, BUFFER_BYTES)
             .or_else(|_| sockopt::set_socket_send_buffer_size(&socket, BUFFER_BYTES))?;
+        // A packet that may be fragmented takes its id from a counter that all CPUs share.
+        let _ = sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO);
         Ok(Self(socket))
     }
 
@@ -46,7 +49,14 @@ impl DatagramSocket {
     }
 
     pub fn send(&self, datagram: &[u8], to: SocketAddr) -> io::Result<()> {
-        Ok(rustix::net::sendto(&self.0, datagram, SendFlags::empty(), &to).map(drop)?)
+        let send = || rustix::net::sendto(&self.0, datagram, SendFlags::empty(), &to).map(drop);
+        match send() {
+            // Some path's MTU has fallen since its session began, so fragments are needed after all.
+            Err(rustix::io::Errno::MSGSIZE) => {
+                Ok(sockopt::set_ip_mtu_discover(&self.0, Ipv4PathMtuDiscovery::WANT).and_then(|()| send())?)
+            }
+            outcome => Ok(outcome?),
+        }
     }
 
     /// Sends `batch` as datagrams of `each_bytes`.
@@ -69,7 +79,8 @@ impl DatagramSocket {
     }
 
     pub fn receive_from(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
-        self.0.recv_from(buffer).ok()
+        let (length, _, from) = rustix::net::recvfrom(&self.0, buffer, RecvFlags::empty()).ok()?;
+        Some((length, from?.try_into().ok()?))
     }
 }
 

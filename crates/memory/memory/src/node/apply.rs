@@ -10,8 +10,8 @@ use sk_protocol::placement::GroupId;
 use super::{Action, Node};
 use crate::store::{Contents, Holding, Page, Shard, in_one_region};
 
-/// A write's pages in one region.
-type Run<'a, F> = (&'a [PageVersion], &'a [F]);
+/// A write's pages in one region, and that region's group.
+type Run<'a, F> = (GroupId, &'a [PageVersion], &'a [F]);
 
 impl<F: Page> Node<F> {
     pub(super) fn change(&mut self, writer: Writer, mut change: Change, frames: Vec<F>) {
@@ -32,7 +32,9 @@ impl<F: Page> Node<F> {
             _ => {}
         }
         let runs = self.runs_by_group(&change, &frames);
-        let runs_of = |group| runs.get(&group).map_or(&[][..], Vec::as_slice);
+        let runs_of = |group| {
+            &runs[runs.partition_point(|run| run.0 < group)..runs.partition_point(|run| run.0 <= group)]
+        };
 
         let mut onward = BTreeMap::<NodeId, Vec<Step>>::new();
         let mut held = Vec::new();
@@ -55,10 +57,10 @@ impl<F: Page> Node<F> {
         }
         for (to, steps) in onward {
             let runs = || steps.iter().flat_map(|step| runs_of(step.group));
-            let frames = runs().flat_map(|(_, frames)| frames.iter().cloned()).collect();
+            let frames = runs().flat_map(|(.., frames)| frames.iter().cloned()).collect();
             let edit = match &change.edit {
                 Edit::Write { spaces, .. } => {
-                    let pages = runs().flat_map(|(pages, _)| pages.iter().copied()).collect();
+                    let pages = runs().flat_map(|(_, pages, _)| pages.iter().copied()).collect();
                     Edit::Write { spaces: spaces.clone(), pages }
                 }
                 other => other.clone(),
@@ -69,15 +71,14 @@ impl<F: Page> Node<F> {
         self.acknowledge(change.job, held);
     }
 
-    fn runs_by_group<'a>(&self, change: &'a Change, frames: &'a [F]) -> BTreeMap<GroupId, Vec<Run<'a, F>>> {
-        let mut runs = BTreeMap::<GroupId, Vec<Run<F>>>::new();
+    fn runs_by_group<'a>(&self, change: &'a Change, frames: &'a [F]) -> Vec<Run<'a, F>> {
+        let mut runs = Vec::with_capacity(change.steps.len());
         let mut rest = frames;
         for pages in change.edit.pages().chunk_by(in_one_region) {
             let group = self.store.group_of(change.job.attempt, pages[0].number.region());
-            runs.entry(group)
-                .or_default()
-                .push((pages, rest.split_off(..pages.len()).expect("a frame a page")));
+            runs.push((group, pages, rest.split_off(..pages.len()).expect("a frame a page")));
         }
+        runs.sort_by_key(|run| run.0);
         runs
     }
 
@@ -122,7 +123,10 @@ impl<F: Page> Node<F> {
             shard.applied = step.sequence;
             shard.has_gaps |= skips_some;
             match &change.edit {
-                Edit::Write { spaces, .. } => runs.iter().for_each(|(pages, _)| shard.map(spaces, pages)),
+                Edit::Write { spaces, .. } => {
+                    runs.iter().for_each(|(_, pages, frames)| shard.write(spaces, pages, frames));
+                    return true;
+                }
                 Edit::Fork { parent, child } => shard.fork(*parent, *child),
                 Edit::Discard { space, pages } => shard.discard(*space, pages),
                 Edit::SetLayout { space, layout } => shard.set_layout(*space, layout.clone()),
@@ -130,8 +134,8 @@ impl<F: Page> Node<F> {
                 Edit::Close | Edit::KeepOnly { .. } => unreachable!("handled above"),
             }
         }
-        // Also for a repeat, whose pages we may know only from tables. Only current versions take contents.
-        for (&page, frame) in runs.iter().flat_map(|&(pages, frames)| pages.iter().zip(frames)) {
+        // We may know a repeat's pages only from tables. Only current versions take contents.
+        for (&page, frame) in runs.iter().flat_map(|&(_, pages, frames)| pages.iter().zip(frames)) {
             shard.set_contents(page, Contents::Held(frame.clone()));
         }
         true

@@ -84,7 +84,8 @@ fn tables_of_any_size_go_in_small_messages_and_hold_up_only_their_own_job() {
     let version = |number, byte| PageVersion { number: PageNumber(number), digest: Digest([byte; 12]) };
     let mut shard = crate::store::Shard::new(KEY);
     for space in 0..200 {
-        shard.map(&[SpaceId(space)], &Vec::from_iter((0..512).map(|number| version(number, space as u8))));
+        let pages = Vec::from_iter((0..512).map(|number| version(number, space as u8)));
+        shard.write(&[SpaceId(space)], &pages, &vec![Arc::default(); 512]);
     }
     source.store.shards_mut(GroupId(0)).insert(job(1), shard);
     let next = NodeId { name: NodeName::new(Role::Memory, 1), ..source.me };

@@ -1,6 +1,7 @@
 //! What the monitor does for its peers: it takes changes, serves reads, answers queries and keeps its copies whole.
 
 pub mod changes;
+pub mod pollers;
 pub mod queries;
 pub mod reads;
 pub mod repair;

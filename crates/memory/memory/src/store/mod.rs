@@ -50,6 +50,8 @@ pub trait Media<F>: Send + Sync {
     fn read(&self, first_slot: u64, pages: &mut [&mut [u8]]) -> io::Result<()>;
     /// A page that was read from the disk has failed its digest.
     fn note_corrupt_slot(&self) {}
+    /// A long task has come to a point where it holds no lock of the store, so more urgent reads may be served.
+    fn give_way(&self) {}
 }
 
 pub struct Store<F> {

@@ -7,6 +7,7 @@ use sk_protocol::memory::{Found, JobKey};
 use sk_protocol::page::PageVersion;
 
 use super::contents::Contents;
+use super::region::Region;
 use super::{Page, Store, in_one_region};
 
 /// Frames for cold pages are short only while other answers that hold some are being sent.
@@ -86,14 +87,7 @@ impl<F: Page> Store<F> {
     fn look_up(&self, job: JobKey, pages: &[PageVersion]) -> (Ready<F>, Cold<F>) {
         let mut may_lend = true;
         let (mut frames, mut cold) = (Vec::with_capacity(pages.len()), Vec::new());
-        let runs: Vec<_> = pages.chunk_by(in_one_region).collect();
-        for runs in runs.chunks(REGIONS_AT_ONCE) {
-            let numbers = runs.iter().map(|run| run[0].number.region());
-            // A writer holds one lock and waits for no other, and these do not queue behind one that waits.
-            let lock = |number| self.groups[self.group_of(job.attempt, number).index()].read_recursive();
-            let groups = step(numbers.clone().map(lock).map(Some));
-            let shards = step(groups.iter().map(|group| group.as_ref()?.get(&job)));
-            let regions = step(shards.iter().zip(numbers).map(|(shard, number)| (*shard)?.region(number)));
+        self.with_regions(job, pages, |runs, regions| {
             let each =
                 runs.iter().zip(regions).flat_map(|(run, region)| run.iter().map(move |page| (page, region)));
             let newest: Vec<_> =
@@ -122,8 +116,46 @@ impl<F: Page> Store<F> {
                     _ => None,
                 });
             }
-        }
+        });
         (Ready { frames, may_lend }, cold)
+    }
+
+    /// Loads into the CPU's cache what a write of these pages will change, overlapping the misses as a read does.
+    pub fn prefetch_records(&self, job: JobKey, pages: &[PageVersion]) {
+        self.with_regions(job, pages, |runs, regions| {
+            let runs = || runs.iter().zip(regions).filter_map(|(run, region)| Some((run, region?)));
+            runs().for_each(|(_, region)| _ = std::hint::black_box(region.sole_space()));
+            let mut newest = Vec::with_capacity(pages.len());
+            for (run, region) in runs() {
+                newest.extend(run.iter().map(|page| (region, region.newest(page.number.slot()))));
+            }
+            for (region, index) in newest {
+                if let Some(Contents::Held(frame)) = index.map(|index| region.contents_at(index)) {
+                    std::hint::black_box(frame.as_ptr());
+                }
+            }
+        });
+    }
+
+    /// Cuts the pages into runs that lie in one region each, and shows `visit` several at a time, with their regions.
+    fn with_regions(
+        &self,
+        job: JobKey,
+        pages: &[PageVersion],
+        mut visit: impl FnMut(&[&[PageVersion]], [Option<&Region<F>>; REGIONS_AT_ONCE]),
+    ) {
+        let runs: Vec<_> = pages.chunk_by(in_one_region).collect();
+        for (turn, runs) in runs.chunks(REGIONS_AT_ONCE).enumerate() {
+            if turn > 0 {
+                self.media.give_way();
+            }
+            let numbers = runs.iter().map(|run| run[0].number.region());
+            // A writer holds one lock and waits for no other, and these do not queue behind one that waits.
+            let lock = |number| self.groups[self.group_of(job.attempt, number).index()].read_recursive();
+            let groups = step(numbers.clone().map(lock).map(Some));
+            let shards = step(groups.iter().map(|group| group.as_ref()?.get(&job)));
+            visit(runs, step(shards.iter().zip(numbers).map(|(shard, number)| (*shard)?.region(number))));
+        }
     }
 
     fn complete(&self, mut frames: Vec<Option<F>>, cold: &Cold<F>) -> Option<Vec<Option<F>>> {
@@ -156,6 +188,7 @@ impl<F: Page> Store<F> {
             let (unpacked, mut buffers) = buffers.split_at_mut(compressed.len());
             for (&(place, page), buffer) in compressed.iter().zip(unpacked) {
                 places.push(page.unpack(buffer).then_some(place));
+                self.media.give_way();
             }
             for run in spilled.chunk_by(|one, next| one.0 + 1 == next.0) {
                 let buffers = buffers.split_off_mut(..run.len()).expect("a frame a page");

@@ -94,6 +94,42 @@ impl<F: Page> Region<F> {
         Some(&self.versions.get(self.versions.find_from(newest, digest)?).contents)
     }
 
+    pub fn contents_at(&self, index: Index) -> &Contents<F> {
+        &self.versions.get(index).contents
+    }
+
+    /// The space that has all of the region's pages to itself, if there is one.
+    pub fn sole_space(&self) -> Option<SpaceId> {
+        let [Table { spaces, .. }] = &self.tables[..] else { return None };
+        spaces.first().copied().filter(|_| spaces.len() == 1)
+    }
+
+    /// Gives the spaces these versions, with their contents.
+    pub fn write(&mut self, spaces: &[SpaceId], pages: &[PageVersion], frames: &[F]) {
+        let own_table = self.tables.iter().position(|table| spaces.len() == 1 && table.spaces == spaces);
+        match own_table {
+            Some(_) => self.used.note(),
+            None => self.map(spaces, pages),
+        }
+        for (&page, frame) in pages.iter().zip(frames) {
+            let (slot, contents) = (page.number.slot(), Contents::Held(frame.clone()));
+            if let Some(table) = own_table {
+                // Most writes replace a version that nobody shares, whose record can then be used again where it is.
+                if let Some(old) = self.entry(table, slot).filter(|&old| self.versions.is_alone(old))
+                    && self.versions.get(old).digest != page.digest
+                {
+                    self.rewritten.note();
+                    self.versions.change(old, |old| {
+                        (old.digest, old.contents, old.is_incompressible) = (page.digest, contents, false)
+                    });
+                    continue;
+                }
+                self.set_slot(table, slot, Some(page.digest));
+            }
+            self.change(page, |version| version.contents = contents);
+        }
+    }
+
     /// Does nothing if no table has that version.
     pub fn change(&mut self, page: PageVersion, change: impl FnOnce(&mut Version<F>)) {
         if let Some(index) = self.versions.find(page.number.slot(), page.digest) {
@@ -102,7 +138,7 @@ impl<F: Page> Region<F> {
     }
 
     /// Points the spaces' entries at these versions, whose contents the caller sets next.
-    pub fn map(&mut self, spaces: &[SpaceId], pages: &[PageVersion]) {
+    fn map(&mut self, spaces: &[SpaceId], pages: &[PageVersion]) {
         self.used.note();
         let spaces = &BTreeSet::from_iter(spaces.iter().copied());
         let mut newcomers = spaces.clone();
@@ -169,6 +205,11 @@ impl<F: Page> Region<F> {
             }
         }
         own
+    }
+
+    /// An only table has the same entries as the list of newest versions, which reads keep in the CPU's cache.
+    fn entry(&self, table: usize, slot: usize) -> Option<Index> {
+        if self.tables.len() == 1 { self.newest(slot) } else { self.tables[table].slots.get(slot) }
     }
 
     fn set_slot(&mut self, table: usize, slot: usize, digest: Option<Digest>) {

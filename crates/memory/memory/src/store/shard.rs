@@ -74,9 +74,9 @@ impl<F: Page> Shard<F> {
     }
 
     /// The pages are all in one region.
-    pub fn map(&mut self, spaces: &[SpaceId], pages: &[PageVersion]) {
+    pub fn write(&mut self, spaces: &[SpaceId], pages: &[PageVersion], frames: &[F]) {
         if !spaces.is_empty() {
-            self.regions.entry(pages[0].number.region()).or_default().map(spaces, pages);
+            self.regions.entry(pages[0].number.region()).or_default().write(spaces, pages, frames);
         }
     }
 

@@ -49,8 +49,7 @@ impl Store<Arc<Vec<u8>>> {
 fn write(shard: &mut TestShard, spaces: &[SpaceId], number: u64, byte: u8) -> PageVersion {
     let (number, contents) = (PageNumber(number), vec![byte; PAGE_BYTES]);
     let page = PageVersion { number, digest: Digest::of(shard.digest_key, number, &contents) };
-    shard.map(spaces, &[page]);
-    shard.set_contents(page, Contents::Held(contents.into()));
+    shard.write(spaces, &[page], &[contents.into()]);
     page
 }
 

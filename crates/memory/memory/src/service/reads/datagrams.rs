@@ -87,6 +87,7 @@ impl Asked {
             length += sealed.len();
             if is_last || (index + 1) % BATCH_PAGES == 0 {
                 socket.send_batch(&buffer[..std::mem::take(&mut length)], each_bytes, self.from)?;
+                sk_memory_link::urgent::serve();
             }
         }
         Ok(())

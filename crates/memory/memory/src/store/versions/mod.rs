@@ -110,6 +110,12 @@ impl<F: Page> Versions<F> {
         &self.all[index.place()]
     }
 
+    /// Whether one table names it, and its slot has no other version. Its digest may then be changed.
+    pub fn is_alone(&self, index: Index) -> bool {
+        let Version { tables, slot, .. } = *self.get(index);
+        tables == 1 && self.others.range((slot, [0; 12])..=(slot, [u8::MAX; 12])).next().is_none()
+    }
+
     pub fn find(&self, slot: usize, digest: Digest) -> Option<Index> {
         self.find_from(self.newest(slot), digest)
     }

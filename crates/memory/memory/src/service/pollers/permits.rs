@@ -1,4 +1,4 @@
-//! Decides how many threads poll for reads: one, and more while there is a flood.
+//! Decides how many threads of a crew poll: one, and more while there is a flood.
 
 use std::time::{Duration, Instant};
 

@@ -22,11 +22,6 @@ impl Pace {
         Self { spin, flood: 0, crowded_until: Instant::now() }
     }
 
-    /// Whether the last request was already waiting, so that others may be too.
-    pub fn is_behind(&self) -> bool {
-        self.flood > 0
-    }
-
     /// Says whether there is a flood, and if so begins to count again.
     pub fn take_flood(&mut self) -> bool {
         let is_flood = self.flood >= FLOOD;
@@ -36,28 +31,29 @@ impl Pace {
         is_flood
     }
 
-    /// Calls `poll` until it gives something. `sleep` returns when it may.
-    pub fn next<T>(&mut self, mut poll: impl FnMut() -> Option<T>, sleep: impl Fn()) -> T {
-        if let Some(work) = poll() {
+    /// Calls `step` until it says that it has worked, and returns when that call began. `sleep` returns when it may.
+    pub fn next(&mut self, mut step: impl FnMut() -> bool, sleep: impl Fn()) -> Instant {
+        let began = Instant::now();
+        if step() {
             self.flood += 1;
-            return work;
+            return began;
         }
         self.flood = 0;
-        let began = Instant::now();
         let mut last = began;
         loop {
-            let now = Instant::now();
-            if now - last > CROWDED {
-                self.crowded_until = now + ((now - last) * BACKOFF).min(MAX_BACKOFF);
-            }
-            last = now;
-            if now - began < self.spin && now >= self.crowded_until {
+            let may_spin = last - began < self.spin && last >= self.crowded_until;
+            if may_spin {
                 std::thread::yield_now();
             } else {
                 sleep();
             }
-            if let Some(work) = poll() {
-                return work;
+            let now = Instant::now();
+            if may_spin && now - last > CROWDED {
+                self.crowded_until = now + ((now - last) * BACKOFF).min(MAX_BACKOFF);
+            }
+            last = now;
+            if step() {
+                return now;
             }
         }
     }

@@ -1,0 +1,119 @@
+//! The threads that answer reads, take writes and pass on acknowledgements.
+//!
+//! Waking a sleeping CPU takes longer than a whole read, and the sender's CPU would pay for it. So after any request one
+//! thread of a *crew* keeps polling for a while. Under a flood more poll beside it, for as long as they are kept busy.
+//!
+//! A node with two CPUs or more has a crew for demand reads, and another for the rest. One with fewer has a single crew,
+//! since pollers that share a CPU wait for each other. That crew looks for demand reads after every few pages of other work.
+//! No poller waits for the disk, or applies a change that may take long.
+
+mod pace;
+mod permits;
+
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, poll};
+use sk_memory_link::{Reactor, urgent};
+use tokio::runtime::Handle;
+
+use self::pace::Pace;
+use self::permits::Permits;
+use super::reads::Port;
+
+const SPIN: Duration = Duration::from_millis(3);
+/// Beyond this, waiting for the others to yield takes longer than being woken.
+const MOST_SPINNERS_A_CPU: usize = 2;
+/// Of the crew for demand reads, and of the other.
+const MOST_THREADS: [usize; 2] = [4, 8];
+/// A short time slice lets a woken thread run at once on a busy CPU.
+const SLICE: Duration = Duration::from_micros(100);
+
+pub struct Pollers {
+    /// This node's part of the CPUs.
+    cpus: usize,
+    spin: Duration,
+    pub demand: Arc<Reactor>,
+    /// For prefetches and changes. It is `demand` itself if there is one crew.
+    pub bulk: Arc<Reactor>,
+}
+
+impl Pollers {
+    /// `sharers` is the number of memory nodes that use the same CPUs, this one included.
+    pub fn new(sharers: usize) -> io::Result<Self> {
+        let all_cpus = std::thread::available_parallelism()?.get();
+        let (cpus, demand) = (all_cpus / sharers, Reactor::new()?);
+        let bulk = if cpus < 2 { demand.clone() } else { Reactor::new()? };
+        let may_spin = all_cpus > 1 && sharers <= MOST_SPINNERS_A_CPU * all_cpus;
+        Ok(Self { cpus, spin: if may_spin { SPIN } else { Duration::ZERO }, demand, bulk })
+    }
+
+    /// Takes the ports for demand reads and for prefetches.
+    pub fn start(&self, [demand, prefetch]: [Arc<Port>; 2]) -> io::Result<()> {
+        let start = |name, reactor: &Arc<Reactor>, demand, prefetch, threads| {
+            let (reactor, permits) = (reactor.clone(), Permits::new(threads));
+            Crew { reactor, demand, prefetch, permits, spin: self.spin }.start(name, threads)
+        };
+        if self.cpus < 2 {
+            return start("poller", &self.demand, Some(demand), Some(prefetch), 1);
+        }
+        let [for_demand, for_bulk] = MOST_THREADS.map(|most| most.min(self.cpus / 2));
+        start("poller-demand", &self.demand, Some(demand), None, for_demand)?;
+        start("poller-bulk", &self.bulk, None, Some(prefetch), for_bulk)
+    }
+}
+
+struct Crew {
+    reactor: Arc<Reactor>,
+    demand: Option<Arc<Port>>,
+    prefetch: Option<Arc<Port>>,
+    /// A thread needs one to poll.
+    permits: Permits,
+    spin: Duration,
+}
+
+impl Crew {
+    fn start(self, name: &str, threads: usize) -> io::Result<()> {
+        let crew = Arc::new(self);
+        for _ in 0..threads {
+            let (crew, runtime) = (crew.clone(), Handle::current());
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                let _timers = runtime.enter();
+                crew.work()
+            })?;
+        }
+        Ok(())
+    }
+
+    fn work(&self) {
+        let _ = sk_sys::scheduling::set_slice(0, SLICE);
+        self.demand.iter().for_each(|port| urgent::assign(port.server()));
+        let mut prefetches = self.prefetch.as_ref().map(Port::server);
+        let (mut permit, mut pace) = (None, Pace::new(self.spin));
+        let mut step = || {
+            let has_prefetched = prefetches.as_mut().is_some_and(|serve| serve());
+            urgent::serve() | has_prefetched | self.reactor.turn() | urgent::serve()
+        };
+        loop {
+            let held = permit.unwrap_or_else(|| {
+                self.reactor.leave();
+                self.permits.take()
+            });
+            let began: Instant = pace.next(&mut step, || self.sleep());
+            if pace.take_flood() {
+                self.permits.add();
+            }
+            permit = held.keep_if_needed(began, began.elapsed());
+        }
+    }
+
+    fn sleep(&self) {
+        let ports = self.demand.iter().chain(&self.prefetch).map(|port| port.socket.as_fd());
+        let files =
+            ports.chain([self.reactor.as_fd()]).map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+        // Whatever ends the wait, the next step finds out where things stand.
+        let _ = poll(&mut files.collect::<Vec<_>>(), None);
+    }
+}
