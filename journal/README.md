@@ -11,6 +11,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [laying-out-the-tree](laying-out-the-tree.md): folders by role, and modules that import in one direction
 - [naming-the-fields](naming-the-fields.md): the encoding of messages, and what names cost
 - [upgrading-a-running-rack](upgrading-a-running-rack.md): ranges of versions, and when the rack's own may rise
+- [failure-domains](failure-domains.md): keeping copies apart when machines fail together
 
 ## The pager
 

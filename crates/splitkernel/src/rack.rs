@@ -166,6 +166,11 @@ fn parse_config(text: &str) -> Result<RackConfig> {
         {
             bail!("{other} and {name} both have the address {}; give each its own port", node.address);
         }
+        let most = sk_protocol::domains::NAME_BYTES_MAX;
+        ensure!(
+            (1..=most).contains(&node.failure_domain(*name).len()),
+            "the domain of {name} must be a name of 1 to {most} bytes"
+        );
         if let Some(cpus) = &node.cpus {
             cpus.parse::<crate::cpus::Cpus>().with_context(|| format!("the cpus of {name}"))?;
         }

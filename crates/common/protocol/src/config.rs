@@ -1,6 +1,7 @@
 //! The rack's one configuration file, `rack.toml`.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -101,4 +102,20 @@ pub struct NodeConfig {
     pub capacity: Option<ByteSize>,
     /// The CPUs that the node may use, such as `0-3,8`.
     pub cpus: Option<String>,
+    /// A name for the nodes that may fail together, such as those on one power supply. Without it, the node's machine.
+    pub domain: Option<String>,
+}
+
+impl NodeConfig {
+    /// Nodes on the loopback interface stand in for machines, so each of those is a domain by default.
+    pub fn failure_domain(&self, name: NodeName) -> String {
+        let host = self.address.rsplit_once(':').map_or(&*self.address, |(host, _)| host);
+        let is_loopback = host == "localhost"
+            || self.address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback());
+        match &self.domain {
+            Some(domain) => domain.trim().to_lowercase(),
+            None if is_loopback => name.to_string(),
+            None => host.to_lowercase(),
+        }
+    }
 }

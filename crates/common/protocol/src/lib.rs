@@ -4,6 +4,7 @@ pub mod archive;
 pub mod codec;
 pub mod compute;
 pub mod config;
+pub mod domains;
 pub mod ids;
 pub mod job;
 pub mod manager;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::domains::Domains;
 use crate::ids::{Epoch, Incarnation, NodeId, NodeName};
 pub use crate::member::{Member, MemberState};
 use crate::placement::PlacementMap;
@@ -21,6 +22,8 @@ pub struct RackView {
     /// The rack's version, which every node speaks. It only rises.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub version: Version,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub domains: Domains,
 }
 
 impl RackView {

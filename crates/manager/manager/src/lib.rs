@@ -8,6 +8,7 @@ mod describe;
 pub mod detector;
 mod duties;
 mod heartbeats;
+mod layout;
 pub mod leader;
 mod metrics;
 mod monitor;

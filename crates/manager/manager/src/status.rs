@@ -65,7 +65,9 @@ impl Survey<'_> {
         if members.usable(Role::Storage).next().is_none() {
             problems.push("no storage node is up".into());
         }
+        problems.extend(self.copies_to_separate(&nodes));
         let fully_replicated = problems.is_empty() && self.group.leader.is_some();
+        problems.extend(self.weak_layout(&nodes));
         problems.extend(nodes.iter().filter_map(|node| self.sickness(node)));
         problems.extend(self.bad_links(&nodes));
         let missed =
@@ -128,6 +130,7 @@ impl Survey<'_> {
             name,
             state,
             version: self.heard(name).map(|status| status.version),
+            domain: status.domain.or(configured.map(|node| node.failure_domain(name))),
             address: member
                 .map(|member| &member.address)
                 .or(configured.map(|node| &node.address))

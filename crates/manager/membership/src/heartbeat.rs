@@ -38,6 +38,7 @@ pub fn spawn_urgent_thread(name: &str) -> io::Result<Handle> {
 pub struct Heartbeats {
     endpoint: Endpoint,
     listener: Listener,
+    domain: String,
     thread: Handle,
     /// What the next beat will say. Receivers are woken only by what cannot wait for it.
     next: watch::Sender<Heartbeat>,
@@ -59,6 +60,7 @@ impl Heartbeats {
         let heartbeats = Arc::new(Self {
             endpoint: context.endpoint.clone(),
             listener: context.listener.clone(),
+            domain: context.node().failure_domain(context.name),
             thread: spawn_urgent_thread("heartbeats")?,
             next: watch::Sender::new(next),
             last_echoes: Mutex::new(replicas.map(|(replica, _)| (replica, Instant::now())).collect()),
@@ -158,6 +160,7 @@ impl Heartbeats {
         loop {
             let mut beat = next.borrow_and_update().clone();
             beat.epoch = self.view.borrow().epoch;
+            beat.status.domain = Some(self.domain.clone());
             beat.status.version = self.endpoint.versions().newest;
             beat.status.older_client = self.listener.oldest_client();
             link.send(&beat).await?;

@@ -163,5 +163,6 @@ fn describe_node(config: &RackConfig, name: NodeName, arguments: &Arguments) -> 
         data_dir: std::path::absolute(data_dir)?,
         capacity: arguments.capacity.or(listed.and_then(|node| node.capacity)),
         cpus: listed.and_then(|node| node.cpus.clone()),
+        domain: listed.and_then(|node| node.domain.clone()),
     })
 }

@@ -61,6 +61,7 @@ fn none_serving(config: &RackConfig) -> Vec<NodeInfo> {
         name,
         state: NodeState::Down,
         version: None,
+        domain: Some(node.failure_domain(name)),
         address: node.address.clone(),
         used_bytes: 0,
         capacity_bytes: node.capacity.unwrap_or_default().0,

@@ -1,5 +1,6 @@
 //! How many nodes a rack on this host has, and how large they are.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
@@ -27,6 +28,9 @@ pub struct Shape {
     /// Storage nodes [default: 3]
     #[arg(long, value_name = "N", value_parser = count(1))]
     pub storage: Option<u16>,
+    /// Deal the nodes of each role out to this many failure domains [default: one for each node]
+    #[arg(long, value_name = "N", value_parser = count(1))]
+    pub domains: Option<u16>,
     /// Each memory node's capacity [default: a quarter of this host's memory]
     #[arg(long, value_name = "SIZE")]
     pub node_memory: Option<ByteSize>,
@@ -107,8 +111,11 @@ impl Shape {
             );
             add_nodes(&mut config, role, wanted - present, usual_size, rack_dir)?;
             let cpus = if role == Role::Compute { &self.compute_cpus } else { &other_cpus };
-            for (_, node) in config.nodes.iter_mut().filter(|(name, _)| name.role == role) {
+            for (name, node) in config.nodes.iter_mut().filter(|(name, _)| name.role == role) {
                 node.capacity = size.or(node.capacity);
+                if let Some(count) = self.domains {
+                    node.domain = Some(format!("domain-{}", name.index % count));
+                }
                 if self.compute_cpus.is_some() {
                     node.cpus = cpus.as_ref().map(Cpus::to_string);
                 }
@@ -118,7 +125,7 @@ impl Shape {
     }
 }
 
-/// New nodes are like the first of their role, if there is one.
+/// New nodes are like the first of their role, if there is one, and are dealt out to the domains that are named.
 fn add_nodes(
     config: &mut RackConfig,
     role: Role,
@@ -128,12 +135,15 @@ fn add_nodes(
 ) -> Result<()> {
     let (capacity, cpus) = (config.nodes_of(role).next())
         .map_or((usual_size, None), |(_, sibling)| (sibling.capacity, sibling.cpus.clone()));
+    let domains: BTreeSet<_> = config.nodes.values().filter_map(|node| node.domain.clone()).collect();
     let first_free = config.nodes_of(role).last().map_or(0, |(name, _)| name.index + 1);
     for name in (first_free..).take(count).map(|index| NodeName::new(role, index)) {
         let (address, data_dir) = (ports::claim_address(rack_dir)?, format!("disks/{name}").into());
-        config
-            .nodes
-            .insert(name, NodeConfig { address, moved_from: None, data_dir, capacity, cpus: cpus.clone() });
+        let domain = domains.iter().cycle().nth(name.index.into()).cloned();
+        config.nodes.insert(
+            name,
+            NodeConfig { address, moved_from: None, data_dir, capacity, cpus: cpus.clone(), domain },
+        );
     }
 
     Ok(())

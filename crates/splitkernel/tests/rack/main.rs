@@ -12,6 +12,7 @@ mod containment;
 mod core_files;
 mod dashboard;
 mod dead_shims;
+mod domains;
 mod every_kind;
 mod fencing;
 mod fetcher;

@@ -57,14 +57,14 @@ fn start(rack: &Rack, script: &str) -> Running {
     rack.spawn("--mem 256M --cache 24M", &["python3", "-c", script])
 }
 
-fn start_keeper(rack: &Rack) -> Running {
+pub fn start_keeper(rack: &Rack) -> Running {
     let mut job = start(rack, KEEPER);
     assert_eq!(job.read_line(), "right");
     job
 }
 
 #[track_caller]
-fn assert_right(job: &mut Running) {
+pub fn assert_right(job: &mut Running) {
     job.write_line("");
     assert_eq!(job.read_line(), "right");
 }

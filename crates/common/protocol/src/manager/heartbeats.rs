@@ -73,7 +73,9 @@ pub struct NodeStatus {
     pub room: Option<Room>,
     /// A compute node's last order, if it has no job left of those so far, nor any output for their `run` commands.
     pub idle_after: Option<OrderNumber>,
-    /// The newest that its build speaks. The heartbeat thread fills in this and the next.
+    /// Its failure domain. The heartbeat thread fills in this and the next two.
+    pub domain: Option<String>,
+    /// The newest that its build speaks.
     pub version: Version,
     /// The oldest command or mount that is connected to it with an older build, and who runs that where.
     pub older_client: Option<(Version, String)>,

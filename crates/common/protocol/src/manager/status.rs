@@ -42,6 +42,8 @@ pub struct NodeInfo {
     pub state: NodeState,
     /// The newest that its build speaks, unless it is down.
     pub version: Option<Version>,
+    /// Its failure domain.
+    pub domain: Option<String>,
     pub address: String,
     pub used_bytes: u64,
     pub capacity_bytes: u64,

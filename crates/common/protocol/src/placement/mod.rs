@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::domains::Domains;
 use crate::ids::{AttemptId, Epoch, NodeId, NodeName};
 use crate::typed_number;
 
@@ -122,6 +123,15 @@ impl Group {
         }
     }
 
+    /// Whether its copies will be in different failure domains once the incoming node has come in.
+    pub fn will_be_apart(&self, domains: &Domains) -> bool {
+        domains.count(self.chain().filter(|&node| Some(node) != self.leaving).map(|node| node.name)) >= COPIES
+    }
+
+    fn is_in_one_domain(&self, domains: &Domains) -> bool {
+        matches!(self.holders[..], [one, other] if domains.fail_together(one.name, other.name))
+    }
+
     /// Every node that may have some of its pages, the likeliest first.
     pub fn keepers(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.chain().chain(self.former.iter().copied().filter(|&node| Some(node) != self.incoming))
@@ -210,6 +220,11 @@ impl PlacementMap {
     /// Whether every page has all its copies.
     pub fn fully_replicated(&self) -> bool {
         self.groups.iter().all(|group| group.holders.len() == COPIES)
+    }
+
+    /// The groups whose two holders may fail together.
+    pub fn in_one_domain(&self, domains: &Domains) -> impl Iterator<Item = &Group> {
+        self.groups.iter().filter(|group| group.is_in_one_domain(domains))
     }
 
     /// Whether every new write reaches two nodes.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{COPIES, Group, GroupId, PlacementMap, Pressure, Room, mix};
+use crate::domains::Domains;
 use crate::ids::{Epoch, NodeId, NodeName, Role};
 use crate::member::{Member, MemberState};
 
@@ -11,13 +12,20 @@ const SHED_AT_ONCE: u64 = 4;
 
 impl PlacementMap {
     /// Takes failed nodes out of their groups, and starts the copies that repair, drain and balance need.
+    /// A group's copies are in different failure domains, unless only one domain has room.
     ///
     /// `epoch` numbers the view that will carry the result. Returns whether anything changed.
-    pub fn reconcile(&mut self, epoch: Epoch, members: &BTreeMap<NodeName, Member>) -> bool {
+    pub fn reconcile(
+        &mut self,
+        epoch: Epoch,
+        members: &BTreeMap<NodeName, Member>,
+        domains: &Domains,
+    ) -> bool {
         let before = self.groups.clone();
-        let mut rack = Rack::new(members, self);
+        let mut rack = Rack::new(members, self, domains);
         for group in &mut self.groups {
             rack.remove_failed(group, epoch);
+            rack.cancel_crowding_move(group);
             rack.count(group);
         }
         for (id, group) in (0..).map(GroupId).zip(&mut self.groups) {
@@ -44,7 +52,10 @@ impl PlacementMap {
 }
 
 /// The memory nodes that are not fenced.
-struct Rack(BTreeMap<NodeId, Share>);
+struct Rack<'a> {
+    shares: BTreeMap<NodeId, Share>,
+    domains: &'a Domains,
+}
 
 struct Share {
     state: MemberState,
@@ -61,8 +72,8 @@ impl Share {
     }
 }
 
-impl Rack {
-    fn new(members: &BTreeMap<NodeName, Member>, map: &PlacementMap) -> Self {
+impl<'a> Rack<'a> {
+    fn new(members: &BTreeMap<NodeName, Member>, map: &PlacementMap, domains: &'a Domains) -> Self {
         let shares = members
             .iter()
             .filter(|(name, member)| name.role == Role::Memory && member.state != MemberState::Fenced)
@@ -77,11 +88,11 @@ impl Rack {
                 };
                 (NodeId { name, incarnation: member.incarnation }, share)
             });
-        Self(shares.collect())
+        Self { shares: shares.collect(), domains }
     }
 
     fn state(&self, node: NodeId) -> MemberState {
-        self.0.get(&node).map_or(MemberState::Fenced, |share| share.state)
+        self.shares.get(&node).map_or(MemberState::Fenced, |share| share.state)
     }
 
     fn serves(&self, node: NodeId) -> bool {
@@ -90,21 +101,41 @@ impl Rack {
 
     /// Whether the group's holders can send it to this node.
     fn is_in_reach(&self, group: &Group, node: NodeId) -> bool {
-        group.holders.iter().all(|holder| !self.0[holder].cut_from.contains(&node.name))
+        group.holders.iter().all(|holder| !self.shares[holder].cut_from.contains(&node.name))
+    }
+
+    /// Whether this node may fail together with a holder that stays.
+    fn would_crowd(&self, group: &Group, leaving: Option<NodeId>, node: NodeId) -> bool {
+        let mut staying = group.holders.iter().filter(|&&holder| Some(holder) != leaving);
+        staying.any(|holder| self.domains.fail_together(holder.name, node.name))
+    }
+
+    /// A new node may be given groups for balance before it has told its domain.
+    fn cancel_crowding_move(&self, group: &mut Group) {
+        if let (Some(source), Some(target)) = (group.leaving, group.incoming)
+            && self.state(source) == MemberState::Up
+            && self.pressure(source) < Pressure::Full
+            && !group.is_in_one_domain(self.domains)
+            && self.would_crowd(group, Some(source), target)
+        {
+            (group.leaving, group.incoming) = (None, None);
+        }
     }
 
     /// Writers speak only to a chain's head, so that should be a node which all of them reach.
     fn choose_head(&self, group: &mut Group) {
         group.choose_head();
-        group.holders.sort_by_key(|node| self.0[node].cut_from.iter().any(|peer| peer.role == Role::Compute));
+        group
+            .holders
+            .sort_by_key(|node| self.shares[node].cut_from.iter().any(|peer| peer.role == Role::Compute));
     }
 
     fn pressure(&self, node: NodeId) -> Pressure {
-        self.0[&node].room.pressure
+        self.shares[&node].room.pressure
     }
 
     fn share(&mut self, node: NodeId) -> &mut Share {
-        self.0.get_mut(&node).expect("fenced nodes have left their groups")
+        self.shares.get_mut(&node).expect("fenced nodes have left their groups")
     }
 
     fn count(&mut self, group: &Group) {
@@ -145,7 +176,7 @@ impl Rack {
     fn relieve_incoming(&mut self, id: GroupId, group: &mut Group) {
         let Some(full) = group.incoming.filter(|&node| self.pressure(node) == Pressure::Full) else { return };
         let has_room_elsewhere =
-            self.roomiest(id, group).is_some_and(|node| self.pressure(node) < Pressure::Full);
+            self.roomiest(id, group, None).is_some_and(|node| self.pressure(node) < Pressure::Full);
         if let Some(source) = group.leaving.take() {
             self.share(source).groups += 1;
             self.share(source).leaving -= 1;
@@ -158,11 +189,13 @@ impl Rack {
 
     /// Writes wait for a full holder, so this does not wait for repair elsewhere, as balance does.
     fn relieve_holder(&mut self, id: GroupId, group: &mut Group) {
-        let is_shedding =
-            |node: &NodeId| self.pressure(*node) == Pressure::Full && self.0[node].leaving < SHED_AT_ONCE;
+        let is_shedding = |node: &NodeId| {
+            self.pressure(*node) == Pressure::Full && self.shares[node].leaving < SHED_AT_ONCE
+        };
         if let Some(source) = group.holders.iter().copied().find(is_shedding)
             && self.may_move(group)
-            && let Some(target) = self.roomiest(id, group).filter(|&node| self.can_relieve(source, node))
+            && let Some(target) =
+                self.roomiest(id, group, Some(source)).filter(|&node| self.can_relieve(source, node))
         {
             self.start_move(group, source, target);
         }
@@ -172,7 +205,7 @@ impl Rack {
     fn can_relieve(&self, full: NodeId, target: NodeId) -> bool {
         match self.pressure(target) {
             Pressure::Low | Pressure::Spilling => true,
-            Pressure::High => self.0[&full].load(0) > self.0[&target].load(1),
+            Pressure::High => self.shares[&full].load(0) > self.shares[&target].load(1),
             Pressure::Full | Pressure::Failed => false,
         }
     }
@@ -197,7 +230,10 @@ impl Rack {
                 |&node: &NodeId| self.state(node) == MemberState::Up && self.pressure(node) < Pressure::Full;
             let returned =
                 group.former.iter().copied().find(is_back).filter(|&node| self.is_in_reach(group, node));
-            let Some(node) = returned.or_else(|| self.roomiest(id, group)) else { return };
+            let choices = returned.into_iter().chain(self.roomiest(id, group, None));
+            let crowds =
+                |&node: &NodeId| (self.pressure(node) >= Pressure::Full, self.would_crowd(group, None, node));
+            let Some(node) = choices.min_by_key(crowds) else { return };
             self.share(node).groups += 1;
             if group.holders.is_empty() {
                 group.holders.push(node);
@@ -211,24 +247,34 @@ impl Rack {
         if !self.may_move(group) {
             return;
         }
-        let Some(target) = self.roomiest(id, group) else { return };
-        let burden = |node: &NodeId| (self.state(*node) == MemberState::Draining, self.0[node].load(0));
-        let Some(source) = group.holders.iter().copied().max_by_key(burden) else { return };
-        let too_full =
-            if self.state(source) == MemberState::Draining { Pressure::Full } else { Pressure::High };
-        if burden(&source) > (false, self.0[&target].load(1)) && self.pressure(target) < too_full {
+        let burden = |node: &NodeId| (self.state(*node) == MemberState::Draining, self.shares[node].load(0));
+        let is_crowded = group.is_in_one_domain(self.domains);
+        let moves = group.holders.iter().filter_map(|&source| {
+            let target = self.roomiest(id, group, Some(source))?;
+            let is_wanted = match (is_crowded, self.would_crowd(group, Some(source), target)) {
+                _ if self.state(source) == MemberState::Draining => self.pressure(target) < Pressure::Full,
+                _ if self.pressure(target) >= Pressure::High => false,
+                (true, false) => true,
+                (false, true) => false,
+                _ => self.shares[&source].load(0) > self.shares[&target].load(1),
+            };
+            is_wanted.then_some((source, target))
+        });
+        if let Some((source, target)) = moves.max_by_key(|(source, _)| burden(source)) {
             self.start_move(group, source, target);
         }
     }
 
-    /// Ties are broken by a hash, so that each node shares its groups with many others.
-    fn roomiest(&self, id: GroupId, group: &Group) -> Option<NodeId> {
-        self.0
+    /// The best node to join the holders that stay. Ties are broken by a hash, so that each node shares its groups with many others.
+    fn roomiest(&self, id: GroupId, group: &Group, leaving: Option<NodeId>) -> Option<NodeId> {
+        self.shares
             .iter()
             .filter(|(node, share)| share.state == MemberState::Up && !group.holders.contains(node))
             .filter(|(node, _)| self.is_in_reach(group, **node))
             .min_by_key(|(node, share)| {
                 (
+                    share.room.pressure >= Pressure::Full,
+                    self.would_crowd(group, leaving, **node),
                     share.room.pressure.max(Pressure::Spilling),
                     share.load(1),
                     mix((u64::from(id.0) << 16) | u64::from(node.name.index)),

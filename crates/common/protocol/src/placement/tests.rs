@@ -9,6 +9,7 @@ struct Rack {
     epoch: u64,
     members: BTreeMap<NodeName, Member>,
     map: PlacementMap,
+    domains: Domains,
 }
 
 fn node(index: u16) -> NodeId {
@@ -34,13 +35,26 @@ impl Rack {
         };
         self.members.insert(node(index).name, member);
         self.epoch += 1;
-        self.map.reconcile(Epoch(self.epoch), &self.members);
+        self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains);
+    }
+
+    /// Deals the nodes out to this many failure domains, after they have been given their groups.
+    fn in_domains(nodes: u16, domains: u16) -> Self {
+        let mut rack = Self::of(nodes);
+        rack.domains.0.extend((0..nodes).map(|index| (node(index).name, (index % domains).to_string())));
+        rack.set(0, MemberState::Up);
+        rack.settle();
+        rack
+    }
+
+    fn crowded(&self) -> usize {
+        self.map.in_one_domain(&self.domains).count()
     }
 
     fn press(&mut self, index: u16, pressure: Pressure) {
         self.map.rooms.insert(node(index).name, Room { space_bytes: 1, pressure });
         self.epoch += 1;
-        self.map.reconcile(Epoch(self.epoch), &self.members);
+        self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains);
     }
 
     fn incoming(&self, index: u16) -> usize {
@@ -56,7 +70,7 @@ impl Rack {
                     self.map.record_filled(Epoch(self.epoch), incoming, &[filled]);
                 }
             }
-            self.map.reconcile(Epoch(self.epoch), &self.members);
+            self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains);
         }
     }
 
@@ -190,4 +204,43 @@ fn a_full_node_that_has_shrunk_is_relieved_by_nodes_that_are_nearly_full() {
     rack.press(0, Pressure::Full);
     rack.settle();
     assert!(rack.share(0) < 120);
+}
+
+#[test]
+fn copies_move_apart_and_shares_stay_even_when_nodes_are_given_domains() {
+    for domains in [2, 3, 4, 16] {
+        let rack = Rack::in_domains(48, domains);
+        assert!(rack.map.fully_replicated() && rack.crowded() == 0);
+        assert!((0..48).all(|index| (20..=23).contains(&rack.share(index))), "{domains} domains");
+    }
+}
+
+#[test]
+fn a_lost_domain_loses_no_group_and_the_others_rebuild_apart() {
+    let mut rack = Rack::in_domains(12, 3);
+    (0..12).step_by(3).for_each(|index| rack.set(index, MemberState::Fenced));
+    rack.settle();
+    assert!(rack.map.fully_replicated() && rack.crowded() == 0);
+    assert!(rack.map.groups.iter().all(|group| group.lost_with.is_empty()));
+}
+
+#[test]
+fn the_last_domain_keeps_two_copies_until_another_has_room() {
+    let mut rack = Rack::in_domains(4, 2);
+    [0, 2].into_iter().for_each(|index| rack.set(index, MemberState::Draining));
+    rack.settle();
+    assert_eq!(rack.crowded(), rack.map.groups.len());
+    rack.set(0, MemberState::Up);
+    rack.settle();
+    assert_eq!(rack.crowded(), 0);
+}
+
+#[test]
+fn a_node_that_tells_its_domain_late_is_given_no_group_of_its_neighbours() {
+    let mut rack = Rack::in_domains(4, 2);
+    rack.set(4, MemberState::Up);
+    rack.domains.0.insert(node(4).name, "0".into());
+    assert!(!rack.map.groups.iter().all(|group| group.will_be_apart(&rack.domains)));
+    rack.set(4, MemberState::Up);
+    assert!(rack.map.groups.iter().all(|group| group.will_be_apart(&rack.domains)));
 }

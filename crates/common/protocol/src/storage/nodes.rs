@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::domains::Domains;
 use crate::ids::{NodeName, Role};
 use crate::typed_number;
 
@@ -57,9 +58,33 @@ pub struct DiskInfo {
 pub struct DiskMap {
     pub version: u64,
     pub disks: BTreeMap<Disk, DiskInfo>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub domains: Domains,
 }
 
 impl DiskMap {
+    /// The failure domains, if enough of them are up for each copy to have its own. With fewer, a write must not wait
+    /// for the only other domain, so each disk counts by itself.
+    fn binding_domains(&self) -> Option<&Domains> {
+        let up =
+            self.disks.iter().filter(|(_, info)| info.state == DiskState::Up).map(|(disk, _)| disk.name());
+        Some(&self.domains).filter(|domains| !domains.0.is_empty() && domains.count(up) >= COPIES)
+    }
+
+    /// How many copies these different disks count as. Those in one failure domain count as one.
+    pub fn independent(&self, disks: impl IntoIterator<Item = Disk>) -> usize {
+        match self.binding_domains() {
+            Some(domains) => domains.count(disks.into_iter().map(Disk::name)),
+            None => disks.into_iter().count(),
+        }
+    }
+
+    /// Whether a copy on this disk would count beside those on the others.
+    pub fn is_apart(&self, disk: Disk, others: &[Disk]) -> bool {
+        let is_neighbour = |other: &Disk| self.domains.fail_together(disk.name(), other.name());
+        !others.iter().any(is_neighbour) || (!others.contains(&disk) && self.binding_domains().is_none())
+    }
+
     pub fn copies(&self) -> usize {
         self.disks.len().clamp(1, COPIES)
     }
@@ -96,10 +121,11 @@ impl DiskMap {
     }
 
     pub fn is_durable(&self, chunk: &super::NewChunk) -> bool {
-        self.vouching(chunk).len() >= self.durable_copies()
+        self.independent(self.vouching(chunk)) >= self.durable_copies()
     }
 
-    /// The disks that may take a chunk, best first, by rendezvous hashing weighted by capacity.
+    /// The disks that may take a chunk, best first, by rendezvous hashing weighted by capacity. The best of each
+    /// failure domain comes before the second best of any.
     pub fn ranked(&self, chunk: super::ChunkId) -> Vec<Disk> {
         let score = |disk: Disk, info: &DiskInfo| {
             let uniform = ((chunk.hash(u64::from(disk.0), &[]) >> 11) + 1) as f64 / (1u64 << 53) as f64;
@@ -110,6 +136,14 @@ impl DiskMap {
             .map(|(&disk, info)| (score(disk, info), disk))
             .collect();
         scored.sort_by(|a, b| a.0.total_cmp(&b.0));
+        if !self.domains.0.is_empty() {
+            let domains =
+                self.domains.group(scored.iter().map(|&(score, disk)| (disk.name(), (score, disk))));
+            let mut rounds: Vec<_> =
+                domains.into_iter().flat_map(|disks| disks.into_iter().enumerate()).collect();
+            rounds.sort_by(|(round, one), (later, other)| round.cmp(later).then(one.0.total_cmp(&other.0)));
+            scored = rounds.into_iter().map(|(_, disk)| disk).collect();
+        }
         scored.into_iter().map(|(_, disk)| disk).collect()
     }
 }

@@ -312,8 +312,12 @@ fn progress(
         && status.epoch >= members.storage_changed
         && !members.is_drained(node.name);
     let drained = has_drained.then_some(MemberChange::Drained(node, status.epoch));
+    let domain = members
+        .new_domain(node.name, status)
+        .map(|domain| MemberChange::Domain { node, domain: domain.clone() });
     ready
         .into_iter()
+        .chain(domain)
         .chain(room)
         .chain(drained)
         .chain((!filled.is_empty()).then_some(MemberChange::Filled(node, filled)))

@@ -169,7 +169,7 @@ fn check_fits_memory_nodes(spec: &JobSpec, members: &Members) -> Result<(), Stri
         members.of_role(Role::Memory).map(|(node, member)| members.room(node, member).space_bytes).collect();
     let most = match capacities[..] {
         [only] => only,
-        _ => reservable_bytes(capacities.into_iter()),
+        _ => reservable_bytes(members, members.of_role(Role::Memory)),
     };
     if spec.reservation().0 > most {
         let on_each =
@@ -215,7 +215,7 @@ fn check_fits_a_compute_node(resources: &Resources, members: &Members) -> Result
 
 impl Members {
     pub fn reservable_bytes(&self) -> u64 {
-        reservable_bytes(self.usable(Role::Memory).map(|(node, member)| self.room(node, member).space_bytes))
+        reservable_bytes(self, self.usable(Role::Memory))
     }
 
     /// A node that is still copying a group gets all its new writes, so a job that starts now has two copies throughout.

@@ -1,10 +1,11 @@
 //! How much memory the rack may promise, and what a job takes of a compute node.
 
-use sk_protocol::ids::NodeName;
+use sk_protocol::ids::{NodeId, NodeName};
 use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::size::MIB;
 use sk_protocol::view::Member;
 
+use crate::state::Members;
 use crate::state::stored::Share;
 
 /// The least cache that is set aside for a job, as for one that leaves the size to its node. The node shares the rest by need.
@@ -19,16 +20,31 @@ pub fn two_copy_bytes(capacities: &[u64]) -> u64 {
     if capacities.len() > 2 { even - even / 16 } else { even }
 }
 
-/// The most that may be reserved, so that it still fits twice without the largest node.
-///
-/// With only two nodes there is nowhere to rebuild, and jobs would go on with one copy.
-pub fn reservable_bytes(capacities: impl Iterator<Item = u64>) -> u64 {
-    let mut capacities: Vec<_> = capacities.collect();
-    if capacities.len() > 2 {
-        capacities.sort_unstable();
-        capacities.pop();
+/// The same, with the two copies in different failure domains if there are several. Each list is a domain's nodes.
+fn separate_copy_bytes(domains: &[Vec<u64>]) -> u64 {
+    let on_any_two = two_copy_bytes(&domains.concat());
+    let totals: Vec<u64> = domains.iter().map(|nodes| nodes.iter().sum()).collect();
+    if domains.len() > 1 { on_any_two.min(two_copy_bytes(&totals)) } else { on_any_two }
+}
+
+/// The most that may be reserved on these memory nodes, so that it still fits twice without any one failure domain.
+pub fn reservable_bytes<'a>(members: &Members, nodes: impl Iterator<Item = (NodeId, &'a Member)>) -> u64 {
+    let spaces = nodes.map(|(node, member)| (node.name, members.room(node, member).space_bytes));
+    bytes_that_outlive_a_loss(members.view.domains.group(spaces))
+}
+
+fn bytes_that_outlive_a_loss(mut domains: Vec<Vec<u64>>) -> u64 {
+    // Nothing outlives the only domain, so the room is kept for the loss of a node.
+    if let [only] = &domains[..] {
+        domains = only.iter().map(|&node| vec![node]).collect();
     }
-    two_copy_bytes(&capacities)
+    domains.sort_by_key(|nodes| nodes.iter().sum::<u64>());
+    let now = separate_copy_bytes(&domains);
+    // The largest is the worst to lose, unless what is left is a single domain.
+    let losses = if domains.len() > 2 { domains.len() - 1 } else { 0 }..domains.len();
+    let left = losses.map(|lost| [&domains[..lost], &domains[lost + 1..]].concat());
+    // With one node left there is nowhere to rebuild, and jobs would go on with one copy.
+    left.filter(|left| left.concat().len() > 1).map(|left| separate_copy_bytes(&left)).fold(now, u64::min)
 }
 
 impl Share {
@@ -60,4 +76,20 @@ pub fn suits_steps(spec: &JobSpec, name: NodeName, node: &Member) -> bool {
     let fewest_cpus =
         spec.tasks.map_or(0, |tasks| (tasks.count / spec.nodes()).saturating_mul(tasks.cpus_each));
     !spec.resources.excluded.contains(&name) && node.cpus >= fewest_cpus.min(spec.resources.cpus)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::bytes_that_outlive_a_loss as reservable;
+
+    #[test]
+    fn room_is_kept_for_the_loss_of_a_whole_domain() {
+        assert_eq!(reservable(vec![vec![64]; 6]), 150);
+        assert_eq!(reservable(vec![vec![64; 6]]), 150);
+        assert_eq!(reservable(vec![vec![64; 2]; 3]), 120);
+        assert_eq!(reservable(vec![vec![64; 3]; 2]), 90);
+        assert_eq!(reservable(vec![vec![64; 4], vec![64], vec![64]]), 64);
+        assert_eq!(reservable(vec![vec![64], vec![32]]), 32);
+        assert_eq!(reservable(Vec::new()), 0);
+    }
 }

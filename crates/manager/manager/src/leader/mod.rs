@@ -253,7 +253,7 @@ impl Leader {
         if members.needs_placement {
             let (epoch, before) = (members.view.epoch, &members.view.placement);
             let mut after = before.clone();
-            after.reconcile(epoch, &members.view.members);
+            after.reconcile(epoch, &members.view.members, &members.view.domains);
             let changed = after.iter().filter(|&(id, group)| group != before.group(id));
             let groups = changed.map(|(id, group)| (id, group.clone())).collect();
             self.draft.decide(Command::Place { epoch, groups });

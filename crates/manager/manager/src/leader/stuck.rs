@@ -62,8 +62,8 @@ pub(super) fn break_deadlock(draft: &mut Draft) -> bool {
 fn cannot_fit(RackState { members, queue, .. }: &RackState, id: JobId) -> bool {
     let (job, rooms) = (&queue.jobs[&id], queue.rooms(members));
     let spec = queue.spec_of(job);
-    let spaces = members.expected(Role::Memory).map(|(node, member)| members.room(node, member).space_bytes);
-    let free_memory = reservable_bytes(spaces).saturating_sub(queue.reserved_bytes);
+    let free_memory =
+        reservable_bytes(members, members.expected(Role::Memory)).saturating_sub(queue.reserved_bytes);
     let has_memory = spec.reservation().0 <= free_memory.max(queue.borrowable_bytes(job));
     let mut suitable = rooms.iter().filter(|room| queue.suits(room, job));
     let mut down = members.expected(Role::Compute).filter(|(_, member)| member.state == MemberState::Fenced);

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::domains;
 use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
-use sk_protocol::manager::Token;
+use sk_protocol::manager::{NodeStatus, Token};
 use sk_protocol::placement::{Filled, Group, GroupId, Pressure, Room};
 use sk_protocol::version::Version;
 use sk_protocol::view::{Member, MemberState, RackView};
@@ -45,6 +46,10 @@ pub enum MemberChange {
     /// Sets [`Member::cut_from`].
     CutFrom(NodeId, BTreeSet<NodeName>),
     Room(NodeId, Room),
+    Domain {
+        node: NodeId,
+        domain: String,
+    },
     /// A storage node has given up its chunks and its seat, as of that view.
     Drained(NodeId, Epoch),
 }
@@ -103,6 +108,13 @@ impl Members {
 
     pub fn is_drained(&self, node: NodeName) -> bool {
         self.drained.contains(&node)
+    }
+
+    /// The failure domain that a node has told, if the view should have it and does not.
+    pub fn new_domain<'a>(&self, node: NodeName, status: &'a NodeStatus) -> Option<&'a String> {
+        let is_kept =
+            self.view.version >= domains::SINCE && matches!(node.role, Role::Memory | Role::Storage);
+        status.domain.as_ref().filter(|domain| is_kept && !self.view.domains.has(node, domain))
     }
 
     pub(super) fn join(&mut self, now: Timestamp, application: Application) -> Result<NodeId, String> {
@@ -190,6 +202,11 @@ impl Members {
                     (node, true)
                 }
                 MemberChange::Room(node, room) => (node, self.set_room(node, room)),
+                MemberChange::Domain { node, .. } if self.view.is_fenced(node) => (node, false),
+                MemberChange::Domain { node, domain } => {
+                    Arc::make_mut(&mut self.view).domains.0.insert(node.name, domain);
+                    (node, true)
+                }
                 MemberChange::Drained(node, as_of) => {
                     let holds = as_of >= self.storage_changed && self.draining.contains(&node.name);
                     self.drained.extend(holds.then_some(node.name));

@@ -51,6 +51,14 @@ impl Copies {
         self.receipts.lock().len()
     }
 
+    pub fn disks(&self) -> Vec<Disk> {
+        self.receipts.lock().iter().map(|receipt| receipt.disk).collect()
+    }
+
+    pub fn are_enough(&self, map: &DiskMap) -> bool {
+        map.independent(self.disks()) >= map.durable_copies()
+    }
+
     pub fn add(&self, receipt: Receipt) {
         let mut receipts = self.receipts.lock();
         receipts.retain(|other| other.disk != receipt.disk);
@@ -100,12 +108,19 @@ impl StorageClient {
         let mut attempts: FuturesUnordered<_> = own_copy.into_iter().map(record).collect();
         let mut refusals = Vec::new();
         let mut hedges = 0;
-        while copies.count() < map.durable_copies() {
+        while !copies.are_enough(&map) {
             loop {
-                let hoped = copies.count() + attempts.len();
-                let next = match healthy.front() {
-                    Some(_) if hoped < map.copies_of(copies.chunk) + hedges => healthy.pop_front(),
-                    None if hoped < map.durable_copies() + hedges => doubtful.pop_front(),
+                let mut taken = copies.disks();
+                let hoped = map.independent(taken.iter().copied()) + attempts.len();
+                // A hedge may go to a slow node's own failure domain.
+                taken.extend(waiting_for.iter().filter(|_| hedges == 0));
+                let first_apart =
+                    |disks: &VecDeque<Disk>| disks.iter().position(|&disk| map.is_apart(disk, &taken));
+                let next = match first_apart(&healthy) {
+                    Some(at) if hoped < map.copies_of(copies.chunk) + hedges => healthy.remove(at),
+                    None if hoped < map.durable_copies() + hedges => {
+                        first_apart(&doubtful).and_then(|at| doubtful.remove(at))
+                    }
                     _ => None,
                 };
                 let Some(disk) = next else { break };
@@ -137,7 +152,7 @@ impl StorageClient {
         let mut ranked = map.ranked(copies.chunk);
         // A node that the map counts out may be back, so it is the last resort.
         ranked.extend(map.disks.keys().filter(|&&disk| map.is_down(disk)));
-        let served: Vec<_> = copies.receipts().iter().map(|receipt| receipt.disk).chain(own).collect();
+        let served: Vec<_> = copies.disks().into_iter().chain(own).collect();
         ranked.retain(|disk| !served.contains(disk));
         ranked.into_iter().partition(|&disk| self.keeps_up(disk) && !map.is_down(disk))
     }

@@ -44,7 +44,7 @@ impl StoredChunk {
 
     /// It can be read before it is committed.
     pub fn location(&self) -> ChunkLocation {
-        let holders = self.copies.receipts().iter().map(|receipt| receipt.disk).collect();
+        let holders = self.copies.disks();
         ChunkLocation { id: self.id(), length: self.copies.length, holders }
     }
 
@@ -123,7 +123,7 @@ impl StorageClient {
             tokio::time::sleep(HEDGE_AFTER).await;
             let Some(holder) = copies.receipts().first().map(|receipt| receipt.disk) else { continue };
             self.pass_on(holder, copies, blocks.clone()).await;
-            if copies.count() >= self.map().durable_copies() {
+            if copies.are_enough(&self.map()) {
                 return;
             }
         }
@@ -134,7 +134,7 @@ impl StorageClient {
         loop {
             let disks = self.map().disks.len();
             let refusals = self.offer(copies, request, None).await;
-            if copies.count() >= self.map().durable_copies() {
+            if copies.are_enough(&self.map()) {
                 self.expect_room();
                 return Ok(());
             }

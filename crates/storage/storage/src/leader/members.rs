@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use sk_consensus::GroupStatus;
-use sk_protocol::ids::NodeName;
+use sk_protocol::domains::Domains;
+use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::size::ByteSize;
-use sk_protocol::storage::{COPIES, Disk, DiskState, Standing};
+use sk_protocol::storage::{COPIES, Disk, DiskMap, DiskState, Standing};
 use sk_protocol::view::{MemberState, RackView};
 
 use super::{Leadership, Replica};
@@ -25,6 +26,20 @@ pub fn seen_as(view: &RackView, disk: Disk) -> DiskState {
     }
 }
 
+/// The storage nodes' failure domains that the view has, and the map does not.
+fn new_domains(view: &RackView, map: &DiskMap) -> Option<Domains> {
+    let mut news = view.domains.clone();
+    news.0.retain(|&name, domain| name.role == Role::Storage && !map.domains.has(name, domain));
+    (!news.0.is_empty()).then_some(news)
+}
+
+/// Whether the node is in the failure domain of another voter, though there are domains enough for all.
+fn is_crowded(map: &DiskMap, voters: &BTreeSet<NodeName>, name: NodeName) -> bool {
+    let others: Vec<_> =
+        voters.iter().filter(|&&other| other != name).map(|other| Disk(other.index)).collect();
+    !map.is_apart(Disk(name.index), &others)
+}
+
 pub async fn run(replica: &Replica) {
     tokio::join!(follow_view(replica), replace_voters(replica));
 }
@@ -35,6 +50,9 @@ async fn follow_view(replica: &Replica) {
         let map = replica.group.read_local(|names| names.catalog().map().clone());
         replica.client.learn_map(map.clone());
         let view = replica.view.borrow().clone();
+        if let Some(domains) = view.as_ref().and_then(|view| new_domains(view, &map)) {
+            _ = replica.group.propose(&Command::SetDomains(domains)).await;
+        }
         // A node that was counted out comes back by saying so itself.
         for (&disk, info) in map.disks.iter().filter(|(_, info)| info.state != DiskState::Down) {
             let state = view.as_ref().map_or(info.state, |view| seen_as(view, disk));
@@ -76,7 +94,7 @@ async fn replace_voters(replica: &Replica) {
     }
 }
 
-/// One step towards three members that are up. A member leaves only if three remain.
+/// One step towards three members that are up, each in a failure domain of its own. A member leaves only if three remain.
 fn better_voters(
     names: &Names,
     view: &RackView,
@@ -101,19 +119,23 @@ fn better_voters(
     let is_full = |name: &&NodeName| lagging.contains(name) && waits(name);
     let unwanted =
         voters.iter().find(is_gone).or(voters.iter().find(is_full)).or(voters.iter().find(is_leaving));
+    let crowded = voters.iter().rfind(|&&name| is_crowded(catalog.map(), voters, name));
     let mut better = voters.clone();
     if voters.len() > COPIES {
-        better.remove(unwanted.or(voters.iter().find(|name| !is_up(name))).or(voters.last())?);
+        better.remove(unwanted.or(voters.iter().find(|name| !is_up(name))).or(crowded).or(voters.last())?);
     } else {
-        better.insert(
-            disks
-                .keys()
-                .map(|disk| disk.name())
-                .find(|name| !voters.contains(name) && is_up(name) && has_room(name))?,
-        );
+        let is_for_domains = voters.len() == COPIES && unwanted.is_none();
         if voters.len() == COPIES {
-            better.remove(unwanted?);
+            better.remove(unwanted.or(crowded.filter(|_| lagging.is_empty() && voters.iter().all(is_up)))?);
         }
+        let others = disks.keys().map(|disk| disk.name());
+        let candidates = others.filter(|name| !voters.contains(name) && is_up(name) && has_room(name));
+        let (crowds, newcomer) =
+            candidates.map(|name| (is_crowded(catalog.map(), &better, name), name)).min()?;
+        if crowds && is_for_domains {
+            return None;
+        }
+        better.insert(newcomer);
     }
     better.into_iter().map(|name| Some((name, disks.get(&Disk(name.index))?.address.clone()))).collect()
 }
@@ -152,6 +174,11 @@ fn shortfall(replica: &Replica, catalog: &Catalog, view: &RackView, asker: Disk)
     let is_missing = |name: &&NodeName| group.lagging.contains(name) || map.is_down(Disk(name.index));
     if let Some(name) = group.voters.iter().find(is_missing) {
         return Some(format!("{name} lacks the latest names"));
+    }
+    if new_domains(view, map).is_some()
+        || group.voters.iter().any(|&name| is_crowded(map, &group.voters, name))
+    {
+        return Some("the members of the names group are not yet in separate failure domains".into());
     }
     if group.voters.len() != map.copies() {
         return Some("the members of the names group are changing".into());

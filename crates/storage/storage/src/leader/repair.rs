@@ -88,12 +88,19 @@ impl Repair<'_> {
                 }
                 page.retain(|chunk| !routine || waited.contains(&chunk.id) || !self.fresh.insert(chunk.id));
                 let targets = |chunk: &ChunkLocation| {
-                    map.ranked(chunk.id)
-                        .into_iter()
-                        .filter(|disk| !chunk.holders.contains(disk))
-                        .filter(|&disk| self.can_take_copies(disk))
-                        .take(map.copies_of(chunk.id).saturating_sub(copies))
-                        .collect()
+                    let mut holders = chunk.holders.clone();
+                    holders
+                        .retain(|disk| map.disks.get(disk).is_some_and(|info| info.state == DiskState::Up));
+                    let (held, missing) = (holders.len(), map.copies_of(chunk.id).saturating_sub(copies));
+                    for disk in map.ranked(chunk.id) {
+                        if holders.len() < held + missing
+                            && map.is_apart(disk, &holders)
+                            && self.can_take_copies(disk)
+                        {
+                            holders.push(disk);
+                        }
+                    }
+                    holders.split_off(held)
                 };
                 let failed = self.copy(&page, targets).await;
                 self.avoid(failed);

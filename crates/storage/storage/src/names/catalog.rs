@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use imbl::OrdMap;
+use sk_protocol::domains::Domains;
 use sk_protocol::storage::{
     ChunkId, ChunkLocation, Disk, DiskInfo, DiskMap, DiskState, FileError, Life, NewChunk, Receipt, Room,
 };
@@ -133,9 +134,9 @@ impl Catalog {
     pub fn can_spare(&self, id: ChunkId, disk: Disk) -> bool {
         let counts =
             |other: &&Disk| **other != disk && is_up(&self.map, **other) && self.records[other].checked;
-        self.chunks
-            .get(&id)
-            .is_some_and(|chunk| chunk.holders.iter().filter(counts).count() >= self.map.copies_of(id))
+        self.chunks.get(&id).is_some_and(|chunk| {
+            self.map.independent(chunk.holders.iter().filter(counts).copied()) >= self.map.copies_of(id)
+        })
     }
 
     pub(super) fn insert(&mut self, new: &NewChunk, used_bytes: u64) {
@@ -297,6 +298,11 @@ impl Catalog {
             info.state = state;
             self.recount();
         }
+    }
+
+    pub(super) fn set_domains(&mut self, changed: Domains) {
+        self.map.domains.0.extend(changed.0);
+        self.recount();
     }
 
     fn disk_mut(&mut self, disk: Disk) -> Option<(&mut DiskInfo, &mut DiskRecord)> {

@@ -75,7 +75,7 @@ pub fn is_up(map: &DiskMap, disk: Disk) -> bool {
 }
 
 pub fn copies_if_short(map: &DiskMap, id: ChunkId, holders: &[Disk]) -> Option<usize> {
-    Some(holders.iter().filter(|&&disk| is_up(map, disk)).count())
+    Some(map.independent(holders.iter().copied().filter(|&disk| is_up(map, disk))))
         .filter(|&copies| copies < map.copies_of(id))
 }
 

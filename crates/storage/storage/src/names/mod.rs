@@ -92,6 +92,8 @@ pub enum Command {
     DiskFailed(Disk),
     DiskMeasured(Disk, Room),
     SetDiskState(Disk, DiskState),
+    /// Nodes that it does not list keep theirs.
+    SetDomains(sk_protocol::domains::Domains),
     /// Void if the node has lost or released anything since `retractions` was read.
     AddCopies {
         receipt: Receipt,
@@ -162,6 +164,7 @@ impl StateMachine for Names {
             Command::DiskChecked(disk, life) => self.catalog.mark_checked(disk, life),
             Command::DiskMeasured(disk, room) => self.catalog.set_room(disk, room),
             Command::DiskFailed(disk) => self.catalog.fail_disk(disk),
+            Command::SetDomains(changed) => self.catalog.set_domains(changed),
             Command::SetDiskState(disk, state) => self.catalog.set_state(disk, state),
             Command::AddCopies { receipt, retractions, chunks } => {
                 self.catalog.add_copies(receipt, retractions, &chunks)?
