@@ -13,7 +13,7 @@ use std::io::{self, Write};
 use rmp_serde::config::BytesMode;
 use serde::{Deserialize, Serialize};
 
-use crate::job::shortened;
+use crate::reason::shortened;
 
 /// Far deeper than any of our types. Skipping an unknown field recurses as deep as its sender likes.
 const DEPTH_MAX: usize = 64;

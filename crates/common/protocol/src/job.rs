@@ -11,14 +11,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{AttemptId, JobId, NodeId, NodeName};
 use crate::miss_curve::{MissPoint, TOLERABLE_DELAY};
+pub use crate::reason::shortened;
 use crate::size::ByteSize;
 use crate::typed_number;
 
-const REASON_BYTES_MAX: usize = 1024;
 /// A timer panics if its deadline is just short of the end of time.
 const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 pub const OVER_ITS_TIME: &str = "it reached its time limit; ask for more with --time";
+/// The reason of a running job whose nodes have yet to say whether they could suspend it.
+pub const BEING_SUSPENDED: &str = "it is being suspended";
 
 typed_number! {
     /// Milliseconds since 1970, by the clock of the manager that led at the time.
@@ -284,6 +286,8 @@ pub struct ArrayTask {
 pub enum JobState {
     Pending,
     Running,
+    /// It has given up its CPUs and cache, and keeps its memory. The manager's own record says `Running` meanwhile.
+    Suspended,
     /// Told to stop, and not yet gone.
     Completing,
     Completed,
@@ -296,7 +300,7 @@ pub enum JobState {
 
 impl JobState {
     pub fn has_ended(self) -> bool {
-        !matches!(self, Self::Pending | Self::Running | Self::Completing)
+        !matches!(self, Self::Pending | Self::Running | Self::Suspended | Self::Completing)
     }
 }
 
@@ -305,6 +309,7 @@ impl fmt::Display for JobState {
         f.pad(match self {
             Self::Pending => "PENDING",
             Self::Running => "RUNNING",
+            Self::Suspended => "SUSPENDED",
             Self::Completing => "COMPLETING",
             Self::Completed => "COMPLETED",
             Self::Failed => "FAILED",
@@ -351,16 +356,6 @@ pub fn unseen_directory_warning(directory: &Path) -> String {
     )
 }
 
-/// A reason may quote a user's path of any length. Its cause comes last, so the middle goes.
-pub fn shortened(reason: String) -> String {
-    if reason.len() <= REASON_BYTES_MAX {
-        return reason;
-    }
-    let kept = (REASON_BYTES_MAX - "...".len()) / 2;
-    let (head, tail) = (reason.floor_char_boundary(kept), reason.ceil_char_boundary(reason.len() - kept));
-    format!("{}...{}", &reason[..head], &reason[tail..])
-}
-
 impl Outcome {
     pub fn killed(state: JobState, reason: impl Into<String>) -> Self {
         Self { state, exit: Exit::KILLED, reason: Some(shortened(reason.into())), report: None }
@@ -397,6 +392,35 @@ pub struct JobInfo {
     pub submitted: Timestamp,
     pub started: Option<Timestamp>,
     pub ended: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub suspended: TimeSuspended,
+}
+
+impl JobInfo {
+    /// How long it has run, without the time for which it was suspended.
+    pub fn seconds_run(&self) -> u64 {
+        let until = self.ended.unwrap_or_else(Timestamp::now);
+        self.started.map_or(0, |started| self.suspended.time_run(started, until).as_secs())
+    }
+}
+
+/// The time for which an attempt was suspended. It is not charged, and does not count against the time limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TimeSuspended {
+    /// The sum for the suspensions that are over.
+    pub earlier_ms: u64,
+    /// When the present suspension began.
+    pub since: Option<Timestamp>,
+}
+
+impl TimeSuspended {
+    pub fn total_ms(self, now: Timestamp) -> u64 {
+        self.earlier_ms.saturating_add(self.since.map_or(0, |since| now.0.saturating_sub(since.0)))
+    }
+
+    pub fn time_run(self, started: Timestamp, now: Timestamp) -> Duration {
+        Duration::from_millis(now.0.saturating_sub(started.0).saturating_sub(self.total_ms(now)))
+    }
 }
 
 /// What keeps a pending job from starting even if there is room.
@@ -427,6 +451,10 @@ pub enum Order {
     Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask>, may_have_run: bool },
     /// The job gets `SIGTERM` first, unless it is to die `at_once`. The attempt may have ended already.
     Stop { attempt: AttemptId, state: JobState, reason: String, at_once: bool },
+    /// The node answers with [`Suspended`](crate::manager::Request::Suspended), unless the attempt ends first.
+    Suspend { attempt: AttemptId },
+    /// It takes the place of a `Suspend` that the node has yet to fetch, so the attempt may be running already.
+    Resume { attempt: AttemptId },
 }
 
 /// The slice of the rack that the manager assembled for one attempt.

@@ -14,6 +14,7 @@ pub mod miss_curve;
 pub mod page;
 pub mod path_bytes;
 pub mod placement;
+mod reason;
 pub mod rpc;
 pub mod size;
 pub mod storage;

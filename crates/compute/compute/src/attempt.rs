@@ -25,7 +25,7 @@ use crate::process::InitProcess;
 use crate::program::{FileNaming, describe_job};
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{cache, earlier_run, self_fence, watch};
+use crate::{earlier_run, self_fence, suspension, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -114,6 +114,7 @@ impl Attempt {
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
             Ok(()) = leave => {}
         }
+        self.job.clock.set_running(true);
         if let Some(limit) = self.spec.time_limit() {
             let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
             self.job.limit_time(limit, kill_wait, async move { manager.overdue(node, attempt).await });
@@ -134,7 +135,7 @@ impl Attempt {
         if let Some((warning, limit)) = self.spec.warning.zip(self.spec.time_limit()) {
             // Sent at the very start, it would come before the program could catch it.
             let delay = limit.saturating_sub(Duration::from_secs(warning.seconds_before));
-            tokio::time::sleep(if delay.is_zero() { limit / 2 } else { delay }).await;
+            self.job.clock.reaches(if delay.is_zero() { limit / 2 } else { delay }).await;
             self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
         }
         std::future::pending().await
@@ -169,6 +170,7 @@ impl Attempt {
             Ok(attached) = attached => attached,
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
             () = tokio::time::sleep(ATTACH_TIMEOUT) => anyhow::bail!("its `run` command never attached"),
+            never = suspension::refuse_orders(&self.monitor, &self.job) => match never {},
         };
         self.begin().await?;
         let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
@@ -188,7 +190,7 @@ impl Attempt {
         let mut views = monitor.membership.watch();
         let admission = Admission {
             node: node.clone(),
-            cpus: monitor.cpus.lock().take(node.resources.cpus as usize),
+            cpus: monitor.cpus.lock().take(node.attempt, node.resources.cpus as usize),
             cache_bytes: monitor.cache.lock().add(node, Instant::now()),
             bounds: monitor.bounds.of_job(&node.resources),
             view: views.borrow_and_update().clone(),
@@ -236,7 +238,7 @@ impl Attempt {
             let grace = Duration::from_secs(monitor.context.config.grace_seconds);
             tokio::select! {
                 exit = init.run(&self.job, &shim) => exit,
-                never = cache::keep_reviewing(&monitor.cache, node, running) => match never {},
+                never = suspension::follow_orders(monitor, &self.job, running) => match never {},
                 never = watch::keep_watching(&self.job, running, bounds, &monitor.jobs, grace) => match never {},
             }
         };
@@ -247,7 +249,7 @@ impl Attempt {
             never = self.stop_if_isolated(&shim) => match never {},
         };
         let outcome = self.conclude(exit, process, &shim, bounds).await;
-        monitor.cpus.lock().give_back(&cpus);
+        monitor.cpus.lock().give_back(node.attempt);
         monitor.cache.lock().remove(node.attempt);
         tokio::task::spawn_blocking(move || drop(machine_files));
         let saved = match self.job.running.get() {
@@ -278,7 +280,13 @@ impl Attempt {
         init.prepare(launch, self.monitor.logs.as_fd()).await?;
         let pid_namespace = shim.trace().await?;
         let files = self.admit_to_files(pid_namespace);
-        _ = self.job.running.set(Running { shim: shim.clone(), since, pid_namespace, files });
+        _ = self.job.running.set(Running {
+            shim: shim.clone(),
+            since,
+            clock: self.job.clock.clone(),
+            pid_namespace,
+            files,
+        });
         self.monitor.jobs_started.inc();
         Ok(init)
     }

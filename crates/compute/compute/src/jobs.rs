@@ -9,10 +9,12 @@ use sk_file_client::JobFiles;
 use sk_protocol::compute::Attach;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobReport, JobState, OVER_ITS_TIME, VirtualNode};
+use sk_protocol::manager::OrderNumber;
 use sk_transport::{AsyncLink, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::control::ToInit;
+use crate::run_clock::RunClock;
 use crate::sandbox::pid_namespace_of;
 use crate::shim::{Shim, Status};
 use crate::stop::Stop;
@@ -29,10 +31,20 @@ pub struct Job {
     /// It has one while it starts, too.
     pub shim: OnceLock<Shim>,
     pub running: OnceLock<Running>,
+    pub clock: RunClock,
+    pub wanted: watch::Sender<Wanted>,
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
     pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
     to_init: mpsc::Sender<ToInit>,
     fate: watch::Sender<Fate>,
+}
+
+/// What the manager's latest order asks of a job.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Wanted {
+    #[default]
+    Running,
+    Suspended(OrderNumber),
 }
 
 #[derive(Default)]
@@ -46,13 +58,14 @@ struct Fate {
 pub struct Running {
     pub shim: Shim,
     pub since: Instant,
+    pub clock: RunClock,
     pub pid_namespace: u64,
     pub files: JobFiles,
 }
 
 impl Running {
     pub fn report(&self) -> JobReport {
-        let wall_seconds = self.since.elapsed().as_secs_f64();
+        let wall_seconds = self.clock.elapsed().as_secs_f64();
         let Status { report, delays, largest_cache_bytes, .. } = self.shim.last_status();
         JobReport {
             delay_seconds: delays.delay_with(0).min(wall_seconds),
@@ -74,6 +87,8 @@ impl Job {
             attach: Mutex::new(Some(attach)),
             shim: OnceLock::new(),
             running: OnceLock::new(),
+            clock: RunClock::at(Duration::ZERO),
+            wanted: watch::Sender::default(),
             fate: watch::Sender::default(),
         }
     }
@@ -86,14 +101,18 @@ impl Job {
         kill_wait: Duration,
         tell_manager: impl Future<Output = ()> + Send + 'static,
     ) {
-        let (job, mut fate) = (Arc::downgrade(self), self.fate.subscribe());
+        let (job, mut fate, clock) = (Arc::downgrade(self), self.fate.subscribe(), self.clock.clone());
         tokio::spawn(async move {
             // Each wait fails early once the job is gone.
-            let mut outlasts =
-                async |time| tokio::time::timeout(time, fate.wait_for(|_| false)).await.is_err();
+            let mut outlasts = async |time| {
+                tokio::select! {
+                    () = clock.reaches(time) => true,
+                    _ = fate.wait_for(|_| false) => false,
+                }
+            };
             let has_exited = || job.upgrade().is_some_and(|job| job.fate.borrow().has_exited);
             // A job whose first process has exited in time is only ending. But it can make even that hang.
-            let is_overdue = outlasts(limit).await && (!has_exited() || outlasts(kill_wait).await);
+            let is_overdue = outlasts(limit).await && (!has_exited() || outlasts(limit + kill_wait).await);
             if let Some(job) = job.upgrade().filter(|_| is_overdue) {
                 job.terminate(Stop { state: JobState::Timeout, reason: OVER_ITS_TIME.into() }, kill_wait);
                 tokio::spawn(tell_manager);
@@ -180,6 +199,11 @@ impl Jobs {
 
     pub fn get(&self, attempt: AttemptId) -> Option<Arc<Job>> {
         self.by_attempt.lock().get(&attempt).cloned()
+    }
+
+    /// The attempt may have ended.
+    pub fn want(&self, attempt: AttemptId, wanted: Wanted) {
+        self.get(attempt).inspect(|job| _ = job.wanted.send_replace(wanted));
     }
 
     /// `run` may hear of a start before this node does.

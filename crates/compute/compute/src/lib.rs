@@ -22,6 +22,7 @@ mod process;
 mod program;
 mod relay;
 mod restart;
+mod run_clock;
 mod sandbox;
 mod self_fence;
 mod service;
@@ -30,6 +31,7 @@ mod start;
 mod status;
 mod stop;
 pub mod streams;
+mod suspension;
 mod watch;
 
 use std::io;

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use sk_file_client::{FileClient, Mounts};
 use sk_membership::Membership;
 use sk_memory_client::MemoryClient;
-use sk_protocol::manager::OrderNumber;
+use sk_protocol::manager::{OrderNumber, Request};
 use sk_transport::{Counter, NodeContext, Turns};
 
 use crate::attach::Attachments;
@@ -44,6 +44,12 @@ pub struct Monitor {
 }
 
 impl Monitor {
+    /// Tells the manager how an order went, in the background.
+    pub fn report(&self, report: Request) {
+        let manager = self.membership.manager().clone();
+        tokio::spawn(async move { manager.report(report).await });
+    }
+
     /// Returns once every file that was closed is visible to other nodes. On a fenced node it never does.
     pub async fn publish_files(&self) {
         if let Err(error) = self.files.publish().await {

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use crate::control::ToInit;
 use crate::jobs::{Job, may_see};
 use crate::monitor::Monitor;
-use crate::shim::Status;
+use crate::shim::{FreezerOrder, Status};
 
 const LOG_PIECE_BYTES: u32 = 1 << 20;
 
@@ -41,11 +41,11 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
             find(attempt)?.tell_init(ToInit::SignalTo(recipients, signal));
             Ok(Response::Signalled)
         }
-        Request::Freeze { attempt } => match shim_of(attempt)?.freeze().await {
+        Request::Freeze { attempt } => match shim_of(attempt)?.order(FreezerOrder::Freeze).await {
             Ok(()) => Ok(Response::Frozen),
             Err(error) => Err(format!("job {} could not be frozen: {error}", attempt.job)),
         },
-        Request::Thaw { attempt } => match shim_of(attempt)?.thaw().await {
+        Request::Thaw { attempt } => match shim_of(attempt)?.order(FreezerOrder::Thaw).await {
             Ok(()) => Ok(Response::Thawed),
             Err(error) => Err(format!("job {} could not be thawed: {error}", attempt.job)),
         },

@@ -25,7 +25,7 @@ use crate::bounds::{Bounds, priority};
 use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
 use crate::init::PidTable;
-use crate::jobs::{Job, Jobs};
+use crate::jobs::{Job, Jobs, Wanted};
 use crate::machine_files::MachineFiles;
 use crate::monitor::Monitor;
 use crate::node_names::NodeNames;
@@ -170,6 +170,8 @@ impl Monitor {
                 Order::Stop { attempt, state, reason, at_once: false } => {
                     self.jobs.get(attempt).inspect(|job| job.terminate(Stop { state, reason }, kill_wait));
                 }
+                Order::Suspend { attempt } => self.jobs.want(attempt, Wanted::Suspended(number)),
+                Order::Resume { attempt } => self.jobs.want(attempt, Wanted::Running),
             }
             *self.last_order.lock() = number;
         }

@@ -12,6 +12,7 @@
 mod account;
 mod bell;
 mod event_loop;
+mod flush;
 mod gauge;
 mod housekeeping;
 mod job;
@@ -30,6 +31,7 @@ mod store;
 mod study;
 
 pub use account::Account;
+pub use flush::FlushError;
 pub use gauge::Gauge;
 pub use kill::KillReason;
 pub use memory::{Demand, JobMemory};

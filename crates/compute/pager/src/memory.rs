@@ -5,11 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sk_cache::reclaim::Flushed;
 use sk_cache::shared::PageCache;
 use sk_cache::table::PAGE;
 use sk_cache::{Host, control, load};
-use sk_memory_client::{JobPages, MemoryClient, MemoryLost};
+use sk_memory_client::{JobPages, MemoryClient};
 use sk_protocol::job::{JobReport, VirtualNode};
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
@@ -24,7 +23,7 @@ use crate::{Account, KillReason, Shared, Space};
 /// some shared memory.
 #[derive(Clone)]
 pub struct JobMemory {
-    job: Arc<Job>,
+    pub(crate) job: Arc<Job>,
     loops: Arc<EventLoops>,
 }
 
@@ -118,24 +117,6 @@ impl JobMemory {
     /// Pages the job's shared objects, which the kernel caches in `page_cache`. Call it once.
     pub fn share(&self, page_cache: Arc<dyn PageCache>) -> Shared {
         Shared::new(self.loops.clone(), page_cache)
-    }
-
-    /// Gives the memory nodes every layout and every page that has changed. The pages stay cached.
-    pub fn flush(&self) -> Result<(), MemoryLost> {
-        let Job { signals, reclaimer, cache, pages, .. } = &*self.job;
-        for paged in self.job.processes() {
-            let mut from = 0;
-            signals.wait_until(Duration::MAX, || {
-                loop {
-                    match reclaimer.flush(cache, paged.space.id, from) {
-                        Flushed::Until(page) => from = page,
-                        Flushed::Blocked => return signals.is_closed(),
-                        Flushed::All => return true,
-                    }
-                }
-            });
-        }
-        pages.flush()
     }
 
     pub fn report(&self) -> JobReport {

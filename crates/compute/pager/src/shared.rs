@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use sk_cache::Host;
 use sk_cache::shared::{Asker, PageCache, Purpose, Reply, SharedObjects};
 use sk_sys::scheduling::is_own_thread;
 
@@ -96,6 +97,16 @@ impl Shared {
         }
         job.signals.wait_until(Duration::MAX, || job.shared.is_pinned() || job.signals.is_closed());
         SharedPin { job: job.clone() }
+    }
+
+    /// Passes every changed page of a frozen job's objects on to the write-back.
+    pub fn flush(&self) {
+        let job = &self.loops.job;
+        if let Some(last_run) = job.shared.begin_flush() {
+            self.start_once();
+            let is_over = || job.signals.is_closed() || job.signals.is_killed();
+            job.signals.wait_until(Duration::MAX, || is_over() || job.shared.flush(last_run));
+        }
     }
 
     fn start_once(&self) {

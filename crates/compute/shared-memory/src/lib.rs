@@ -80,6 +80,7 @@ impl SharedMemory {
 }
 
 /// One job's `/dev/shm`. It lasts as long as the process.
+#[derive(Clone)]
 pub struct JobFolder {
     path: PathBuf,
     volume: Arc<Volume>,
@@ -88,6 +89,11 @@ pub struct JobFolder {
 impl JobFolder {
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// For a frozen job, before [`JobMemory::flush_frozen`], which waits until the memory nodes have the pages.
+    pub fn flush(&self) {
+        self.volume.shared.flush();
     }
 
     pub fn files(&self) -> SharedFiles {

@@ -140,7 +140,7 @@ impl Supervisor<'_> {
         wait_for("a flush", || {
             loop {
                 match world.reclaimer.flush(self.cache(), self.space.id, from) {
-                    Flushed::Until(page) => from = page,
+                    Flushed::Until(page) | Flushed::Skipped(page) => from = page,
                     Flushed::Blocked => return false,
                     Flushed::All => return true,
                 }

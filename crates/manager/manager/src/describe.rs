@@ -38,6 +38,11 @@ fn page_of(jobs: impl Iterator<Item = JobInfo>) -> (Vec<JobInfo>, bool) {
 }
 
 impl Job {
+    fn shown_state(&self) -> JobState {
+        let is_suspended = self.start.as_ref().is_some_and(|start| start.is_suspended());
+        if self.state == JobState::Running && is_suspended { JobState::Suspended } else { self.state }
+    }
+
     fn other_nodes(&self) -> Vec<NodeName> {
         self.start.iter().flat_map(|start| &start.other_nodes).map(|other| other.name).collect()
     }
@@ -92,6 +97,9 @@ impl Queue {
                 let (array_task, may_have_run) = (job.array_task(), self.is_from_an_earlier_era(job));
                 orders.push((start.order, Order::Start { virtual_node, spec, array_task, may_have_run }));
             }
+            orders.extend(
+                start.suspension.iter().filter(|it| it.order > after).map(|it| it.order_for(attempt)),
+            );
             if let Some(stop) = job.stop.as_ref().filter(|stop| stop.order > after) {
                 orders.push((
                     stop.order,
@@ -115,7 +123,7 @@ impl Queue {
     }
 
     pub fn queued_attached_jobs(&self) -> impl Iterator<Item = JobId> {
-        self.runnable_attached.iter().copied()
+        self.runnable_attached.iter().copied().filter(|id| !self.has_frozen_parent(&self.jobs[id]))
     }
 }
 
@@ -141,6 +149,7 @@ impl RackState {
                 Some(stop) => stop.reason.clone(),
                 None => "the jobs that it started have yet to stop".into(),
             }),
+            JobState::Running => job.start.as_ref().and_then(|start| start.suspension.as_ref()?.reason()),
             _ => end.and_then(|(_, outcome)| outcome.reason.clone()),
         };
         let address = |node: NodeId| self.members.view.members[&node.name].address.clone();
@@ -159,7 +168,7 @@ impl RackState {
                 output: batch.output.clone(),
                 error: batch.error.clone(),
             }),
-            state: job.state,
+            state: job.shown_state(),
             reason,
             hold: submission.hold_of(id).filter(|_| job.state == JobState::Pending),
             compute: job.start.as_ref().map(|start| (start.node, address(start.node))),
@@ -169,6 +178,7 @@ impl RackState {
             submitted: submission.submitted,
             started: job.start.as_ref().map(|start| start.at),
             ended: end.map(|(at, _)| *at),
+            suspended: job.start.as_ref().map(|start| start.suspended).unwrap_or_default(),
         })
     }
 
@@ -219,7 +229,8 @@ impl RackState {
         let outlook = OnceCell::new();
         self.queue.unarchived().earlier.range((from, Bound::Unbounded)).filter_map(
             move |(&attempt, earlier)| {
-                let EarlierAttempt { started, node, other_nodes, ended, outcome } = earlier.clone();
+                let EarlierAttempt { started, node, other_nodes, ended, outcome, suspended } =
+                    earlier.clone();
                 Some(JobInfo {
                     attempt,
                     state: outcome.state,
@@ -231,6 +242,7 @@ impl RackState {
                     report: outcome.report,
                     started: Some(started),
                     ended: Some(ended),
+                    suspended,
                     ..self.describe(attempt.job, uid, &outlook).ok()?
                 })
             },

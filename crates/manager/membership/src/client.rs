@@ -112,6 +112,16 @@ impl ManagerClient {
         ask!(self, Request::Requeue { attempt, uid: self.uid }, Response::Done => ())
     }
 
+    /// The job is still RUNNING when this returns. [`Self::watch`] shows whether it could be suspended.
+    pub async fn suspend(&self, job: JobId) -> Result<JobInfo, ManagerError> {
+        ask!(self, Request::Suspend { job, uid: self.uid }, Response::Job(job) => *job)
+    }
+
+    /// The job is still SUSPENDED when this returns, if it has to wait for room.
+    pub async fn resume(&self, job: JobId) -> Result<JobInfo, ManagerError> {
+        ask!(self, Request::Resume { job, uid: self.uid }, Response::Job(job) => *job)
+    }
+
     /// Asks for another node for an attached job that has not begun. [`Self::watch`] shows whether there was one.
     pub async fn move_elsewhere(&self, attempt: AttemptId) -> Result<(), ManagerError> {
         ask!(self, Request::Move { attempt, uid: self.uid }, Response::Done => ())
@@ -217,7 +227,12 @@ impl ManagerClient {
 
     /// Tries for as long as it takes.
     pub async fn overdue(&self, node: NodeId, attempt: AttemptId) {
-        _ = Self { timeout: None, ..self.clone() }.ask(Request::Overdue { node, attempt }).await;
+        self.report(Request::Overdue { node, attempt }).await;
+    }
+
+    /// Tells the manager how an order went. Tries for as long as it takes.
+    pub async fn report(&self, report: Request) {
+        _ = Self { timeout: None, ..self.clone() }.ask(report).await;
     }
 
     pub(crate) async fn join(&self, request: Request) -> Result<(NodeId, RackView), ManagerError> {

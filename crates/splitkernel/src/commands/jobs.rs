@@ -108,8 +108,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 }
 
 fn row(job: &JobInfo) -> [String; 9] {
-    let until = job.ended.unwrap_or_else(Timestamp::now);
-    let seconds = job.started.map_or(0, |started| until.0.saturating_sub(started.0) / 1000);
+    let seconds = job.seconds_run();
     [
         JobName::of(job).to_string(),
         output::harmless(&job.name),

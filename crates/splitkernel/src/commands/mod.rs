@@ -21,6 +21,7 @@ mod slurm;
 mod start;
 mod status;
 mod submit;
+mod suspend;
 mod up;
 mod wait;
 
@@ -54,6 +55,10 @@ pub enum Command {
     Logs(logs::Arguments),
     /// Stop jobs, or take them out of the queue
     Cancel(cancel::Arguments),
+    /// Pause running jobs, and free their CPUs and cache; they keep their memory
+    Suspend(suspend::Arguments),
+    /// Let suspended jobs go on, as soon as there is room for them
+    Resume(suspend::Arguments),
     /// List your jobs, and why they wait or were killed
     Jobs(jobs::Arguments),
     /// Show a running job's address spaces, as the memory nodes have them
@@ -106,6 +111,8 @@ impl Command {
             Self::Wait(arguments) => return block_on(wait::execute(rack, arguments)),
             Self::Logs(arguments) => block_on(logs::execute(rack, arguments))?,
             Self::Cancel(arguments) => block_on(cancel::execute(rack, arguments))?,
+            Self::Suspend(arguments) => block_on(suspend::suspend(rack, arguments))?,
+            Self::Resume(arguments) => block_on(suspend::resume(rack, arguments))?,
             Self::Inspect(arguments) => block_on(inspect::execute(rack, arguments))?,
             Self::Jobs(arguments) => block_on(jobs::execute(rack, arguments))?,
             Self::Slurm(command) => return block_on(command.execute(rack)),

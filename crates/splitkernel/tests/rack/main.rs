@@ -57,6 +57,7 @@ mod storage;
 mod storage_disks;
 mod storage_histories;
 mod storage_sessions;
+mod suspending;
 mod terminal;
 mod trust;
 mod upgrades;

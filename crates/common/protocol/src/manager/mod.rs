@@ -129,6 +129,23 @@ pub enum Request {
         attempt: AttemptId,
         uid: u32,
     },
+    /// Begins to suspend a running job, with its steps and attached children. Answered with the job.
+    Suspend {
+        job: JobId,
+        uid: u32,
+    },
+    /// A compute node's answer to the order with this number. With a refusal, the attempt runs on.
+    Suspended {
+        node: NodeId,
+        attempt: AttemptId,
+        order: OrderNumber,
+        refusal: Option<String>,
+    },
+    /// Lets a suspended job go on as soon as there is room. Answered with the job.
+    Resume {
+        job: JobId,
+        uid: u32,
+    },
     /// `run` cannot reach the job's node, and would like another, if the job has not begun.
     Move {
         attempt: AttemptId,

@@ -29,8 +29,8 @@ enum Fate {
     Version(Stored, usize),
 }
 
-/// `buffer` has room for the batch's suspects.
-pub fn run(cache: &Cache, batch: &Batch, mut buffer: Option<Buffer>) {
+/// `buffer` has room for the batch's suspects. Says whether every page could be read, and dropped if it was to be.
+pub fn run(cache: &Cache, batch: &Batch, mut buffer: Option<Buffer>) -> bool {
     let (process, contents) = (&*batch.space.process, buffer.as_deref_mut().unwrap_or_default());
     let outcome = match batch.method {
         Method::Protect | Method::Drop => protect_and_drop(process, &batch.parts, contents),
@@ -51,6 +51,7 @@ pub fn run(cache: &Cache, batch: &Batch, mut buffer: Option<Buffer>) {
     let mut slots = contents.chunks(PAGE_BYTES).enumerate();
     let mut fates: Vec<_> = batch.parts.iter().map(|part| judge(cache, part, &kept, &mut slots)).collect();
     write_back(cache, batch, &mut fates, buffer);
+    kept.is_empty()
 }
 
 /// Puts the suspects side by side in `buffer`, and returns the pages that the process still has.

@@ -39,6 +39,8 @@ pub struct Reclaimer {
 pub enum Flushed {
     /// Call again with this page.
     Until(Page),
+    /// The same, but some pages before this one could not be read, so the memory nodes may have older versions of them.
+    Skipped(Page),
     /// Call again with the same, once the cache has progressed.
     Blocked,
     All,
@@ -103,8 +105,11 @@ impl Reclaimer {
         match victims::next_to_flush(cache, id, from) {
             Ok(batch) => {
                 let end = batch.parts[0].protection.pages.end;
-                evict::run(cache, &batch, Some(buffer));
-                Flushed::Until(end)
+                if evict::run(cache, &batch, Some(buffer)) {
+                    Flushed::Until(end)
+                } else {
+                    Flushed::Skipped(end)
+                }
             }
             Err(flushed) => flushed.map_or(Flushed::Blocked, |()| Flushed::All),
         }

@@ -24,6 +24,7 @@ mod review;
 mod save;
 mod state;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -235,6 +236,33 @@ impl SharedObjects {
             self.cache.settle();
         }
         !runs.is_empty()
+    }
+
+    /// Has the kernel hand over its dirty pages of every object, and drop the rest. Give the result to
+    /// [`flush`](Self::flush). Gives nothing if no page was ever asked for.
+    pub fn begin_flush(&self) -> Option<u64> {
+        if self.asked_pages.load(Relaxed) == 0 {
+            return None;
+        }
+        let last_run = self.state.with(|State { objects, removed, held, .. }| {
+            let removed: BTreeSet<_> = removed.iter().collect();
+            let objects = (0..*objects).map(Object).filter(|object| !removed.contains(object));
+            let runs = objects.map(|object| Run { object, indexes: 0..Object::MOST_PAGES });
+            // As for a hole, the pages' records stay as they are, and no room is freed.
+            runs.fold(0, |_, run| held.invalidations.push(Purpose::Hole, run))
+        });
+        self.cache.host.has_invalidations(Purpose::Hole);
+        Some(last_run)
+    }
+
+    /// Says whether every page has been passed on to the write-back. If not, call it again once the cache has progressed.
+    pub fn flush(&self, last_run: u64) -> bool {
+        if self.state.with(|state| state.held.invalidations.ended(Purpose::Hole)) < last_run {
+            return false;
+        }
+        while save::save(&self.cache, &self.state) {}
+        self.cache.settle();
+        !self.state.with(|state| state.held.copies.has_dirty_pages())
     }
 
     /// Keeps every page in the kernel's cache, from when it [`is_pinned`](Self::is_pinned).

@@ -1,50 +1,44 @@
-//! Freezes and thaws a shim's job, in the order in which the monitor asks.
+//! Freezes, suspends and thaws a shim's job, in the order in which the monitor asks.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use sk_supervisor::Supervisor;
-use tokio::sync::mpsc;
+use anyhow::{Context, ensure};
+use sk_pager::JobMemory;
+use sk_shared_memory::JobFolder;
+use sk_supervisor::{Hold, Supervisor};
+use tokio::sync::{mpsc, oneshot};
 
-use super::messages::{Answer, FromShim};
+use super::messages::{Answer, FreezerOrder, FromShim};
 
 const FREEZE_TIMEOUT: Duration = Duration::from_secs(2);
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(10);
 const ORDERS_MAX: usize = 8;
 
-pub enum Order {
-    Freeze,
-    Thaw,
+/// It works beside the shim's main loop, which must go on hearing that the job may run.
+pub struct Freezer(mpsc::Sender<(u64, FreezerOrder)>);
+
+struct State {
+    supervisor: Arc<Supervisor>,
+    memory: JobMemory,
+    shared_memory: JobFolder,
+    /// The job is frozen for as long as this is kept.
+    hold: Option<Hold>,
+    is_suspended: bool,
 }
 
-/// It works beside the shim's main loop, which must go on hearing that the job may run.
-pub struct Freezer(mpsc::Sender<(u64, Order)>);
-
 impl Freezer {
-    pub fn start(supervisor: Arc<Supervisor>, outbox: mpsc::Sender<FromShim>) -> Self {
+    pub fn start(
+        supervisor: Arc<Supervisor>,
+        memory: JobMemory,
+        shared_memory: JobFolder,
+        outbox: mpsc::Sender<FromShim>,
+    ) -> Self {
         let (orders, mut received) = mpsc::channel(ORDERS_MAX);
+        let mut state = State { supervisor, memory, shared_memory, hold: None, is_suspended: false };
         tokio::spawn(async move {
-            let mut hold = None;
             while let Some((number, order)) = received.recv().await {
-                let answer = match order {
-                    Order::Freeze => {
-                        if hold.is_none() {
-                            let supervisor = supervisor.clone();
-                            let freezing =
-                                tokio::task::spawn_blocking(move || supervisor.freeze(FREEZE_TIMEOUT));
-                            hold = freezing.await.ok().flatten();
-                        }
-                        let refusal = || {
-                            format!(
-                                "one of its threads did not pause within {FREEZE_TIMEOUT:?}, so it runs on"
-                            )
-                        };
-                        hold.as_ref().map(|_| Answer::Frozen).ok_or_else(refusal)
-                    }
-                    Order::Thaw => {
-                        hold = None;
-                        Ok(Answer::Thawed)
-                    }
-                };
+                let answer = state.obey(order).await.map(|()| Answer::Obeyed).map_err(|it| format!("{it:#}"));
                 _ = outbox.send(FromShim::Answer(number, answer)).await;
             }
         });
@@ -52,9 +46,61 @@ impl Freezer {
     }
 
     /// The answer goes to the outbox, with this `number`.
-    pub fn order(&self, number: u64, order: Order) -> anyhow::Result<()> {
-        self.0
-            .try_send((number, order))
-            .map_err(|_| anyhow::anyhow!("too many such orders are waiting; try again"))
+    pub fn order(&self, number: u64, order: FreezerOrder) -> anyhow::Result<()> {
+        // Users can ask for these two, and must leave room for the manager's orders, which come one at a time.
+        let kept_free = usize::from(matches!(order, FreezerOrder::Freeze | FreezerOrder::Thaw));
+        let is_queued = self.0.capacity() > kept_free && self.0.try_send((number, order)).is_ok();
+        ensure!(is_queued, "too many such orders are waiting; try again");
+        Ok(())
+    }
+}
+
+impl State {
+    async fn obey(&mut self, order: FreezerOrder) -> anyhow::Result<()> {
+        match order {
+            FreezerOrder::Freeze => self.hold = Some(self.freeze().await?),
+            FreezerOrder::Thaw => {
+                ensure!(!self.is_suspended, "it is suspended; use `splitkernel resume`");
+                self.hold = None;
+            }
+            FreezerOrder::Suspend => {
+                // A first process that is frozen before it has installed its filter could never be paged.
+                let early = self.supervisor.clone();
+                tokio::task::spawn_blocking(move || early.page_every_process(ADOPTION_TIMEOUT)).await?;
+                let hold = self.freeze().await?;
+                self.write_out().await?;
+                (self.hold, self.is_suspended) = (Some(hold), true);
+            }
+            FreezerOrder::Resume => (self.hold, self.is_suspended) = (None, false),
+        }
+        Ok(())
+    }
+
+    async fn freeze(&mut self) -> anyhow::Result<Hold> {
+        let (hold, supervisor) = (self.hold.take(), self.supervisor.clone());
+        let hold =
+            tokio::task::spawn_blocking(move || hold.or_else(|| supervisor.freeze(FREEZE_TIMEOUT))).await?;
+        hold.with_context(|| {
+            format!("one of its threads did not pause within {FREEZE_TIMEOUT:?}, so it runs on")
+        })
+    }
+
+    /// Eviction comes first, so that most pages are read and hashed only once. The flush then sees to the rest.
+    async fn write_out(&self) -> anyhow::Result<()> {
+        let (supervisor, memory, shared_memory) =
+            (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
+        let work = move || {
+            ensure!(
+                supervisor.page_every_process(ADOPTION_TIMEOUT),
+                "one of its processes could not be paged"
+            );
+            memory.empty_cache();
+            shared_memory.flush();
+            Ok(memory.flush_frozen()?)
+        };
+        let (report, outcome) = oneshot::channel();
+        // It moves agents to its own CPU, so that must be one of the job's.
+        self.memory.spawn_thread("suspend", move || _ = report.send(work()))?;
+        outcome.await?
     }
 }

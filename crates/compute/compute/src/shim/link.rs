@@ -15,7 +15,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
+use super::messages::{Admission, Answer, FreezerOrder, FromShim, Notice, Question, Status, ToShim};
 use crate::control;
 
 const OUTBOX_MESSAGES: usize = 16;
@@ -73,12 +73,8 @@ impl Shim {
         self.ask(Question::Flush).await.map(drop)
     }
 
-    pub async fn freeze(&self) -> anyhow::Result<()> {
-        self.ask(Question::Freeze).await.map(drop)
-    }
-
-    pub async fn thaw(&self) -> anyhow::Result<()> {
-        self.ask(Question::Thaw).await.map(drop)
+    pub async fn order(&self, order: FreezerOrder) -> anyhow::Result<()> {
+        self.ask(Question::Freezer(order)).await.map(drop)
     }
 
     pub async fn status(&self) -> anyhow::Result<Status> {

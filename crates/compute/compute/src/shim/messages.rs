@@ -44,11 +44,21 @@ pub enum Question {
     Trace,
     Status,
     Flush,
-    /// Park every thread of the job, or else leave all running. It may be asked of a frozen job, as `Thaw` of any.
-    Freeze,
-    Thaw,
+    Freezer(FreezerOrder),
     /// The job's processes are gone. The shim gives its last status, and exits.
     Finish,
+}
+
+/// Each may be given to a job in any state, and leaves it running if it fails.
+#[derive(Serialize, Deserialize)]
+pub enum FreezerOrder {
+    /// Park every thread of the job.
+    Freeze,
+    /// This is refused for a suspended job, since its owner may ask for it.
+    Thaw,
+    /// Freeze the job, give all its memory to the memory nodes, and empty its cache.
+    Suspend,
+    Resume,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,8 +86,8 @@ pub enum Answer {
     },
     Status(Box<Status>),
     Flushed,
-    Frozen,
-    Thawed,
+    /// To a [`FreezerOrder`].
+    Obeyed,
     /// With the groups of memory nodes that may hold something of the job's.
     Finished(Box<Status>, Vec<GroupId>),
 }

@@ -22,7 +22,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::unix::OwnedReadHalf;
 use tokio::sync::{mpsc, watch};
 
-use super::freezer::{Freezer, Order};
+use super::freezer::Freezer;
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
 use crate::announcements::Announcements;
 use crate::bounds::sampler::Sampler;
@@ -130,8 +130,7 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
                 Ok(()) => continue,
                 Err(error) => Err(error),
             },
-            Question::Freeze | Question::Thaw => {
-                let order = if matches!(question, Question::Freeze) { Order::Freeze } else { Order::Thaw };
+            Question::Freezer(order) => {
                 match tenant
                     .freezer
                     .as_ref()
@@ -222,7 +221,8 @@ impl Tenant {
         );
         let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
         tokio::spawn(prepared.announcements.serve(supervisor.clone())?);
-        self.freezer = Some(Freezer::start(supervisor.clone(), outbox));
+        self.freezer =
+            Some(Freezer::start(supervisor.clone(), self.memory.clone(), self.shared_memory.clone(), outbox));
         self.supervisor = Some(supervisor);
         Ok(Answer::Tracing { pid_namespace: pid_namespace_of(self.init)? })
     }

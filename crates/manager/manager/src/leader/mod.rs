@@ -13,6 +13,7 @@ mod expectation;
 pub(crate) mod explain;
 pub(crate) mod forgetting;
 mod job_ids;
+mod resuming;
 mod retries;
 mod rooms;
 mod schedule;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp, shortened};
 use sk_protocol::manager::{Since, Token};
+use sk_protocol::version::Version;
 use sk_protocol::view::MemberState;
 
 use self::draft::Draft;
@@ -174,6 +176,9 @@ impl Leader {
             Command::Join(application) => admission::check_application(application)?,
             Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
             Command::Requeue { .. } => forgetting::check_archive_keeps_up(&self.draft.state().queue)?,
+            Command::Suspend { .. } | Command::Suspended { .. } | Command::Resume { .. } => {
+                self.draft.state().members.view.version.require(Version(12), "suspending a job")?;
+            }
             Command::Move { attempt, uid } if self.has_nowhere_to_go(*attempt, *uid) => {
                 return Ok(Reply::Done);
             }

@@ -12,8 +12,8 @@ use sk_protocol::view::MemberState;
 
 use super::draft::Draft;
 use super::rooms::{Room, has_enough_nodes};
-use super::stuck;
 use super::waiting::{Obstacle, Shape, Waiting};
+use super::{resuming, stuck};
 use crate::state::queue::{Job, Priority, Queue};
 use crate::state::stored::{OtherNode, Share};
 use crate::state::{Command, Grant, RackState};
@@ -69,6 +69,8 @@ impl Scheduler {
     }
 
     pub fn schedule(&mut self, draft: &mut Draft) {
+        wake_those_that_fit(draft);
+        self.follow(draft);
         if draft.state().queue.runnable.is_empty() || draft.state().members.admission_hold().is_some() {
             return;
         }
@@ -169,13 +171,26 @@ impl Scheduler {
     }
 }
 
+/// Suspended jobs go before all that have yet to start.
+fn wake_those_that_fit(draft: &mut Draft) {
+    let RackState { members, queue, .. } = draft.state();
+    if queue.resuming.is_empty() {
+        return;
+    }
+    let mut rooms = queue.rooms(members);
+    let fitting = queue.resuming.iter().copied().filter(|&id| resuming::claim_room(&mut rooms, queue, id));
+    fitting.collect::<Vec<_>>().into_iter().for_each(|id| draft.decide(Command::Wake(id)));
+}
+
 impl<'a> Pass<'a> {
     fn new(state: &'a RackState) -> Self {
         let RackState { members, queue, .. } = state;
         let reservable_bytes = members.reservable_bytes();
+        let mut rooms = queue.rooms(members);
+        queue.resuming.iter().for_each(|&id| _ = resuming::claim_room(&mut rooms, queue, id));
         Self {
             state,
-            rooms: queue.rooms(members),
+            rooms,
             reservable_bytes,
             free_memory: reservable_bytes.saturating_sub(queue.reserved_bytes),
             free_dram: queue.unexpected_dram(members),
@@ -204,7 +219,8 @@ impl<'a> Pass<'a> {
         if queue.awaited_fence(job, members).is_some() {
             Some(Obstacle::Fence)
         } else if let Some(parent) = spec.parent {
-            (lacks_memory || !self.has_nodes_for(job)).then_some(Obstacle::Parent(parent))
+            (lacks_memory || !self.has_nodes_for(job) || queue.has_frozen_parent(job))
+                .then_some(Obstacle::Parent(parent))
         } else if let Some(name) = spec.resources.node.filter(|&name| !self.takes_jobs(name)) {
             Some(Obstacle::Node(name))
         } else if !self.has_nodes_for(job) {

@@ -18,6 +18,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             Request::Orders { node, .. }
             | Request::Begin { node, .. }
             | Request::Ended { node, .. }
+            | Request::Suspended { node, .. }
             | Request::Overdue { node, .. },
             _,
         ) if !is(node.name) => {
@@ -31,6 +32,8 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Cancel { .. }
             | Request::CancelTask { .. }
             | Request::Requeue { .. }
+            | Request::Suspend { .. }
+            | Request::Resume { .. }
             | Request::Move { .. },
             Peer::Node(_),
         ) => {
@@ -42,6 +45,8 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Cancel { uid, .. }
             | Request::CancelTask { uid, .. }
             | Request::Requeue { uid, .. }
+            | Request::Suspend { uid, .. }
+            | Request::Resume { uid, .. }
             | Request::Move { uid, .. }
             | Request::RequeuedAttempts { uid, .. }
             | Request::Jobs { uid, .. },

@@ -18,6 +18,7 @@ use tokio::time::timeout_at;
 use self::authorize::authorize;
 use crate::leader::{Ask, Submit};
 use crate::monitor::Monitor;
+use crate::state::stored::Cause;
 use crate::state::{Application, Command, ROOT, RackState, Reply};
 
 /// A configured node that has never joined is waited for this long.
@@ -130,6 +131,16 @@ impl Monitor {
             Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
             Request::CancelTask { job, uid } => command(Command::CancelTask { job, uid }, uid).await,
             Request::Requeue { attempt, uid } => command(Command::Requeue { attempt, uid }, uid).await,
+            Request::Suspend { job, uid } => {
+                self.command_on(job, by, Command::Suspend { job, cause: Cause::User(uid) }.into(), uid).await
+            }
+            Request::Suspended { node, attempt, order, refusal } => {
+                command(Command::Suspended { node, attempt, order, refusal: refusal.map(shortened) }, ROOT)
+                    .await
+            }
+            Request::Resume { job, uid } => {
+                self.command_on(job, by, Command::Resume { job, uid }.into(), uid).await
+            }
             Request::Claim { nodes } => {
                 let Some(attempt) = by else {
                     return Ok(Response::Refused("only a job can claim nodes".into()));
@@ -191,6 +202,14 @@ impl Monitor {
 
     async fn command(&self, by: Option<AttemptId>, ask: Ask, uid: u32) -> Answer {
         Ok(self.response_to(self.propose_for(by, ask).await?, uid))
+    }
+
+    /// Answers with the job, as it is afterwards.
+    async fn command_on(&self, job: JobId, by: Option<AttemptId>, ask: Ask, uid: u32) -> Answer {
+        Ok(match self.command(by, ask, uid).await? {
+            Response::Done => job_response(self.read(|state| state.job(job, uid))),
+            refusal => refusal,
+        })
     }
 
     fn response_to(&self, reply: Reply, uid: u32) -> Response {
@@ -277,7 +296,7 @@ fn job_response(job: Result<JobInfo, String>) -> Response {
 fn has_advanced(job: &JobInfo, seen: &Seen) -> bool {
     let stage = |state| match state {
         JobState::Pending => 0,
-        JobState::Running => 1,
+        JobState::Running | JobState::Suspended => 1,
         JobState::Completing => 2,
         _ => 3,
     };

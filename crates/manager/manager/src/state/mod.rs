@@ -17,6 +17,7 @@ mod snapshot;
 mod starting;
 mod stopping;
 pub mod stored;
+mod suspension;
 mod unarchived;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
 use sk_protocol::job::{Outcome, Timestamp};
+use sk_protocol::manager::OrderNumber;
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::storage::HighWater;
 use sk_protocol::version::Version;
@@ -32,7 +34,7 @@ pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
 pub use queue::{Admitted, Queue, ROOT};
 pub use starting::Grant;
 pub use stored::Past;
-use stored::{Kind, Use};
+use stored::{Cause, Kind, Use};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -77,6 +79,24 @@ pub enum Command {
         attempt: AttemptId,
         reason: String,
     },
+    Suspend {
+        job: JobId,
+        cause: Cause,
+    },
+    /// A compute node's answer to an order to suspend.
+    Suspended {
+        node: NodeId,
+        attempt: AttemptId,
+        order: OrderNumber,
+        refusal: Option<String>,
+    },
+    /// Queues a suspended job.
+    Resume {
+        job: JobId,
+        uid: u32,
+    },
+    /// The leader has found room for a job that is queued to resume.
+    Wake(JobId),
     /// Queued attached jobs whose `run` command has gone.
     Abandoned(Vec<JobId>),
     /// Its node is ending it, for its time limit.
@@ -194,7 +214,9 @@ impl RackState {
     }
 
     pub(crate) fn apply(&mut self, now: Timestamp, Change { by, command }: Change) -> Reply {
-        self.check_asker(by).and_then(|()| self.change(now, command)).unwrap_or_else(Reply::Refused)
+        let reply = self.check_asker(by).and_then(|()| self.change(now, command));
+        self.queue.complete_suspensions();
+        reply.unwrap_or_else(Reply::Refused)
     }
 
     pub(crate) fn check_asker(&self, by: Option<AttemptId>) -> Result<(), String> {
@@ -260,6 +282,12 @@ impl RackState {
             Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid)?,
             Command::Claim { job, nodes } => queue.claim(job, nodes, members)?,
             Command::PartLost { attempt, reason } => queue.part_lost(attempt, &reason),
+            Command::Suspend { job, cause } => queue.suspend(job, cause)?,
+            Command::Suspended { node, attempt, order, refusal } => {
+                queue.note_suspended(now, node, attempt, order, refusal);
+            }
+            Command::Resume { job, uid } => queue.resume(now, job, uid)?,
+            Command::Wake(job) => queue.wake(now, job)?,
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
             Command::BeginEra(next) if next <= *era => {}
             Command::BeginEra(next) => {

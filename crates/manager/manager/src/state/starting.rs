@@ -6,7 +6,7 @@ use sk_protocol::job::{JobState, Timestamp};
 
 use super::Members;
 use super::queue::{Load, Queue};
-use super::stored::{Expectation, OtherNode, Share, Start};
+use super::stored::{Expectation, OtherNode, Phase, Share, Start};
 
 /// What the leader gives one attempt of a queued job. [`Start`] explains the fields.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ impl Queue {
             spare_bytes: reservation - spec.resources.memory.0,
             has_begun: false,
             ending: None,
+            suspension: None,
+            suspended: Default::default(),
         };
         let job = self.job_mut(id);
         (job.state, job.start, job.lost_on) = (JobState::Running, Some(start.into()), Default::default());
@@ -72,34 +74,51 @@ impl Queue {
 
     /// Adds what a started job holds to the sums for its nodes and for the rack.
     pub(super) fn occupy(&mut self, id: JobId) {
+        self.occupy_nodes(id);
         let job = &self.jobs[&id];
-        let (start, reservation) =
-            (job.start.as_ref().expect("it was started"), self.spec_of(job).reservation());
+        if !job.start.as_ref().expect("it was started").is_borrowed {
+            self.reserved_bytes = self.reserved_bytes.saturating_add(self.spec_of(job).reservation().0);
+        }
+    }
+
+    /// A suspended job is among its node's jobs, but takes nothing of any node.
+    pub(super) fn occupy_nodes(&mut self, id: JobId) {
+        let start = self.jobs[&id].start.as_ref().expect("it was started");
         let load = self.loads.entry(start.node.name).or_default();
         load.jobs.insert(id);
+        self.resuming.extend((start.phase() == Phase::Queued).then_some(id));
+        if start.is_suspended() {
+            return;
+        }
         (load.taken, load.expected) = (load.taken.plus(start.share), load.expected.plus(start.expected));
         for &OtherNode { name, share } in &start.other_nodes {
             let load = self.loads.entry(name).or_default();
             load.taken = load.taken.plus(share);
         }
-        if !start.is_borrowed {
-            self.reserved_bytes = self.reserved_bytes.saturating_add(reservation.0);
+    }
+
+    pub(super) fn vacate_nodes(&mut self, id: JobId) {
+        let start = self.jobs[&id].start.as_ref().expect("it was started");
+        self.resuming.remove(&id);
+        let others = start.other_nodes.iter().map(|other| (other.name, other.share, Expectation::default()));
+        for (name, share, expected) in others.chain([(start.node.name, start.share, start.expected)]) {
+            let load = self.loads.entry(name).or_default();
+            load.jobs.remove(&id);
+            if !start.is_suspended() {
+                (load.taken, load.expected) = (load.taken.minus(share), load.expected.minus(expected));
+            }
+            if *load == Load::default() {
+                self.loads.remove(&name);
+            }
         }
     }
 
     /// Gives back what a job took when it was started.
     pub(super) fn vacate(&mut self, id: JobId) {
+        self.vacate_nodes(id);
+        self.excuse_from_suspension(id);
         let job = &self.jobs[&id];
         let (start, spec) = (job.start.as_ref().expect("it was started"), self.spec_of(job).clone());
-        let others = start.other_nodes.iter().map(|other| (other.name, other.share, Expectation::default()));
-        for (name, share, expected) in others.chain([(start.node.name, start.share, start.expected)]) {
-            let load = self.loads.entry(name).or_default();
-            load.jobs.remove(&id);
-            (load.taken, load.expected) = (load.taken.minus(share), load.expected.minus(expected));
-            if *load == Load::default() {
-                self.loads.remove(&name);
-            }
-        }
         match spec.parent.filter(|_| start.is_borrowed) {
             Some(parent) => {
                 *self.spare_bytes_of(parent) += spec.reservation().0;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
-use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, Timestamp};
+use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, TimeSuspended, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::view::RackView;
 
@@ -132,6 +132,40 @@ pub struct Start {
     pub has_begun: bool,
     /// Its own program has ended. The attempt is over once its children have too.
     pub ending: Option<Ending>,
+    /// The latest one, which may be over.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub suspension: Option<Suspension>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub suspended: TimeSuspended,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Suspension {
+    /// The order to suspend the attempt or, once it is `Resumed`, to resume it.
+    pub order: OrderNumber,
+    pub phase: Phase,
+    pub cause: Cause,
+    /// Why the job could not be suspended, and has run on.
+    pub refusal: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Its node has yet to answer.
+    Suspending,
+    /// Its node has suspended it. It keeps its share until its relatives' nodes have answered too.
+    Frozen,
+    Suspended,
+    /// It resumes as soon as there is room.
+    Queued,
+    Resumed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    User(u32),
+    /// It makes way for this job, and is queued to resume as soon as it has been suspended.
+    Preemption(JobId),
 }
 
 /// What a job on several nodes holds on one that does not run its script.
@@ -230,4 +264,6 @@ pub struct EarlierAttempt {
     pub other_nodes: Vec<NodeName>,
     pub ended: Timestamp,
     pub outcome: Outcome,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub suspended: TimeSuspended,
 }

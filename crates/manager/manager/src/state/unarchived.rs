@@ -54,6 +54,7 @@ impl Queue {
         let Some(start) = &job.start else { return };
         let earlier = EarlierAttempt {
             started: start.at,
+            suspended: start.suspended,
             node: start.node,
             other_nodes: start.other_nodes.iter().map(|other| other.name).collect(),
             ended: now,

@@ -9,20 +9,20 @@ use sk_protocol::manager::OrderNumber;
 
 use super::*;
 
-fn on(node: &str, mut spec: JobSpec) -> JobSpec {
+pub(super) fn on(node: &str, mut spec: JobSpec) -> JobSpec {
     spec.resources.node = Some(name(node));
     spec
 }
 
-fn child_of(parent: JobId) -> JobSpec {
+pub(super) fn child_of(parent: JobId) -> JobSpec {
     JobSpec { parent: Some(parent), ..attached(1, 1) }
 }
 
-fn step_of(parent: JobId, node: &str) -> JobSpec {
+pub(super) fn step_of(parent: JobId, node: &str) -> JobSpec {
     JobSpec { is_step: true, ..on(node, child_of(parent)) }
 }
 
-fn on_two_nodes() -> JobSpec {
+pub(super) fn on_two_nodes() -> JobSpec {
     JobSpec { tasks: Some(Tasks { count: 2, nodes: 2, cpus_each: 1 }), ..batch(|batch| batch.requeue = true) }
 }
 
@@ -36,7 +36,7 @@ impl Rack {
         )
     }
 
-    fn node_of(&self, job: JobId) -> String {
+    pub(super) fn node_of(&self, job: JobId) -> String {
         self.job(job).compute.unwrap().0.name.to_string()
     }
 }

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use sk_protocol::job::Tasks;
 
 use super::*;
+use crate::state::stored::Cause;
 
 const COMPUTE_NODES: [&str; 3] = ["compute-0", "compute-1", "compute-2"];
 
@@ -23,7 +24,7 @@ struct History {
 }
 
 fn has_a_node(job: &JobInfo) -> bool {
-    matches!(job.state, JobState::Running | JobState::Completing)
+    matches!(job.state, JobState::Running | JobState::Suspended | JobState::Completing)
 }
 
 impl History {
@@ -107,6 +108,20 @@ impl History {
         }
     }
 
+    /// What a user, or the node of a started job, might say about suspending it.
+    fn step_of_a_suspension(&mut self) {
+        let started: Vec<_> = self.jobs().into_iter().filter(has_a_node).collect();
+        let Some(job) = started.choose(&mut self.random).map(|job| job.attempt.job) else { return };
+        let command = match self.random.random_range(0..10) {
+            0..2 => Some(Command::Suspend { job, cause: Cause::User(UID) }),
+            2 => Some(Command::Suspend { job, cause: Cause::Preemption(job) }),
+            3 => Some(Command::Resume { job, uid: 0 }),
+            4 => self.rack.nodes_answer(job, Some("no")),
+            _ => self.rack.nodes_answer(job, None),
+        };
+        command.map(|command| self.rack.commit(None, command.into()));
+    }
+
     fn submit(&mut self, by: Option<AttemptId>, submit: Submit) {
         let before = self.rack.state.high_water().job;
         if let Reply::Submitted(id) = self.rack.commit(by, submit.clone().into()) {
@@ -173,13 +188,14 @@ impl History {
         };
         assert!(left.is_empty() || left.iter().any(cannot_fit), "{left:?}");
         assert_eq!(self.rack.state.queue.reserved_bytes(), 0);
+        assert!(self.rack.state.queue.loads.is_empty() && self.rack.state.queue.resuming.is_empty());
     }
 }
 
 #[test]
 fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
-    let empty = Rack::new(3, &[12, 12, 12]).state;
-    for seed in 0..300 {
+    let empty = Rack::new(3, &[12, 12, 12]).upgraded().state;
+    for seed in 0..380 {
         println!("seed {seed}");
         let rack = Rack {
             nodes_are_deaf: true,
@@ -191,6 +207,9 @@ fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
             History { random: StdRng::seed_from_u64(seed), rack, submissions, fenced, begun, requeued, ends };
         for _ in 0..150 {
             history.step();
+            if seed >= 300 {
+                history.step_of_a_suspension();
+            }
             history.check();
         }
         history.finish();

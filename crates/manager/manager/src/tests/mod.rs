@@ -12,6 +12,7 @@ mod histories;
 mod long_queues;
 mod queue;
 mod sickness;
+mod suspension;
 mod watched;
 
 use std::time::Duration;

@@ -96,7 +96,7 @@ impl Row {
     fn group(&self) -> &'static str {
         match self.job.state {
             JobState::Running | JobState::Completing => "running",
-            JobState::Pending => "waiting",
+            JobState::Pending | JobState::Suspended => "waiting",
             JobState::Completed => "completed",
             JobState::Cancelled => "cancelled",
             _ => "failed",

@@ -14,9 +14,10 @@ use crate::job::summary;
 use crate::job::syntax::{JobName, NodeList};
 use crate::users;
 
-pub const STATE_CODES: [(JobState, &str); 9] = [
+pub const STATE_CODES: [(JobState, &str); 10] = [
     (JobState::Pending, "PD"),
     (JobState::Running, "R"),
+    (JobState::Suspended, "S"),
     (JobState::Completing, "CG"),
     (JobState::Completed, "CD"),
     (JobState::Failed, "F"),
@@ -107,6 +108,7 @@ pub const FIELDS: &[Field<Row>] = &[
     field(' ', &["ElapsedRaw"], "TIME", |row| row.elapsed().to_string()),
     field(' ', &["CPUTime"], "CPU_TIME", |row| row.duration(Some(row.elapsed() * row.cpus()))),
     field(' ', &["CPUTimeRAW"], "CPU_TIME", |row| (row.elapsed() * row.cpus()).to_string()),
+    field(' ', &["Suspended"], "SUSPENDED", |row| row.duration(Some(row.suspended_ms() / 1000))),
     field('l', &["Timelimit"], "TIME_LIMIT", |row| row.duration(row.job.time_limit_seconds)),
     field('L', &["TimeLeft"], "TIME_LEFT", |row| {
         row.duration(row.job.time_limit_seconds.map(|limit| limit.saturating_sub(row.elapsed())))
@@ -115,8 +117,9 @@ pub const FIELDS: &[Field<Row>] = &[
     field('S', &["Start", "StartTime"], "START_TIME", |row| row.moment(row.job.started)),
     field('e', &["End", "EndTime"], "END_TIME", |row| {
         let limit = row.job.started.zip(row.job.time_limit_seconds).filter(|_| !row.is_for_accounting);
-        let deadline =
-            limit.map(|(start, limit)| Timestamp(start.0.saturating_add(limit.saturating_mul(1000))));
+        let deadline = limit.map(|(start, limit)| {
+            Timestamp((start.0 + row.suspended_ms()).saturating_add(limit.saturating_mul(1000)))
+        });
         row.moment(row.job.ended.or(deadline))
     }),
     field('Z', &["WorkDir"], "WORK_DIR", |row| {
@@ -186,8 +189,11 @@ impl Row {
     }
 
     fn elapsed(&self) -> u64 {
-        let until = self.job.ended.unwrap_or_else(Timestamp::now);
-        self.job.started.map_or(0, |started| until.0.saturating_sub(started.0) / 1000)
+        self.job.seconds_run()
+    }
+
+    fn suspended_ms(&self) -> u64 {
+        self.job.suspended.total_ms(self.job.ended.unwrap_or_else(Timestamp::now))
     }
 
     fn duration(&self, seconds: Option<u64>) -> String {

@@ -8,6 +8,7 @@ use super::fields::{FIELDS, Row, check_time_format};
 use super::selection::Selection;
 use super::sinfo::states_of;
 use super::{SLURM_VERSION, columns, hostlist};
+use crate::commands::suspend;
 use crate::interruptions::Interruptions;
 use crate::job::Queue;
 use crate::job::paths::output_paths;
@@ -43,6 +44,10 @@ pub struct Arguments {
 enum Command {
     /// Stop a running batch job, and queue it again
     Requeue { job: JobName },
+    /// Pause running jobs, and free their CPUs and cache
+    Suspend(suspend::Arguments),
+    /// Let suspended jobs go on, as soon as there is room for them
+    Resume(suspend::Arguments),
     /// Show jobs, nodes, settings or a list of names
     #[command(subcommand)]
     Show(Show),
@@ -70,6 +75,8 @@ enum Show {
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let records = match arguments.command {
         Command::Requeue { job } => return requeue(rack, job).await,
+        Command::Suspend(jobs) => return suspend::suspend(rack, jobs).await,
+        Command::Resume(jobs) => return suspend::resume(rack, jobs).await,
         Command::Show(Show::Hostnames { list }) => return output::print_lines(hostlist::expand(&list)?),
         Command::Show(Show::Config) => return print_config(rack),
         Command::Show(Show::Job { job }) => jobs(rack, job).await?,

@@ -127,7 +127,7 @@ fn parse_jobs(text: &str) -> Result<(JobId, Option<Vec<u32>>)> {
 
 fn states_called(name: &str) -> Result<Vec<JobState>> {
     const NEVER_REACHED: &str =
-        "CF CONFIGURING S SUSPENDED PR PREEMPTED RQ REQUEUED RS RESIZING BF BOOT_FAIL DL DEADLINE";
+        "CF CONFIGURING PR PREEMPTED RQ REQUEUED RS RESIZING BF BOOT_FAIL DL DEADLINE";
     let name = name.to_uppercase();
     let is_meant =
         |(state, code): &(JobState, &str)| name == "ALL" || name == *code || name == state.to_string();

@@ -40,6 +40,10 @@ pub struct Queue {
     pub(crate) runnable: BTreeSet<(Priority, JobId)>,
     /// Those among them that a `run` command waits for.
     pub(crate) runnable_attached: BTreeSet<JobId>,
+    /// The suspended jobs that lack only room.
+    pub(crate) resuming: BTreeSet<JobId>,
+    /// The jobs whose suspension the present command may have completed. Between commands it is empty.
+    pub(super) nearly_suspended: Vec<JobId>,
     pub(crate) loads: BTreeMap<NodeName, Load>,
     pub(crate) reserved_bytes: u64,
     pub(crate) environments: Environments,

@@ -1,0 +1,50 @@
+//! A job's own clock, which stands still while the job is suspended.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+#[derive(Clone)]
+pub struct RunClock(watch::Sender<Reading>);
+
+#[derive(Clone, Copy)]
+struct Reading {
+    earlier: Duration,
+    running_since: Option<Instant>,
+}
+
+impl Reading {
+    fn elapsed(self) -> Duration {
+        self.earlier + self.running_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
+
+impl RunClock {
+    /// It stands still until it is set running.
+    pub fn at(earlier: Duration) -> Self {
+        Self(watch::Sender::new(Reading { earlier, running_since: None }))
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.0.borrow().elapsed()
+    }
+
+    pub fn set_running(&self, is_running: bool) {
+        self.0.send_modify(|it| {
+            *it = Reading { earlier: it.elapsed(), running_since: is_running.then(Instant::now) }
+        });
+    }
+
+    pub async fn reaches(&self, time: Duration) {
+        let mut readings = self.0.subscribe();
+        loop {
+            let reading = *readings.borrow_and_update();
+            tokio::select! {
+                biased;
+                _ = readings.changed() => {}
+                () = tokio::time::sleep(time.saturating_sub(reading.elapsed())), if reading.running_since.is_some() => return,
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Carries out the manager's orders to suspend a job in place, and to resume it.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use sk_protocol::manager::Request;
+
+use crate::cache;
+use crate::jobs::{Job, Running, Wanted};
+use crate::monitor::Monitor;
+use crate::shim::FreezerOrder;
+
+/// An attached job cannot start once its `run` command has been frozen, so it is waited for only this long.
+const ATTACH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Keeps the job as the manager wants it. While it runs, that includes keeping its cache at its share.
+pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running) -> Infallible {
+    let (mut orders, mut is_suspended) = (job.wanted.subscribe(), false);
+    loop {
+        let wanted = *orders.borrow_and_update();
+        let mut refusal = None;
+        if wanted != Wanted::Running && !std::mem::replace(&mut is_suspended, true) {
+            refusal = suspend(monitor, job, running).await.err().map(|error| error.to_string());
+        }
+        if (wanted == Wanted::Running || refusal.is_some()) && std::mem::take(&mut is_suspended) {
+            resume(monitor, job, running).await;
+        }
+        answer(monitor, job, wanted, refusal);
+        tokio::select! {
+            _ = orders.changed() => {}
+            never = kill_if_terminated(job), if is_suspended => match never {},
+            never = cache::keep_reviewing(&monitor.cache, &job.node, running), if !is_suspended => match never {},
+            never = keep_asking(running), if is_suspended => match never {},
+        }
+    }
+}
+
+/// For as long as the job's `run` command has not attached.
+pub async fn refuse_orders(monitor: &Monitor, job: &Job) -> Infallible {
+    let mut orders = job.wanted.subscribe();
+    loop {
+        _ = orders.wait_for(|wanted| *wanted != Wanted::Running).await;
+        tokio::time::sleep(ATTACH_PATIENCE).await;
+        answer(monitor, job, *orders.borrow(), Some("it is still starting; try again".into()));
+    }
+}
+
+async fn suspend(monitor: &Monitor, job: &Job, running: &Running) -> anyhow::Result<()> {
+    running.shim.order(FreezerOrder::Suspend).await?;
+    // Only now, or a job that refuses to freeze could run on for nothing.
+    job.clock.set_running(false);
+    running.files.set_allowance(0);
+    monitor.cache.lock().remove(job.node.attempt);
+    monitor.cpus.lock().set_suspended(job.node.attempt, true);
+    running.shim.refresh().await
+}
+
+/// The shim's answer does not matter: if it has died, the job is ending anyway.
+async fn resume(monitor: &Monitor, job: &Job, running: &Running) {
+    monitor.cpus.lock().set_suspended(job.node.attempt, false);
+    let cache_bytes = monitor.cache.lock().add(&job.node, Instant::now());
+    running.shim.set_cache_bytes(cache_bytes).await;
+    job.clock.set_running(true);
+    _ = running.shim.order(FreezerOrder::Resume).await;
+}
+
+fn answer(monitor: &Monitor, job: &Job, wanted: Wanted, refusal: Option<String>) {
+    if let Wanted::Suspended(order) = wanted {
+        let (node, attempt) = (job.node.compute, job.node.attempt);
+        monitor.report(Request::Suspended { node, attempt, order, refusal });
+    }
+}
+
+/// A shim that gave no status for long would be taken to be stuck.
+async fn keep_asking(running: &Running) -> Infallible {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        _ = running.shim.refresh().await;
+    }
+}
+
+/// A suspended job has no CPUs on which it could end by itself.
+async fn kill_if_terminated(job: &Job) -> Infallible {
+    let stop = job.terminated().await;
+    job.stop(stop.state, stop.reason);
+    std::future::pending().await
+}

@@ -1,0 +1,119 @@
+//! `suspend` and `resume`, as their users see them.
+
+use std::fs;
+use std::time::Duration;
+
+use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_testkit::{Rack, wait_until};
+
+use crate::batch::{field, submit};
+use crate::semantics;
+
+/// Fills private and shared memory, waits for the file `go`, and checks both.
+const HOLDER: &str = r#"exec python3 -c '
+import hashlib, mmap, os, signal, time
+private, shared = bytearray(os.urandom(48 << 20)), mmap.mmap(-1, 16 << 20)
+shared[:] = os.urandom(len(shared))
+sums = lambda: [hashlib.md5(it).digest() for it in (private, shared)]
+before = sums()
+signal.signal(signal.SIGUSR1, lambda *_: print("signalled", flush=True))
+print("ready", flush=True)
+while not os.path.exists("/rack/go"): time.sleep(0.05)
+print("same" if sums() == before else "changed")'"#;
+
+pub fn log(rack: &Rack, id: &str) -> String {
+    rack.cli(&format!("logs {id}")).stdout
+}
+
+fn start_holder(rack: &Rack, options: &str) -> String {
+    let id = submit(rack, options, HOLDER);
+    wait_until("it has its memory", || log(rack, &id) == "ready\n");
+    id
+}
+
+#[test]
+fn a_suspended_job_frees_its_cpus_and_cache_and_goes_on_after_a_memory_node_and_the_leader_are_lost() {
+    let rack = Rack::up("--compute 1");
+    let all_cpus = format!("-c {}", rack.cli("sinfo -h -o %c").succeeded());
+    let id = start_holder(&rack, &format!("{all_cpus} --cache 256M"));
+    wait_until("its memory is cached", || rack.used_bytes("compute") > 64 << 20);
+    let other = submit(&rack, &all_cpus, "sleep 1000");
+    assert_eq!(field(&rack, &other, "state"), "PENDING");
+
+    rack.account(61_001).cli(&format!("suspend {id}")).refusal();
+    rack.cli(&format!("suspend {id}")).succeeded();
+    assert_eq!(rack.cli("squeue -h -o %t").succeeded(), "S\nR\n");
+    assert_eq!(rack.cli(&format!("sacct -nP -j {id} -o State")).succeeded(), "SUSPENDED\n");
+    wait_until("its cache is empty", || rack.used_bytes("compute") < 8 << 20);
+    wait_until("its memory has two copies", || rack.used_bytes("memory") > 128 << 20);
+
+    rack.cli(&format!("scancel -b -s USR1 {id}")).succeeded();
+    fs::write(rack.files().join("go"), "").unwrap();
+    rack.kill("memory-0");
+    rack.kill(&rack.leader());
+    assert!(rack.cli(&format!("scontrol resume {id}")).stderr.contains("once other jobs have freed"));
+    assert_eq!([field(&rack, &id, "state"), log(&rack, &id)], ["SUSPENDED", "ready\n"]);
+    rack.cli(&format!("cancel {other}")).succeeded();
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert_eq!(log(&rack, &id), "ready\nsignalled\nsame\n");
+    assert!(rack.cli(&format!("suspend {id}")).refusal().contains("COMPLETED"));
+}
+
+#[test]
+fn a_suspended_job_is_killed_by_cancel_and_dies_with_its_node() {
+    let rack = Rack::up("--compute 1");
+    let [cancelled, lost] = [(); 2].map(|()| submit(&rack, "", "trap 'echo ran' TERM; sleep 1000 & wait"));
+    rack.cli(&format!("scontrol suspend {cancelled},{lost}")).succeeded();
+    rack.cli(&format!("cancel {cancelled}")).succeeded();
+    wait_until("it has ended", || field(&rack, &cancelled, "state") == "CANCELLED");
+    assert!(!log(&rack, &cancelled).contains("ran"));
+    rack.kill("compute-0");
+    wait_until("it has ended", || field(&rack, &lost, "state") == "NODE_FAIL");
+}
+
+#[test]
+fn steps_on_other_nodes_are_suspended_with_their_job_and_the_time_limit_waits() {
+    let rack = Rack::up("--compute 2");
+    let task = "until [ -e /rack/go ]; do touch /rack/$SLURMD_NODENAME; sleep 0.05; done; touch /rack/done";
+    let id = submit(&rack, "-N 2 --time 0:12", &format!("{JOB_COMMANDS_DIR}/srun sh -c '{task}'"));
+    wait_until("both tasks run", || {
+        ["compute-0", "compute-1"].iter().all(|it| rack.files().join(it).exists())
+    });
+    rack.cli(&format!("suspend {id}")).succeeded();
+    fs::write(rack.files().join("go"), "").unwrap();
+    std::thread::sleep(Duration::from_secs(13));
+    assert!(!rack.files().join("done").exists());
+    assert!(rack.cli("sinfo -h -o %C").succeeded().starts_with("0/"));
+    rack.cli(&format!("resume {id}")).succeeded();
+    rack.cli(&format!("wait {id}")).succeeded();
+    let charged = rack.cli(&format!("sacct -nPX -j {id} -o ElapsedRaw")).succeeded();
+    assert!(charged.trim().parse::<u32>().unwrap() < 13, "{charged}");
+}
+
+#[test]
+fn a_job_that_cannot_be_suspended_runs_on_and_says_why() {
+    let rack = Rack::up("--compute 1");
+    let (job, id) = semantics::start_waiting(&rack, "", "signals", "wait_in_vfork_for_a_thread_that_sleeps");
+    let refused = rack.cli(&format!("suspend {id}"));
+    assert!(refused.refusal().contains("could not be suspended: one of its threads"), "{refused:?}");
+    job.finish().succeeded();
+}
+
+#[test]
+fn a_pipeline_that_is_suspended_again_and_again_gives_its_native_output() {
+    let rack = Rack::up("--compute 1");
+    let script =
+        "for i in 1 2 3 4 5 6; do seq 300000 | tac > /dev/shm/$$; sort -S 40M /dev/shm/$$ | md5sum; done
+        rm /dev/shm/$$";
+    let native = sk_testkit::finish(std::process::Command::new("sh").args(["-c", script])).succeeded();
+    let id = submit(&rack, "--cache 32M", script);
+    let mut suspensions = 0;
+    while suspensions < 30 && rack.cli(&format!("suspend {id}")).status.success() {
+        rack.cli(&format!("resume {id}"));
+        std::thread::sleep(Duration::from_millis(20));
+        suspensions += 1;
+    }
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert!(suspensions > 0);
+    assert_eq!(log(&rack, &id), native);
+}
