@@ -260,6 +260,7 @@ fn the_debian_package_holds_a_working_binary_units_and_completions() {
     let folder = tempfile::tempdir().unwrap();
     let check = r#"
         dpkg-deb --extract "$("$0/scripts/package" .)" root
+        (cd root/usr/share/doc/splitkernel && grep -ohP '\]\(\K[^):#]+(?=[)#])' ./*.md | xargs ls > /dev/null)
         root/usr/bin/splitkernel --version
         root/usr/lib/splitkernel/slurm/sbatch --help | grep -q -- --array
         sed -i "s|=/usr/bin/|=$PWD/root/usr/bin/|" root/lib/systemd/system/*
