@@ -28,6 +28,11 @@ Old logs replay as before, because a map without domains counts each disk by its
 
 The reserve was the largest node, and is now the domain whose loss leaves least. Of six equal nodes, 2.34 nodes' worth may be reserved if each is alone, 1.88 in three domains, and 1.41 in two.
 
+## The audit
+
+Its domain has a manager and two nodes of each other role, and the check excuses no more for it than for one node of each role. One run on a busy host had a power loss, a freeze, a cut and emptied disks,
+with 9,453 file operations, and broke no promise. Deaths were reported within 3.6 s. The longest file operation took 3.7 s, which is over the limit of 3 that holds on a quiet host.
+
 ## Not done
 
 `df` counts room by disks, so it says too much if the domains differ greatly in size.

@@ -41,6 +41,9 @@ pub struct Fault {
     /// Those that the nodes are cut from, in [`Kind::CutFrom`].
     #[serde(default)]
     pub peers: Vec<String>,
+    /// Whether the nodes are one failure domain, whose loss excuses no more than that of one node of each role.
+    #[serde(default)]
+    pub is_domain: bool,
     /// The longest outage in [`Kind::Flap`], in seconds.
     #[serde(default)]
     pub outage: f64,

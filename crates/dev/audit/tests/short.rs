@@ -42,6 +42,11 @@ fn fsynced_data_survives_kills_pauses_wipes_old_disks_and_power_loss() {
 }
 
 #[test]
+fn a_domain_that_loses_power_costs_only_its_own_jobs() {
+    audit(&["--trusted-network", "--domains"], &["power-loss:domain"]);
+}
+
+#[test]
 fn a_leader_that_is_deaf_or_slow_costs_no_job() {
     audit(
         &["--trusted-network"],

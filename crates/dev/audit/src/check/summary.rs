@@ -26,6 +26,9 @@ pub fn print(records: &[Record]) {
             let fault = episode.fault;
             let mut roles: Vec<_> = fault.nodes.iter().map(|node| role(node)).collect();
             roles.sort_unstable();
+            if fault.is_domain {
+                roles = vec!["domain"];
+            }
             let cost = costs
                 .entry((if roles.len() > 4 { "all".into() } else { roles.join("+") }, fault.kind))
                 .or_default();

@@ -25,7 +25,17 @@ fn quiet() -> Record {
 fn fault(kind: Kind, nodes: &str, began: Time, ended: Time) -> Fault {
     let nodes = nodes.split('+').map(String::from).collect();
     // The samples of a quiet record know of no fault, so none is at its height for long.
-    Fault { kind, nodes, peers: Vec::new(), outage: 2.5, began, struck: began, ended, easing: Some(began) }
+    Fault {
+        kind,
+        nodes,
+        is_domain: false,
+        peers: Vec::new(),
+        outage: 2.5,
+        began,
+        struck: began,
+        ended,
+        easing: Some(began),
+    }
 }
 
 fn job_on_compute_0(ended: Time, exit: Exit, stderr: &str) -> Job {

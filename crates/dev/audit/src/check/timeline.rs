@@ -59,7 +59,7 @@ impl<'a> Timeline<'a> {
         self.episodes.iter().filter(move |episode| episode.overlaps(from, to))
     }
 
-    /// The nodes of a role that were failing together with this episode's, and its own.
+    /// The nodes of a role that were failing together with this episode's, and its own. A failure domain counts as its first.
     pub fn together(
         &self,
         episode: &Episode,
@@ -68,8 +68,11 @@ impl<'a> Timeline<'a> {
     ) -> Vec<&String> {
         let overlapping = (self.episodes.iter())
             .filter(|other| other.fault.began <= episode.protected && episode.fault.began <= other.protected);
-        let mut nodes: Vec<_> =
-            overlapping.filter(|other| counts(other)).flat_map(|other| other.nodes_of(of_role)).collect();
+        let most = |other: &Episode| if other.fault.is_domain { 1 } else { usize::MAX };
+        let mut nodes: Vec<_> = overlapping
+            .filter(|other| counts(other))
+            .flat_map(|other| other.nodes_of(of_role).take(most(other)))
+            .collect();
         nodes.sort();
         nodes.dedup();
         nodes

@@ -40,6 +40,11 @@ pub struct Options {
     /// Give compute nodes the least cache for files, so that more reads reach storage nodes
     #[arg(long)]
     small_file_cache: bool,
+    // Gains coverage of losing several nodes of a role at once. Off since earlier builds refuse the setting. Turn it on
+    // with faults whose target is `domain`. See journal/failure-domains.md.
+    /// Deal the nodes out to three failure domains
+    #[arg(long)]
+    domains: bool,
 }
 
 pub struct Machines {
@@ -47,6 +52,7 @@ pub struct Machines {
     pub network: Network,
     pub clocks: Clocks,
     pub disks: BTreeMap<String, Disk>,
+    pub has_domains: bool,
     /// The binary that each node starts with.
     pub builds: BTreeMap<String, PathBuf>,
     running: BTreeMap<String, Child>,
@@ -61,6 +67,10 @@ impl Machines {
             .iter()
             .flat_map(|(role, count)| (0..*count).map(move |index| format!("{role}-{index}")))
             .collect()
+    }
+
+    pub fn domain_of(node: &str) -> u32 {
+        node.rsplit('-').next().and_then(|index| index.parse::<u32>().ok()).expect("it is a node's name") % 3
     }
 
     /// The caller must have mount and network namespaces of its own.
@@ -83,14 +93,21 @@ impl Machines {
                 _ => "",
             };
             let (address, data_dir) = (network.address(&node), disk.data_dir());
-            config +=
-                &format!("{node} = {{ address = \"{address}:7100\", data_dir = {data_dir:?}{capacity} }}\n");
+            let domain = if options.domains {
+                format!(", domain = \"{}\"", Self::domain_of(&node))
+            } else {
+                String::new()
+            };
+            config += &format!(
+                "{node} = {{ address = \"{address}:7100\", data_dir = {data_dir:?}{capacity}{domain} }}\n"
+            );
             disks.insert(node, disk);
         }
         fs::write(format!("{FOLDER}/rack.toml"), config)?;
         let rack = Rack(FOLDER.into());
         output_of(&mut rack.command("credentials"))?;
         let mut machines = Self {
+            has_domains: options.domains,
             rack,
             network,
             clocks,

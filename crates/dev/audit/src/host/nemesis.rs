@@ -123,6 +123,13 @@ impl Nemesis<'_> {
         for target in targets {
             let (of_role, favourite) = match target {
                 Target::All => return Ok(Machines::names()),
+                Target::Domain => {
+                    ensure!(self.machines.has_domains, "striking a domain needs --domains");
+                    return Ok(Machines::names()
+                        .into_iter()
+                        .filter(|node| Machines::domain_of(node) == 0)
+                        .collect());
+                }
                 Target::Compute => ("compute", None),
                 Target::Paging => ("compute", Some(&first_compute)),
                 Target::Memory => ("memory", None),
@@ -239,7 +246,8 @@ impl Nemesis<'_> {
             nodes.iter().try_for_each(|node| machines.network.unplug(node))?;
             nodes.iter().for_each(|node| machines.kill(node));
         }
-        Ok(Fault { kind, nodes, peers, outage: 0.0, began, struck, ended: struck, easing: None })
+        let is_domain = scenario.targets == [Target::Domain];
+        Ok(Fault { kind, nodes, peers, is_domain, outage: 0.0, began, struck, ended: struck, easing: None })
     }
 
     fn wait_out(&mut self, fault: &mut Fault, length: Length) -> Result<()> {

@@ -57,6 +57,8 @@ pub enum Target {
     Leader,
     Follower,
     NamesLeader,
+    /// The failure domain that has a manager, and two nodes of each other role.
+    Domain,
     All,
 }
 

@@ -47,6 +47,7 @@ impl Nemesis<'_> {
         self.machines.start(node)?;
         let (nodes, peers) = (vec![node.into()], Vec::new());
         self.faults.note(&Fault {
+            is_domain: false,
             kind: Kind::Upgrade,
             nodes,
             peers,
