@@ -27,6 +27,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [the-storm](the-storm.md): doubling the misses that 16 CPUs serve, and the kernel lock that is left
 - [replaying-jobs](replaying-jobs.md): judging each heuristic on recorded jobs, and what that found
 - [hiding-a-miss](hiding-a-miss.md): following pointers, and fetching while the thread runs; neither paid
+- [spinning-in-a-fault](spinning-in-a-fault.md): a BPF program that spares a lone miss its sleep
 - [who-evicts](who-evicts.md): keeping evictions out of the way of faults
 - [replacement](replacement.md): which pages leave
 - [load-control](load-control.md): letting threads that thrash take turns
@@ -60,6 +61,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [full-memory-nodes](full-memory-nodes.md): what a node does when it has no room at all
 - [page-digests](page-digests.md): knowing that a fetched page is the right one
 - [reading-by-datagram](reading-by-datagram.md): many reads in flight, UDP against TCP, and a slower network to measure on
+- [polling-for-pages](polling-for-pages.md): one polling thread for reads, writes and acknowledgements; hedged reads did not pay
 - [moving-pages](moving-pages.md): what it costs to send and receive a page
 
 ## Files

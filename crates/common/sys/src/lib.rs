@@ -11,6 +11,7 @@ pub mod cpus;
 pub mod descriptors;
 pub mod fault_counter;
 pub mod fault_log;
+pub mod fault_spin;
 pub mod file_handle;
 pub mod frames;
 pub mod fuse_size;

@@ -30,10 +30,19 @@ pub struct Attributes {
 impl Attributes {
     /// For all processes on one CPU.
     pub fn open(self, cpu: usize) -> io::Result<OwnedFd> {
+        self.open_for(-1, cpu as i32)
+    }
+
+    /// For one thread on all CPUs. 0 is the calling one.
+    pub fn open_for_thread(self, thread: i32) -> io::Result<OwnedFd> {
+        self.open_for(thread, -1)
+    }
+
+    fn open_for(self, thread: i32, cpu: i32) -> io::Result<OwnedFd> {
         let (attributes, close_on_exec) = (Self { size: size_of::<Self>() as u32, ..self }, 8);
         // SAFETY: the kernel only reads the attributes, and returns a descriptor that nothing else knows of.
         unsafe {
-            match libc::syscall(libc::SYS_perf_event_open, &attributes, -1, cpu, -1, close_on_exec) {
+            match libc::syscall(libc::SYS_perf_event_open, &attributes, thread, cpu, -1, close_on_exec) {
                 -1 => Err(io::Error::last_os_error()),
                 descriptor => Ok(OwnedFd::from_raw_fd(descriptor as i32)),
             }
@@ -44,17 +53,23 @@ impl Attributes {
 /// A page of header and then the records. It keeps its event open, and overwrites itself.
 pub struct Ring(NonNull<[AtomicU64]>);
 
-// SAFETY: it owns its mapping, and only makes atomic loads from it.
+// SAFETY: it owns its mapping, and gives only atomic access to it.
 unsafe impl Send for Ring {}
 // SAFETY: as above.
 unsafe impl Sync for Ring {}
 
 impl Ring {
     pub fn map(event: &OwnedFd, pages: usize) -> io::Result<Self> {
-        let words = (1 + pages) * PAGE_WORDS;
-        // SAFETY: a new mapping at an address that the kernel chooses. Being read-only makes the ring overwrite itself.
+        // Being read-only makes the ring overwrite itself.
+        Self::map_with(event, 1 + pages, libc::PROT_READ)
+    }
+
+    /// Also for a BPF map.
+    pub fn map_with(event: &OwnedFd, pages: usize, protection: i32) -> io::Result<Self> {
+        let words = pages * PAGE_WORDS;
+        // SAFETY: a new mapping at an address that the kernel chooses.
         let start = unsafe {
-            libc::mmap(ptr::null_mut(), 8 * words, libc::PROT_READ, libc::MAP_SHARED, event.as_raw_fd(), 0)
+            libc::mmap(ptr::null_mut(), 8 * words, protection, libc::MAP_SHARED, event.as_raw_fd(), 0)
         };
         if start == libc::MAP_FAILED {
             return Err(io::Error::last_os_error());

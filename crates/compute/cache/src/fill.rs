@@ -211,7 +211,7 @@ impl Fill {
 
     fn deliver(&self, cache: &Cache, count: usize) -> Vec<Waiter> {
         let _no_fork_event = self.is_during_fork.then(|| lock_events(&self.space, &*cache.host));
-        let pieces = self.pieces(cache, count);
+        let mut pieces = self.pieces(cache, count);
         if self.may_be_huge && count > 0 {
             let is_zeros = |piece: &&Piece| piece.contents.as_ptr() == cache.zeros.as_ptr();
             let contents: Vec<Piece> = pieces.iter().filter(|piece| !is_zeros(piece)).copied().collect();
@@ -223,6 +223,12 @@ impl Fill {
             missing: self.pages[count..].iter().map(|(page, _)| *page).collect(),
             ..Outcome::default()
         };
+        if let Some(page) = self.missed.filter(|&page| cache.host.is_spun_for(self.space.id, page))
+            && let Some(piece) = take_page(&mut pieces, page)
+        {
+            install(&*self.space.process, piece, &mut outcome);
+            cache.host.end_spin(self.space.id, page);
+        }
         pieces.iter().for_each(|piece| install(&*self.space.process, *piece, &mut outcome));
         let pages: Vec<Page> = self.pages.iter().map(|(page, _)| *page).collect();
         conclude(cache, &self.space, &pages, &outcome)
@@ -269,6 +275,19 @@ struct Outcome {
     missing: Vec<Page>,
     /// The kernel had them already. What it has is newer than anything of ours, and is not protected.
     existing: Vec<Page>,
+}
+
+/// Cuts one page out of the piece that has it.
+fn take_page<'a>(pieces: &mut Vec<Piece<'a>>, page: Page) -> Option<Piece<'a>> {
+    let offset_in = |piece: &Piece| {
+        Some(page.checked_sub(piece.first)? as usize * PAGE_BYTES)
+            .filter(|&offset| offset < piece.contents.len())
+    };
+    let (offset, piece) = pieces.iter_mut().find_map(|piece| Some((offset_in(piece)?, piece)))?;
+    let (whole, (before, rest)) = (*piece, piece.contents.split_at(offset));
+    piece.contents = before;
+    pieces.push(Piece { first: page + 1, contents: &rest[PAGE_BYTES..], ..whole });
+    Some(Piece { first: page, contents: &rest[..PAGE_BYTES], ..whole })
 }
 
 fn install(process: &dyn Process, mut piece: Piece, outcome: &mut Outcome) {

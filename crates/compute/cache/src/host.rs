@@ -10,12 +10,21 @@ use sk_protocol::page::{Mapping, PageNumber, SpaceId};
 
 use crate::outgoing::Outgoing;
 use crate::space::{Space, Waiter};
+use crate::table::Page;
 use crate::trace::Event;
 
 /// The driver.
 pub trait Host: Send + Sync {
     /// Wakes a thread whose fault was put off.
     fn resume(&self, waiter: Waiter);
+
+    /// Whether a thread spins for this page on another CPU. It is then installed before the rest of its fill.
+    fn is_spun_for(&self, _: SpaceId, _: Page) -> bool {
+        false
+    }
+
+    /// That thread may try its access now. It must still be resumed.
+    fn end_spin(&self, _: SpaceId, _: Page) {}
 
     /// There is something to prefetch or to reclaim.
     fn has_work(&self);

@@ -113,7 +113,8 @@ impl Scheduler for Job {
     }
 
     fn cpu_time(&self, thread: u32) -> Option<Duration> {
-        read_of_thread(self, thread, "schedstat")?.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+        let nanoseconds = read_of_thread(self, thread, "schedstat")?.split(' ').next()?.parse().ok()?;
+        Some(Duration::from_nanos(nanoseconds).saturating_sub(self.signals.spins.time_spun(thread)))
     }
 
     fn activity(&self, thread: u32) -> Activity {

@@ -4,7 +4,7 @@
 //! From the bottom up:
 //!
 //! - `process` and `store` are the kernel and the memory nodes, as the cache sees them.
-//! - `bell`, `poller` and `signals` are how threads wake and rescue each other, and `job` is what they all share.
+//! - `bell`, `poller`, `spins` and `signals` are how threads wake and rescue each other, and `job` is what they all share.
 //! - `lanes` and `runahead` do the work of `event_loop`, of which each CPU has one. `housekeeping` controls load,
 //!   and `meter` counts the faults of forked processes.
 //! - `memory`, `space`, `shared` and `account` are what the supervisor, the monitor and `/dev/shm` call. `study` is for developers.
@@ -26,6 +26,7 @@ mod runahead;
 mod shared;
 mod signals;
 mod space;
+mod spins;
 mod statistics;
 mod store;
 mod study;

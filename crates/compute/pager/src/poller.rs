@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::thread::Thread;
 use std::time::Duration;
 
+use sk_cache::table::Page;
+use sk_protocol::page::SpaceId;
 use sk_sys::scheduling;
 
 const FIRST_ESTIMATE_NANOS: u64 = 10_000;
@@ -36,6 +38,11 @@ pub struct Poller {
     short_absence: AtomicU64,
     /// The page that it is going to wake, so that other reports of that fault can be dropped. Or 0.
     pub will_wake: AtomicU64,
+}
+
+/// Tells one space's page from another's, well enough for the few that are compared at a time. It is never 0.
+pub fn key(space: SpaceId, page: Page) -> u64 {
+    (space.0 + 1) << 36 | page
 }
 
 impl Poller {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{EventfdFlags, epoll, eventfd};
 use sk_cache::shared::Purpose;
-use sk_cache::table::PAGE;
+use sk_cache::table::{PAGE, Page};
 use sk_cache::trace::Event;
 use sk_cache::{Cache, Fatal, Host, Outgoing, Waiter, control};
 use sk_protocol::page::SpaceId;
@@ -20,6 +20,7 @@ use sk_protocol::size::ByteSize;
 use crate::KillReason;
 use crate::bell::Bell;
 use crate::poller::Poller;
+use crate::spins::Spins;
 use crate::statistics::Statistics;
 use crate::study::Recorder;
 
@@ -40,6 +41,7 @@ pub struct Signals {
     alarm: OwnedFd,
     is_polling: AtomicBool,
     pub pollers: Box<[Poller]>,
+    pub spins: Spins,
     /// For the threads that serve shared pages.
     pub requests: Bell,
     /// The threads that have the kernel drop shared pages, one for each [`Purpose`].
@@ -82,6 +84,7 @@ impl Signals {
             alarm,
             is_polling,
             pollers,
+            spins: Spins::default(),
             requests: Bell::new(bell()?),
             invalidators: Default::default(),
             statistics,
@@ -184,8 +187,19 @@ fn ring(bell: &OwnedFd) {
 
 impl Host for Signals {
     fn resume(&self, waiter: Waiter) {
-        self.statistics.record_stall(waiter.thread, waiter.since.elapsed(), waiter.is_delayed);
+        let stall = waiter.since.elapsed();
+        // It is woken as well, since its spin may have ended.
+        self.spins.release(waiter.thread, stall);
+        self.statistics.record_stall(waiter.thread, stall, waiter.is_delayed);
         waiter.space.process.wake(&(waiter.page..waiter.page + 1));
+    }
+
+    fn is_spun_for(&self, space: SpaceId, page: Page) -> bool {
+        self.spins.for_page(space, page).is_some()
+    }
+
+    fn end_spin(&self, space: SpaceId, page: Page) {
+        self.spins.for_page(space, page).inspect(|spin| spin.release());
     }
 
     fn has_work(&self) {

@@ -29,6 +29,8 @@ pub enum Heuristic {
     Runahead,
     ContinuousRunahead,
     LoadControl,
+    /// A thread spins in its lone misses, while a vacant CPU serves them.
+    Spinning,
 }
 
 pub struct Policies {

@@ -24,6 +24,7 @@ use sk_time_budget::time;
 use super::EventLoop;
 use crate::KillReason;
 use crate::job::Paged;
+use crate::poller::key;
 use crate::process::Process;
 use crate::runahead::{Plan, ThreadRunahead};
 use crate::signals::{ALARM, DOORBELL};
@@ -98,12 +99,14 @@ pub struct Faults {
     pub plan: Option<Plan>,
     /// The threads of the last two faults that were served from the log.
     pub last_threads: [u32; 2],
+    /// The last of those, and what spinning would have gained it lately.
+    pub candidate: (u32, i32),
 }
 
 #[derive(Clone)]
-struct Thread {
-    id: u32,
-    paged: Paged,
+pub struct Thread {
+    pub id: u32,
+    pub paged: Paged,
     runahead: Arc<ThreadRunahead>,
     /// The page of its last logged fault, if the table said that it was there already.
     stale: Option<Page>,
@@ -145,11 +148,6 @@ impl Faults {
     }
 }
 
-/// Tells one space's page from another's, well enough for the few that are compared at a time.
-fn key(space: SpaceId, page: Page) -> u64 {
-    (space.0 + 1) << 36 | page
-}
-
 impl EventLoop {
     /// Serves the faults that this CPU has logged. Says whether there were some, and it could serve them all.
     pub(super) fn serve_logged(&mut self, now: Instant) -> bool {
@@ -171,8 +169,11 @@ impl EventLoop {
             }
             let page = Some(registers.address / PAGE);
             let thread = self.faults.threads.get(&registers.thread).filter(|it| it.stale != page).cloned();
-            let missed =
-                thread.map_or(Missed::Ignored, |it| self.serve_own(&it, FaultKind::Unknown, registers, now));
+            let missed = thread.map_or(Missed::Ignored, |it| {
+                let missed = self.serve_own(&it, FaultKind::Unknown, registers, now);
+                self.consider_seating(&it, &registers, missed, now);
+                missed
+            });
             // If it comes again, the table is wrong about the page, and only a read tells how.
             if let Some(thread) = self.faults.threads.get_mut(&registers.thread) {
                 thread.stale = page.filter(|_| missed == Missed::Stale);
@@ -280,8 +281,14 @@ impl EventLoop {
         matches!(missed, Missed::Fill { .. })
     }
 
-    /// For a thread that faulted on this CPU.
-    fn serve_own(&mut self, thread: &Thread, kind: FaultKind, registers: Registers, now: Instant) -> Missed {
+    /// For a thread that faulted on this CPU, or spins for it.
+    pub(super) fn serve_own(
+        &mut self,
+        thread: &Thread,
+        kind: FaultKind,
+        registers: Registers,
+        now: Instant,
+    ) -> Missed {
         let site = Some((registers.instruction, registers.address));
         let (missed, waiter) =
             self.serve(&thread.paged, thread.id, registers.address / PAGE, kind, site, now);

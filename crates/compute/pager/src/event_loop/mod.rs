@@ -3,6 +3,7 @@
 //! While faults are rare the loops sleep in `epoll`. That crosses CPUs twice for each fault, which costs several times
 //! what the fetch does. So while they are frequent, a `watchdog` has the loops poll.
 
+mod attending;
 mod faults;
 mod polling;
 mod sleeping;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use sk_cache::{Host, Waiter};
 use sk_time_budget::time;
 
+use self::attending::Seats;
 use self::faults::{Faults, KnownThreads, Logs};
 use self::watchdog::Watchdog;
 use crate::housekeeping::Housekeeping;
@@ -38,6 +40,7 @@ pub struct EventLoops {
     lanes: Lanes,
     logs: Logs,
     known: KnownThreads,
+    seats: Seats,
     runahead: Runahead,
     watchdog: Watchdog,
     started: Mutex<usize>,
@@ -78,6 +81,7 @@ impl EventLoops {
             lanes,
             logs: Logs::default(),
             known: KnownThreads::default(),
+            seats: Seats::default(),
             runahead,
             watchdog: Watchdog::new(),
             started,

@@ -14,12 +14,12 @@ use crate::poller::Poller;
 const PREEMPTED: Duration = Duration::from_micros(3);
 /// How often the userfaultfds are read for what the logs missed: by a poller that has nothing to do, and by any.
 const IDLE_SWEEP: Duration = Duration::from_micros(150);
-const BUSY_SWEEP: Duration = Duration::from_micros(700);
+pub const BUSY_SWEEP: Duration = Duration::from_micros(700);
 /// How often a poller with nothing to do looks at what others write.
 const IDLE_LOOK: Duration = Duration::from_micros(8);
 const PAUSES_PER_LOOK: u32 = 32;
 /// A poller that had nothing to do this recently will take what is left undone.
-const LATELY: Duration = Duration::from_micros(25);
+pub const LATELY: Duration = Duration::from_micros(25);
 /// A CPU is vacant if no thread has waited there for this long. A shorter gap is only one between two misses.
 const VACANT_AFTER: Duration = Duration::from_micros(300);
 /// More evictions at once only queue for a process's agent and its page tables.
@@ -79,6 +79,7 @@ impl EventLoop {
         me.leave();
         all.job.pages.stop_polling_writes();
         self.faults.forget();
+        self.unseat_all();
         all.known.forget();
         self.wake_ready();
         all.job.use_any_cpu();
@@ -267,6 +268,8 @@ impl EventLoop {
         }
         if !self.ready.is_empty() {
             self.wake_ready();
+        } else if times.clock - times.served > VACANT_AFTER && self.attend(me) {
+            (times.worked, times.clock) = (Instant::now(), Instant::now());
         } else if self.may_rest(me, times) && all.job.signals.is_polling() {
             me.rest();
             times.worked = Instant::now();

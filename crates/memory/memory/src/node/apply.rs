@@ -10,6 +10,9 @@ use sk_protocol::placement::GroupId;
 use super::{Action, Node};
 use crate::store::{Contents, Holding, Page, Shard, in_one_region};
 
+/// A demand read may have to wait while so many are applied.
+const STEPS_AT_ONCE: usize = 16;
+
 /// A write's pages in one region, and that region's group.
 type Run<'a, F> = (GroupId, &'a [PageVersion], &'a [F]);
 
@@ -39,7 +42,10 @@ impl<F: Page> Node<F> {
         let mut onward = BTreeMap::<NodeId, Vec<Step>>::new();
         let mut held = Vec::new();
         let frees_all = matches!(change.edit, Edit::Close | Edit::KeepOnly { .. });
-        for &step in &change.steps {
+        for (count, &step) in (1..).zip(&change.steps) {
+            if count % STEPS_AT_ONCE == 0 {
+                self.store.give_way();
+            }
             if !self.is_sent_by_right(from, &change, step.group)
                 || (!frees_all && self.is_half_sent(step.group, change.job))
                 || !self.apply(&change, step, runs_of(step.group))

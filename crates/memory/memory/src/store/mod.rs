@@ -81,6 +81,11 @@ impl<F: Page> Store<F> {
         self.groups[group.index()].write()
     }
 
+    /// See [`Media::give_way`].
+    pub fn give_way(&self) {
+        self.media.give_way();
+    }
+
     pub fn regions(&self, group: GroupId) -> Vec<(JobKey, u64)> {
         let shards = self.shards(group);
         shards

@@ -1,0 +1,49 @@
+# Polling for pages and acknowledgements
+
+Every job that dirties its pages was capped near 200,000 pages a second, where a bare prototype on the same eight CPUs exchanges 500,000. Reads alone were not the cause:
+`sk-bench transfer --exchange-only` read 1.4 million scattered pages a second, and only 170,000 when as many were overwritten. A write cost the memory nodes 11 µs a page for both
+copies, against the prototype's 2.2.
+
+**All figures are from a virtual machine (AMD EPYC) that was shared with builds.** Three memory nodes had four CPUs, and the caller or the job four others. Its virtual CPUs move
+between the host's dies, so a cache line took 50 ns to cross between two of them in one second and 240 ns in the next. The same build varies by 20% from run to run.
+
+## Where a write's time went
+
+| µs a page, both copies, for 64 pages that each lie in another region | |
+|---|---|
+| Cache misses in the tables | 2.7 |
+| TCP: 12 messages for each write | 2.5 |
+| Trees and lists made for each message, and their allocation | 2.8 |
+| Copying | 1.4 |
+| Waking threads, and timers | 1.2, and as much again on the compute node |
+| Digests | 0.55 |
+
+Each node also had two spinning threads and four tokio workers, so eighteen threads fought over four CPUs.
+
+## What was built
+
+| Change | By itself |
+|---|---|
+| A reactor with no thread of its own, one polling thread a node, acknowledgements taken by the pager's pollers, and records overwritten in place | These went in together. Beside writes, the p99 of four threads' lone reads fell from 300 to 430 µs to 70 to 90, and reads of 64 pages rose from 155,000 to 180,000 pages a second to 200,000 to 230,000 |
+| Loading a write's records ahead, several at a time | 232,000 against 184,000 in one pair of runs, which is within the noise. In the profile the tables' part fell from 2.7 to 1.6 µs |
+| Acknowledgements that wait a turn, to share a packet | Writes alone: 377,000, 301,000, 379,000 and 325,000, against 268,000, 300,000 and 342,000 |
+| CUBIC from before a connection is made | Timers had taken about 1 µs a page of each sender. 329,000 to 342,000 pages a second is within the noise |
+| No spinning with over two nodes to a CPU | With 48 nodes on four CPUs, a lone read's median fell from 98 to 45 µs, and its p99 from 437 to 102 |
+| Datagrams that may not be fragmented, and so need no shared id | 0.3 µs a round trip in the profile |
+
+We had long set CUBIC on each link once it was open, and believed that this ended BBR's pacing. It does not: the socket stays marked as paced, and a
+profile's call stacks showed a timer being armed and fired within every large send.
+
+Through the real pager, with one thread, `sk-bench exchange` went from 181,000 to 238,000 scattered pages a second, and from 240,000 to 362,000 dense ones.
+With four threads it went from 201,000 to 216,000, and from 286,000 to 326,000. SQLite, whose misses are serial, did not change (30.4 s against 31.1).
+
+## What did not pay
+
+| Idea | Result |
+|---|---|
+| A second thread for each node under a flood, so six on four CPUs | 180,000 against 232,000 pages a second. More spinners than CPUs lose |
+| Yielding only every 20 µs while no other thread wants the CPU | A lone read's median was 14.6 to 16.9 µs, against 14.0 when yielding at every turn |
+| Never sleeping after a long preemption | 13.3 and 14.9 µs, which is within the noise |
+| Letting forwarded pages wait a turn too | 212,000 against 240,000 |
+| [Hedged reads](polling-for-pages-hedged-reads.patch): after three usual waits, and at least 50 µs, a small read asks the other copy | About 1% of reads were hedged. SQLite took 29.8 and 30.6 s, against 30.1 and 26.0 without, and the JVM 40.9 against 35.4. The long waits that we had blamed on the nodes are mostly the reader's own: its poller evicts while the answer lies in the socket |
+| Lending the pages that a head forwards | Not built. The copy is 0.35 µs a page, lending costs half of that, and the head would have to hold frames until they are acknowledged |
