@@ -22,6 +22,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [sharing-a-trip](sharing-a-trip.md): using the CPUs that a scout leaves idle
 - [looking-far-ahead](looking-far-ahead.md): following a long loop, so that the cache keeps just what it will want
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
+- [holding-frames](holding-frames.md): evicting with no write protection, a little at a time, and what else a page costs
 - [rebuilding-the-pager](rebuilding-the-pager.md): shards, event loops, and what a miss must cost
 - [against-the-old-pager](against-the-old-pager.md): every group, timed alternately, and what each new design gave
 - [the-storm](the-storm.md): doubling the misses that 16 CPUs serve, and the kernel lock that is left
@@ -323,6 +324,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [attach-for-an-earlier-incarnation](bugs/attach-for-an-earlier-incarnation.md): a `run` just after the rack's start was cancelled, as if it had gone away
 - [a-full-rack-was-waited-out-for-ever](bugs/a-full-rack-was-waited-out-for-ever.md): a write to a full rack hung for as long as a neighbour kept removing files
 - [leaders-lose-their-seats-on-a-busy-host](bugs/leaders-lose-their-seats-on-a-busy-host.md): healthy leaders handed over, or were voted out, when other work took the CPUs
+- [crawl-with-thousands-of-threads](bugs/crawl-with-thousands-of-threads.md): 2,000 threads paged at a twentieth of the rate of 20
 - [crawl-at-the-mapping-limit](bugs/crawl-at-the-mapping-limit.md): at `vm.max_map_count`, each failing memory call took a third of a second
 - [file-mappings-take-all-descriptors](bugs/file-mappings-take-all-descriptors.md): a job with very many large file mappings left its shim no descriptor to reach memory nodes with
 - [moved-pages-charged-twice](bugs/moved-pages-charged-twice.md): a buffer that forked children moved with `realloc` was charged once for each

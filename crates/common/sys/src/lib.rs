@@ -13,6 +13,7 @@ pub mod fault_counter;
 pub mod fault_log;
 pub mod fault_spin;
 pub mod file_handle;
+pub mod frame_pipe;
 pub mod frames;
 pub mod fuse_size;
 pub mod heap;

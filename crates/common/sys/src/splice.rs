@@ -31,11 +31,7 @@ impl Splicer {
 
     /// Like a vectored write. The pipe is empty afterwards, so one splicer serves any number of sockets.
     pub fn send(&mut self, socket: BorrowedFd, slices: &[IoSlice]) -> io::Result<usize> {
-        let (pipe, vectors) = (self.writer.as_raw_fd(), slices.as_ptr().cast());
-        // SAFETY: `IoSlice` is an `iovec`. On a pipe's writing end the kernel only reads the pages, and it
-        // holds them itself, so freeing them early is harmless.
-        let mut left =
-            length(unsafe { libc::vmsplice(pipe, vectors, slices.len(), libc::SPLICE_F_NONBLOCK) })?;
+        let mut left = lend(&self.writer, slices)?;
         let sent = self.pass_on(socket, left);
         left -= sent.as_ref().unwrap_or(&0);
         while left > 0 {
@@ -53,8 +49,16 @@ impl Splicer {
     }
 }
 
+/// Gives the writing end of a pipe references to as much of `slices` as it has room for.
+pub(crate) fn lend(pipe: &PipeWriter, slices: &[IoSlice]) -> io::Result<usize> {
+    let vectors = slices.as_ptr().cast();
+    // SAFETY: `IoSlice` is an `iovec`. On a pipe's writing end the kernel only reads the pages, and it
+    // holds them itself, so freeing them early is harmless.
+    length(unsafe { libc::vmsplice(pipe.as_raw_fd(), vectors, slices.len(), libc::SPLICE_F_NONBLOCK) })
+}
+
 /// Only this thread changes, and it keeps its privileges. One that has none stays who it is.
-fn as_pipe_owner<T>(make: impl FnOnce() -> T) -> T {
+pub(crate) fn as_pipe_owner<T>(make: impl FnOnce() -> T) -> T {
     let user = getuid();
     let changed = set_thread_res_uid(Uid::from_raw(PIPE_OWNER), None, None).is_ok();
     let made = make();

@@ -90,21 +90,23 @@ pub enum Presence {
 }
 
 /// Idle CPUs watch its length without taking its lock.
-struct Queue<T> {
+pub(crate) struct Queue<T> {
     items: SpinLock<VecDeque<T>>,
     length: AtomicUsize,
 }
 
-impl<T> Queue<T> {
-    fn new() -> Self {
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
         Self { items: SpinLock::new(VecDeque::new()), length: AtomicUsize::new(0) }
     }
+}
 
-    fn len(&self) -> usize {
+impl<T> Queue<T> {
+    pub fn len(&self) -> usize {
         self.length.load(SeqCst)
     }
 
-    fn edit<R>(&self, host: &dyn Host, edit: impl FnOnce(&mut VecDeque<T>) -> R) -> R {
+    pub fn edit<R>(&self, host: &dyn Host, edit: impl FnOnce(&mut VecDeque<T>) -> R) -> R {
         let mut items = self.items.lock(host);
         let result = edit(&mut items);
         self.length.store(items.len(), SeqCst);
@@ -128,8 +130,8 @@ impl Cache {
             is_in_force: false.into(),
             stream_life: u64::MAX.into(),
             must_save: Arc::default(),
-            prefetches: Queue::new(),
-            waiting_for_room: Queue::new(),
+            prefetches: Queue::default(),
+            waiting_for_room: Queue::default(),
             settings,
             host,
             store,

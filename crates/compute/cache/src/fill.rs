@@ -15,7 +15,7 @@ use crate::outgoing::Outgoing;
 use crate::policy::displacement::Returns;
 use crate::policy::{Heuristic, Reason};
 use crate::process::{Piece, Process, Slot, Stop};
-use crate::shard::{Parked, Part};
+use crate::shard::{Parked, Part, Shard};
 use crate::shards::Locked;
 use crate::space::{AddressSpace, ForkState, Space, Waiter};
 use crate::table::{Entry, Extent, Origin, PAGE, Page, REGION, STRIPE, region_pages};
@@ -83,8 +83,8 @@ impl Fill {
     ) {
         let (space, span) = (&locked.spaces[&self.space.id], pages[0]..pages[pages.len() - 1] + 1);
         let extent = space.layout.at(span.start).expect("the pages are mapped");
-        let outgoing = locked.shard.live_outgoing();
-        let (part, ledger) = locked.shard.part(self.space.id);
+        let Shard { parts, ledger, outgoing, .. } = &mut *locked.shard;
+        let part = parts.get_mut(&self.space.id).expect("every shard has a part of the space");
         let may_protect = cache.settings.policies.has(Heuristic::CleanPages)
             && space.fork == ForkState::None
             && !space.is_in_hand(&span)
@@ -109,7 +109,7 @@ impl Fill {
                 Some(version) => {
                     let unsent = outgoing
                         .iter()
-                        .find_map(|batch| batch.find(&version).map(|at| Source::Unsent(batch.clone(), at)));
+                        .find_map(|batch| batch.find(&version).map(|(batch, at)| Source::Unsent(batch, at)));
                     unsent.unwrap_or_else(|| {
                         self.wanted.push(version);
                         Source::Loaded(self.wanted.len() - 1)
@@ -127,6 +127,9 @@ impl Fill {
                 entry = entry.with_score(score).stamped(now);
             }
             region.set(page, entry.with(flags), ledger);
+            if space.fork == ForkState::None {
+                region.mark_exclusive(page);
+            }
         }
         cache.displacement.add(returns);
         let is_most = pages.len() as u64 > REGION / 2 && region.cached() > REGION - REGION / 16;
@@ -341,7 +344,11 @@ fn conclude(cache: &Cache, space: &Space, pages: &[Page], outcome: &Outcome) -> 
             let (part, ledger) = locked.shard.part(space.id);
             part.table.update(pages, ledger, |entry| entry.without(Entry::BUSY));
             part.table.update(&among(&outcome.missing), ledger, never_came);
-            part.table.update(&among(&outcome.existing), ledger, |entry| entry.without(Entry::CLEAN));
+            for page in among(&outcome.existing) {
+                let region = part.table.region_mut(page, ledger);
+                region.set(page, region.entry(page).without(Entry::CLEAN), ledger);
+                region.forget_exclusive();
+            }
             let mut waiters = part.release(|page| pages.binary_search(&page).is_ok());
             if !outcome.missing.is_empty() {
                 hold_back(cache, &locked.spaces[&space.id], part, &mut waiters);

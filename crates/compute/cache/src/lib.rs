@@ -58,6 +58,6 @@ pub use host::{Fatal, Host, PageStore};
 pub use lane::{Fetcher, Lane, Missed};
 pub use miss::{Fault, FaultKind};
 pub use outgoing::Outgoing;
-pub use process::{Frame, Piece, Process, Slot, Stop, Stopped};
+pub use process::{Frame, HeldFrames, Kept, Piece, Process, Slot, Stop, Stopped};
 pub use shard::Traffic;
 pub use space::{Reading, Space, Waiter};

@@ -1,6 +1,9 @@
 //! Evicted pages on their way to the memory nodes. Until two nodes hold them, faults are served from here.
 
-use sk_protocol::page::{PAGE_BYTES, PageVersion};
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Weak};
+
+use sk_protocol::page::{PAGE_BYTES, PageNumber, PageVersion};
 
 use crate::buffers::Buffer;
 
@@ -27,13 +30,29 @@ impl Outgoing {
             self.pages[first..first + limit].iter().zip(start..).take_while(|((_, slot), next)| slot == next);
         &self.buffer[start * PAGE_BYTES..][..adjacent.count() * PAGE_BYTES]
     }
+}
 
-    /// The place of a version in [`Self::versions`].
-    pub(crate) fn find(&self, wanted: &PageVersion) -> Option<usize> {
-        if !(self.pages[0].0.number..=self.pages[self.pages.len() - 1].0.number).contains(&wanted.number) {
-            return None;
-        }
-        let index = self.pages.binary_search_by_key(&wanted.number, |(version, _)| version.number).ok()?;
-        (self.pages[index].0 == *wanted).then_some(index)
+/// What a shard knows of a write-back. Most fills can rule that out with no write to a count that other CPUs share.
+#[derive(Clone)]
+pub struct Unsent {
+    numbers: RangeInclusive<PageNumber>,
+    pub batch: Weak<Outgoing>,
+}
+
+impl Unsent {
+    pub fn of(batch: &Arc<Outgoing>) -> Self {
+        let numbers = batch.pages[0].0.number..=batch.pages[batch.pages.len() - 1].0.number;
+        Self { numbers, batch: Arc::downgrade(batch) }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.batch.strong_count() == 0
+    }
+
+    /// With the place of the version in [`Outgoing::versions`].
+    pub fn find(&self, wanted: &PageVersion) -> Option<(Arc<Outgoing>, usize)> {
+        let batch = self.numbers.contains(&wanted.number).then(|| self.batch.upgrade())??;
+        let index = batch.pages.binary_search_by_key(&wanted.number, |(version, _)| version.number).ok()?;
+        (batch.pages[index].0 == *wanted).then_some((batch, index))
     }
 }

@@ -28,8 +28,19 @@ pub trait Process: Send + Sync {
     /// Copies from within one page, unless that is absent. The caller must be [`Reading`](crate::Reading).
     fn peek(&self, address: u64, into: &mut [u8]) -> bool;
 
-    /// Takes up to 512 runs away, and returns the pages that the kernel kept. After an error nobody knows which are gone.
-    fn drop_pages(&self, runs: &[Range<Page>]) -> io::Result<Vec<Range<Page>>>;
+    /// Takes up to 512 runs away.
+    fn drop_pages(&self, runs: &[Range<Page>]) -> Kept;
+
+    /// Takes a reference to the frame of each `held` page, and then drops `leaving` if `may_drop` agrees. `None` means
+    /// that it has done neither. The kernel leaves a held frame in place, unless a store has to copy it.
+    fn hold_and_drop(
+        &self,
+        _held: &[Range<Page>],
+        _leaving: &[Range<Page>],
+        _may_drop: &dyn Fn() -> bool,
+    ) -> Option<(Box<dyn HeldFrames>, Kept)> {
+        None
+    }
 
     /// Builds a whole region as a huge page where the program cannot see it. It is zeros outside `pieces`.
     fn stage(&self, pieces: &[Piece], is_prefetch: bool) -> Option<Slot>;
@@ -39,6 +50,15 @@ pub trait Process: Send + Sync {
 
     /// The physical frame of each page that has one.
     fn frames(&self, pages: &Range<Page>) -> io::Result<Vec<Option<Frame>>>;
+}
+
+/// The pages that the kernel would not drop. After an error nobody knows which are gone.
+pub type Kept = io::Result<Vec<Range<Page>>>;
+
+/// Frames that outlive their pages.
+pub trait HeldFrames: Send {
+    /// Copies the next of them as they are now, and lets go of those.
+    fn read(&mut self, into: &mut [u8]) -> io::Result<()>;
 }
 
 /// The contents of some neighbouring pages.

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
 
 use sk_protocol::page::{Bank, SpaceId};
 
-use crate::outgoing::Outgoing;
+use crate::outgoing::Unsent;
 use crate::policy::prefetch::Prefetcher;
 use crate::process::Slot;
 use crate::space::Waiter;
@@ -18,7 +17,7 @@ pub struct Shard {
     /// One for each space.
     pub parts: BTreeMap<SpaceId, Part>,
     /// Write-backs of this shard's pages, until two memory nodes hold them.
-    pub outgoing: Vec<Weak<Outgoing>>,
+    pub outgoing: Vec<Unsent>,
     pub traffic: Traffic,
 }
 
@@ -67,12 +66,6 @@ pub struct Parked {
 impl Shard {
     pub fn part(&mut self, space: SpaceId) -> (&mut Part, &mut Ledger) {
         (self.parts.get_mut(&space).expect("a space outlives its operations"), &mut self.ledger)
-    }
-
-    pub fn live_outgoing(&mut self) -> Vec<Arc<Outgoing>> {
-        let mut live = Vec::new();
-        self.outgoing.retain(|batch| batch.upgrade().map(|batch| live.push(batch)).is_some());
-        live
     }
 }
 

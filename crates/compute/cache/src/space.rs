@@ -14,6 +14,9 @@ use crate::process::Process;
 use crate::table::{Layout, Page, overlaps};
 
 /// One address space, as operations and drivers refer to it.
+///
+/// Aligned so that its count of references, which every fault changes, is on another cache line.
+#[repr(align(128))]
 pub struct Space {
     pub id: SpaceId,
     pub process: Arc<dyn Process>,

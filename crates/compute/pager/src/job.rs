@@ -21,6 +21,7 @@ use sk_sys::buffer::PageBuffer;
 use sk_sys::ptrace::Tracee;
 
 use crate::KillReason;
+use crate::held_frames::Pipes;
 use crate::process::{NICENESS, Process};
 use crate::signals::Signals;
 use crate::store::Store;
@@ -35,6 +36,7 @@ pub struct Job {
     pub pages: JobPages,
     pub cache: Arc<Cache>,
     pub reclaimer: Reclaimer,
+    pub pipes: Arc<Pipes>,
     pub shared: SharedObjects,
     pub signals: Arc<Signals>,
     pub cpus: OnceLock<Vec<usize>>,
@@ -89,6 +91,7 @@ impl Job {
             shared: SharedObjects::new(cache.clone()),
             cache,
             reclaimer,
+            pipes: Arc::default(),
             signals,
             cpus,
             processes,

@@ -11,9 +11,11 @@
 
 mod account;
 mod bell;
+mod crowd;
 mod event_loop;
 mod flush;
 mod gauge;
+mod held_frames;
 mod housekeeping;
 mod job;
 mod kill;

@@ -85,7 +85,7 @@ impl JobMemory {
     /// Starts paging an address space. It has no mappings until a [`crate::Change`] adds them.
     pub fn adopt(&self, uffd: Userfaultfd, agent: Agent) -> io::Result<Space> {
         let features = uffd.enable()?;
-        let process = Process::new(uffd, features);
+        let process = Process::new(uffd, features, self.job.pipes.clone());
         process.attach(agent)?;
         let paged = self.job.add(process);
         control::adopt(&self.job.cache, paged.space.clone());

@@ -10,15 +10,19 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::process::{Pid, setpriority_process};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use sk_cache::table::{PAGE, Page, addresses_of, pages_of};
-use sk_cache::{Frame, Piece, Slot, Stop, Stopped};
+use sk_cache::{Frame, HeldFrames, Kept, Piece, Slot, Stop, Stopped};
 use sk_protocol::page::{PAGE_BYTES, REGION_BYTES};
 use sk_sys::agent::{Agent, MAX_WORDS, Syscall, checked};
+use sk_sys::frame_pipe::MOST_FRAMES;
 use sk_sys::pagemap::Pagemap;
 use sk_sys::process_memory::ProcessMemory;
 use sk_sys::scheduling;
 use sk_sys::userfaultfd::{Features, MOVE, MOVE_WITHOUT_WAKING, Userfaultfd};
 use sk_time_budget::time;
 use zerocopy::IntoBytes;
+
+use crate::crowd::Crowd;
+use crate::held_frames::Pipes;
 
 /// The job's threads wait for ours, so ours go first. They use the job's CPUs, and take from no other job.
 pub const NICENESS: i32 = -10;
@@ -34,9 +38,13 @@ const SLOTS_FOR_FAULTS: usize = 8;
 /// A space gives up on huge pages when its failures outnumber its successes by this many.
 const MOST_FAILURES: u32 = 16;
 
+/// Aligned so that its count of references, which every fault changes, is on another cache line.
+#[repr(align(128))]
 pub struct Process {
     pub uffd: Userfaultfd,
     pub features: Features,
+    pub crowd: Crowd,
+    pipes: Arc<Pipes>,
     inside: OnceLock<Inside>,
 }
 
@@ -55,14 +63,17 @@ pub struct Inside {
     being_read: Mutex<Vec<Arc<[Range<u64>]>>>,
 }
 
+/// While a thread has this, the agent works for nobody else, and stays on one CPU.
+type Turn<'a> = MutexGuard<'a, Option<usize>>;
+
 struct Staging {
     free: Vec<Slot>,
     failures: u32,
 }
 
 impl Process {
-    pub fn new(uffd: Userfaultfd, features: Features) -> Self {
-        Self { uffd, features, inside: OnceLock::new() }
+    pub fn new(uffd: Userfaultfd, features: Features, pipes: Arc<Pipes>) -> Self {
+        Self { uffd, features, crowd: Crowd::default(), pipes, inside: OnceLock::new() }
     }
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
@@ -116,8 +127,7 @@ impl sk_cache::Process for Process {
     }
 
     fn wake(&self, pages: &Range<Page>) {
-        // It fails only when there are none left to wake.
-        let _ = self.uffd.wake(addresses_of(pages));
+        self.crowd.wake(&self.uffd, addresses_of(pages));
     }
 
     /// The kernel refuses until a thread that has reported a `fork` or an `mremap` has run again. Giving up at once
@@ -144,11 +154,8 @@ impl sk_cache::Process for Process {
 
     fn read(&self, runs: &[Range<Page>], into: &mut [u8]) -> io::Result<()> {
         let _timer = time!("evict: copy out", count(runs));
-        let (inside, runs): (_, Arc<[_]>) = (self.inside()?, runs.iter().map(addresses_of).collect());
-        inside.being_read.lock().push(runs.clone());
-        let outcome = inside.memory.gather(&runs, into);
-        inside.being_read.lock().retain(|other| !Arc::ptr_eq(other, &runs));
-        outcome
+        let inside = self.inside()?;
+        inside.reading(runs, |runs| inside.memory.gather(runs, into))
     }
 
     fn peek(&self, address: u64, into: &mut [u8]) -> bool {
@@ -158,15 +165,22 @@ impl sk_cache::Process for Process {
         memory.as_ref().is_some_and(|memory| rustix::io::pread(memory, &mut *into, address) == Ok(into.len()))
     }
 
-    fn drop_pages(&self, runs: &[Range<Page>]) -> io::Result<Vec<Range<Page>>> {
-        let _timer = time!("evict: drop", count(runs));
-        let (inside, runs): (_, Vec<_>) = (self.inside()?, runs.iter().map(addresses_of).collect());
-        let mut kept = Vec::new();
-        // A run that crosses into a locked or sealed mapping is dropped only in part.
-        for run in inside.drop_runs(&runs)? {
-            kept.extend(inside.pagemap.populated(run)?.iter().map(pages_of));
-        }
-        Ok(kept)
+    fn drop_pages(&self, runs: &[Range<Page>]) -> Kept {
+        let inside = self.inside()?;
+        inside.drop_pages(&inside.call_agent_here(), runs)
+    }
+
+    fn hold_and_drop(
+        &self,
+        held: &[Range<Page>],
+        leaving: &[Range<Page>],
+        may_drop: &dyn Fn() -> bool,
+    ) -> Option<(Box<dyn HeldFrames>, Kept)> {
+        let inside = self.inside().ok().filter(|_| count(held) <= MOST_FRAMES)?;
+        let (_timer, turn) = (time!("evict: hold frames", count(held)), inside.call_agent_here());
+        let frames =
+            self.pipes.hold(|pipe| inside.reading(held, |runs| inside.agent.hold_frames(runs, pipe)))?;
+        may_drop().then(|| (Box::new(frames) as _, inside.drop_pages(&turn, leaving)))
     }
 
     /// From outside a process the kernel installs only 4 KiB pages, at twice the cost of fetching them.
@@ -256,14 +270,23 @@ impl Inside {
         words
     }
 
+    /// For an eviction's access to resident pages, which [`Process::fail_own_read`] must know of.
+    fn reading<T>(&self, runs: &[Range<Page>], read: impl FnOnce(&[Range<u64>]) -> T) -> T {
+        let runs: Arc<[_]> = runs.iter().map(addresses_of).collect();
+        self.being_read.lock().push(runs.clone());
+        let outcome = read(&runs);
+        self.being_read.lock().retain(|other| !Arc::ptr_eq(other, &runs));
+        outcome
+    }
+
     fn run_here(&self, calls: &[Syscall], data: &[u8]) -> io::Result<Vec<i64>> {
         let _agent = self.call_agent_here();
         self.agent.run(calls, data)
     }
 
     /// Keeps the agent on the caller's CPU. Left to the scheduler, it would preempt some other poller.
-    fn call_agent_here(&self) -> MutexGuard<'_, Option<usize>> {
-        let _timer = time!("agent: wait for it, and move it");
+    fn call_agent_here(&self) -> Turn<'_> {
+        let _timer = time!("agent: wait for it");
         let began = Instant::now();
         let mut cpu = loop {
             match self.agent_cpu.try_lock() {
@@ -274,6 +297,7 @@ impl Inside {
         };
         let here = sched_getcpu();
         if cpu.replace(here) != Some(here) {
+            let _timer = time!("agent: move it");
             let mut set = CpuSet::new();
             set.set(here);
             let _ = sched_setaffinity(Pid::from_raw(self.agent.pid()), &set);
@@ -281,8 +305,18 @@ impl Inside {
         cpu
     }
 
+    fn drop_pages(&self, turn: &Turn, runs: &[Range<Page>]) -> Kept {
+        let _timer = time!("evict: drop", count(runs));
+        let mut kept = Vec::new();
+        // A run that crosses into a locked or sealed mapping is dropped only in part.
+        for run in self.drop_runs(turn, &runs.iter().map(addresses_of).collect::<Vec<_>>())? {
+            kept.extend(self.pagemap.populated(run)?.iter().map(pages_of));
+        }
+        Ok(kept)
+    }
+
     /// Returns the runs that the kernel refused.
-    fn drop_runs(&self, runs: &[Range<u64>]) -> io::Result<Vec<Range<u64>>> {
+    fn drop_runs(&self, _: &Turn, runs: &[Range<u64>]) -> io::Result<Vec<Range<u64>>> {
         if runs.is_empty() {
             return Ok(Vec::new());
         }
@@ -294,14 +328,14 @@ impl Inside {
             runs.len() as u64,
             libc::MADV_DONTNEED as u64,
         ];
-        let result = self.run_here(&[Syscall::new(libc::SYS_process_madvise, &all)], vectors.as_bytes())?[0];
+        let result = self.agent.run(&[Syscall::new(libc::SYS_process_madvise, &all)], vectors.as_bytes())?[0];
         let mut bytes = result.max(0) as u64;
         let done = vectors
             .iter()
             .map_while(|[_, length]| bytes.checked_sub(*length).map(|rest| bytes = rest))
             .count();
         let singly: Vec<_> = runs[done..].iter().map(|run| advise(run, libc::MADV_DONTNEED)).collect();
-        let results = if singly.is_empty() { Vec::new() } else { self.run_here(&singly, &[])? };
+        let results = self.agent.run(&singly, &[])?;
         Ok(runs[done..]
             .iter()
             .zip(results)
@@ -337,7 +371,8 @@ impl Inside {
 
     /// A slot is taken to hold zeros, so one that cannot be emptied is never used again.
     fn empty_and_give_back(&self, slot: Slot, has_worked: bool) {
-        if self.drop_runs(&[self.addresses_of(slot)]).is_ok_and(|refused| refused.is_empty()) {
+        let refused = self.drop_runs(&self.call_agent_here(), &[self.addresses_of(slot)]);
+        if refused.is_ok_and(|refused| refused.is_empty()) {
             self.give_back(slot, has_worked);
         }
     }

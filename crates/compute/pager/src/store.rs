@@ -41,9 +41,11 @@ impl PageStore for Store {
         timer.pages = batch.pages.len();
         let (cache, signals) = (self.cache.clone(), self.signals.clone());
         signals.write_backs_begun.fetch_add(1, SeqCst);
+        let began = Instant::now();
         let done = move |outcome| match outcome {
             Ok(()) => {
                 drop(pages);
+                sk_time_budget::waited!("write-backs", began.elapsed());
                 signals.write_backs_ended.fetch_add(1, SeqCst);
                 cache.upgrade().inspect(|cache| cache.settle());
                 signals.note_progress();

@@ -11,8 +11,10 @@ use crate::harness::cpus::Cpus;
 use crate::harness::pages::{Pages, Shape, reservation};
 use crate::harness::rack::{Rack, RackOptions};
 use crate::harness::stats::{median, percentile};
-use crate::harness::{procfs, workloads};
+use crate::harness::{procfs, time_budget, workloads};
 use crate::slowdown::table::markdown;
+
+const PARTS: [&str; 3] = ["job", "compute", "memory"];
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -37,6 +39,9 @@ pub struct Options {
     /// Each has a rack and jobs of its own
     #[arg(long, default_value_t = 1)]
     rounds: usize,
+    /// Prints where the time of each job went, in all its loads together
+    #[arg(long)]
+    time_budget: bool,
 }
 
 /// The clean loads only read, and `chase` dirties half of its pages. The others dirty all.
@@ -131,22 +136,23 @@ fn round(rack: &RackOptions, options: &Options) -> Result<Vec<Figures>> {
     let mut figures = Vec::new();
     for &threads in &options.threads {
         let shape = Shape { size, cache, threads, cpus: cpus.count(), compute_node: 0 };
+        let at_start = spent(&rack)?;
         let mut job = Pages::start(&rack, &program, &shape)?;
         job.ask("fill 0 100")?;
         for load in &options.loads {
             // This only replaces what the last load left in the cache.
             job.ask(&load.command(options.seconds / 4.0))?;
-            let (fetched_before, cpu_before) = spent(&rack)?;
+            let before = spent(&rack)?;
             let answer = job.ask(&load.command(options.seconds))?;
-            let (fetched, cpu) = spent(&rack)?;
-            figures.push(Figures {
-                seconds: answer.seconds,
-                touches: answer.touches as f64,
-                fetched: fetched - fetched_before,
-                cpu: [0, 1, 2].map(|part| cpu[part] - cpu_before[part]),
-            });
+            let (fetched, cpu) = spent_since(&rack, before)?;
+            figures.push(Figures { seconds: answer.seconds, touches: answer.touches as f64, fetched, cpu });
         }
         job.finish()?;
+        if options.time_budget {
+            let (rows, (fetched, cpu)) = (time_budget::of_last_job(&rack), spent_since(&rack, at_start)?);
+            let cpu = PARTS.map(String::from).into_iter().zip(cpu).collect();
+            println!("{}", time_budget::table(&rows, &cpu, fetched as u64));
+        }
     }
     Ok(figures)
 }
@@ -156,5 +162,10 @@ fn spent(rack: &Rack) -> Result<(f64, [f64; 3])> {
     let nodes = rack.nodes()?;
     let bytes: u64 = nodes.iter().filter_map(|node| node.details.get("read_bytes")).sum();
     let parts = procfs::cpu_seconds_by_part(rack, &nodes);
-    Ok((bytes as f64 / PAGE_BYTES as f64, ["job", "compute", "memory"].map(|part| parts[part])))
+    Ok((bytes as f64 / PAGE_BYTES as f64, PARTS.map(|part| parts[part])))
+}
+
+fn spent_since(rack: &Rack, before: (f64, [f64; 3])) -> Result<(f64, [f64; 3])> {
+    let (fetched, cpu) = spent(rack)?;
+    Ok((fetched - before.0, [0, 1, 2].map(|part| cpu[part] - before.1[part])))
 }

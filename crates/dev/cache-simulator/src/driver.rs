@@ -145,7 +145,11 @@ fn reclaim(world: &World) {
     while !world.is_over() {
         wait_for("work", || world.host.is_rung.swap(false, Relaxed) || world.is_over());
         while world.reclaimer.is_due(&world.cache) && !world.is_over() {
-            let has_worked = world.reclaimer.step(&world.cache);
+            let has_worked = match tasks::within(0..4) {
+                0 => world.reclaimer.step(&world.cache),
+                _ if world.reclaimer.examine(&world.cache, up_to_about(32) as usize) => true,
+                _ => world.reclaimer.short_step(&world.cache),
+            };
             sleep(if has_worked { 0 } else { 200 });
         }
     }

@@ -100,6 +100,7 @@ impl Supervisor<'_> {
         }
         fork::prepare(cache, id);
         tasks::sleep(tasks::up_to_about(1024));
+        self.world.kernel.get().begin_fork(id);
         let succeeds = !one_in(8);
         if succeeds {
             note("forks", format_args!("{id:?} has {child:?}"));

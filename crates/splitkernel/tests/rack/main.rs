@@ -14,6 +14,7 @@ mod dashboard;
 mod dead_shims;
 mod domains;
 mod every_kind;
+mod eviction;
 mod fencing;
 mod fetcher;
 mod files;

@@ -8,11 +8,11 @@ mod code;
 mod setup;
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, PipeReader, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
@@ -21,11 +21,14 @@ use rustix::process::{Signal, pidfd_send_signal};
 pub use self::code::{Area, FINAL_CALL, code};
 use self::code::{CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
 pub use self::setup::{AgentResources, Source};
+use crate::frame_pipe::{self, FramePipe};
 
 /// The agent's descriptors.
 pub const SOCKET: u64 = 0;
 pub const USERFAULTFD: u64 = 1;
 const OWN_PIDFD: u64 = 2;
+/// The writing end of the pipe through which it hands over frames.
+pub const PIPE: u64 = 4;
 /// An agent that is idle at so many timeouts in a row has never had the request. It can look so just after a freeze.
 const MOST_IDLE_TIMEOUTS: u32 = 10;
 /// The kernel's limit for one `writev`.
@@ -63,6 +66,7 @@ struct Task {
     pidfd: OwnedFd,
     area: Area,
     channel: Mutex<Channel>,
+    pipe: OnceLock<PipeReader>,
 }
 
 struct Channel {
@@ -148,6 +152,22 @@ impl Agent {
         }
         channel.receive(1, self)?;
         Ok(words.into_iter().map(|word| word as u64).collect())
+    }
+
+    /// Puts references to the frames of `ranges` into an empty pipe. The agent would wait for a page that is absent.
+    ///
+    /// It fails if a page is unreadable, and the pipe may then have some of them.
+    pub fn hold_frames(&self, ranges: &[Range<u64>], into: &mut FramePipe) -> io::Result<()> {
+        let own = self.0.pipe.get().ok_or(io::ErrorKind::NotConnected)?.as_fd();
+        let vectors = ranges.iter().flat_map(|range| [range.start, range.end - range.start]);
+        let vectors: Vec<u8> = vectors.flat_map(u64::to_ne_bytes).collect();
+        let arguments = [PIPE, self.data_address(), ranges.len() as u64, libc::SPLICE_F_NONBLOCK.into()];
+        let mut channel = self.channel();
+        frame_pipe::enlarge(own)?;
+        channel.send(&[Syscall::new(libc::SYS_vmsplice, &arguments)], &vectors)?;
+        let held = checked(channel.receive(1, self)?[0])?;
+        let (taken, wanted) = (into.take_from(own)? as u64, ranges.iter().map(|it| it.end - it.start).sum());
+        if [held, taken] == [wanted; 2] { Ok(()) } else { Err(Errno::FAULT.into()) }
     }
 
     /// Returns when it no longer uses the address space, or after a second.

@@ -7,17 +7,18 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::code::PAGE;
-use super::{Agent, Area, Channel, Syscall, Task, USERFAULTFD, checked, has_died};
+use super::{Agent, Area, Channel, PIPE, Syscall, Task, USERFAULTFD, checked, has_died};
 use crate::anchor::Anchor;
 use crate::measuring::same_address_space;
 use crate::ptrace::Tracee;
 use crate::seccomp::{Instruction, NotificationFd};
+use crate::splice::as_pipe_owner;
 
 const USERFAULTFD_IOC_NEW: u64 = 0xAA00;
 /// The agent starts with both ends of its socket pair. This is the monitor's.
@@ -60,7 +61,7 @@ impl Agent {
         socket.set_read_timeout(Some(Duration::from_millis(500)))?;
         socket.set_write_timeout(Some(Duration::from_secs(5)))?;
         let channel = Mutex::new(Channel { socket, buffer: Vec::new() });
-        Ok(Self(Arc::new(Task { pid: host_pid, pidfd, area, channel })))
+        Ok(Self(Arc::new(Task { pid: host_pid, pidfd, area, channel, pipe: OnceLock::new() })))
     }
 
     /// Has it call `mmap` on one of our files, and returns the raw result. The descriptor in `arguments` is ignored.
@@ -96,9 +97,10 @@ impl Agent {
         source: Source,
         own_pid: i32,
     ) -> io::Result<AgentResources> {
-        let anchor = Anchor::new()?;
+        let (anchor, (reader, writer)) = (Anchor::new()?, as_pipe_owner(io::pipe)?);
         let map = |bytes| Syscall::new(libc::SYS_mmap, &[0, bytes, 0, libc::MAP_SHARED as u64, ANCHOR]);
         let mut calls = vec![
+            Syscall::new(NotificationFd::CALL, &[]),
             Syscall::new(NotificationFd::CALL, &[]),
             Syscall::new(libc::SYS_chdir, &[self.data_address()]),
         ];
@@ -123,6 +125,11 @@ impl Agent {
             self.pidfd(),
             &[(file, USERFAULTFD), (anchor.as_fd(), ANCHOR)],
         )?;
+        match notification_fd.add_descriptors(self.pid(), self.pidfd(), &[(writer.as_fd(), PIPE)]) {
+            // The program's limit leaves no room for this descriptor, and the agent can do without it.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EBADF | libc::EMFILE)) => {}
+            outcome => outcome.map(|()| _ = self.0.pipe.set(reader))?,
+        }
         let mut results = channel.receive(calls.len(), self)?;
         drop(channel);
         let vast = results.pop().map(checked);

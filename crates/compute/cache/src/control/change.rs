@@ -101,12 +101,11 @@ pub fn moved(cache: &Cache, id: SpaceId, from: &Range<Page>, to: Page) {
         let grown = space(all, id).grown.iter_mut().filter(|page| from.contains(page));
         grown.for_each(|page| *page = to + (*page - from.start));
         // Pages that are still on their way out may now be missed in any shard.
-        let mut outgoing: Vec<_> = all.shards.iter_mut().flat_map(|shard| shard.live_outgoing()).collect();
-        outgoing.sort_by_key(std::sync::Arc::as_ptr);
-        outgoing.dedup_by_key(|batch| std::sync::Arc::as_ptr(batch));
-        all.shards
-            .iter_mut()
-            .for_each(|shard| shard.outgoing = outgoing.iter().map(std::sync::Arc::downgrade).collect());
+        let mut outgoing: Vec<_> = all.shards.iter_mut().flat_map(|shard| shard.outgoing.drain(..)).collect();
+        outgoing.retain(|unsent| !unsent.has_ended());
+        outgoing.sort_by_key(|unsent| unsent.batch.as_ptr());
+        outgoing.dedup_by_key(|unsent| unsent.batch.as_ptr());
+        all.shards.iter_mut().for_each(|shard| shard.outgoing = outgoing.to_vec());
     });
 }
 

@@ -15,7 +15,7 @@ use crate::shard::Part;
 use crate::shards::Barrier;
 use crate::sharing;
 use crate::space::{AddressSpace, ForkState, Space};
-use crate::table::{Counts, Inheritance, Origin};
+use crate::table::{Counts, Inheritance, Origin, Region};
 use crate::trace::Event;
 
 /// A process forked without our being told, so its child's memory is unknown.
@@ -32,6 +32,11 @@ pub fn begin(cache: &Cache, id: SpaceId) {
 
 pub fn prepare(cache: &Cache, id: SpaceId) {
     sharing::prepare_fork(cache, id);
+    // Even a fork that fails leaves the pages that it has reached to be copied at their next store.
+    cache.shards.for_each(|locked| {
+        let part = locked.shard.parts.get_mut(&id).into_iter();
+        part.flat_map(|part| part.table.regions.values_mut()).for_each(Region::forget_exclusive);
+    });
     enter(cache, id, ForkState::UnderWay);
 }
 

@@ -22,6 +22,8 @@ pub enum Heuristic {
     ReuseScores,
     /// Regions that seem only to be read are filled write-protected, so that they can be dropped unread.
     CleanPages,
+    /// Victims' frames are held while they are dropped, where that is safe, so that nothing need be write-protected.
+    HeldFrames,
     /// A page that a forked relative has cached is copied from there.
     SiblingCopies,
     /// Forked processes copy shared pages unhindered, and are charged for their faults.

@@ -1,20 +1,20 @@
-//! Gets a batch's final contents out of the process, finds what has changed, and writes that back.
+//! Finds what has changed in a batch that has left its process, and writes that back.
 
-use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use sk_protocol::page::{Bank, Digest, PAGE_BYTES, PageNumber};
 
+use super::detach::{self, Detached};
 use super::victims::{Batch, Method, Victims};
 use crate::banks::Relatives;
 use crate::buffers::Buffer;
 use crate::cache::Cache;
-use crate::host::Fatal;
-use crate::outgoing::Outgoing;
-use crate::process::Process;
+use crate::outgoing::{Outgoing, Unsent};
 use crate::table::{Entry, Origin, Page, REGION, Region, Stored, Tick, runs};
 use crate::trace::Event;
+
+/// So many pages stay in a CPU's own cache from being copied until they are hashed.
+const EXAMINED_TOGETHER: usize = 32;
 
 /// What became of one page of a batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,87 +29,66 @@ enum Fate {
     Version(Stored, usize),
 }
 
+/// A batch that has left its process. Its pages are busy until it is finished, which any thread may do.
+pub struct Eviction {
+    batch: Batch,
+    buffer: Option<Buffer>,
+    detached: Detached,
+    /// For each part, those of the suspects that have been examined.
+    fates: Vec<Vec<(Page, Fate)>>,
+    examined: usize,
+}
+
 /// `buffer` has room for the batch's suspects. Says whether every page could be read, and dropped if it was to be.
-pub fn run(cache: &Cache, batch: &Batch, mut buffer: Option<Buffer>) -> bool {
-    let (process, contents) = (&*batch.space.process, buffer.as_deref_mut().unwrap_or_default());
-    let outcome = match batch.method {
-        Method::Protect | Method::Drop => protect_and_drop(process, &batch.parts, contents),
-        Method::Copy => {
-            let pages = &batch.parts[0].suspects;
-            let is_read =
-                process.read(&runs(pages.iter().copied()), &mut contents[..pages.len() * PAGE_BYTES]).is_ok();
-            Ok(if is_read { Vec::new() } else { vec![batch.parts[0].protection.pages.clone()] })
-        }
-    };
-    let kept = outcome.unwrap_or_else(|error| {
-        // We cannot tell which pages are gone, so the job's memory is unknown.
-        if cache.shards.with_space(batch.space.id, |space| space.is_closing) == Some(false) {
-            cache.host.kill(Fatal::NotEvicted(error));
-        }
-        batch.parts.iter().map(|part| part.protection.pages.clone()).collect()
-    });
-    let mut slots = contents.chunks(PAGE_BYTES).enumerate();
-    let mut fates: Vec<_> = batch.parts.iter().map(|part| judge(cache, part, &kept, &mut slots)).collect();
-    write_back(cache, batch, &mut fates, buffer);
-    kept.is_empty()
+pub fn run(cache: &Cache, batch: Batch, buffer: Option<Buffer>) -> bool {
+    Eviction::begin(cache, batch, buffer).finish(cache)
 }
 
-/// Puts the suspects side by side in `buffer`, and returns the pages that the process still has.
-fn protect_and_drop(
-    process: &dyn Process,
-    parts: &[Victims],
-    mut buffer: &mut [u8],
-) -> io::Result<Vec<Range<Page>>> {
-    let (mut leaving, mut kept) = (Vec::new(), Vec::new());
-    for part in parts {
-        let into =
-            buffer.split_off_mut(..part.suspects.len() * PAGE_BYTES).expect("the buffer is large enough");
-        let (suspects, is_copied) =
-            (part.suspects.iter().copied(), protect_and_copy(process, &part.suspects, into));
-        let mut pages = part.clean.clone();
-        if is_copied {
-            pages.extend(suspects)
-        } else {
-            kept.extend(runs(suspects))
-        }
-        pages.sort_unstable();
-        leaving.extend(runs(pages));
+impl Eviction {
+    /// Makes all the calls on the process.
+    pub fn begin(cache: &Cache, batch: Batch, mut buffer: Option<Buffer>) -> Self {
+        let detached = detach::run(cache, &batch, buffer.as_deref_mut().unwrap_or_default());
+        Self { fates: vec![Vec::new(); batch.parts.len()], batch, buffer, detached, examined: 0 }
     }
-    let refused = process.drop_pages(&leaving);
-    parts.iter().flat_map(|part| &part.to_lift).for_each(|pages| _ = process.unprotect(pages));
-    kept.extend(refused?);
-    Ok(kept)
-}
 
-/// Says whether `into` now has contents that no thread can change.
-fn protect_and_copy(process: &dyn Process, pages: &[Page], into: &mut [u8]) -> bool {
-    let (Some(first), Some(last)) = (pages.first(), pages.last()) else { return true };
-    let runs = runs(pages.iter().copied());
-    let protected = process.protect(&(*first..last + 1)).or_else(|error| match error.kind() {
-        io::ErrorKind::WouldBlock => Err(error),
-        _ => runs.iter().try_for_each(|run| process.protect(run)),
-    });
-    protected.and_then(|()| process.read(&runs, into)).is_ok()
-}
+    /// Whether most of its cost is still to come.
+    pub fn has_held_frames(&self) -> bool {
+        self.detached.copied < self.detached.suspects.len()
+    }
 
-fn judge<'a>(
-    cache: &Cache,
-    part: &Victims,
-    kept: &[Range<Page>],
-    slots: &mut impl Iterator<Item = (usize, &'a [u8])>,
-) -> Vec<(Page, Fate)> {
-    let is_kept = |page| kept.iter().any(|run| run.contains(&page));
-    let suspect = |(&page, (slot, contents)): (&Page, (usize, &[u8]))| match part.extent.origin {
-        _ if is_kept(page) => (page, Fate::Untouched),
-        Origin::Zero if contents == [0; PAGE_BYTES] => (page, Fate::Blank),
-        _ => {
-            let digest = Digest::of(cache.settings.digest_key, part.extent.number(page), contents);
-            (page, Fate::Version(Stored { digest, bank: Bank::default() }, slot))
+    /// Reads and hashes up to `most` more pages, and says whether there were any.
+    pub fn examine(&mut self, cache: &Cache, most: usize) -> bool {
+        let slots = self.examined..self.examined + most.min(self.detached.suspects.len() - self.examined);
+        let buffer = self.buffer.as_deref_mut().unwrap_or_default();
+        self.detached.copy_until(cache, &self.batch, slots.end, buffer);
+        for slot in slots.clone() {
+            let ((index, page), contents) =
+                (self.detached.suspects[slot], &buffer[slot * PAGE_BYTES..][..PAGE_BYTES]);
+            let extent = &self.batch.parts[index].extent;
+            let fate = match extent.origin {
+                _ if self.detached.is_kept(page) => Fate::Untouched,
+                Origin::Zero if contents == [0; PAGE_BYTES] => Fate::Blank,
+                _ => {
+                    let digest = Digest::of(cache.settings.digest_key, extent.number(page), contents);
+                    Fate::Version(Stored { digest, bank: Bank::default() }, slot)
+                }
+            };
+            self.fates[index].push((page, fate));
         }
-    };
-    let clean =
-        part.clean.iter().map(|&page| (page, if is_kept(page) { Fate::Untouched } else { Fate::Unchanged }));
-    part.suspects.iter().zip(slots).map(suspect).chain(clean).collect()
+        self.examined = slots.end;
+        !slots.is_empty()
+    }
+
+    /// Says whether every page could be read, and dropped if it was to be.
+    pub fn finish(mut self, cache: &Cache) -> bool {
+        while self.examine(cache, EXAMINED_TOGETHER) {}
+        for (part, fates) in self.batch.parts.iter().zip(&mut self.fates) {
+            let fate = |page| if self.detached.is_kept(page) { Fate::Untouched } else { Fate::Unchanged };
+            fates.extend(part.clean.iter().map(|&page| (page, fate(page))));
+        }
+        write_back(cache, &self.batch, &mut self.fates, self.buffer);
+        self.detached.kept.is_empty()
+    }
 }
 
 /// Enters the fates in the table, queues what has changed, and ends the batch's operations.
@@ -152,22 +131,24 @@ fn write_back(cache: &Cache, batch: &Batch, fates: &mut [Vec<(Page, Fate)>], buf
     let mut ready = Vec::new();
     for (part, fates) in batch.parts.iter().zip(fates) {
         cache.shards.with(part.protection.pages.start, |locked| {
-            locked.shard.outgoing.retain(|batch| batch.strong_count() > 0);
-            locked.shard.outgoing.extend(outgoing.iter().map(Arc::downgrade));
+            locked.shard.outgoing.retain(|unsent| !unsent.has_ended());
+            locked.shard.outgoing.extend(outgoing.iter().map(Unsent::of));
             let (ours, ledger, now) = (
                 locked.shard.parts.get_mut(&id).expect("it is busy"),
                 &mut locked.shard.ledger,
                 cache.budget.now(),
             );
-            for &(page, fate) in &*fates {
-                let region = ours.table.region_mut(page, ledger);
-                weigh_evidence(region, page, fate);
-                match fate {
-                    Fate::Blank => region.set_digest(page, None, ledger),
-                    Fate::Version(stored, _) => region.set_version(page, Some(stored), ledger),
-                    Fate::Untouched | Fate::Unchanged => {}
+            for fates in fates.chunk_by(|a, b| a.0 / REGION == b.0 / REGION) {
+                let region = ours.table.region_mut(fates[0].0, ledger);
+                for &(page, fate) in fates {
+                    weigh_evidence(region, page, fate);
+                    match fate {
+                        Fate::Blank => region.set_digest(page, None, ledger),
+                        Fate::Version(stored, _) => region.set_version(page, Some(stored), ledger),
+                        Fate::Untouched | Fate::Unchanged => {}
+                    }
+                    region.set(page, entry_after(region.entry(page), batch.method, fate, now), ledger);
                 }
-                region.set(page, entry_after(region.entry(page), batch.method, fate, now), ledger);
             }
             ready.extend(ours.release(|page| part.protection.pages.contains(&page)));
         });

@@ -3,18 +3,20 @@
 //! Mostly nothing tracks stores. An evicted page is hashed, which its write-back would need anyway, and it is clean if
 //! the digest is that of the version that the memory nodes have.
 
+mod detach;
 mod evict;
 mod sweep;
 mod victims;
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use sk_protocol::page::SpaceId;
 
+use self::evict::Eviction;
 use self::sweep::{Aim, Sweep};
-use self::victims::Batch;
-use crate::cache::Cache;
+use crate::cache::{Cache, Queue};
 use crate::fill;
 use crate::host::{Fatal, SpinLock};
 use crate::sharing::{self, Census};
@@ -28,11 +30,19 @@ const IDLE_BUFFERS_LAST: u64 = 2;
 pub struct Reclaimer {
     sweep: SpinLock<Sweep>,
     census: Census,
+    /// Evictions that short steps have begun, and that no thread is working on.
+    unfinished: Queue<Box<Eviction>>,
     /// The total at the last recount.
     recounted: AtomicU64,
     /// A copy of the sweep's, in thousandths.
     awaited: AtomicU32,
     has_probe: AtomicBool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pace {
+    Whole,
+    Piecemeal,
 }
 
 /// How far a flush has come.
@@ -52,6 +62,12 @@ impl Reclaimer {
         let budget = &cache.budget;
         (budget.shortfall() > 0 || budget.may_be_outgrown() || self.has_probe.load(Relaxed))
             && !cache.host.is_killed()
+            || self.has_unfinished()
+    }
+
+    /// Whether some pages are busy until more steps are taken.
+    pub fn has_unfinished(&self) -> bool {
+        self.unfinished.len() > 0
     }
 
     /// Whether faults will soon have to wait.
@@ -62,7 +78,24 @@ impl Reclaimer {
 
     /// Takes one step towards fitting, and says whether any could be taken now. It waits for the kernel.
     pub fn step(&self, cache: &Cache) -> bool {
-        let has_worked = self.try_step(cache);
+        self.advance(cache, Pace::Whole)
+    }
+
+    /// For a thread that has short waits to fill. It ends an eviction, or begins one and leaves it to [`Self::examine`].
+    pub fn short_step(&self, cache: &Cache) -> bool {
+        self.advance(cache, Pace::Piecemeal)
+    }
+
+    /// Reads and hashes up to `most` pages of an unfinished eviction, and says whether there were any. It never waits.
+    pub fn examine(&self, cache: &Cache, most: usize) -> bool {
+        let Some(mut eviction) = self.take_unfinished(cache) else { return false };
+        let has_worked = eviction.examine(cache, most);
+        self.leave_unfinished(cache, eviction);
+        has_worked
+    }
+
+    fn advance(&self, cache: &Cache, pace: Pace) -> bool {
+        let has_worked = self.finish_one(cache) || self.try_step(cache, pace);
         // Calling for more work after a step that failed would have it tried again without end.
         if has_worked {
             cache.settle()
@@ -105,7 +138,7 @@ impl Reclaimer {
         match victims::next_to_flush(cache, id, from) {
             Ok(batch) => {
                 let end = batch.parts[0].protection.pages.end;
-                if evict::run(cache, &batch, Some(buffer)) {
+                if evict::run(cache, batch, Some(buffer)) {
                     Flushed::Until(end)
                 } else {
                     Flushed::Skipped(end)
@@ -125,13 +158,29 @@ impl Reclaimer {
     /// Evicts a batch of shared pages, if there are any that may go. It never waits for the kernel.
     pub(crate) fn evict_shared(&self, cache: &Cache) -> bool {
         let found = self.sweep.lock(&*cache.host).next_batch(cache, Aim::Shared);
-        found.map(|(batch, buffer)| evict::run(cache, &batch, buffer)).is_some()
+        found.map(|(batch, buffer)| evict::run(cache, batch, buffer)).is_some()
     }
 
-    fn try_step(&self, cache: &Cache) -> bool {
+    fn take_unfinished(&self, cache: &Cache) -> Option<Box<Eviction>> {
+        self.has_unfinished().then(|| self.unfinished.edit(&*cache.host, VecDeque::pop_front))?
+    }
+
+    fn leave_unfinished(&self, cache: &Cache, eviction: Box<Eviction>) {
+        self.unfinished.edit(&*cache.host, |queue| queue.push_front(eviction));
+        cache.host.has_work();
+    }
+
+    fn finish_one(&self, cache: &Cache) -> bool {
+        let Some(eviction) = self.take_unfinished(cache) else { return false };
+        eviction.finish(cache);
+        cache.host.progressed();
+        true
+    }
+
+    fn try_step(&self, cache: &Cache, pace: Pace) -> bool {
         let (budget, limit) = (&cache.budget, cache.budget.geometry().limit);
         if self.has_probe.load(Relaxed) && self.has_probe.swap(false, Relaxed) {
-            self.evict(cache, Aim::Probe);
+            self.evict(cache, Aim::Probe, Pace::Whole);
             return true;
         }
         if !self.is_due(cache) {
@@ -157,7 +206,7 @@ impl Reclaimer {
             (0, _) => Aim::Guessed,
             _ => Aim::Stale,
         };
-        self.evict(cache, aim) || (budget.leaving.get() == 0 && land_forgotten(cache, Tick(u64::MAX)))
+        self.evict(cache, aim, pace) || (budget.leaving.get() == 0 && land_forgotten(cache, Tick(u64::MAX)))
     }
 
     /// For a job that seems to have outgrown its reservation. Says whether it recounted, or killed the job.
@@ -181,13 +230,20 @@ impl Reclaimer {
         is_outgrown
     }
 
-    fn evict(&self, cache: &Cache, aim: Aim) -> bool {
+    fn evict(&self, cache: &Cache, aim: Aim, pace: Pace) -> bool {
         let mut sweep = self.sweep.lock(&*cache.host);
         let found = sweep.next_batch(cache, aim);
         let has_surveyed = std::mem::take(&mut sweep.has_surveyed);
         self.awaited.store((sweep.survey.awaited * 1000.0) as u32, Relaxed);
         drop(sweep);
-        let has_batch = found.map(|(batch, buffer): (Batch, _)| evict::run(cache, &batch, buffer)).is_some();
+        let has_batch = found.is_some();
+        match found.map(|(batch, buffer)| Eviction::begin(cache, batch, buffer)) {
+            Some(eviction) if pace == Pace::Piecemeal && eviction.has_held_frames() => {
+                self.leave_unfinished(cache, Box::new(eviction))
+            }
+            Some(eviction) => _ = eviction.finish(cache),
+            None => {}
+        }
         cache.host.progressed();
         let (now, geometry) = (cache.budget.now().0, cache.budget.geometry());
         if has_surveyed {

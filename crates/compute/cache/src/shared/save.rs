@@ -10,7 +10,7 @@ use super::state::{Guarded, State};
 use crate::buffers::Buffer;
 use crate::cache::Cache;
 use crate::control;
-use crate::outgoing::Outgoing;
+use crate::outgoing::{Outgoing, Unsent};
 use crate::table::{Entry, Page, SHARED_SPACE, runs};
 
 /// A dirty page, and its digest unless it is zeros.
@@ -73,8 +73,8 @@ fn record(cache: &Cache, state: &mut State, versions: &[Version], buffer: Buffer
         all.shards[0].traffic.written_pages += changed.len() as u64;
         let outgoing = (!changed.is_empty()).then(|| Arc::new(Outgoing::new(changed, buffer)));
         for shard in &mut all.shards {
-            shard.outgoing.retain(|batch| batch.strong_count() > 0);
-            shard.outgoing.extend(outgoing.iter().map(Arc::downgrade));
+            shard.outgoing.retain(|unsent| !unsent.has_ended());
+            shard.outgoing.extend(outgoing.iter().map(Unsent::of));
         }
         outgoing
     });

@@ -14,6 +14,8 @@ pub struct Region {
     banks: Option<Arc<[Bank; REGION_PAGES]>>,
     /// The frames of the `SHARED` pages.
     frames: Option<Box<[u32; REGION_PAGES]>>,
+    /// A bit for each page that [is exclusive](Self::is_exclusive).
+    exclusive: [u64; REGION_PAGES / 64],
     cached: u16,
     stored: u16,
     evicted: u16,
@@ -57,6 +59,7 @@ impl Default for Region {
             digests: None,
             banks: None,
             frames: None,
+            exclusive: Default::default(),
             cached: 0,
             stored: 0,
             evicted: 0,
@@ -166,6 +169,23 @@ impl Region {
             .then(|| self.frames.as_ref().expect("a page is shared")[slot(page)])
     }
 
+    /// Whether a cached page surely has a frame that a store will change in place, and not replace with a copy.
+    ///
+    /// That is known only of a page that we copied in. It ends with a fork, and when all of the region is cached: the
+    /// kernel may then make a huge page of it, split that again, and map its zero page wherever it finds zeros.
+    pub fn is_exclusive(&self, page: Page) -> bool {
+        self.exclusive[slot(page) / 64] >> (page % 64) & 1 != 0
+    }
+
+    /// For a page that a fill has just claimed, with no fork under way.
+    pub fn mark_exclusive(&mut self, page: Page) {
+        self.exclusive[slot(page) / 64] |= u64::from(self.cached() < REGION) << (page % 64);
+    }
+
+    pub fn forget_exclusive(&mut self) {
+        self.exclusive = Default::default();
+    }
+
     /// The one place where an entry's flags change, so that every count follows.
     pub fn set(&mut self, page: Page, new: Entry, ledger: &mut Ledger) {
         match self.frame(page) {
@@ -189,6 +209,14 @@ impl Region {
         count(&mut self.inherited, Entry::INHERITED);
         count(&mut self.busy, Entry::BUSY);
         self.evicted = self.evicted + u16::from(new.is_evicted()) - u16::from(old.is_evicted());
+        // A page that no fill has claimed was in the kernel before we knew, and may have completed the region meanwhile.
+        let has_come = new.has(Entry::CACHED) && !old.has(Entry::CACHED);
+        if has_come && (self.cached() == REGION || !new.has(Entry::BUSY)) {
+            self.forget_exclusive();
+        }
+        if !new.has(Entry::CACHED) {
+            self.exclusive[slot(page) / 64] &= !(1 << (page % 64));
+        }
         if self.shared == 0 {
             self.frames = None;
         }

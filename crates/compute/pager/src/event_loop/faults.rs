@@ -38,6 +38,8 @@ const MOST_EVENTS: usize = 64;
 /// And by a loop that has a log. Most of what it would read is in other CPUs' logs, and each read walks the whole queue
 /// under the lock that every fault and every wake-up needs.
 const MOST_EVENTS_WITH_LOG: usize = 4;
+/// With so many fetches in flight, a sleeper takes the answers that have come before it reads another fault.
+const MOST_DEMANDS: usize = 16;
 const EVENTS_TIMEOUT: Duration = Duration::from_micros(100);
 /// An id may come to be another's, whose registers must not be run on this job's memory. One is kept this long in
 /// [`KnownThreads`], and as long again by a loop.
@@ -196,7 +198,7 @@ impl EventLoop {
             events.iter().map(|event| event.data.u64()).filter(|key| !matches!(*key, DOORBELL | ALARM));
         let most = if self.faults.has_log() { MOST_EVENTS_WITH_LOG } else { MOST_EVENTS };
         for paged in spaces.filter_map(|id| all.job.find(SpaceId(id))) {
-            for _ in 0..most {
+            for count in 1..=most {
                 match self.next_fault(&paged) {
                     Ok(Some(fault)) => served += usize::from(self.serve_reported_fault(&paged, fault)),
                     Ok(None) => break,
@@ -208,6 +210,10 @@ impl EventLoop {
                 // A sleeper's thread need not wait for the others', since it will run on another CPU.
                 if !all.job.signals.is_polling() {
                     self.run_ahead_and_wake();
+                    while self.load.demands >= MOST_DEMANDS && self.receive() {}
+                }
+                if count == most && paged.process.crowd.is_gathering(&paged.process.uffd) {
+                    all.tend_crowd(paged.process.clone());
                 }
             }
         }
@@ -231,7 +237,7 @@ impl EventLoop {
             match paged.process.uffd.next_event()? {
                 Some(Event::Fault(fault)) => return Ok(Some(fault)),
                 Some(Event::Fork(uffd)) => {
-                    let child = job.add(Process::new(uffd, paged.process.features));
+                    let child = job.add(Process::new(uffd, paged.process.features, job.pipes.clone()));
                     fork::add_child(&job.cache, paged.space.id, child.space.clone())
                         .map_err(|_| io::Error::other("a process forked unseen"))?;
                     self.all.listen_to(&child)?;

@@ -10,13 +10,15 @@ mod sleeping;
 mod watchdog;
 
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use sk_cache::{Host, Waiter};
+use sk_cache::reclaim::Reclaimer;
+use sk_cache::{Cache, Host, Waiter};
 use sk_time_budget::time;
 
 use self::attending::Seats;
@@ -26,11 +28,15 @@ use crate::housekeeping::Housekeeping;
 use crate::job::{Job, Paged};
 use crate::lanes::{Lanes, Load};
 use crate::meter::Meter;
+use crate::process::Process;
 use crate::runahead::{Context, Engine, Plan, Runahead};
 
 /// One of them may wait for the kernel, which may wait for another to read an event.
 const LEAST_LOOPS: usize = 2;
 const SPARE_LOOPS_NAP: Duration = Duration::from_millis(2);
+
+/// [`Reclaimer::step`] or [`Reclaimer::short_step`].
+type Step = fn(&Reclaimer, &Cache) -> bool;
 
 /// What a job's event loops share.
 pub struct EventLoops {
@@ -45,19 +51,38 @@ pub struct EventLoops {
     watchdog: Watchdog,
     started: Mutex<usize>,
     /// Loops that are in the middle of an eviction.
-    evicting: AtomicUsize,
+    evicting: Apart<AtomicUsize>,
+    /// Processes whose threads are woken in bulk. Pollers would get no CPU among those.
+    crowds: AtomicUsize,
     /// As [`Lanes::stamp`]s: when a poller last had nothing to do, and before when reclaiming is no use.
-    last_idle: AtomicU64,
-    next_reclaim: AtomicU64,
+    last_idle: Apart<AtomicU64>,
+    next_reclaim: Apart<AtomicU64>,
     /// When one was last idle that no thread had needed for some time.
-    last_vacant: AtomicU64,
+    last_vacant: Apart<AtomicU64>,
     /// When a poller last read the userfaultfds.
-    last_sweep: AtomicU64,
+    last_sweep: Apart<AtomicU64>,
+    /// How many write-backs had ended when a step of reclaiming last failed.
+    ended_at_failure: Apart<AtomicU64>,
+}
+
+/// Has a cache line to itself, so that writing it does not slow the readers of its neighbours.
+#[derive(Default)]
+#[repr(align(128))]
+struct Apart<T>(T);
+
+impl<T> std::ops::Deref for Apart<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
 }
 
 /// One thread's own part.
 struct EventLoop {
-    all: Arc<EventLoops>,
+    /// Each step clones this, so the count must be one that no other CPU writes to.
+    #[expect(clippy::redundant_allocation)]
+    all: Rc<Arc<EventLoops>>,
     index: usize,
     faults: Faults,
     engine: Engine,
@@ -86,10 +111,12 @@ impl EventLoops {
             watchdog: Watchdog::new(),
             started,
             evicting,
+            crowds: AtomicUsize::new(0),
             last_idle,
             next_reclaim,
             last_vacant,
             last_sweep,
+            ended_at_failure: Apart::default(),
         })
     }
 
@@ -117,20 +144,32 @@ impl EventLoops {
         while *started < count {
             let (all, index) = (self.clone(), *started);
             let (faults, engine, ready, load) = Default::default();
-            self.job.spawn("paging", move || EventLoop { all, index, faults, engine, ready, load }.run())?;
+            self.job.spawn("paging", move || {
+                EventLoop { all: Rc::new(all), index, faults, engine, ready, load }.run()
+            })?;
             *started += 1;
         }
         Ok(())
     }
 
+    /// Without a thread for that, the process is merely slow.
+    fn tend_crowd(self: &Arc<Self>, process: Arc<Process>) {
+        let all = self.clone();
+        let _ = self.job.spawn("crowd", move || {
+            all.crowds.fetch_add(1, Relaxed);
+            process.crowd.tend(&process.uffd);
+            all.crowds.fetch_sub(1, Relaxed);
+        });
+    }
+
     /// Takes one step towards fitting the cache, and says whether any could be taken.
-    fn reclaim(&self) -> bool {
+    fn reclaim(&self, step: Step) -> bool {
         let _timer = time!("evict: choose, digest, records");
         let (job, began) = (&self.job, Instant::now());
         if job.signals.is_polling() {
             job.pages.poll_writes();
         }
-        let has_worked = job.reclaimer.step(&job.cache);
+        let has_worked = step(&job.reclaimer, &job.cache);
         if has_worked {
             job.signals.statistics.record_background_work(began.elapsed());
             self.housekeeping.note_eviction();
@@ -170,7 +209,7 @@ impl EventLoop {
 
     fn with_runahead<T>(&mut self, work: impl FnOnce(&mut Context) -> T) -> T {
         let _timer = time!("runahead, with its waits");
-        let EventLoops { job, lanes, runahead, .. } = &*self.all;
+        let EventLoops { job, lanes, runahead, .. } = &**self.all;
         work(&mut Context { job, lanes, lane: self.index, engine: &mut self.engine, all: runahead })
     }
 

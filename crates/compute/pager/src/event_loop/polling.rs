@@ -6,7 +6,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use super::EventLoop;
+use sk_cache::reclaim::Reclaimer;
+use sk_time_budget::time;
+
+use super::{EventLoop, Step};
 use crate::lanes;
 use crate::poller::Poller;
 
@@ -24,11 +27,15 @@ pub const LATELY: Duration = Duration::from_micros(25);
 const VACANT_AFTER: Duration = Duration::from_micros(300);
 /// More evictions at once only queue for a process's agent and its page tables.
 const MOST_EVICTING: usize = 4;
+/// Reading and hashing this many victims takes about as long as a short round trip.
+const EXAMINED_BETWEEN_POLLS: usize = 4;
 /// The longest that a thread is kept asleep for work that has to be done anyway.
 const LONGEST_HOLD: Duration = Duration::from_micros(1500);
 /// And for the fetches of other threads on this CPU.
 const HOLD_FOR_DEMANDS: Duration = Duration::from_micros(60);
 const FAILED_RECLAIM_PAUSE: Duration = Duration::from_micros(50);
+/// A step that fails while pages are being written back has most likely chosen victims, and found no buffer for them.
+const PAUSE_FOR_A_BUFFER: Duration = Duration::from_micros(400);
 /// A poller that has had nothing to do for this long sleeps until it is roused.
 const REST_AFTER: Duration = Duration::from_millis(4);
 /// And after this long, if no thread lives on its CPU and another like it is awake.
@@ -162,7 +169,10 @@ impl EventLoop {
             if job.cache.has_prefetches() && is_alone() && self.with_lane(lanes::prefetch) {
                 return false;
             }
-            if job.reclaimer.is_urgent(&job.cache) && is_alone() && self.reclaim(me, now) {
+            if self.load.demands + self.load.prefetches > 0 && is_alone() && self.evict_meanwhile(me, now) {
+                return false;
+            }
+            if job.reclaimer.is_urgent(&job.cache) && is_alone() && self.reclaim(me, now, Reclaimer::step) {
                 return false;
             }
             if self.load.prefetches > 0 && is_alone() {
@@ -177,11 +187,14 @@ impl EventLoop {
         let all = self.all.clone();
         let job = &all.job;
         times.looked = now;
-        let has_worked = (job.reclaimer.is_urgent(&job.cache) && self.reclaim(me, now))
+        let has_worked = (job.reclaimer.is_urgent(&job.cache) && self.reclaim(me, now, Reclaimer::step))
             || (job.cache.has_prefetches() && self.with_lane(lanes::prefetch))
-            || self.load.prefetches > 0
+            || (self.load.prefetches > 0 && {
+                self.evict_meanwhile(me, now);
+                true
+            })
             || all.lanes.take_over(now, &mut self.ready)
-            || (job.reclaimer.is_due(&job.cache) && self.reclaim(me, now))
+            || (job.reclaimer.is_due(&job.cache) && self.reclaim(me, now, Reclaimer::step))
             || (all.runahead.has_work() && {
                 self.at_length(me);
                 self.with_runahead(|context| context.help())
@@ -198,9 +211,25 @@ impl EventLoop {
         true
     }
 
-    fn reclaim(&mut self, me: &Poller, now: Instant) -> bool {
-        let stamp = self.all.lanes.stamp(now);
-        if stamp < self.all.next_reclaim.load(Relaxed) {
+    /// Does a little of an eviction while a fetch is on its way. Says whether there was any to do.
+    fn evict_meanwhile(&mut self, me: &Poller, now: Instant) -> bool {
+        let job = &self.all.job;
+        if !job.reclaimer.is_due(&job.cache) {
+            return false;
+        }
+        let timer = time!("evict: digest during a fetch");
+        if job.reclaimer.examine(&job.cache, EXAMINED_BETWEEN_POLLS) {
+            return true;
+        }
+        timer.cancel();
+        self.all.evicting.load(Relaxed) == 0 && self.reclaim(me, now, Reclaimer::short_step)
+    }
+
+    fn reclaim(&mut self, me: &Poller, now: Instant, step: Step) -> bool {
+        let (stamp, writing) = (self.all.lanes.stamp(now), self.all.job.signals.write_backs());
+        if stamp < self.all.next_reclaim.load(Relaxed)
+            && writing.start == self.all.ended_at_failure.load(Relaxed)
+        {
             return false;
         }
         let evicting = &self.all.evicting;
@@ -211,10 +240,12 @@ impl EventLoop {
             return false;
         }
         self.at_length(me);
-        let has_worked = self.all.reclaim();
+        let has_worked = self.all.reclaim(step);
         evicting.fetch_sub(1, Relaxed);
         if !has_worked {
-            self.all.next_reclaim.store(self.all.lanes.stamp(Instant::now() + FAILED_RECLAIM_PAUSE), Relaxed);
+            let pause = if writing.is_empty() { FAILED_RECLAIM_PAUSE } else { PAUSE_FOR_A_BUFFER };
+            self.all.ended_at_failure.store(writing.start, Relaxed);
+            self.all.next_reclaim.store(self.all.lanes.stamp(Instant::now() + pause), Relaxed);
         }
         has_worked
     }

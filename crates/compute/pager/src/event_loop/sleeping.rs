@@ -3,6 +3,8 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use sk_cache::reclaim::Reclaimer;
+
 use super::EventLoop;
 use crate::lanes;
 
@@ -28,7 +30,7 @@ impl EventLoop {
         };
         let served = self.serve_reported(timeout);
         self.run_ahead_and_wake();
-        if served > 0 && all.watchdog.count_faults(served) {
+        if served > 0 && all.crowds.load(SeqCst) == 0 && all.watchdog.count_faults(served) {
             all.watchdog.call(&all);
         }
     }
@@ -64,8 +66,8 @@ impl EventLoop {
             return false;
         }
         let is_allowed = all.evicting.fetch_add(1, SeqCst) + 1 < *all.started.lock();
-        let has_worked =
-            is_allowed && ((is_due && all.reclaim()) || self.with_runahead(|context| context.help()));
+        let has_worked = is_allowed
+            && ((is_due && all.reclaim(Reclaimer::step)) || self.with_runahead(|context| context.help()));
         all.evicting.fetch_sub(1, SeqCst);
         has_worked
     }

@@ -116,7 +116,11 @@ fn watch(all: &EventLoops) -> bool {
             served += poller.served.swap(0, Relaxed);
             trouble += LATE_FAULT * poller.late.swap(0, Relaxed);
         }
-        let has_work = || all.job.reclaimer.is_urgent(&all.job.cache) || all.job.cache.has_prefetches();
+        let has_work = || {
+            all.job.reclaimer.is_urgent(&all.job.cache)
+                || all.job.reclaimer.has_unfinished()
+                || all.job.cache.has_prefetches()
+        };
         if is_unswept && served == 0 && has_events(signals) {
             // Pollers that are at work will come to it, unless that work waits for it.
             trouble += if is_any_at_work { RESCUE } else { NEGLECT };
@@ -127,7 +131,7 @@ fn watch(all: &EventLoops) -> bool {
         }
         quiet_checks = if served == 0 && !is_any_at_work { quiet_checks + 1 } else { 0 };
         trouble = trouble.saturating_sub(served);
-        if trouble >= MOST_TROUBLE {
+        if trouble >= MOST_TROUBLE || all.crowds.load(Relaxed) > 0 {
             return false;
         }
     }

@@ -5,7 +5,7 @@ pub mod own;
 
 use libc::*;
 use linux_raw_sys::general::{__NR_futex_requeue, __NR_futex_wait, __NR_futex_wake, MADV_GUARD_INSTALL};
-use sk_sys::agent::{Area, SOCKET, USERFAULTFD};
+use sk_sys::agent::{Area, PIPE, SOCKET, USERFAULTFD};
 use sk_sys::seccomp::{Instruction, NotificationFd};
 
 use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
@@ -46,7 +46,7 @@ pub fn program() -> Vec<Instruction> {
     bpf::compile(&rules, Allow)
 }
 
-/// An agent's own filter, which leaves it nothing but its memory, its socket and the limit on core files.
+/// An agent's own filter, which leaves it nothing but its memory, its socket, its pipe and the limit on core files.
 ///
 /// Its program can take it over, and may by then have given up a user, a capability or calls that the agent still has.
 pub fn for_agent() -> Vec<Instruction> {
@@ -55,8 +55,13 @@ pub fn for_agent() -> Vec<Instruction> {
     let others = [NotificationFd::CALL, SYS_close, SYS_exit];
     let mut rules: Rules =
         on_memory.iter().chain(&on_mappings).chain(&others).map(|&it| (it, always(Allow))).collect();
-    let on_descriptors =
-        [(SYS_read, SOCKET), (SYS_write, SOCKET), (SYS_writev, SOCKET), (SYS_ioctl, USERFAULTFD)];
+    let on_descriptors = [
+        (SYS_read, SOCKET),
+        (SYS_write, SOCKET),
+        (SYS_writev, SOCKET),
+        (SYS_ioctl, USERFAULTFD),
+        (SYS_vmsplice, PIPE),
+    ];
     rules.extend(on_descriptors.map(|(call, it)| (call, vec![(vec![argument(0).is(it as i32)], Allow)])));
     rules.push((SYS_prlimit64, vec![(vec![argument(1).is(RLIMIT_CORE as i32)], Allow)]));
     bpf::compile(&rules, Refuse(EPERM))

@@ -8,7 +8,7 @@ pub mod process;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use sk_cache::table::{Inheritance, Page, REGION};
+use sk_cache::table::{Inheritance, Page, REGION, region_pages, regions_of};
 use sk_protocol::page::SpaceId;
 
 use self::frames::Frames;
@@ -53,6 +53,8 @@ pub struct Mapped {
     pub is_registered: bool,
     is_writable: bool,
     frame: Option<u32>,
+    /// A store keeps its frame. Linux can make a page so again after a fork or a huge page, but the model never does.
+    is_exclusive: bool,
     pub is_protected: bool,
     is_poisoned: bool,
     /// The step at which it was last installed.
@@ -106,7 +108,7 @@ impl Kernel {
         };
         assert_eq!(self.frames.value(frame), mapped.latest, "a load from page {page} of {id:?} is wrong");
         if let Some(new) = new {
-            (mapped.frame, mapped.latest) = (Some(self.frames.write(frame, new)), new);
+            (mapped.frame, mapped.latest) = (Some(self.frames.write(frame, new, mapped.is_exclusive)), new);
         }
         Access::Done
     }
@@ -116,7 +118,8 @@ impl Kernel {
         let space = self.spaces.get_mut(&id).expect("its threads have not exited");
         let mapped = space.in_transfer.take().and_then(|page| space.pages.get_mut(&page));
         let mapped = mapped.expect("a transfer is under way");
-        (mapped.frame, mapped.latest) = (mapped.frame.map(|frame| self.frames.write(frame, new)), new);
+        (mapped.frame, mapped.latest) =
+            (mapped.frame.map(|frame| self.frames.write(frame, new, mapped.is_exclusive)), new);
     }
 
     /// Threads cannot use the pages until they are registered.
@@ -153,6 +156,8 @@ impl Kernel {
         let moved: Vec<_> = space.pages.extract_if(from.clone(), |_, _| true).collect();
         space.pages.extend(moved.into_iter().map(|(page, mapped)| (to + (page - from.start), mapped)));
         (space.event, space.is_changing) = (Some(Event::Remap), true);
+        let space = self.spaces.get_mut(&id).expect("it exists");
+        space.collapse_and_split(&(to..to + (from.end - from.start)), &self.frames);
     }
 
     /// As `mprotect`, which splits a mapping and tells the cache nothing.
@@ -162,6 +167,11 @@ impl Kernel {
         for (_, mapped) in self.space(id).pages.range_mut(pages.clone()) {
             (mapped.area, mapped.is_writable) = (area, is_writable);
         }
+    }
+
+    /// The part of a fork that has its effect even if the call then fails.
+    pub fn begin_fork(&mut self, id: SpaceId) {
+        self.space(id).pages.values_mut().for_each(|mapped| mapped.is_exclusive = false);
     }
 
     pub fn fork(&mut self, id: SpaceId, child: SpaceId) {
@@ -188,6 +198,19 @@ impl Kernel {
 }
 
 impl AddressSpace {
+    /// The kernel may make a huge page of any region that has all its pages, and splitting that can leave the zero page.
+    /// It can do neither while a frame there is held, and the model assumes that it does both at every other chance.
+    fn collapse_and_split(&mut self, around: &Range<Page>, frames: &Frames) {
+        for region in regions_of(around).map(region_pages) {
+            if self.pages.range(region.clone()).take_while(|(_, it)| it.is_present()).count() as u64 == REGION
+            {
+                for (_, mapped) in self.pages.range_mut(region) {
+                    mapped.is_exclusive &= mapped.frame.is_some_and(|frame| frames.is_held(frame));
+                }
+            }
+        }
+    }
+
     pub fn is_asleep(&self, thread: u32) -> bool {
         self.faults.iter().any(|fault| fault.thread == thread)
     }
@@ -216,6 +239,7 @@ impl Mapped {
             is_registered: false,
             is_writable: true,
             frame: None,
+            is_exclusive: false,
             is_protected: false,
             is_poisoned: false,
             filled: 0,

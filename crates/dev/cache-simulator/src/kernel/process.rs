@@ -1,11 +1,12 @@
 //! The calls that the cache makes to the model kernel. Other threads may run before and after each, and within some.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 
 use sk_cache::table::{PAGE, Page, REGION};
-use sk_cache::{Frame, Piece, Slot, Stop, Stopped};
+use sk_cache::{Frame, HeldFrames, Kept, Piece, Slot, Stop, Stopped};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 
 use super::frames::Frames;
@@ -54,6 +55,30 @@ impl Process {
     }
 }
 
+struct Pipe {
+    held: VecDeque<u32>,
+    kernel: Arc<Shared<Kernel>>,
+}
+
+impl HeldFrames for Pipe {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<()> {
+        may_be_preempted();
+        let frames = &mut self.kernel.get().frames;
+        for into in into.chunks_mut(PAGE_BYTES) {
+            let frame = self.held.pop_front().expect("no more is read than was held");
+            encode(frames.value(frame), into);
+            frames.let_go(frame);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Pipe {
+    fn drop(&mut self) {
+        self.held.drain(..).for_each(|frame| self.kernel.get().frames.let_go(frame));
+    }
+}
+
 impl AddressSpace {
     fn takes_requests(&self) -> io::Result<()> {
         if self.is_changing {
@@ -83,7 +108,7 @@ impl AddressSpace {
         if is_absent {
             assert_eq!(value, mapped.latest, "wrong contents are installed at page {page}");
             (mapped.frame, mapped.is_protected) = (Some(frames.allocate(value)), is_protected);
-            (mapped.is_poisoned, mapped.filled) = (false, tasks::now());
+            (mapped.is_poisoned, mapped.is_exclusive, mapped.filled) = (false, true, tasks::now());
         }
         is_absent
     }
@@ -91,7 +116,13 @@ impl AddressSpace {
     fn take(&mut self, page: Page, frames: &mut Frames) {
         assert!(!self.pins.iter().any(|pin| pin.contains(&page)), "page {page} is evicted while pinned");
         assert!(self.in_transfer != Some(page), "page {page} is dropped while a device writes to it");
-        self.pages.get_mut(&page).expect("a page that is evicted is mapped").empty(frames);
+        let mapped = self.pages.get_mut(&page).expect("a page that is evicted is mapped");
+        let is_held = mapped.frame.is_some_and(|frame| frames.is_held(frame));
+        assert!(
+            mapped.is_protected || (is_held && mapped.is_exclusive),
+            "page {page} could have lost a store"
+        );
+        mapped.empty(frames);
     }
 
     fn frame(&self, page: Page) -> Option<u32> {
@@ -124,6 +155,7 @@ impl sk_cache::Process for Process {
                     return Err(Stopped { pages: index, why: Stop::Exists });
                 }
             }
+            space.collapse_and_split(&pages, frames);
             Ok(())
         })
     }
@@ -165,6 +197,23 @@ impl sk_cache::Process for Process {
             }
             Ok(())
         })
+    }
+
+    fn hold_and_drop(
+        &self,
+        runs: &[Range<Page>],
+        leaving: &[Range<Page>],
+        may_drop: &dyn Fn() -> bool,
+    ) -> Option<(Box<dyn HeldFrames>, Kept)> {
+        let pipe = self.call(|space, frames| {
+            space.reaches_agent().ok().filter(|()| !one_in(8))?;
+            note("holds", format_args!("{:?} {runs:?}", self.id));
+            let frame =
+                |page| space.frame(page).unwrap_or_else(|| panic!("page {page} is held while absent"));
+            let held = runs.iter().cloned().flatten().map(frame).inspect(|&it| frames.hold(it)).collect();
+            Some(Box::new(Pipe { held, kernel: self.kernel.clone() }) as _)
+        })?;
+        may_drop().then(|| (pipe, self.drop_pages(leaving)))
     }
 
     fn peek(&self, address: u64, into: &mut [u8]) -> bool {
@@ -217,6 +266,7 @@ impl sk_cache::Process for Process {
             (region.start..end)
                 .zip(values)
                 .for_each(|(page, value)| _ = space.put(page, value, false, frames));
+            space.collapse_and_split(region, frames);
             (end..region.end).collect()
         })
     }
