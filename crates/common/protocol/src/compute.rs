@@ -125,6 +125,10 @@ pub enum Request {
     Thaw {
         attempt: AttemptId,
     },
+    /// Freezes a job for a moment, to see whether a checkpoint could hold all that it has. Since version 12.
+    Describe {
+        attempt: AttemptId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +144,7 @@ pub enum Response {
     Signalled,
     Frozen,
     Thawed,
+    Described,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -194,6 +194,7 @@ impl Attempt {
             cache_bytes: monitor.cache.lock().add(node, Instant::now()),
             bounds: monitor.bounds.of_job(&node.resources),
             view: views.borrow_and_update().clone(),
+            checkpoint: None,
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());
@@ -226,6 +227,7 @@ impl Attempt {
                 terminal,
                 script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
                 rack_dir: monitor.context.rack_dir.clone(),
+                resumes: false,
             };
             self.launch(&launch, streams, init_socket, &shim).await
         };

@@ -60,6 +60,8 @@ pub struct Launch {
     /// Pid 1 keeps those streams, and gives the job a terminal that leads to them.
     pub terminal: Option<WindowSize>,
     pub script: Option<Bytes>,
+    /// The job goes on from a checkpoint. Its shim tells pid 1 the rest.
+    pub resumes: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +87,8 @@ pub enum ToInit {
     Signal(i32),
     SignalTo(Recipients, i32),
     Resize(WindowSize),
+    /// The job is frozen. Save all that it has printed, and answer `Drained`.
+    Drain,
     /// Send every process `SIGTERM`, and wait for all of them. The reason is as for `Kill`.
     Terminate(String),
     /// Kill every process, and give a batch job's standard error the reason.
@@ -94,6 +98,7 @@ pub enum ToInit {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromInit {
     Forked,
+    Drained,
     /// The first process has ended by itself, and the others are about to be killed.
     Exiting,
     /// The first process was killed, perhaps by the shim. The answer is `Kill` if there is a reason, or else `Go`.

@@ -36,6 +36,8 @@ pub struct Job {
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
     pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
     to_init: mpsc::Sender<ToInit>,
+    /// Hears of each `FromInit::Drained`.
+    pub drained: Notify,
     fate: watch::Sender<Fate>,
 }
 
@@ -84,6 +86,7 @@ impl Job {
             node,
             for_init: for_init.into(),
             to_init,
+            drained: Notify::new(),
             attach: Mutex::new(Some(attach)),
             shim: OnceLock::new(),
             running: OnceLock::new(),
@@ -118,6 +121,14 @@ impl Job {
                 tokio::spawn(tell_manager);
             }
         });
+    }
+
+    /// For a frozen job. Returns once all that it has printed is in its log.
+    #[allow(dead_code)]
+    pub async fn drain_output(&self) {
+        let drained = self.drained.notified();
+        _ = self.to_init.send(ToInit::Drain).await;
+        drained.await;
     }
 
     /// The kernel too merges signals that come faster than they are taken.

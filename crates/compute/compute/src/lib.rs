@@ -38,11 +38,11 @@ use std::io;
 
 pub use bounds::cgroup::delegated_cgroup;
 pub use bounds::priority::may_raise_priority;
-pub use bounds::sockets::can_list_sockets;
 pub use init::{check_outlasts_job, is_job_terminating};
 pub use program::{FileNaming, inherit_from_caller};
 pub use shim::job_shim;
 use sk_protocol::job::User;
+pub use sk_sys::socket_list::can_list_sockets;
 pub use start::run;
 
 /// A pipe that belongs to the job's user, who could otherwise not open it as `/dev/stdout`.

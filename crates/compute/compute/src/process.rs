@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use crate::control::{self, FromInit, Launch, ToInit};
 use crate::jobs::Job;
-use crate::shim::Shim;
+use crate::shim::{FreezerOrder, Shim};
 use crate::stop::Stop;
 
 /// Pid 1 is asked first, so that it can save a batch job's last output. It may be stuck on that, though.
@@ -35,8 +35,17 @@ impl InitProcess {
         match control::receive_async(&mut self.control).await.context("its pid 1 died")? {
             FromInit::Forked => Ok(control::send_descriptors(&self.control, &[logs])?),
             FromInit::Failed(reason) => bail!(reason),
-            FromInit::Exiting | FromInit::Killed | FromInit::Ended(_) => bail!("it ended before it began"),
+            FromInit::Drained | FromInit::Exiting | FromInit::Killed | FromInit::Ended(_) => {
+                bail!("it ended before it began")
+            }
         }
+    }
+
+    /// For a job that resumes. Returns once it has been rebuilt, and has run nothing. It writes no output before [`Self::run`].
+    #[allow(dead_code)]
+    pub async fn rebuild(&mut self, shim: &Shim) -> anyhow::Result<()> {
+        _ = self.control.write_all(&control::encode(&ToInit::Go)).await;
+        shim.order(FreezerOrder::AwaitRebuilding).await
     }
 
     /// Lets the program go, and passes on signals and the job's stop until it has ended.
@@ -67,22 +76,23 @@ impl InitProcess {
                 tokio::time::sleep(KILL_TIMEOUT).await;
             };
             tokio::select! {
-                message = control::receive_async(&mut from_init) => match message {
-                    Ok(FromInit::Exiting) => job.note_exit(),
-                    Ok(FromInit::Killed) => {
-                        // The shim tells its reason before it kills, and so before it answers this.
-                        shim.refresh().await?;
-                        if job.stop_reason().is_none() {
-                            has_no_reason.notify_one();
+                            message = control::receive_async(&mut from_init) => match message {
+            Ok(FromInit::Drained) => job.drained.notify_waiters(),
+                                Ok(FromInit::Exiting) => job.note_exit(),
+                                Ok(FromInit::Killed) => {
+                                    // The shim tells its reason before it kills, and so before it answers this.
+                                    shim.refresh().await?;
+                                    if job.stop_reason().is_none() {
+                                        has_no_reason.notify_one();
+                                    }
+                                }
+                                Ok(FromInit::Ended(exit)) => return Ok(exit),
+                                Ok(FromInit::Failed(reason)) => bail!(reason),
+                                Ok(FromInit::Forked) | Err(_) => bail!("its pid 1 was killed on the compute node"),
+                            },
+                            () = timed_out => bail!("its pid 1 did not answer"),
+                            never = &mut forward => return never,
                         }
-                    }
-                    Ok(FromInit::Ended(exit)) => return Ok(exit),
-                    Ok(FromInit::Failed(reason)) => bail!(reason),
-                    Ok(FromInit::Forked) | Err(_) => bail!("its pid 1 was killed on the compute node"),
-                },
-                () = timed_out => bail!("its pid 1 did not answer"),
-                never = &mut forward => return never,
-            }
         }
     }
 }

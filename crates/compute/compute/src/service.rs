@@ -34,13 +34,19 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
         }
         Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
         Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
-        Request::Signal { .. } | Request::Freeze { .. } | Request::Thaw { .. } if peer.node().is_some() => {
+        Request::Signal { .. } | Request::Freeze { .. } | Request::Thaw { .. } | Request::Describe { .. }
+            if peer.node().is_some() =>
+        {
             Err("a node's credential cannot signal jobs, nor freeze or thaw them".into())
         }
         Request::Signal { attempt, signal, recipients } => {
             find(attempt)?.tell_init(ToInit::SignalTo(recipients, signal));
             Ok(Response::Signalled)
         }
+        Request::Describe { attempt } => match shim_of(attempt)?.order(FreezerOrder::Describe).await {
+            Ok(()) => Ok(Response::Described),
+            Err(error) => Err(format!("job {} cannot be moved: {error}", attempt.job)),
+        },
         Request::Freeze { attempt } => match shim_of(attempt)?.order(FreezerOrder::Freeze).await {
             Ok(()) => Ok(Response::Frozen),
             Err(error) => Err(format!("job {} could not be frozen: {error}", attempt.job)),

@@ -13,6 +13,7 @@ use sk_cache::reclaim::Reclaimer;
 use sk_cache::shared::SharedObjects;
 use sk_cache::table::PAGE;
 use sk_cache::{Cache, Host, Settings, control};
+use sk_manifest::PagerState;
 use sk_memory_client::{JobPages, MemoryClient};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::VirtualNode;
@@ -42,6 +43,7 @@ pub struct Job {
     pub cpus: OnceLock<Vec<usize>>,
     processes: RwLock<BTreeMap<SpaceId, Paged>>,
     next_space: AtomicU64,
+    digest_key: DigestKey,
 }
 
 /// One address space, as the cache and as the kernel know it.
@@ -56,9 +58,12 @@ impl Job {
         client: MemoryClient,
         granted: &VirtualNode,
         cache_bytes: u64,
+        inherited: Option<PagerState>,
         kill: Box<dyn Fn(KillReason) + Send + Sync>,
     ) -> Self {
-        let (digest_key, resources) = (DigestKey(rand::random()), &granted.resources);
+        let fresh = || PagerState { digest_key: DigestKey(rand::random()), next_space: SpaceId(0) };
+        let (PagerState { digest_key, next_space }, resources) =
+            (inherited.unwrap_or_else(fresh), &granted.resources);
         let cpus = resources.cpus as usize;
         let signals =
             Arc::new(Signals::new(cpus, resources.memory, kill).expect("a job can have four descriptors"));
@@ -83,7 +88,7 @@ impl Job {
             let store = Store { pages: pages.clone(), cache: cache.clone(), signals: signals.clone() };
             Cache::new(settings, signals.clone(), Box::new(store))
         });
-        let (reclaimer, cpus, processes, next_space) = Default::default();
+        let (reclaimer, cpus, processes) = Default::default();
         Self {
             attempt: granted.attempt,
             client,
@@ -95,18 +100,27 @@ impl Job {
             signals,
             cpus,
             processes,
-            next_space,
+            next_space: next_space.0.into(),
+            digest_key,
         }
     }
 
-    fn new_space_id(&self) -> SpaceId {
+    pub fn state(&self) -> PagerState {
+        PagerState { digest_key: self.digest_key, next_space: SpaceId(self.next_space.load(Relaxed)) }
+    }
+
+    pub fn new_space_id(&self) -> SpaceId {
         SpaceId(self.next_space.fetch_add(1, Relaxed))
     }
 
     /// Keeps a process's userfaultfd open from now on. If it closed, the process would read zeros.
     pub fn add(&self, process: Process) -> Paged {
+        self.add_as(self.new_space_id(), process)
+    }
+
+    pub fn add_as(&self, id: SpaceId, process: Process) -> Paged {
         let process = Arc::new(process);
-        let paged = Paged { space: sk_cache::Space::new(self.new_space_id(), process.clone()), process };
+        let paged = Paged { space: sk_cache::Space::new(id, process.clone()), process };
         self.processes.write().insert(paged.space.id, paged.clone());
         paged
     }

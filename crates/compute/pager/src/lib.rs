@@ -25,6 +25,7 @@ mod meter;
 mod poller;
 mod process;
 mod runahead;
+mod saved;
 mod shared;
 mod signals;
 mod space;
@@ -43,6 +44,7 @@ pub use shared::{Shared, SharedPin};
 pub use sk_cache::Usage;
 pub use sk_cache::footprint::Footprint;
 pub use sk_cache::table::{Inheritance, Origin};
+use sk_manifest::PagerState;
 use sk_memory_client::MemoryClient;
 use sk_protocol::job::VirtualNode;
 pub use space::{Change, Fork, Pin, Space};
@@ -58,12 +60,15 @@ impl Pager {
     }
 
     /// Opens a job's memory. `kill` is called at most once, from any thread, and must not block.
+    ///
+    /// A job that resumes from a checkpoint has `inherited` the state of its last pager.
     pub fn admit(
         &self,
         node: &VirtualNode,
         cache_bytes: u64,
+        inherited: Option<PagerState>,
         kill: Box<dyn Fn(KillReason) + Send + Sync>,
     ) -> JobMemory {
-        JobMemory::open(self.0.clone(), node, cache_bytes, kill)
+        JobMemory::open(self.0.clone(), node, cache_bytes, inherited, kill)
     }
 }

@@ -8,8 +8,10 @@ use std::time::Duration;
 use sk_cache::shared::PageCache;
 use sk_cache::table::PAGE;
 use sk_cache::{Host, control, load};
+use sk_manifest::PagerState;
 use sk_memory_client::{JobPages, MemoryClient};
 use sk_protocol::job::{JobReport, VirtualNode};
+use sk_protocol::page::SpaceId;
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
 
@@ -46,9 +48,10 @@ impl JobMemory {
         client: MemoryClient,
         granted: &VirtualNode,
         cache_bytes: u64,
+        inherited: Option<PagerState>,
         kill: Box<dyn Fn(KillReason) + Send + Sync>,
     ) -> Self {
-        let job = Arc::new(Job::new(client, granted, cache_bytes, kill));
+        let job = Arc::new(Job::new(client, granted, cache_bytes, inherited, kill));
         Self { loops: EventLoops::new(job.clone()), job }
     }
 
@@ -84,10 +87,14 @@ impl JobMemory {
 
     /// Starts paging an address space. It has no mappings until a [`crate::Change`] adds them.
     pub fn adopt(&self, uffd: Userfaultfd, agent: Agent) -> io::Result<Space> {
+        self.adopt_as(self.job.new_space_id(), uffd, agent)
+    }
+
+    pub(crate) fn adopt_as(&self, id: SpaceId, uffd: Userfaultfd, agent: Agent) -> io::Result<Space> {
         let features = uffd.enable()?;
         let process = Process::new(uffd, features, self.job.pipes.clone());
         process.attach(agent)?;
-        let paged = self.job.add(process);
+        let paged = self.job.add_as(id, process);
         control::adopt(&self.job.cache, paged.space.clone());
         let space = Space::new(self.loops.clone(), paged.clone());
         self.loops.listen_to(&paged)?;

@@ -42,7 +42,7 @@ pub struct Volume {
     pub touches: Mutex<Touches>,
     tree: Mutex<Tree>,
     names: Account,
-    inodes: AtomicU64,
+    pub inodes: AtomicU64,
 }
 
 /// Whose request it is, and for which file.

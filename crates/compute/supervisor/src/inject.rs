@@ -9,6 +9,7 @@ use sk_sys::agent::{self, Area, FINAL_CALL, checked};
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use crate::addresses::PAGE;
+use crate::batch::{Caller, Workspace};
 use crate::procfs::{self, Mapping};
 use crate::registers::{SYSCALL_INSTRUCTION, answered, call_site, replaced};
 use crate::stops::{Stops, killed};
@@ -43,6 +44,21 @@ impl<'a> Borrowed<'a> {
 
     pub fn tracee(&self) -> Tracee {
         self.tracee
+    }
+
+    pub fn caller(&mut self, workspace: Workspace) -> Caller<'_> {
+        Caller { stops: self.stops, tracee: self.tracee, workspace }
+    }
+
+    /// Leaves a thread that we have rebuilt as if it had been borrowed at a pause, with these registers.
+    pub fn pause_as(
+        stops: &'a mut Stops,
+        tracee: Tracee,
+        registers: Registers,
+        blocked_signals: u64,
+    ) -> io::Result<()> {
+        let (position, missed_job_control) = (Position::Paused, false);
+        Self { stops, tracee, position, registers, blocked_signals, missed_job_control }.give_back().map(drop)
     }
 
     /// Maps an agent's area and puts its code there.
@@ -142,7 +158,7 @@ fn is_left_over(tracee: Tracee, area: Area) -> io::Result<bool> {
     })
 }
 
-fn syscall_instruction_in_vdso(tracee: Tracee) -> io::Result<u64> {
+pub fn syscall_instruction_in_vdso(tracee: Tracee) -> io::Result<u64> {
     let missing = || io::Error::other("the process has unmapped its vDSO");
     let vdso = procfs::mappings(tracee.0)?.into_iter().find(|it| it.name == "[vdso]").ok_or_else(missing)?;
     let mut code = vec![0; vdso.bytes().min(4 * PAGE) as usize];

@@ -11,6 +11,7 @@ use sk_sys::seccomp::{Instruction, NotificationFd};
 
 use crate::Machine;
 use crate::pids::Pids;
+use crate::resumed::Resumed;
 use crate::segments::Segments;
 use crate::sizes::Sizes;
 use crate::subreapers::Subreapers;
@@ -26,6 +27,11 @@ pub struct Job {
     pub unpaged_shared_bytes: Cell<u64>,
     /// Set before any of its programs adds a seccomp filter. Until then every trap is ours.
     pub has_added_filters: Cell<bool>,
+    /// The first feature that it has used whose state no checkpoint can hold, and that leaves no trace to look for.
+    pub unsaved_feature: Cell<Option<&'static str>>,
+    pub resumed: RefCell<Resumed>,
+    /// The device and inode of each standard stream that its first process began with.
+    pub streams: OnceCell<[(u64, u64); 3]>,
     pub machine: Machine,
     pub userfaultfd_device: File,
     pub agent_filter: Vec<Instruction>,
@@ -57,6 +63,9 @@ impl Job {
             subreapers,
             unpaged_shared_bytes,
             has_added_filters: Cell::new(false),
+            unsaved_feature: Cell::new(None),
+            resumed: RefCell::default(),
+            streams: OnceCell::new(),
             machine,
             userfaultfd_device,
             agent_filter,

@@ -13,10 +13,13 @@
 //! `docs/internals/supervisor.md` explains the design.
 
 mod addresses;
+mod batch;
 mod call;
 mod core_file;
+mod description;
 mod filter;
 mod futex_words;
+mod identity;
 mod inject;
 mod job;
 mod opens;
@@ -29,6 +32,7 @@ mod registers;
 mod remote_write;
 mod requests;
 mod restart;
+mod resumed;
 mod segments;
 mod shared_futex;
 mod sizes;
@@ -39,15 +43,18 @@ mod tracer;
 
 use std::io;
 use std::os::unix::net::UnixStream;
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use sk_manifest::Refusal;
 use sk_pager::JobMemory;
 use sk_shared_memory::SharedFiles;
 use sk_sys::alarm::Waker;
 use sk_sys::ptrace::Tracee;
 
+pub use crate::description::{Checkpoint, Description};
 use crate::job::Job;
 use crate::pids::Pids;
 pub use crate::pids::{PidRange, PidRequest};
@@ -67,8 +74,8 @@ pub struct Machine {
 }
 
 /// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
-pub fn enter() -> io::Result<()> {
-    let _notifications = sk_sys::seccomp::install(&filter::program())?;
+pub fn enter(is_resumed: bool) -> io::Result<()> {
+    let _notifications = sk_sys::seccomp::install(&filter::program(is_resumed))?;
     // At this first trapped call the tracer takes its copy of the notification descriptor, by which it passes files to agents.
     rustix::system::sysinfo();
     Ok(())
@@ -78,16 +85,20 @@ pub fn enter() -> io::Result<()> {
 pub struct Supervisor {
     requests: Requests,
     paging_requests: SyncSender<SyncSender<()>>,
+    rebuilt: Mutex<Receiver<Result<(), String>>>,
 }
 
 impl Supervisor {
     /// Returns once `host_pid` is traced. The job's pid 1 answers `pid_requests`.
+    ///
+    /// With a `checkpoint`, the job is rebuilt from that process as soon as it tries to execute a program.
     pub fn start(
         host_pid: i32,
         memory: JobMemory,
         shared_files: SharedFiles,
         machine: Machine,
         pid_requests: UnixStream,
+        checkpoint: Option<Checkpoint>,
     ) -> io::Result<Self> {
         let pids = Pids::new(Tracee(host_pid), pid_requests)?;
         let sizes = Sizes::new(Tracee(host_pid), machine.proc_folders.clone())?;
@@ -95,6 +106,7 @@ impl Supervisor {
         paged::allow_growing_stacks()?;
         let (paging_requests, to_page) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);
+        let (report_rebuilt, rebuilt) = mpsc::sync_channel(1);
         let cpus = job.cpu_set();
         let seize = move || {
             let (requests, received) = Requests::to(Waker::for_this_thread());
@@ -108,12 +120,16 @@ impl Supervisor {
                 // Every supervised call waits for us, so we must not get one share among the job's busy threads.
                 let _ =
                     rustix::process::setpriority_process(Some(rustix::thread::gettid()), sk_pager::NICENESS);
-                tracer.run();
+                tracer.run(checkpoint, &report_rebuilt);
             }
             Err(error) => drop(report.send(Err(error))),
         };
         thread::Builder::new().name("supervisor".into()).spawn(trace)?;
-        Ok(Self { requests: seized.recv().map_err(io::Error::other)??, paging_requests })
+        Ok(Self {
+            requests: seized.recv().map_err(io::Error::other)??,
+            paging_requests,
+            rebuilt: rebuilt.into(),
+        })
     }
 
     /// Call this before sending the job's processes a signal from outside, and drop the result afterwards.
@@ -128,6 +144,25 @@ impl Supervisor {
     /// Gives nothing, and lets all go on, if one has not paused within `timeout`. Ask for one freeze at a time.
     pub fn freeze(&self, timeout: Duration) -> Option<Hold> {
         self.requests.hold(Purpose::Freeze, timeout)
+    }
+
+    /// Pages every process of a frozen job, and describes it. It must stay frozen until the description has been written.
+    pub fn describe(&self, timeout: Duration) -> Result<Description, Refusal> {
+        let (reply, description) = mpsc::sync_channel(1);
+        self.requests.hold(Purpose::Describe(reply), timeout);
+        description
+            .try_recv()
+            .map_err(|_| Refusal::NotNow("it has ended, or took too long to describe".into()))?
+    }
+
+    /// Waits until a job that was started from a checkpoint is whole. It has run nothing yet. Call it once.
+    pub fn await_rebuilding(&self) -> Result<(), String> {
+        self.rebuilt.lock().recv().map_err(|_| "it has no checkpoint")?
+    }
+
+    /// Lets a rebuilt job run, and says whether that was done within `timeout`.
+    pub fn release(&self, timeout: Duration) -> bool {
+        self.requests.hold(Purpose::Release, timeout).is_some()
     }
 
     /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.

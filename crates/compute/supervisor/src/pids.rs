@@ -19,18 +19,25 @@ pub enum PidRequest {
     Range(u32),
     /// Whether another job holds this pid. The answer is one byte.
     IsAnothers(u32),
+    /// That the next task get this pid, which the job holds already. The answer is one byte.
+    Next(u32),
 }
 
 impl PidRequest {
     pub fn receive(socket: &UnixStream) -> io::Result<Self> {
         let (kind, number) = (receive_number(socket)?, receive_number(socket)?);
-        Ok(if kind == 0 { Self::Range(number) } else { Self::IsAnothers(number) })
+        Ok(match kind {
+            0 => Self::Range(number),
+            1 => Self::IsAnothers(number),
+            _ => Self::Next(number),
+        })
     }
 
     fn send(&self, mut socket: &UnixStream) -> io::Result<()> {
         let words = match *self {
             Self::Range(needed) => [0, needed],
             Self::IsAnothers(pid) => [1, pid],
+            Self::Next(pid) => [2, pid],
         };
         socket.write_all(words.map(u32::to_ne_bytes).as_flattened())
     }
@@ -85,6 +92,23 @@ impl Pids {
         // A child that is gone already has still used a pid. We then ask where the kernel has got to.
         let own_pid = self.namespace.id_of(child.0).unwrap_or(0);
         self.note(own_pid).map(|()| own_pid)
+    }
+
+    /// The task's pid as the job sees it.
+    pub fn own_pid(&self, task: Tracee) -> io::Result<i32> {
+        self.namespace.id_of(task.0)
+    }
+
+    /// For a rebuild, while no other thread can fork.
+    pub fn choose_next(&self, pid: i32) -> io::Result<()> {
+        PidRequest::Next(pid as u32).send(&self.init)?;
+        (&self.init).read_exact(&mut [0])
+    }
+
+    /// Call it after the last [`Self::choose_next`].
+    pub fn take_new_range(&mut self, threads: usize) -> io::Result<()> {
+        self.threads = threads as u32;
+        self.note(0)
     }
 
     /// Whether `kill(pid, 0)` is to succeed, though the job has no such process.

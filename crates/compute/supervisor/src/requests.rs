@@ -4,17 +4,23 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use sk_manifest::Refusal;
 use sk_sys::alarm::Waker;
+
+use crate::description::Description;
 
 const REQUESTS_MAX: usize = 4;
 /// A wake-up that comes just before the tracer goes to sleep is lost, so it is repeated.
 const WAKE_INTERVAL: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy)]
 pub enum Purpose {
     /// This signal is about to be sent to some of the job's processes, from outside.
     Signal(i32),
     Freeze,
+    /// The job is frozen already. Its description is sent here before the request is granted.
+    Describe(SyncSender<Result<Description, Refusal>>),
+    /// A job that has been rebuilt may run.
+    Release,
 }
 
 /// Asks that threads be kept parked.

@@ -31,6 +31,11 @@ pub struct Segments {
 struct Segment {
     bytes: u64,
     resident_bytes: u64,
+    key: i32,
+    /// As the program asked, and not in whole pages.
+    exact_bytes: u64,
+    mode: u32,
+    owner: [u32; 2],
 }
 
 impl Segments {
@@ -48,7 +53,14 @@ impl Segments {
         let parse = |line: &str| {
             let fields: Vec<_> = line.split_ascii_whitespace().collect();
             let number = |index: usize| fields.get(index)?.parse::<u64>().ok();
-            let segment = Segment { bytes: number(3)?.next_multiple_of(PAGE), resident_bytes: number(14)? };
+            let segment = Segment {
+                bytes: number(3)?.next_multiple_of(PAGE),
+                resident_bytes: number(14)?,
+                key: fields[0].parse().ok()?,
+                exact_bytes: number(3)?,
+                mode: u32::from_str_radix(fields[2], 8).ok()?,
+                owner: [number(7)? as u32, number(8)? as u32],
+            };
             Some((number(1)? as i32, segment))
         };
         self.by_id = fs::read_to_string("/proc/sysvipc/shm")?.lines().filter_map(parse).collect();
@@ -68,10 +80,44 @@ impl Segments {
             // Closing any other kind of descriptor waits for write-backs, and a shim that is killed would wait for itself.
             let created = files.create(self.bytes(id))?;
             let file = File::options().read(true).custom_flags(libc::O_PATH).open(own_path(&created))?;
-            let metadata = file.metadata()?;
-            self.files.insert(id, (file, [metadata.dev(), metadata.ino()]));
+            self.keep(id, file)?;
         }
         Ok(&self.files[&id].0)
+    }
+
+    pub fn save(&mut self, any_process: Tracee) -> io::Result<Vec<sk_manifest::Segment>> {
+        self.refresh(any_process)?;
+        let save = |(&id, segment): (&i32, &Segment)| {
+            let file = self.files.get(&id).map(|(_, [_, inode])| *inode);
+            let contents = if segment.bytes <= PAGE {
+                sk_sys::checkpoint::first_page_of_segment(id)?
+            } else {
+                Vec::new()
+            };
+            let Segment { key, exact_bytes: bytes, mode, owner, .. } = *segment;
+            Ok(sk_manifest::Segment { id, key, bytes, mode, owner, file, contents })
+        };
+        self.by_id.iter().map(save).collect()
+    }
+
+    /// Has the job's next new segment get this id.
+    pub fn choose_next_id(&mut self, any_process: Tracee, id: i32) -> io::Result<()> {
+        self.refresh(any_process)?;
+        fs::write("/proc/sys/kernel/shm_next_id", id.to_string())
+    }
+
+    /// The kernel has just made the segment again.
+    pub fn restore(&mut self, saved: &sk_manifest::Segment, files: &SharedFiles) -> io::Result<()> {
+        if let Some(inode) = saved.file {
+            self.keep(saved.id, files.open(inode, rustix::fs::OFlags::PATH)?)?;
+        }
+        self.list()
+    }
+
+    fn keep(&mut self, id: i32, file: File) -> io::Result<()> {
+        let metadata = file.metadata()?;
+        self.files.insert(id, (file, [metadata.dev(), metadata.ino()]));
+        Ok(())
     }
 
     /// Whether `mapping` is of that segment's file.

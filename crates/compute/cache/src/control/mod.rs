@@ -5,6 +5,7 @@
 
 pub mod change;
 pub mod fork;
+pub mod saved;
 
 use std::ops::Range;
 use std::sync::Arc;

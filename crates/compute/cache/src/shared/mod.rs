@@ -93,6 +93,11 @@ impl SharedObjects {
         })
     }
 
+    /// Every object so far has a number below this.
+    pub fn made(&self) -> u32 {
+        self.state.with(|state| state.objects)
+    }
+
     pub fn read(&self, object: Object, bytes: Range<u64>, asker: Asker) {
         let bytes = if bytes.is_empty() { 0..0 } else { bytes };
         self.submit(

@@ -16,7 +16,7 @@ pub(super) const ALL_OBJECTS: Range<Page> = HEADS..1 << 63;
 
 /// A file's bytes. Its number is used again once it has been removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Object(pub(super) u32);
+pub struct Object(pub u32);
 
 impl Object {
     pub const MOST_PAGES: u64 = 1 << INDEX_BITS;

@@ -44,6 +44,11 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// For pages that have their numbers already, from a checkpoint.
+    pub fn numbered(pages: Range<Page>, first: u64, origin: Origin, inheritance: Inheritance) -> Self {
+        Self { pages, first, origin, inheritance }
+    }
+
     pub fn number(&self, page: Page) -> PageNumber {
         PageNumber(self.first + (page - self.pages.start))
     }

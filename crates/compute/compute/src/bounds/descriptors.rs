@@ -6,9 +6,9 @@ use std::os::fd::OwnedFd;
 
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::Tracee;
+use sk_sys::socket_list::{self, Socket};
 
 use super::procfs::{distinct, numbers_in, read, sum_of};
-use super::sockets::{self, Socket};
 
 /// Roughly what the kernel holds for an inode, and the monitor for its record of one.
 const OBJECT_BYTES: u64 = 2 << 10;
@@ -37,7 +37,7 @@ pub fn count(threads: &[u32], uid: u32) -> Held {
     }
     let (mut bytes, mut ports) = (objects.values().sum(), HashSet::new());
     if own_sockets.len() >= FEW_SOCKETS || has_some_in_flight {
-        sockets::list(|socket: Socket| {
+        socket_list::list(|socket: Socket| {
             if own_sockets.contains(&socket.inode) || (has_some_in_flight && socket.uid == uid) {
                 bytes += socket.bytes;
                 ports.extend(socket.port);

@@ -11,7 +11,6 @@ pub mod limits;
 pub mod priority;
 pub mod procfs;
 pub mod sampler;
-pub mod sockets;
 pub mod stalls;
 mod starvation;
 mod threads;

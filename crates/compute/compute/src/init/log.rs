@@ -2,7 +2,7 @@
 //! managers forget.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 
@@ -24,6 +24,8 @@ pub struct PlannedLog {
     /// A folder in that, and a name.
     pub path: PathBuf,
     pub user: User,
+    /// The attempt has begun it on another node.
+    pub is_continued: bool,
     pub limit: Option<ByteSize>,
 }
 
@@ -47,7 +49,7 @@ impl Log {
             self.limit = Some(ByteSize(share.clamp(DEFAULT_LIMIT_MIN, DEFAULT_LIMIT_MAX)));
         }
         let limit = self.limit.unwrap_or(ByteSize(DEFAULT_LIMIT_MIN));
-        let kept = (bytes.len() as u64).min(limit.0 - self.length);
+        let kept = (bytes.len() as u64).min(limit.0.saturating_sub(self.length));
         self.file.write_all(&bytes[..kept as usize])?;
         self.length += kept;
         if kept < bytes.len() as u64 {
@@ -62,7 +64,12 @@ impl Log {
 
 impl PlannedLog {
     pub fn create(self) -> anyhow::Result<Log> {
-        let Self { logs, path, user, limit } = self;
+        let Self { logs, path, user, is_continued, limit } = self;
+        if is_continued {
+            let log = rustix::fs::openat(&logs, &path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+            let mut file = File::from(log.context("cannot open the job's log")?);
+            return Ok(Log { length: file.seek(SeekFrom::End(0))?, file, limit });
+        }
         rustix::process::umask(Mode::from_bits_truncate(0o022));
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let create =

@@ -4,6 +4,7 @@
 //! When it dies the kernel kills the whole job, and it dies with its shim. It is not paged, so it has no
 //! runtime and one small buffer. Its only other thread keeps the job in `pids` of its own.
 
+mod clocks;
 mod home;
 mod host;
 mod log;
@@ -27,6 +28,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::process::{DumpableBehavior, Signal, WaitOptions};
+use sk_manifest::Seed;
 use sk_protocol::job::{Exit, Recipients};
 use sk_sys::launch::{close_others_on_exec, reset_signals, send_signal};
 
@@ -85,6 +87,13 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
 
     // The user's paths can reach our descriptors, as `/dev/stderr` does, and this one is the node's log.
     rustix::stdio::dup2_stderr(io::stdout())?;
+    let seed: Option<Seed> = launch.resumes.then(|| control::receive(&pid_requests)).transpose()?;
+    if let Some(seed) = &seed {
+        clocks::continue_from(seed.clocks).context("cannot set its clocks")?;
+        launch.batch.as_mut().context("only a batch job can resume")?.append = true;
+        // Its processes have a folder and signal handlers of their own by now.
+        (launch.program.directory_is_required, launch.program.ignored_signals) = (false, 0);
+    }
     root::enter(&launch)?;
     let mut warnings = Vec::new();
     match home::find(&launch) {
@@ -114,7 +123,8 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     child_signal.thread_block()?;
     let deaths = SignalFd::with_flags(&child_signal, SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK)?;
     let (wait_for_go, go) = io::pipe()?;
-    let pids = PidAllocator::begin(pid_files, pid_requests, launch.attempt).context("cannot give it pids")?;
+    let pids = PidAllocator::begin(pid_files, pid_requests, launch.attempt, seed.as_ref())
+        .context("cannot give it pids")?;
     let Some((parent, first_process)) = Parent::fork(&launch.user)? else {
         drop(go);
         program::become_program(&launch, streams, wait_for_go, &warnings)
@@ -128,6 +138,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         logs,
         path: batch.log,
         limit: batch.log_limit,
+        is_continued: launch.resumes,
         user: launch.user,
     });
     if log.is_none() {
@@ -175,6 +186,10 @@ impl Init {
                             .terminal
                             .as_ref()
                             .inspect(|it| shim.announce(libc::SIGWINCH, || it.resize(size)))
+                    }
+                    ToInit::Drain => {
+                        self.outputs.drain()?;
+                        control::send(monitor, &FromInit::Drained)?;
                     }
                     ToInit::Terminate(reason) => {
                         kill_reason = Some(reason);

@@ -145,12 +145,23 @@ impl Outputs {
         Ok(())
     }
 
-    /// Copies the rest, once no process is left to write more.
-    pub fn finish(mut self, kill_reason: Option<&str>) -> anyhow::Result<()> {
+    /// Saves all that has arrived, even the start of a line. No process may be running.
+    pub fn drain(&mut self) -> anyhow::Result<()> {
+        self.copy_all()?;
+        self.sinks.iter().try_for_each(Sink::publish).context(WRITE_FAILED)
+    }
+
+    fn copy_all(&mut self) -> anyhow::Result<()> {
         for sink in &mut self.sinks {
             while sink.copy_piece().context(WRITE_FAILED)? {}
             sink.write_held(sink.held.len()).context(WRITE_FAILED)?;
         }
+        Ok(())
+    }
+
+    /// Copies the rest, once no process is left to write more.
+    pub fn finish(mut self, kill_reason: Option<&str>) -> anyhow::Result<()> {
+        self.copy_all()?;
         if let Some((target, reason)) =
             self.sinks.last().and_then(|sink| sink.target.as_ref()).zip(kill_reason)
         {

@@ -1,6 +1,6 @@
 //! A job's first process, from its `fork` to its `exec`.
 
-use std::ffi::{CString, OsStr};
+use std::ffi::{CStr, CString, OsStr};
 use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -45,6 +45,11 @@ pub fn become_program(launch: &Launch, streams: [OwnedFd; 3], go: PipeReader, wa
         eprintln!("splitkernel: the job could not start: {error:#}");
         std::process::exit(125);
     }
+    if launch.resumes {
+        // At this call the supervisor takes the process over, and rebuilds the job from it.
+        _ = nix::unistd::execve::<&CStr, &CStr>(c"", &[], &[]);
+        std::process::exit(125);
+    }
     warnings.iter().for_each(|warning| _ = writeln!(io::stderr(), "splitkernel: {warning}"));
     let name = Path::new(&launch.program.arguments[0]).display();
     match execute(&launch.program) {
@@ -83,7 +88,7 @@ fn prepare(launch: &Launch, [input, output, error]: [OwnedFd; 3], mut go: PipeRe
     go.read_exact(&mut [0])?;
     // Before the user changes, since a user's quota of keys is small.
     sk_sys::launch::join_new_session_keyring().context("cannot leave the node's keyring")?;
-    sk_supervisor::enter().context("cannot put the job under supervision")?;
+    sk_supervisor::enter(launch.resumes).context("cannot put the job under supervision")?;
     privileges::become_user(&launch.user).context("cannot become the job's user")?;
     Ok(set_soft_limits(&launch.program)?)
 }

@@ -1,17 +1,20 @@
 //! Freezes, suspends and thaws a shim's job, in the order in which the monitor asks.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use sk_manifest::Refusal;
 use sk_pager::JobMemory;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Hold, Supervisor};
 use tokio::sync::{mpsc, oneshot};
 
-use super::messages::{Answer, FreezerOrder, FromShim};
+use super::messages::{Answer, FreezerOrder, FromShim, Saved};
+use super::saving::{self, FREEZE_TIMEOUT};
 
-const FREEZE_TIMEOUT: Duration = Duration::from_secs(2);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(10);
 const ORDERS_MAX: usize = 8;
 
@@ -38,7 +41,7 @@ impl Freezer {
         let mut state = State { supervisor, memory, shared_memory, hold: None, is_suspended: false };
         tokio::spawn(async move {
             while let Some((number, order)) = received.recv().await {
-                let answer = state.obey(order).await.map(|()| Answer::Obeyed).map_err(|it| format!("{it:#}"));
+                let answer = state.obey(order).await.map_err(|it| format!("{it:#}"));
                 _ = outbox.send(FromShim::Answer(number, answer)).await;
             }
         });
@@ -56,7 +59,8 @@ impl Freezer {
 }
 
 impl State {
-    async fn obey(&mut self, order: FreezerOrder) -> anyhow::Result<()> {
+    async fn obey(&mut self, order: FreezerOrder) -> anyhow::Result<Answer> {
+        let supervisor = self.supervisor.clone();
         match order {
             FreezerOrder::Freeze => self.hold = Some(self.freeze().await?),
             FreezerOrder::Thaw => {
@@ -72,8 +76,45 @@ impl State {
                 (self.hold, self.is_suspended) = (Some(hold), true);
             }
             FreezerOrder::Resume => (self.hold, self.is_suspended) = (None, false),
+            FreezerOrder::Describe if self.hold.is_some() => {
+                self.on_its_cpus(move || supervisor.describe(saving::DESCRIPTION_TIMEOUT).map(drop)).await??
+            }
+            FreezerOrder::Describe => {
+                self.on_its_cpus(move || saving::describe(&supervisor, None).map(drop)).await??
+            }
+            FreezerOrder::Save(path) => return self.save(path).await.map(Answer::Saved),
+            FreezerOrder::AwaitRebuilding => {
+                tokio::task::spawn_blocking(move || supervisor.await_rebuilding())
+                    .await?
+                    .map_err(anyhow::Error::msg)?
+            }
+            FreezerOrder::Release => {
+                let is_released =
+                    tokio::task::spawn_blocking(move || supervisor.release(RELEASE_TIMEOUT)).await?;
+                ensure!(is_released, "its supervisor did not answer");
+            }
         }
-        Ok(())
+        Ok(Answer::Obeyed)
+    }
+
+    /// After a refusal the job runs on, unless it was suspended.
+    async fn save(&mut self, path: PathBuf) -> anyhow::Result<Result<Saved, Refusal>> {
+        let (supervisor, memory, shared_memory) =
+            (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
+        let is_suspended = self.is_suspended;
+        let hold = self.hold.take_if(|_| !is_suspended);
+        let work = move || {
+            let (hold, description) = match is_suspended {
+                true => (None, supervisor.describe(saving::DESCRIPTION_TIMEOUT)?),
+                false => saving::describe(&supervisor, hold)
+                    .map(|(hold, description)| (Some(hold), description))?,
+            };
+            saving::write(&description, &memory, &shared_memory, &path).map(|saved| (hold, saved))
+        };
+        Ok(self.on_its_cpus(work).await?.map(|(hold, saved)| {
+            (self.hold, self.is_suspended) = (self.hold.take().or(hold), true);
+            saved
+        }))
     }
 
     async fn freeze(&mut self) -> anyhow::Result<Hold> {
@@ -98,9 +139,16 @@ impl State {
             shared_memory.flush();
             Ok(memory.flush_frozen()?)
         };
+        self.on_its_cpus(work).await?
+    }
+
+    /// A flush moves agents to its own CPU, so that must be one of the job's.
+    async fn on_its_cpus<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
         let (report, outcome) = oneshot::channel();
-        // It moves agents to its own CPU, so that must be one of the job's.
         self.memory.spawn_thread("suspend", move || _ = report.send(work()))?;
-        outcome.await?
+        Ok(outcome.await?)
     }
 }

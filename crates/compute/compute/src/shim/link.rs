@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use parking_lot::Mutex;
+use sk_manifest::Refusal;
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::messages::{Admission, Answer, FreezerOrder, FromShim, Notice, Question, Status, ToShim};
+use super::messages::{Admission, Answer, FreezerOrder, FromShim, Notice, Question, Saved, Status, ToShim};
 use crate::control;
 
 const OUTBOX_MESSAGES: usize = 16;
@@ -75,6 +76,15 @@ impl Shim {
 
     pub async fn order(&self, order: FreezerOrder) -> anyhow::Result<()> {
         self.ask(Question::Freezer(order)).await.map(drop)
+    }
+
+    /// `path` is in the sandbox. The job's output and files are the caller's to settle afterwards.
+    #[allow(dead_code)]
+    pub async fn save(&self, path: PathBuf) -> anyhow::Result<Result<Saved, Refusal>> {
+        match self.ask(Question::Freezer(FreezerOrder::Save(path))).await? {
+            Answer::Saved(outcome) => Ok(outcome),
+            _ => bail!(DIED),
+        }
     }
 
     pub async fn status(&self) -> anyhow::Result<Status> {
@@ -174,7 +184,14 @@ mod tests {
     async fn a_shim_gets_its_job_before_a_view_that_is_sent_first() {
         let ((ours, mut theirs), views) = (UnixStream::pair().unwrap(), watch::Sender::default());
         let (node, bounds) = (virtual_node(), Bounds::of_node(0));
-        let admission = Admission { node, cpus: Vec::new(), cache_bytes: 0, bounds, view: Arc::default() };
+        let admission = Admission {
+            node,
+            cpus: Vec::new(),
+            cache_bytes: 0,
+            bounds,
+            view: Arc::default(),
+            checkpoint: None,
+        };
         let (shim, admitted) = Shim::admit(ours, admission, drop);
         let mut news = views.subscribe();
         news.mark_changed();

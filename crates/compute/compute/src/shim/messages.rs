@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sk_manifest::Refusal;
 use sk_protocol::ids::NodeId;
 use sk_protocol::job::{JobReport, VirtualNode};
 use sk_protocol::placement::GroupId;
@@ -59,6 +60,14 @@ pub enum FreezerOrder {
     /// Freeze the job, give all its memory to the memory nodes, and empty its cache.
     Suspend,
     Resume,
+    /// Find out whether the job could be saved, and leave it as it was.
+    Describe,
+    /// Freeze the job, and write its checkpoint to this file. It then stays frozen until it is resumed or killed.
+    Save(PathBuf),
+    /// Wait until a job that was admitted with a checkpoint has been rebuilt. Pid 1 must have been told to go.
+    AwaitRebuilding,
+    /// Let that job run.
+    Release,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +77,8 @@ pub struct Admission {
     pub cache_bytes: u64,
     pub bounds: Bounds,
     pub view: Arc<RackView>,
+    /// The file, in the sandbox, from which the job is to be rebuilt.
+    pub checkpoint: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +99,7 @@ pub enum Answer {
     Flushed,
     /// To a [`FreezerOrder`].
     Obeyed,
+    Saved(Result<Saved, Refusal>),
     /// With the groups of memory nodes that may hold something of the job's.
     Finished(Box<Status>, Vec<GroupId>),
 }
@@ -114,4 +126,11 @@ pub struct Status {
     pub largest_cache_bytes: u64,
     pub is_paging: bool,
     pub report: JobReport,
+}
+
+/// The inodes that a saved job has open or mapped, or works in. They must last until it is rebuilt, even with no name.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub in_rack: Vec<u64>,
+    pub in_tmp: Vec<u64>,
 }

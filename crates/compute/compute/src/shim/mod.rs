@@ -15,6 +15,7 @@ mod freezer;
 mod link;
 mod messages;
 mod process;
+mod saving;
 mod serve;
 mod start;
 mod zygote;

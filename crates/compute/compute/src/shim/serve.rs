@@ -1,5 +1,6 @@
 //! A shim's main thread: it opens the job's memory, starts its supervisor, and answers the monitor.
 
+use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use rustix::process::{Pid, WaitOptions};
+use sk_manifest::Reader;
 use sk_membership::Observer;
 use sk_memory_client::MemoryClient;
 use sk_pager::{Account, JobMemory, KillReason, Pager, Usage};
@@ -15,7 +17,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::view::RackView;
 use sk_shared_memory::{JobFolder, SharedMemory};
-use sk_supervisor::{Machine, ProcFolders, Supervisor};
+use sk_supervisor::{Checkpoint, Machine, ProcFolders, Supervisor};
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 use tokio::io::AsyncWriteExt;
@@ -58,6 +60,8 @@ struct Tenant {
     machine: Machine,
     memory: JobMemory,
     shared_memory: JobFolder,
+    /// Until the supervisor takes it.
+    checkpoint: Option<Checkpoint>,
     views: watch::Sender<Arc<RackView>>,
     supervisor: Option<Arc<Supervisor>>,
     freezer: Option<Freezer>,
@@ -98,12 +102,15 @@ pub fn run(prepared: Prepared, monitor: UnixStream) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the answer to `Finish`.
+/// Returns the last answer: that to `Finish`, or the refusal of the job.
 async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox) -> anyhow::Result<FromShim> {
     let ToShim::Ask(number, Question::Admit(admission)) = control::receive_async(&mut monitor).await? else {
         bail!("a shim's first order must be its job")
     };
-    let mut tenant = ManuallyDrop::new(Tenant::admit(prepared, *admission, &outbox)?);
+    let mut tenant = match Tenant::admit(prepared, *admission, &outbox) {
+        Ok(tenant) => ManuallyDrop::new(tenant),
+        Err(error) => return Ok(FromShim::Answer(number, Err(format!("{error:#}")))),
+    };
     let admitted = Answer::Admitted { shared_memory: tenant.shared_memory.path().into() };
     _ = outbox.send(FromShim::Answer(number, Ok(admitted))).await;
     loop {
@@ -158,7 +165,9 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
 
 impl Tenant {
     fn admit(prepared: &Prepared, admission: Admission, outbox: &Outbox) -> anyhow::Result<Self> {
-        let Admission { node, cpus, cache_bytes, bounds, view } = admission;
+        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint } = admission;
+        let open = |path| Checkpoint::open(Reader::new(File::open(path)?)?);
+        let mut checkpoint = checkpoint.map(open).transpose()?;
         rustix::thread::set_name(c"job-shim")?;
         name_job_in_panics(node.attempt.job);
         let (views, reports) = (watch::Sender::new(view), outbox.clone());
@@ -180,18 +189,27 @@ impl Tenant {
         tokio::spawn(kill_job_at(deadline.clone(), stop.clone()));
         let stop_for_pager = stop.clone();
         let kill = Box::new(move |reason| stop_for_pager(stop_for(&reason)));
-        let memory = Pager::start(client).admit(&node, cache_bytes, kill);
+        let memory =
+            Pager::start(client).admit(&node, cache_bytes, checkpoint.as_ref().map(|it| it.pager), kill);
         memory.run_on(&cpus);
         let init_account = memory.account();
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
         sampler.start(bounds, node.user.uid, move |reason| stop(reason))?;
         sampler.start_looking_for_stalls(memory.clone())?;
         let memory_bytes = node.resources.memory.0;
+        let shared_memory = prepared.shared_memory.open(&memory, memory_bytes);
+        if let Some(checkpoint) = &mut checkpoint {
+            checkpoint.restore_shared_tree(&shared_memory.files())?;
+            // Pid 1 reads this only once it is launched, which waits for our answer.
+            let (init, seed) = (prepared.pid_requests.try_clone()?, checkpoint.manifest.seed());
+            tokio::task::spawn_blocking(move || control::send(init, &seed));
+        }
         let proc_folders = ProcFolders { jobs: in_image("/proc"), covers: PROCESS_FILES_DIR.into() };
         Ok(Self {
             init: prepared.init,
             machine: Machine { memory_bytes, cpus, proc_folders },
-            shared_memory: prepared.shared_memory.open(&memory, memory_bytes),
+            shared_memory,
+            checkpoint,
             memory,
             views,
             supervisor: None,
@@ -218,6 +236,7 @@ impl Tenant {
             files,
             self.machine.clone(),
             prepared.pid_requests.try_clone()?,
+            self.checkpoint.take(),
         );
         let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
         tokio::spawn(prepared.announcements.serve(supervisor.clone())?);

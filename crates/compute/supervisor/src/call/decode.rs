@@ -96,6 +96,17 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
             Call::KillByDescriptor { pidfd: a as i32, signal: b as i32, flags: d as u32 }
         }
         libc::SYS_exit_group | libc::SYS_execve | libc::SYS_execveat => Call::EndOtherThreads,
+        libc::SYS_stat | libc::SYS_lstat | libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => {
+            Call::Continued
+        }
+        libc::SYS_clock_gettime | libc::SYS_times => Call::Continued,
+        libc::SYS_mq_open => Call::Unsaved("POSIX message queues"),
+        libc::SYS_add_key => Call::Unsaved("the kernel's keyrings"),
+        libc::SYS_landlock_restrict_self => Call::Unsaved("Landlock"),
+        libc::SYS_fcntl if b as i32 == F_NOTIFY => Call::Unsaved("F_NOTIFY"),
+        libc::SYS_prctl if a as i32 != PR_SET_CHILD_SUBREAPER => {
+            Call::Unsaved("prctl to trap its own instructions")
+        }
         libc::SYS_prctl => Call::SetSubreaper,
         libc::SYS_getrusage => Call::Usage,
         libc::SYS_wait4 => Call::Wait { is_for_any_child: a as i32 == -1 },

@@ -89,6 +89,10 @@ pub enum Call {
     Probe(i32),
     /// `getrusage`.
     Usage,
+    /// A call whose result we correct in a resumed job.
+    Continued,
+    /// A call that begins to use this feature, which keeps a job from being saved.
+    Unsaved(&'static str),
     /// `wait4` or `waitid`.
     Wait {
         is_for_any_child: bool,

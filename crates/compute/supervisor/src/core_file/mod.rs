@@ -18,7 +18,7 @@ pub use self::destination::{Pattern, own_id};
 use self::elf::{Notes, Segment};
 use self::writer::{Order, Writer};
 use crate::addresses::{PAGE, overlap};
-use crate::procfs::{self, DumpTraits, Mapping};
+use crate::procfs::{self, Details, Mapping};
 use crate::thread_memory::ThreadMemory;
 
 /// A process whose threads are all stopped at their exits.
@@ -46,7 +46,7 @@ impl CoreFile {
     /// Writes all but the memory.
     pub fn begin(crashed: &CrashedProcess, file: File) -> io::Result<Self> {
         let pid = crashed.threads[0].0;
-        let mut mappings = procfs::mappings_for_dump(pid)?;
+        let mut mappings = procfs::mappings_in_detail(pid)?;
         mappings.retain(|(mapping, _)| crashed.hidden.iter().all(|it| overlap(it, &mapping.range).is_none()));
         // We see the names from outside the job's root.
         let root = fs::read_link(format!("/proc/{pid}/root"))?.display().to_string();
@@ -136,8 +136,8 @@ impl CoreFile {
 
 /// Chooses as Linux does by default (core(5)). What we cannot read gets no segment, as a debugger would show zeros for
 /// an empty one.
-fn segment_of(mapping: &Mapping, traits: &DumpTraits) -> Option<Segment> {
-    if traits.is_excluded || mapping.protection & libc::PROT_READ == 0 {
+fn segment_of(mapping: &Mapping, traits: &Details) -> Option<Segment> {
+    if traits.is_left_out_of_cores() || mapping.protection & libc::PROT_READ == 0 {
         return None;
     }
     let stored_bytes =

@@ -16,6 +16,7 @@ use crate::procfs::IGNORED_BY_DEFAULT;
 use crate::restart::SHORTEST_TIMED_EPOLL_MS;
 
 const USERFAULTFD_IOC_NEW: i32 = 0xAA00;
+const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 
 /// The advice that changes what memory holds, here or in a forked child.
 const TRACKED_ADVICE: [i32; 7] = [
@@ -28,7 +29,7 @@ const TRACKED_ADVICE: [i32; 7] = [
     MADV_KEEPONFORK,
 ];
 
-pub fn program() -> Vec<Instruction> {
+pub fn program(is_resumed: bool) -> Vec<Instruction> {
     let mut rules = layout_rules();
     for (_, clauses) in &mut rules {
         clauses.splice(0..0, Area::CANDIDATES.map(|area| (made_by_agent(area), Allow)));
@@ -42,6 +43,8 @@ pub fn program() -> Vec<Instruction> {
     rules.push((SYS_recvmsg, receiving_clauses()));
     rules.extend(pinning_rules());
     rules.extend(file_rules());
+    rules.extend(unsaved_rules());
+    rules.extend(if is_resumed { continuity_rules() } else { Vec::new() });
     rules.extend(refusals());
     bpf::compile(&rules, Allow)
 }
@@ -97,7 +100,11 @@ fn layout_rules() -> Rules {
     let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
     let clone =
         vec![(vec![argument(0).has_any(CLONE_UNTRACED)], Trap), (vec![!argument(0).has_any(CLONE_VM)], Trap)];
-    let mut prctl = any_of([PR_SET_SECCOMP, PR_SET_CHILD_SUBREAPER].map(|it| argument(0).is(it)), Trap);
+    let mut prctl = any_of(
+        [PR_SET_SECCOMP, PR_SET_CHILD_SUBREAPER, PR_SET_TSC, PR_SET_SYSCALL_USER_DISPATCH]
+            .map(|it| argument(0).is(it)),
+        Trap,
+    );
     prctl.push((vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)));
     vec![
         (SYS_mmap, mmap),
@@ -129,7 +136,7 @@ fn process_rules() -> Rules {
     let probe = vec![(vec![argument(1).is(0), !argument(0).is(0), !argument(0).has_any(i32::MIN)], Trap)];
     let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
     prlimit.extend(trap_if_not_null(2));
-    let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS].map(|command| argument(1).is(command)), Trap);
+    let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS, F_NOTIFY].map(|command| argument(1).is(command)), Trap);
     fcntl.push((vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap));
     vec![
         (SYS_fcntl, fcntl),
@@ -246,6 +253,24 @@ fn file_rules() -> Rules {
         (SYS_pwritev2, vec![(vec![argument(5).has_any(RWF_APPEND | RWF_NOAPPEND)], Trap)]),
         (SYS_io_submit, always(Trap)),
     ]
+}
+
+/// Rare calls that leave state in the kernel which a description of the job could not find.
+fn unsaved_rules() -> Rules {
+    [SYS_mq_open, SYS_add_key, SYS_landlock_restrict_self].map(|call| (call, always(Trap))).into()
+}
+
+/// The calls that would show a resumed job its new mounts and its new threads. See [`crate::resumed`].
+fn continuity_rules() -> Rules {
+    let clock = argument(0);
+    let cpu_clocks =
+        [clock.is(CLOCK_PROCESS_CPUTIME_ID), clock.is(CLOCK_THREAD_CPUTIME_ID), clock.has_any(i32::MIN)];
+    let calls = [SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_times];
+    calls
+        .map(|call| (call, always(Trap)))
+        .into_iter()
+        .chain([(SYS_clock_gettime, any_of(cpu_clocks, Trap))])
+        .collect()
 }
 
 /// Calls that would change memory unseen. Each fails as on an older or hardened kernel.

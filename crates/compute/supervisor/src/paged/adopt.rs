@@ -1,6 +1,7 @@
 //! Gives an address space an agent and a userfaultfd, and hands it to the pager.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsFd;
 
 use rustix::process::Pid;
@@ -54,7 +55,17 @@ impl Paged {
         let (agent, AgentResources { userfaultfd, anchor }) = start_agent(job, thread, area, device)?;
         drop(limits);
         let space = job.memory.adopt(Userfaultfd::from(userfaultfd), agent.clone())?;
-        let mut paged = Self {
+        let mut paged = Self::empty(space, agent, anchor)?;
+        paged.heap =
+            Heap::new(procfs::heap_start(paged.agent.pid())?, paged.call(libc::SYS_brk, &[0])? as u64);
+
+        paged.take_over_mappings(job, thread.tracee(), is_fresh)?;
+        Ok(paged)
+    }
+
+    /// A space in which nothing is paged yet.
+    pub(super) fn empty(space: Space, agent: Agent, anchor: Range<u64>) -> io::Result<Self> {
+        Ok(Self {
             _arguments: pin_arguments(&space, &agent)?,
             meter: Meter::new(space.gauge()).into(),
             space,
@@ -65,12 +76,7 @@ impl Paged {
             heap: Heap::default(),
             locks: Vec::new(),
             unpaged: Unpaged::new(false),
-        };
-        paged.heap =
-            Heap::new(procfs::heap_start(paged.agent.pid())?, paged.call(libc::SYS_brk, &[0])? as u64);
-
-        paged.take_over_mappings(job, thread.tracee(), is_fresh)?;
-        Ok(paged)
+        })
     }
 
     /// Pages the anonymous memory that the process has already, and a fresh program's large data segments.
@@ -145,7 +151,7 @@ fn pin_arguments(space: &Space, agent: &Agent) -> io::Result<[Pin; 2]> {
     }))
 }
 
-fn start_agent(
+pub(super) fn start_agent(
     job: &Job,
     thread: &mut Borrowed,
     area: Area,

@@ -104,7 +104,7 @@ pub(super) fn may_be_kept(file: &File) -> bool {
 
 /// We read the file as root, so it must not be one of /proc or /sys, which could tell root more than the job.
 /// Those claim to be at most a page long.
-pub(super) fn is_ordinary(file: &File) -> bool {
+pub fn is_ordinary(file: &File) -> bool {
     let is_on_the_rack = || rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == libc::FUSE_SUPER_MAGIC);
     file.metadata().is_ok_and(|it| it.is_file() && (it.len() > PAGE || is_on_the_rack()))
 }

@@ -39,6 +39,14 @@ impl Heap {
         Self { start, program_break, mapped_end: program_break.next_multiple_of(PAGE) }
     }
 
+    pub fn save(self) -> [u64; 3] {
+        [self.start, self.program_break, self.mapped_end]
+    }
+
+    pub fn restore([start, program_break, mapped_end]: [u64; 3]) -> Self {
+        Self { start, program_break, mapped_end }
+    }
+
     /// What is mapped that the program does not know of.
     fn ahead(&self) -> Range<u64> {
         self.program_break.next_multiple_of(PAGE)..self.mapped_end

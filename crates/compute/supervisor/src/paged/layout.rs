@@ -77,6 +77,10 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub fn new(has_had_stacks: bool) -> Self {
+        Self { parts: RangeMap::new(), has_had_stacks }
+    }
+
     pub fn at(&self, address: u64) -> Option<&Traits> {
         self.parts.get(&address)
     }

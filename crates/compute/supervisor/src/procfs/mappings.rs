@@ -129,16 +129,27 @@ pub fn settings(pid: i32, address: u64) -> Option<Settings> {
     None
 }
 
-/// What decides whether a core file holds a mapping.
+/// What only `smaps` says of a mapping.
 #[derive(Default)]
-pub struct DumpTraits {
-    /// By `MADV_DONTDUMP`, or as a device's memory.
-    pub is_excluded: bool,
+pub struct Details {
+    flags: String,
     pub has_private_pages: bool,
 }
 
-pub fn mappings_for_dump(pid: i32) -> io::Result<Vec<(Mapping, DumpTraits)>> {
-    let mut all: Vec<(Mapping, DumpTraits)> = Vec::new();
+impl Details {
+    /// `flag` is one of the `VmFlags` of proc_pid_smaps(5).
+    pub fn has(&self, flag: &str) -> bool {
+        self.flags.split_ascii_whitespace().any(|it| it == flag)
+    }
+
+    /// By `MADV_DONTDUMP`, or as a device's memory.
+    pub fn is_left_out_of_cores(&self) -> bool {
+        ["dd", "io", "pf"].iter().any(|flag| self.has(flag))
+    }
+}
+
+pub fn mappings_in_detail(pid: i32) -> io::Result<Vec<(Mapping, Details)>> {
+    let mut all: Vec<(Mapping, Details)> = Vec::new();
     for line in lines_of_smaps(pid)? {
         let line = line?;
         match (line.split_once(':'), all.last_mut()) {
@@ -146,9 +157,9 @@ pub fn mappings_for_dump(pid: i32) -> io::Result<Vec<(Mapping, DumpTraits)>> {
                 traits.has_private_pages = size.trim() != "0 kB"
             }
             (Some(("VmFlags", flags)), Some((_, traits))) => {
-                traits.is_excluded = [" dd", " io", " pf"].iter().any(|flag| flags.contains(flag));
+                traits.flags = flags.into();
             }
-            _ => all.extend(parse(&line).map(|mapping| (mapping, DumpTraits::default()))),
+            _ => all.extend(parse(&line).map(|mapping| (mapping, Details::default()))),
         }
     }
     Ok(all)

@@ -1,6 +1,7 @@
 //! What `/proc` says about a task. See proc(5).
 
 mod descriptors;
+mod fields;
 mod mappings;
 mod signals;
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 use rustix::process::Rlimit;
 
 pub use self::descriptors::*;
+pub use self::fields::*;
 pub use self::mappings::*;
 pub use self::signals::*;
 use crate::addresses::PAGE;

@@ -6,6 +6,7 @@
 
 mod messages;
 mod readiness;
+mod saved;
 mod shield;
 mod sockets;
 mod transfers;
@@ -17,6 +18,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 
 use self::messages::Overwritten;
 use self::readiness::Lent;
+use self::saved::Sleep;
 pub use self::shield::Shield;
 use crate::procfs;
 use crate::registers::{answered, arguments, call_site};
@@ -46,6 +48,8 @@ pub struct Restart {
     overwritten: Option<Overwritten>,
     /// The same for a [`Kind::WaitForSocket`].
     lent: Option<Lent>,
+    /// The latest call that the kernel was to restart by itself, with the time that is left.
+    sleep: Option<Box<Sleep>>,
 }
 
 /// A call that we have set going again, and follow to its end.
@@ -131,6 +135,7 @@ impl Restart {
     ) -> io::Result<()> {
         let tracee = thread.tracee;
         let mut registers = tracee.registers()?;
+        self.note_sleep(thread, &registers, now);
         let earlier = self.followed.take();
         if let Some(earlier) = earlier.as_ref().filter(|earlier| earlier.has_yet_to_restart(&registers)) {
             registers = earlier.registers;

@@ -61,6 +61,12 @@ impl Peaks {
         }
     }
 
+    /// For a rebuilt process, before it has a meter.
+    pub fn carry_over(&mut self, process: Tracee, own: u64, children: u64) {
+        let process = self.processes.entry(process).or_default();
+        (process.earlier, process.children) = (own, children);
+    }
+
     /// Returns whether it is the process's first.
     pub(super) fn set_meter(&mut self, process: Tracee, meter: Arc<Meter>) -> bool {
         let process = self.processes.entry(process).or_default();

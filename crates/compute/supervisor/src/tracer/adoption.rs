@@ -95,7 +95,7 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
 }
 
 /// A `vfork` child that is adopted takes its parent's space along, but cannot make calls for its parent.
-fn show_true_size(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -> io::Result<()> {
+pub fn show_true_size(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -> io::Result<()> {
     let (tracee, space) = (thread.tracee(), tracees.space_of(thread.tracee()));
     let paged = space.paged().expect("it has just been adopted");
     let mut processes: Vec<_> = space.users.iter().map(|&user| tracees.task(user).process).collect();

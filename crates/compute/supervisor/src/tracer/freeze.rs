@@ -23,6 +23,8 @@ pub enum Freeze {
     /// The sender is told when every thread is parked. Whoever holds the claim may give up before.
     Freezing(Claim, SyncSender<()>),
     Frozen(Claim),
+    /// The job has been rebuilt, and its original may yet go on. Only a release ends this.
+    Rebuilt,
 }
 
 impl Freeze {
@@ -31,7 +33,7 @@ impl Freeze {
     }
 
     pub fn is_complete(&self) -> bool {
-        matches!(self, Self::Frozen(_))
+        matches!(self, Self::Frozen(_) | Self::Rebuilt)
     }
 
     pub fn next_look(&self) -> Option<Instant> {
@@ -52,7 +54,7 @@ impl Freeze {
         match self {
             Self::Freezing(claim, _) | Self::Frozen(claim) if !claim.is_held() => *self = Self::Thawed,
             Self::Thawed => {}
-            Self::Frozen(_) => pause_the_rest(tracees),
+            Self::Frozen(_) | Self::Rebuilt => pause_the_rest(tracees),
             Self::Freezing(claim, granted) => {
                 pause_the_rest(tracees);
                 let is_still = |thread: Tracee, process: Tracee| {

@@ -45,6 +45,7 @@ pub fn add_child(
     );
     job.shared_files.touches().note_thread(child.0 as u32, process.0 as u32);
     let own_pid = job.pids.borrow_mut().note_child(child, tracees.count())?;
+    job.resumed.borrow_mut().note_birth(own_pid);
     if process == child {
         job.sizes.borrow_mut().peaks.note_birth(tracees.task(parent).process, child, own_pid);
     }
@@ -95,5 +96,11 @@ pub fn begin_exit(job: &Job, tracees: &mut Tracees, tracee: Tracee) {
     } else {
         FutexWords::for_exit(&tracees.memory_of(tracee), tracees.task(tracee).tid_address)
     };
+    let mut resumed = job.resumed.borrow_mut();
+    if resumed.generation > 0
+        && let Ok(pid) = job.pids.borrow().own_pid(tracee)
+    {
+        resumed.note_exit(pid);
+    }
     tracees.task_mut(tracee).exit_words = Some(words);
 }

@@ -14,7 +14,9 @@
 
 mod adoption;
 mod charges;
+mod checkpoints;
 mod crashes;
+mod describe;
 mod direct_io;
 mod file_calls;
 mod file_mappings;
@@ -25,6 +27,7 @@ mod kills;
 mod late_exits;
 mod layout_calls;
 mod lifecycle;
+mod rebuild;
 mod remote_writes;
 mod rewiring;
 mod scan;
@@ -57,6 +60,7 @@ use self::signals::kill;
 use self::tracees::{ExitAction, Reason, Tracees};
 use self::traps::Trap;
 use self::unclaimed::Unclaimed;
+use crate::description::Checkpoint;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::opens;
@@ -71,6 +75,8 @@ pub struct Tracer {
     job: Rc<Job>,
     /// The process whose status is the job's.
     first: Tracee,
+    /// That process has executed a program. Until then it is a copy of pid 1.
+    has_begun: bool,
     stops: Stops,
     requests: Receiver<Request>,
     colocation: Colocation,
@@ -98,6 +104,7 @@ impl Tracer {
         tracees.add_light_process(first);
         Ok(Self {
             first,
+            has_begun: false,
             stops,
             requests,
             colocation: Colocation::default(),
@@ -116,8 +123,11 @@ impl Tracer {
     }
 
     /// Returns when no tracee is left, or when one cannot be kept safe. The rest then die with this thread.
-    pub fn run(mut self) {
-        if let Err(error) = self.serve() {
+    ///
+    /// With a `checkpoint` it first rebuilds the job, and tells `rebuilt` how that went.
+    pub fn run(mut self, checkpoint: Option<Checkpoint>, rebuilt: &SyncSender<Result<(), String>>) {
+        let ready = checkpoint.map_or(Ok(()), |checkpoint| self.rebuild(checkpoint, rebuilt));
+        if let Err(error) = ready.and_then(|()| self.serve()) {
             self.job.kill(error.to_string());
             // Their memory must outlive them, so they must be dead before the spaces close.
             self.kill_all_and_wait();
@@ -145,7 +155,7 @@ impl Tracer {
                 handled = 0;
                 self.handle_overlooked()?;
             }
-            self.take_requests();
+            self.take_requests()?;
             self.freeze.advance(&mut self.tracees, !self.kills.is_idle());
             self.advance_kills()?;
             for tracee in self.file_calls.take_ended() {
@@ -156,12 +166,9 @@ impl Tracer {
             let now = Instant::now();
             if now >= self.scan.due() {
                 self.remote_writes.end_piece_of_the_dying();
-                self.scan.run(
-                    now,
-                    &mut self.tracees,
-                    &mut self.charges,
-                    self.remote_writes.is_under_way(),
-                )?;
+                // A frozen job's mappings must stay as they were described.
+                let keeps_mappings = self.remote_writes.is_under_way() || self.freeze.is_complete();
+                self.scan.run(now, &mut self.tracees, &mut self.charges, keeps_mappings)?;
                 if self.scan.is_paging_all() {
                     self.freeze
                         .wanted_for_adoption(&self.tracees)
@@ -173,16 +180,28 @@ impl Tracer {
         }
     }
 
-    fn take_requests(&mut self) {
-        for Request { purpose, claim, granted } in self.requests.try_iter() {
+    fn take_requests(&mut self) -> io::Result<()> {
+        while let Ok(Request { purpose, claim, granted }) = self.requests.try_recv() {
             match purpose {
                 Purpose::Signal(signal) => {
                     self.kills.expect(&mut self.tracees, signal, &claim);
                     _ = granted.send(());
                 }
+                Purpose::Freeze if matches!(self.freeze, Freeze::Rebuilt) => {}
                 Purpose::Freeze => self.freeze = Freeze::Freezing(claim, granted),
+                Purpose::Describe(reply) => {
+                    _ = reply.send(self.describe()?);
+                    _ = granted.send(());
+                }
+                Purpose::Release => {
+                    if matches!(self.freeze, Freeze::Rebuilt) {
+                        self.freeze = Freeze::Thawed;
+                    }
+                    _ = granted.send(());
+                }
             }
         }
+        Ok(())
     }
 
     /// The kernel reports stops in a fixed order of threads, so a few busy ones could keep the rest waiting for ever.
@@ -411,6 +430,7 @@ impl Tracer {
     }
 
     fn on_exec(&mut self, tracee: Tracee) -> io::Result<()> {
+        self.has_begun = true;
         // Whichever thread called `execve`, it now has the leader's id, and the leader is gone.
         let was_leader = tracee.event_subject().is_ok_and(|former| former == tracee);
         let creator = self.tracees.task(tracee).creator;

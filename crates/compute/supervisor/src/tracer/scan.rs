@@ -60,7 +60,7 @@ impl Scan {
         now: Instant,
         tracees: &mut Tracees,
         charges: &mut Charges,
-        has_remote_write: bool,
+        keeps_mappings: bool,
     ) -> io::Result<()> {
         check_agents(tracees)?;
         let least_bytes = if charges.is_crowded(tracees) { WORTH_PAGING } else { LARGE_FILE_MAPPING };
@@ -69,7 +69,7 @@ impl Scan {
         let paged = tracees.spaces_mut().filter_map(|(key, space)| Some((key, space.paged_mut()?)));
         let candidates: Vec<_> =
             paged.map(|(key, paged)| (key, paged.take_candidates(least_bytes))).collect();
-        for (key, ranges) in candidates.iter().filter(|_| !has_remote_write) {
+        for (key, ranges) in candidates.iter().filter(|_| !keeps_mappings) {
             ranges.iter().try_for_each(|it| file_mappings::page(tracees, charges, *key, it, least_bytes))?;
         }
         // A borrowed thread is stopped again by the filter, which a slow first process has yet to install.

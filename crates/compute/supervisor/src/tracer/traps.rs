@@ -19,6 +19,7 @@ use super::{
 use crate::call::{Call, LayoutCall};
 use crate::filter;
 use crate::futex_words::FutexWords;
+use crate::identity::Identity;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::output_files;
@@ -50,6 +51,11 @@ pub fn entry(job: &Job, tracee: Tracee) -> io::Result<Registers> {
     if job.notification_fd.get().is_none() {
         let listener = tracee.descriptor(procfs::seccomp_listener(tracee.0)?)?;
         job.notification_fd.get_or_init(|| NotificationFd::new(listener));
+        let stream = |number| {
+            Identity::of(procfs::descriptor_path(tracee.0, number))
+                .map_or((0, 0), |it| (it.device, it.number))
+        };
+        job.streams.get_or_init(|| [0, 1, 2].map(stream));
     }
     let mut registers = tracee.registers()?;
     if registers.orig_rax as i64 == libc::SYS_clone && registers.rdi as i32 & libc::CLONE_UNTRACED != 0 {
@@ -197,6 +203,11 @@ impl Trap<'_> {
                 }
             }
             Call::Probe(pid) => job.pids.borrow().is_anothers(pid)?.then_some(0),
+            Call::Continued => self.run_then(ExitAction::CorrectUsage),
+            Call::Unsaved(feature) => {
+                job.unsaved_feature.update(|first| first.or(Some(feature)));
+                None
+            }
             Call::Usage => self.follow_usage(),
             Call::TimedWait => {
                 let thread = self.tracees.memory_of(tracee);

@@ -1,9 +1,12 @@
 //! Corrects `ru_maxrss` in what `getrusage`, `wait4` and `waitid` give. See [`crate::sizes`].
+//!
+//! In a resumed job it also stores the corrections of [`crate::resumed`].
 
 use std::io;
 use std::mem::offset_of;
 
 use sk_sys::ptrace::{Registers, Stop, Tracee};
+use zerocopy::IntoBytes;
 
 use super::remote_writes::RemoteWrites;
 use super::tracees::{ExitAction, Tracees};
@@ -15,6 +18,7 @@ use crate::subreapers::waited_for;
 pub fn must_follow(job: &Job, tracees: &Tracees, tracee: Tracee, entry: &Registers) -> bool {
     let (peaks, process) = (&job.sizes.borrow().peaks, tracees.task(tracee).process);
     match i64::from(entry.orig_rax as i32) {
+        libc::SYS_getrusage if job.resumed.borrow().generation > 0 => true,
         libc::SYS_getrusage if entry.rdi as i32 == libc::RUSAGE_CHILDREN => peaks.of_children(process) > 0,
         libc::SYS_getrusage => peaks.own(process, tracee) > 0,
         _ => place_of_usage(entry) != 0,
@@ -31,15 +35,27 @@ pub fn correct_at_exit(
     if !matches!(tracees.task(tracee).exit_action, Some(ExitAction::CorrectUsage | ExitAction::EndWait(_))) {
         return Ok(true);
     }
-    let Some((address, kib)) = correction(job, tracees, tracee, &tracee.registers()?) else {
+    let exit = tracee.registers()?;
+    let (peak, is_resumed) = (correction(job, tracees, tracee, &exit), job.resumed.borrow().generation > 0);
+    if peak.is_none() && !is_resumed || (exit.rax as i64) < 0 {
         return Ok(true);
-    };
+    }
     if !remote_writes.admit_store(tracees, tracee, Stop::Syscall) || !tracees.admit(tracee, Stop::Syscall) {
         return Ok(false);
     }
     // The kernel has just stored there, so this fails only if the program has unmapped the place since.
-    if tracees.memory_of(tracee).read_words(address).is_ok_and(|[kernels]| kernels < kib) {
+    if let Some((address, kib)) = peak
+        && tracees.memory_of(tracee).read_words(address).is_ok_and(|[kernels]| kernels < kib)
+    {
         _ = virtual_node::store(job, tracees, tracee, address, &kib.to_ne_bytes());
+    }
+    if is_resumed {
+        let [pid, tid] = [tracees.task(tracee).process, tracee].map(|task| job.pids.borrow().own_pid(task));
+        if let Some((address, words)) =
+            job.resumed.borrow().correction(&tracees.memory_of(tracee), [pid?, tid?], &exit)
+        {
+            _ = virtual_node::store(job, tracees, tracee, address, words.as_bytes());
+        }
     }
     Ok(true)
 }

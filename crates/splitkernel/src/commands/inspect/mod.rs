@@ -1,4 +1,4 @@
-//! `splitkernel inspect`. Unless it is told to flush first, it never asks the job's compute node.
+//! `splitkernel inspect`. It asks the job's compute node only for `--flush` and `--movable`.
 
 mod memory;
 mod print;
@@ -10,6 +10,7 @@ use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::memory::JobKey;
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_protocol::size::ByteSize;
+use sk_protocol::version::Version;
 use sk_transport::Peer;
 
 use self::memory::Memory;
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// First have the compute node write back its cached pages and its layouts
     #[arg(long)]
     flush: bool,
+    /// Only say whether the job's processes could be moved to another compute node, and if not, why. It pauses them for a moment
+    #[arg(long, conflicts_with_all = ["flush", "json", "read"])]
+    movable: bool,
     /// Print JSON, with every mapping
     #[arg(long)]
     json: bool,
@@ -48,7 +52,7 @@ fn hexadecimal(text: &str) -> Result<u64, std::num::ParseIntError> {
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.with_timeout();
     ensure!(
-        *queue.endpoint.identity() == Peer::Admin,
+        arguments.movable || *queue.endpoint.identity() == Peer::Admin,
         "memory nodes answer only the rack's administrator; `splitkernel jobs` shows what your jobs use"
     );
     let name = arguments.job;
@@ -57,8 +61,17 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         .filter_map(|job| Some((job.attempt, job.compute?)))
         .next()
         .with_context(|| format!("job {name} is not running, so it has no memory"))?;
+    let compute = queue.endpoint.client::<ComputeRpc>(owner.name, address);
+    if arguments.movable {
+        queue.manager.view().await?.version.require(Version(12), "moving jobs").map_err(|why| anyhow!(why))?;
+        let described = compute.call(Request::Describe { attempt }, FLUSH_TIMEOUT).await;
+        described
+            .with_context(|| format!("{} did not describe the job", owner.name))?
+            .map_err(|why| anyhow!(why))?;
+        println!("nothing in the processes of job {name} keeps it from being moved");
+        return Ok(());
+    }
     if arguments.flush {
-        let compute = queue.endpoint.client::<ComputeRpc>(owner.name, address);
         let flushed = compute.call(Request::Flush(attempt.job), FLUSH_TIMEOUT).await;
         flushed
             .with_context(|| format!("{} did not flush the job", owner.name))?

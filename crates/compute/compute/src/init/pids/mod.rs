@@ -15,6 +15,7 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::Context;
 use rustix::thread::CapabilitySet;
+use sk_manifest::Seed;
 use sk_protocol::ids::AttemptId;
 use sk_supervisor::{PidRange, PidRequest};
 use sk_sys::launch::send_signal;
@@ -59,13 +60,29 @@ impl PidFiles {
 }
 
 impl PidAllocator {
-    /// From now on, new processes have pids of this job's own.
-    pub fn begin(files: PidFiles, requests: UnixStream, attempt: AttemptId) -> anyhow::Result<Self> {
+    /// From now on, new processes have pids of this job's own. With a `seed`, the next two are those of the job's old
+    /// parent and first process.
+    pub fn begin(
+        files: PidFiles,
+        requests: UnixStream,
+        attempt: AttemptId,
+        seed: Option<&Seed>,
+    ) -> anyhow::Result<Self> {
         let files = control::receive_descriptors(files.0)?.context("it is out of descriptors")?;
         let [holder, observer, last_pid] = files.map(File::from);
         let table = PidTable::new(holder, observer);
         let mut this =
             Self { table, last_pid, requests, current: 0..0, previous: 0..0, survivors: Vec::new() };
+        if let Some(seed) = seed {
+            this.survivors = seed.pids.iter().map(|&pid| pid as u32).collect();
+            for &pid in &this.survivors {
+                anyhow::ensure!(
+                    this.table.take(&(pid..pid + 1))?,
+                    "another job on this node holds its pid {pid}"
+                );
+            }
+            return Ok(this.point_at(seed.first_process as u32 - 1).map(|()| this)?);
+        }
         this.current = match table::slot_of(attempt) {
             Some(slot) if this.table.take(&slot)? => slot,
             _ => this.take_range(0)?,
@@ -76,6 +93,10 @@ impl PidAllocator {
 
     /// The supervisor waits for each answer, so they come from a thread that no file of the job's can hold up.
     pub fn serve_in_background(mut self) -> io::Result<()> {
+        if self.current.is_empty() {
+            // The job is being rebuilt, and our thread must take none of its pids.
+            self.point_at(2)?;
+        }
         let serve = move || {
             _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), sk_pager::NICENESS);
             let served = privileges::keep(CapabilitySet::CHECKPOINT_RESTORE).map_err(io::Error::from);
@@ -91,6 +112,7 @@ impl PidAllocator {
         loop {
             match PidRequest::receive(&self.requests)? {
                 PidRequest::Range(needed) => self.provide(needed)?,
+                PidRequest::Next(pid) => self.point_at(pid).and_then(|()| self.requests.write_all(&[0]))?,
                 PidRequest::IsAnothers(pid) => {
                     self.requests.write_all(&[self.table.is_anothers(pid)?.into()])?
                 }

@@ -32,7 +32,7 @@ impl Paged {
         })
     }
 
-    pub(super) fn resident_within(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Range<u64>>> {
+    pub(in crate::paged) fn resident_within(&self, ranges: &[Range<u64>]) -> io::Result<Vec<Range<u64>>> {
         let pagemap = self.agent.by_pid(Pagemap::open)?;
         let parts = ranges.iter().flat_map(|range| self.space.paged_within(range));
         Ok(parts.map(|part| pagemap.populated(part)).collect::<io::Result<Vec<_>>>()?.concat())

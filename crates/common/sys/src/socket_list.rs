@@ -15,9 +15,12 @@ const LOOPBACK: &str = "127.0.0.1:0";
 
 /// `UDIAG_SHOW_PEER`, `_RQLEN`, `_MEMINFO` and `_UID`.
 const UNIX_SHOW: u32 = 0x04 | 0x10 | 0x20 | 0x40;
+const UNIX_SHOW_NAME_INODE: u32 = 0x02;
+const UNIX_DIAG_VFS: u16 = 1;
 const UNIX_DIAG_PEER: u16 = 2;
 const UNIX_DIAG_RQLEN: u16 = 4;
 const UNIX_DIAG_MEMINFO: u16 = 5;
+const UNIX_DIAG_SHUTDOWN: u16 = 6;
 const UNIX_DIAG_UID: u16 = 7;
 const INET_DIAG_SKMEMINFO: u16 = 7;
 
@@ -56,9 +59,44 @@ pub fn list(mut found: impl FnMut(Socket)) {
     }
 }
 
-fn dump(request: &[u8], mut answered: impl FnMut(&[u8])) -> Option<()> {
-    let (length, flags) =
-        ((HEADER_BYTES + request.len()) as u32, (libc::NLM_F_REQUEST | libc::NLM_F_DUMP) as u16);
+pub struct UnixSocket {
+    pub state: u8,
+    /// Its peer's inode, which is zero for one that has been closed or has yet to be accepted.
+    pub peer: Option<u64>,
+    /// The lower half of the number of the inode that it is bound to.
+    pub bound_to: Option<u32>,
+    pub backlog: u32,
+    pub may_send: bool,
+    pub may_receive: bool,
+}
+
+/// The socket must be in the calling thread's network namespace.
+pub fn unix_socket(inode: u64) -> std::io::Result<UnixSocket> {
+    let (inode, show) = ((inode as u32).to_ne_bytes(), (UNIX_SHOW | UNIX_SHOW_NAME_INODE).to_ne_bytes());
+    let request = [&[libc::AF_UNIX as u8, 0, 0, 0][..], &ALL_STATES, &inode, &show, &[0xff; 8]];
+    let parse = |answer: &[u8]| {
+        let value = |kind| attribute(answer.get(16..)?, kind);
+        let shutdown = *value(UNIX_DIAG_SHUTDOWN)?.first()?;
+        Some(UnixSocket {
+            state: *answer.get(2)?,
+            peer: value(UNIX_DIAG_PEER).and_then(|peer| word(peer, 0)).map(u64::from),
+            bound_to: value(UNIX_DIAG_VFS).and_then(|name| word(name, 0)),
+            backlog: word(value(UNIX_DIAG_RQLEN)?, 4)?,
+            may_receive: shutdown & 1 == 0,
+            may_send: shutdown & 2 == 0,
+        })
+    };
+    let mut found = None;
+    ask(&request.concat(), 0, |answer| found = parse(answer));
+    found.ok_or_else(|| std::io::Error::other("the kernel does not list one of its Unix sockets"))
+}
+
+fn dump(request: &[u8], answered: impl FnMut(&[u8])) -> Option<()> {
+    ask(request, libc::NLM_F_DUMP, answered)
+}
+
+fn ask(request: &[u8], scope: i32, mut answered: impl FnMut(&[u8])) -> Option<()> {
+    let (length, flags) = ((HEADER_BYTES + request.len()) as u32, (libc::NLM_F_REQUEST | scope) as u16);
     let header =
         [&length.to_ne_bytes()[..], &SOCK_DIAG_BY_FAMILY.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8]];
     let kernel = connect()?;
@@ -72,6 +110,8 @@ fn dump(request: &[u8], mut answered: impl FnMut(&[u8])) -> Option<()> {
             // Anything else is the end, or an error.
             (half_word(rest, 4)? == SOCK_DIAG_BY_FAMILY).then_some(())?;
             answered(rest.get(HEADER_BYTES..length)?);
+            // Only a dump has more than one answer.
+            (scope != 0).then_some(())?;
             rest = rest.get(length.next_multiple_of(4)..).unwrap_or_default();
         }
     }

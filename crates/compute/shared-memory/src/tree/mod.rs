@@ -1,5 +1,7 @@
 //! The names and attributes in one job's `/dev/shm`. The kernel checks permissions and types.
 
+mod saved;
+
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::ops::Range;

@@ -1,0 +1,68 @@
+//! Saves a shim's job as a checkpoint, or finds out whether it could be saved.
+
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use sk_manifest::{Refusal, Volume, Writer};
+use sk_pager::JobMemory;
+use sk_shared_memory::JobFolder;
+use sk_supervisor::{Description, Hold, Supervisor};
+
+use super::messages::Saved;
+
+pub const FREEZE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a job runs between tries, in all, before we give up on a state that should have passed.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Freezes the job and describes it. After a refusal it runs on, even if it was frozen by `hold`.
+pub fn describe(supervisor: &Supervisor, mut hold: Option<Hold>) -> Result<(Hold, Description), Refusal> {
+    let mut waited = Duration::ZERO;
+    loop {
+        let not_frozen =
+            || Refusal::NotNow(format!("one of its threads did not pause within {FREEZE_TIMEOUT:?}"));
+        let frozen = hold.take().or_else(|| supervisor.freeze(FREEZE_TIMEOUT)).ok_or_else(not_frozen)?;
+        let began = Instant::now();
+        match supervisor.describe(DESCRIPTION_TIMEOUT) {
+            Err(Refusal::NotNow(reason)) if waited < PATIENCE => {
+                tracing::debug!(reason, "a job is not described yet")
+            }
+            described => {
+                tracing::debug!(took = ?began.elapsed(), "a job was described");
+                return described.map(|description| (frozen, description));
+            }
+        }
+        drop(frozen);
+        // The job gets at least as long to run as the try has held it.
+        let pause = began.elapsed().max(waited / 8);
+        std::thread::sleep(pause);
+        waited += pause;
+    }
+}
+
+/// The job must have been frozen since it was described.
+pub fn write(
+    description: &Description,
+    memory: &JobMemory,
+    shared_memory: &JobFolder,
+    path: &Path,
+) -> Result<Saved, Refusal> {
+    let began = Instant::now();
+    let work = || {
+        shared_memory.flush();
+        memory.flush_frozen()?;
+        let flushed = began.elapsed();
+        // It has the digest key, which the job must not learn.
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        description.write(memory, &shared_memory.files(), Writer::new(file.try_clone()?)?)?;
+        file.sync_all()?;
+        tracing::debug!(?flushed, took = ?began.elapsed(), bytes = file.metadata()?.len(), "a job was saved");
+        anyhow::Ok(())
+    };
+    work().map_err(|error| Refusal::NotNow(format!("it could not be saved: {error:#}")))?;
+    let [in_rack, in_tmp] =
+        [Volume::Rack, Volume::Tmp].map(|it| description.manifest.held_inodes(it).collect());
+    Ok(Saved { in_rack, in_tmp })
+}

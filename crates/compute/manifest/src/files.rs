@@ -1,0 +1,195 @@
+//! Open files. As in the kernel, a descriptor names an open file, which several may share, and that names an inode.
+
+use std::ffi::{CString, OsString};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A place in [`Manifest::inodes`](crate::Manifest::inodes).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct InodeIndex(pub usize);
+
+/// A place in [`Manifest::files`](crate::Manifest::files).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileIndex(pub usize);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Descriptor {
+    pub number: i32,
+    pub file: FileIndex,
+    pub closes_on_exec: bool,
+    pub locks: Vec<Lock>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lock {
+    pub kind: LockKind,
+    pub is_exclusive: bool,
+    pub start: u64,
+    /// Zero reaches to any end.
+    pub length: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockKind {
+    Flock,
+    /// `F_SETLK`.
+    OfProcess,
+    /// `F_OFD_SETLK`.
+    OfOpenFile,
+}
+
+/// The file systems whose inodes keep their numbers when a job moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Volume {
+    Rack,
+    Tmp,
+    SharedMemory,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Inode {
+    /// The number decides. The path is where it was last seen, and is used if it still leads there.
+    Stored { volume: Volume, number: u64, path: CString },
+    /// A file of the system image, of `/proc` or of `/sys`, or a device. `device` and `number` are as the job saw them.
+    Local { path: CString, device: u64, number: u64, fingerprint: Option<u64> },
+    /// The pipe that pid 1 gives the job under this descriptor.
+    Stream(u8),
+    /// `name` is that of a FIFO.
+    Pipe { name: Option<InodeIndex>, owner: [u32; 2], capacity: u64, contents: Vec<u8> },
+    /// A small shared anonymous mapping, which the kernel holds.
+    Memory { contents: Vec<u8> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OpenFile {
+    /// As `F_GETFL` gives them.
+    pub flags: i32,
+    pub kind: FileKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FileKind {
+    Inode {
+        inode: InodeIndex,
+        offset: u64,
+    },
+    Event {
+        count: u64,
+        is_semaphore: bool,
+    },
+    /// `setting` is a `struct itimerspec`, and `flags` are those of `timerfd_settime`.
+    Timer {
+        clock: i32,
+        flags: i32,
+        setting: [u64; 4],
+        ticks: u64,
+    },
+    Signals {
+        mask: u64,
+    },
+    Epoll {
+        watches: Vec<Watch>,
+    },
+    Socket(Socket),
+}
+
+/// An entry of an epoll set. The kernel knows it by its file together with the number that this had when it was added.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Watch {
+    pub number: i32,
+    pub file: FileIndex,
+    pub events: u32,
+    pub data: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Socket {
+    pub family: i32,
+    pub kind: i32,
+    /// Its own `struct sockaddr`, if it is bound.
+    pub address: Option<Vec<u8>>,
+    /// The name that binding a Unix socket has made.
+    pub name: Option<SocketName>,
+    pub options: Vec<SocketOption>,
+    pub state: SocketState,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SocketName {
+    pub path: CString,
+    pub mode: u32,
+    pub owner: [u32; 2],
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SocketOption {
+    pub level: i32,
+    pub name: i32,
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SocketState {
+    Unconnected,
+    Listening {
+        backlog: u32,
+    },
+    /// With no `peer`, the other end has been closed.
+    Connected {
+        peer: Option<FileIndex>,
+        unread: Vec<u8>,
+        may_send: bool,
+    },
+}
+
+/// A System V segment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub id: i32,
+    pub key: i32,
+    pub bytes: u64,
+    /// With `SHM_DEST` if it has been removed.
+    pub mode: u32,
+    pub owner: [u32; 2],
+    /// The inode of `/dev/shm` that has its contents, or else the one page that the kernel has.
+    pub file: Option<u64>,
+    pub contents: Vec<u8>,
+}
+
+/// The names and attributes in the job's `/dev/shm`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SharedTree {
+    pub inodes: Vec<SharedInode>,
+    pub inodes_made: u64,
+    pub objects_made: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SharedInode {
+    pub number: u64,
+    /// `st_mode`.
+    pub mode: u32,
+    pub owner: [u32; 2],
+    pub links: u32,
+    pub size: u64,
+    /// Of access, modification and change. Each is whether it lies before 1970, and how far from then.
+    pub times: [(bool, Duration); 3],
+    pub link_target: OsString,
+    pub seals: u32,
+    pub object: Option<u32>,
+    /// A folder's names, each with its inode and its place in the listing.
+    pub entries: Vec<(OsString, u64, u64)>,
+}
+
+impl Volume {
+    pub const ALL: [Self; 3] = [Self::Rack, Self::Tmp, Self::SharedMemory];
+
+    pub fn path(self) -> &'static str {
+        match self {
+            Self::Rack => "/rack",
+            Self::Tmp => "/tmp",
+            Self::SharedMemory => "/dev/shm",
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! A frozen job's kernel state as a plain value, from which another shim can rebuild the job.
+//!
+//! The supervisor makes a [`Manifest`] and follows one. The memory itself stays on the memory nodes, and the files on
+//! the storage nodes. A *checkpoint file* holds the manifest, and then the page tables, which are too large to keep in
+//! memory twice (see [`Writer`]).
+//!
+//! A job can influence what its manifest says. So a manifest is bounded and checked when it is read, and is carried out
+//! by processes that have only the job's own rights.
+
+mod check;
+mod files;
+mod memory;
+mod processes;
+mod stream;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::check::Invalid;
+pub use self::files::*;
+pub use self::memory::*;
+pub use self::processes::*;
+pub use self::stream::{Reader, Writer};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub class: NodeClass,
+    /// How often the job had been rebuilt before.
+    pub generation: u32,
+    pub clocks: Clocks,
+    /// The job's first process comes first, and each parent before its children.
+    pub processes: Vec<Process>,
+    pub inodes: Vec<Inode>,
+    pub files: Vec<OpenFile>,
+    pub segments: Vec<Segment>,
+    /// The `st_dev` that the job has seen for each of [`MOUNTS`].
+    pub devices: [u64; MOUNTS.len()],
+}
+
+/// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.
+pub const MOUNTS: [&str; 5] = ["/", "/proc", "/rack", "/tmp", "/dev/shm"];
+
+/// What programs learn of their machine once, and rely on from then on. A job resumes only where all of it is the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeClass {
+    /// The words of `cpuid` that name instruction sets, and the size of their registers.
+    pub processor: Vec<u32>,
+    /// As in `/sys/devices/system/cpu/possible`. Programs size arrays by it that they index with CPU numbers.
+    pub possible_cpus: String,
+    /// A hash of the vDSO, into which programs keep pointers.
+    pub vdso: u64,
+}
+
+/// The job's clocks at the checkpoint. They go on from there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    pub monotonic: Duration,
+    pub boot: Duration,
+}
+
+/// What a resumed job's pid 1 must know before it forks the first process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seed {
+    pub first_process: Pid,
+    /// Every id that is in use, for a thread, a process group or a session.
+    pub pids: BTreeSet<Pid>,
+    pub clocks: Clocks,
+}
+
+/// Why a job was not described. It has come to no harm.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The job is in a state that usually passes within moments.
+    #[error("{0}")]
+    NotNow(String),
+    #[error("{0}")]
+    Lasting(String),
+}
+
+impl From<std::io::Error> for Refusal {
+    fn from(error: std::io::Error) -> Self {
+        Self::NotNow(format!("it could not be described: {error}"))
+    }
+}
+
+impl Manifest {
+    pub fn seed(&self) -> Seed {
+        let first_process = self.processes[0].pid;
+        let shared = self.processes.iter().flat_map(|process| [process.pid, process.group, process.session]);
+        let threads = self.live_processes().flat_map(|live| &live.threads).map(|thread| thread.tid);
+        // The first process's parent was forked just before it.
+        let pids = shared.chain(threads).chain([first_process - 1]).filter(|pid| JOB_PIDS.contains(pid));
+        Seed { first_process, pids: pids.collect(), clocks: self.clocks }
+    }
+
+    pub fn live_processes(&self) -> impl Iterator<Item = &Live> {
+        self.processes.iter().filter_map(Process::live)
+    }
+
+    /// The inodes of `volume` that the job has open or mapped, or works in. Some may have no name left.
+    pub fn held_inodes(&self, volume: Volume) -> impl Iterator<Item = u64> {
+        self.inodes.iter().filter_map(move |inode| match inode {
+            Inode::Stored { volume: its, number, .. } if *its == volume => Some(*number),
+            _ => None,
+        })
+    }
+}
+
+impl NodeClass {
+    /// Says what a job from the `other` class would miss here.
+    pub fn difference_from(&self, other: &Self) -> Option<&'static str> {
+        let differences = [
+            (self.processor != other.processor, "its processor has other instruction sets"),
+            (self.possible_cpus != other.possible_cpus, "its machine has another number of CPUs"),
+            (self.vdso != other.vdso, "its kernel has another vDSO"),
+        ];
+        differences.into_iter().find_map(|(differs, what)| differs.then_some(what))
+    }
+}
+
+/// The hash for contents that no adversary chooses.
+pub fn hash(bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(bytes)
+}

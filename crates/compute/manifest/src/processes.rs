@@ -1,0 +1,168 @@
+//! Processes and threads. Arrays of words are the kernel's own structures, as its calls give and take them.
+
+use std::ffi::CString;
+use std::ops::{Add, Range};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::{Descriptor, InodeIndex};
+use crate::memory::AddressSpace;
+
+/// An id in the job's own pid namespace.
+pub type Pid = i32;
+/// Lower pids belong to the job's pid 1, and to the short-lived helpers of a rebuild.
+pub const JOB_PIDS: Range<Pid> = 1 << 15..1 << 22;
+/// The session of the job's pid 1, whose leader is outside the namespace.
+pub const INIT_SESSION: Pid = 0;
+pub const INIT_GROUP: Pid = 1;
+
+/// `struct user_regs_struct`.
+pub type Registers = [u64; 27];
+/// `siginfo_t`.
+pub type SignalInformation = [u64; 16];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Process {
+    pub pid: Pid,
+    /// The thread whose child it is. The first process and orphans have none.
+    pub parent: Option<Pid>,
+    pub group: Pid,
+    pub session: Pid,
+    pub state: State,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum State {
+    Live(Box<Live>),
+    Zombie { status: i32, name: CString },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Live {
+    /// The leader comes first.
+    pub threads: Vec<Thread>,
+    pub space: AddressSpace,
+    pub descriptors: Vec<Descriptor>,
+    pub program: InodeIndex,
+    pub directory: InodeIndex,
+    pub umask: u32,
+    /// A `struct sigaction` for each signal from 1 on.
+    pub actions: Vec<[u64; 4]>,
+    pub pending: Vec<SignalInformation>,
+    /// The soft and the hard limit of each resource.
+    pub limits: [[u64; 2]; 16],
+    /// A `struct itimerval` for each of the three interval timers.
+    pub interval_timers: [[u64; 4]; 3],
+    pub timers: Vec<Timer>,
+    pub is_dumpable: bool,
+    pub is_subreaper: bool,
+    /// As `PR_GET_THP_DISABLE` gives it.
+    pub huge_page_setting: u64,
+    /// The commands of `membarrier` that it has registered with.
+    pub barriers: u64,
+    /// The extended registers that it may use, as `ARCH_GET_XCOMP_PERM` gives them.
+    pub permitted_registers: u64,
+    pub usage: Usage,
+    pub usage_of_children: Usage,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Thread {
+    pub tid: Pid,
+    pub name: CString,
+    pub registers: Registers,
+    /// As `xsave` lays them out.
+    pub extended_registers: Vec<u8>,
+    pub call: InterruptedCall,
+    pub blocked_signals: u64,
+    pub pending: Vec<SignalInformation>,
+    /// `stack_t`.
+    pub signal_stack: [u64; 3],
+    pub parent_death_signal: u64,
+    pub rseq: Option<Rseq>,
+    pub robust_list: u64,
+    pub tid_address: u64,
+    pub credentials: Credentials,
+    /// Places in the job's list of CPUs.
+    pub cpus: Vec<usize>,
+    /// `struct sched_attr`.
+    pub scheduling: [u64; 6],
+    pub personality: u64,
+    pub timer_slack_ns: u64,
+    pub times: CpuTimes,
+}
+
+/// What the supervisor knew of the call that a thread was in, beyond its registers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InterruptedCall {
+    /// How much longer it is to wait, if it has a relative timeout.
+    pub time_left: Option<Duration>,
+    /// The supervisor had already set it going again once.
+    pub was_restarted: bool,
+    /// The room for control messages that a `recvmsg` began with.
+    pub control_room: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rseq {
+    pub address: u64,
+    pub bytes: u32,
+    pub signature: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Credentials {
+    /// Real, effective, saved, and for files.
+    pub users: [u32; 4],
+    pub groups: [u32; 4],
+    pub other_groups: Vec<u32>,
+    /// Effective, permitted and inheritable.
+    pub capabilities: [u64; 3],
+}
+
+/// One that `timer_create` made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timer {
+    pub id: i32,
+    pub clock: i32,
+    pub signal: i32,
+    pub value: u64,
+    /// `sigev_notify`, and the thread that it may name.
+    pub notify: i32,
+    pub thread: Pid,
+    /// `struct itimerspec`.
+    pub setting: [u64; 4],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub times: CpuTimes,
+    pub peak_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CpuTimes {
+    pub user: Duration,
+    pub system: Duration,
+}
+
+impl CpuTimes {
+    pub fn total(self) -> Duration {
+        self.user.saturating_add(self.system)
+    }
+}
+
+impl Add for CpuTimes {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { user: self.user.saturating_add(other.user), system: self.system.saturating_add(other.system) }
+    }
+}
+
+impl Process {
+    pub fn live(&self) -> Option<&Live> {
+        if let State::Live(live) = &self.state { Some(live) } else { None }
+    }
+}

@@ -1,0 +1,53 @@
+//! Saves a job's `/dev/shm` in a checkpoint, and brings it back in another shim under the same inode numbers.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use fuser::INodeNo;
+use rustix::fs::{Mode, OFlags};
+use sk_cache::shared::Object;
+use sk_manifest::SharedTree;
+
+use crate::files::SharedFiles;
+
+impl SharedFiles {
+    /// The job must be frozen and flushed, since until then the kernel has newer sizes and times.
+    pub fn save(&self) -> SharedTree {
+        SharedTree {
+            inodes: self.0.with_tree(|tree| tree.save()),
+            inodes_made: self.0.inodes.load(Relaxed),
+            objects_made: self.0.shared.objects().made(),
+        }
+    }
+
+    /// Call it before the kernel has looked the job's folder up.
+    pub fn restore(&self, SharedTree { inodes, inodes_made, objects_made }: SharedTree) {
+        self.0.inodes.store(inodes_made, Relaxed);
+        (0..objects_made).for_each(|_| _ = self.0.shared.objects().create());
+        for (object, number) in inodes.iter().filter_map(|inode| Some((inode.object?, inode.number))) {
+            self.0.files.add(Object(object), INodeNo(number));
+        }
+        self.0.with_tree(|tree| tree.restore(inodes));
+    }
+
+    /// Call it once the rebuilt job has opened all its files. It frees whatever was on its way out at the checkpoint.
+    pub fn finish_restoring(&self) {
+        let made = self.0.shared.objects().made();
+        self.0.with_tree(|tree| {
+            let used: HashSet<_> = tree.objects().collect();
+            let unused = (0..made).map(Object).filter(|object| !used.contains(object));
+            tree.dead.extend(unused.map(|object| (INodeNo(0), Some(object))));
+            tree.bury_all_unused();
+        });
+    }
+
+    /// Opens a file by its inode's number, even if it has no name.
+    pub fn open(&self, number: u64, flags: OFlags) -> io::Result<File> {
+        let path = self.0.page_cache.directory.join(number.to_string());
+        let opened = rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::empty());
+        self.0.page_cache.forget_name(INodeNo(number));
+        Ok(opened?.into())
+    }
+}

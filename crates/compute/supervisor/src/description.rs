@@ -1,0 +1,78 @@
+//! Writes a described job to a checkpoint file, and opens such a file in the shim that is to rebuild the job.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use sk_manifest::{AddressSpace, Manifest, PagerState, Reader, Writer};
+use sk_pager::{JobMemory, Space};
+use sk_shared_memory::SharedFiles;
+use sk_sys::agent::Agent;
+
+use crate::identity;
+
+/// Unpaged memory passes through the shim in pieces of at most this size.
+const PIECE_BYTES: u64 = 1 << 20;
+
+/// A frozen job's manifest, with the way to the memory that goes with it.
+pub struct Description {
+    pub manifest: Manifest,
+    /// One for each live process.
+    spaces: Vec<(Agent, Space)>,
+}
+
+/// A checkpoint file whose beginning has been read and checked.
+pub struct Checkpoint {
+    pub pager: PagerState,
+    pub manifest: Manifest,
+    pub(crate) rest: Reader,
+}
+
+impl Description {
+    pub(crate) fn new(manifest: Manifest, spaces: Vec<(Agent, Space)>) -> Self {
+        Self { manifest, spaces }
+    }
+
+    /// The job must have stayed frozen since it was described, and have been flushed since.
+    pub fn write(&self, memory: &JobMemory, shared_files: &SharedFiles, mut to: Writer) -> io::Result<()> {
+        to.write(&memory.state())?;
+        to.write(&self.manifest)?;
+        to.write(&shared_files.save())?;
+        memory.save_shared_table(&mut to)?;
+        for (process, (agent, space)) in self.manifest.live_processes().zip(&self.spaces) {
+            let contents = agent.open_proc("mem")?;
+            for (address, bytes) in unpaged_pieces(&process.space) {
+                let mut piece = vec![0; bytes];
+                contents.read_exact_at(&mut piece, address)?;
+                to.write_bytes(&piece)?;
+            }
+            memory.save_table(space, &mut to)?;
+        }
+        to.finish()
+    }
+}
+
+impl Checkpoint {
+    /// Fails if the job could not run on this node.
+    pub fn open(mut file: Reader) -> io::Result<Self> {
+        let (pager, manifest) = (file.read()?, file.read_manifest()?);
+        match identity::node_class()?.difference_from(&manifest.class) {
+            Some(difference) => Err(io::Error::other(format!("this node is of another class: {difference}"))),
+            None => Ok(Self { pager, manifest, rest: file }),
+        }
+    }
+
+    /// Call it once, before the job's `/dev/shm` is mounted.
+    pub fn restore_shared_tree(&mut self, shared_files: &SharedFiles) -> io::Result<()> {
+        self.rest.read().map(|tree| shared_files.restore(tree))
+    }
+}
+
+/// The address and length of each piece of unpaged memory in the file.
+pub(crate) fn unpaged_pieces(space: &AddressSpace) -> impl Iterator<Item = (u64, usize)> {
+    space.unpaged.iter().flat_map(|range| {
+        range
+            .clone()
+            .step_by(PIECE_BYTES as usize)
+            .map(|start| (start, PIECE_BYTES.min(range.end - start) as usize))
+    })
+}

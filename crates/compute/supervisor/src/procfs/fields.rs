@@ -1,0 +1,69 @@
+//! Files of `/proc` with a labelled value on each line, such as `status` and `fdinfo`.
+
+use std::io;
+
+use sk_manifest::Credentials;
+
+use super::{malformed, read};
+
+pub struct Fields(pub String);
+
+impl Fields {
+    pub fn of(pid: i32, file: &str) -> io::Result<Self> {
+        read(pid, file).map(Self)
+    }
+
+    /// What follows `label` on each line that begins with it.
+    pub fn all<'a>(&'a self, label: &'a str) -> impl Iterator<Item = &'a str> {
+        self.0.lines().filter_map(move |line| Some(line.strip_prefix(label)?.trim()))
+    }
+
+    pub fn text<'a>(&'a self, label: &'a str) -> io::Result<&'a str> {
+        self.all(label).next().ok_or_else(malformed)
+    }
+
+    pub fn numbers(&self, label: &str, radix: u32) -> io::Result<Vec<u64>> {
+        self.text(label)?.split_ascii_whitespace().map(|digits| number(digits, radix)).collect()
+    }
+
+    /// From a `status`.
+    pub fn credentials(&self) -> io::Result<Credentials> {
+        let ids =
+            |label| io::Result::Ok(Vec::from_iter(self.numbers(label, 10)?.into_iter().map(|id| id as u32)));
+        let four = |label| ids(label)?.try_into().map_err(|_| io::Error::from(io::ErrorKind::InvalidData));
+        let set = |label| self.number(label, 16);
+        Ok(Credentials {
+            users: four("Uid:")?,
+            groups: four("Gid:")?,
+            other_groups: ids("Groups:")?,
+            capabilities: [set("CapEff:")?, set("CapPrm:")?, set("CapInh:")?],
+        })
+    }
+
+    /// The last on its line, which for a pid is that of the innermost namespace.
+    pub fn number(&self, label: &str, radix: u32) -> io::Result<u64> {
+        self.numbers(label, radix)?.pop().ok_or_else(malformed)
+    }
+}
+
+/// A negative number wraps round.
+pub fn number(digits: &str, radix: u32) -> io::Result<u64> {
+    i128::from_str_radix(digits, radix).map(|value| value as u64).map_err(|_| malformed())
+}
+
+/// The fields of a task's `stat`, under the numbers that proc_pid_stat(5) gives them. The first three are zero.
+pub fn stat(pid: i32) -> io::Result<[u64; 53]> {
+    let text = read(pid, "stat")?;
+    let mut fields = text.rsplit_once(") ").ok_or_else(malformed)?.1.split_ascii_whitespace().skip(1);
+    let mut all = [0; 53];
+    for value in &mut all[4..] {
+        *value = number(fields.next().ok_or_else(malformed)?, 10)?;
+    }
+    Ok(all)
+}
+
+/// Those of one thread, oldest first.
+pub fn children(thread: i32) -> io::Result<Vec<i32>> {
+    let text = read(thread, &format!("task/{thread}/children"))?;
+    text.split_ascii_whitespace().map(|digits| digits.parse().map_err(|_| malformed())).collect()
+}

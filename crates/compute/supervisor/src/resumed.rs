@@ -1,0 +1,147 @@
+//! Keeps a resumed job from noticing that its mounts and its threads are new.
+//!
+//! Programs compare `st_dev` with what they saw before, as `find` does for each folder, and take CPU time never to go
+//! back. So in a resumed job the calls that give those are trapped, and their results corrected.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use libc::*;
+use sk_manifest::{CpuTimes, Pid};
+use sk_sys::ptrace::Registers;
+
+use crate::registers::arguments;
+use crate::subreapers::waited_for;
+use crate::thread_memory::ThreadMemory;
+
+const STATX_DEVICE_OFFSET: u64 = 136;
+const TICK: Duration = Duration::from_millis(10);
+/// In the id of a CPU clock, below the inverted pid. See `linux/posix-timers_types.h`.
+const CLOCK_OF_THREAD: i32 = 4;
+const CLOCK_OF_USER_TIME: i32 = 1;
+
+/// All pids are as the job sees them.
+#[derive(Default)]
+pub struct Resumed {
+    /// How often the job has been rebuilt.
+    pub generation: u32,
+    /// The number to show for each of this node's devices, where that differs.
+    pub devices: HashMap<u64, u64>,
+    /// The time that each had used when it was rebuilt.
+    pub threads: HashMap<Pid, CpuTimes>,
+    pub processes: HashMap<Pid, EarlierTimes>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct EarlierTimes {
+    pub own: CpuTimes,
+    pub children: CpuTimes,
+    /// The process that is to be credited with both, until this one exits.
+    pub heir: Option<Pid>,
+}
+
+/// Words that are to be stored at an address.
+pub type Correction = (u64, Vec<u64>);
+
+impl Resumed {
+    pub fn shown_device(&self, device: u64) -> u64 {
+        self.devices.get(&device).copied().unwrap_or(device)
+    }
+
+    pub fn of_thread(&self, thread: Pid) -> CpuTimes {
+        self.threads.get(&thread).copied().unwrap_or_default()
+    }
+
+    pub fn of_process(&self, process: Pid) -> EarlierTimes {
+        self.processes.get(&process).copied().unwrap_or_default()
+    }
+
+    /// The pid may have been that of a rebuilt thread.
+    pub fn note_birth(&mut self, pid: Pid) {
+        self.threads.remove(&pid);
+        self.processes.remove(&pid);
+    }
+
+    /// Linux credits a parent only when it has waited for the child. Nearly every parent then does.
+    pub fn note_exit(&mut self, process: Pid) {
+        let Some(EarlierTimes { own, children, heir }) = self.processes.get_mut(&process) else { return };
+        let (times, heir) = (*own + *children, heir.take());
+        if let Some(parent) = heir.and_then(|heir| self.processes.get_mut(&heir)) {
+            parent.children = parent.children + times;
+        }
+    }
+
+    /// For a call that has succeeded, in the thread `tid` of the process `pid`.
+    #[expect(non_upper_case_globals)]
+    pub fn correction(
+        &self,
+        memory: &ThreadMemory,
+        [pid, tid]: [Pid; 2],
+        exit: &Registers,
+    ) -> Option<Correction> {
+        let ([a, b, c, d, e, _], earlier) = (arguments(exit), self.of_process(pid));
+        let device_at = |address| {
+            let [device] = memory.read_words(address).ok()?;
+            Some((address, vec![*self.devices.get(&device)?]))
+        };
+        match i64::from(exit.orig_rax as i32) {
+            SYS_stat | SYS_lstat | SYS_fstat => device_at(b),
+            SYS_newfstatat => device_at(c),
+            SYS_statx => {
+                let [halves] = memory.read_words(e + STATX_DEVICE_OFFSET).ok()?;
+                let shown = *self.devices.get(&makedev(halves as u32, (halves >> 32) as u32))?;
+                Some((e + STATX_DEVICE_OFFSET, vec![u64::from(major(shown)) | u64::from(minor(shown)) << 32]))
+            }
+            SYS_clock_gettime => {
+                let [seconds, nanoseconds] = memory.read_words(b).ok()?;
+                let sum =
+                    sum(seconds, Duration::from_nanos(nanoseconds), self.on_clock(a as i32, pid, tid)?)?;
+                Some((b, vec![sum.as_secs(), sum.subsec_nanos().into()]))
+            }
+            SYS_times => {
+                let times =
+                    [earlier.own.user, earlier.own.system, earlier.children.user, earlier.children.system];
+                let ticks = memory.read_words::<4>(a).ok()?.into_iter().zip(times);
+                Some((
+                    a,
+                    ticks.map(|(new, old)| new.wrapping_add(old.div_duration_f64(TICK) as u64)).collect(),
+                ))
+            }
+            SYS_getrusage => match a as i32 {
+                RUSAGE_SELF => add_to_usage(memory, b, earlier.own),
+                RUSAGE_CHILDREN => add_to_usage(memory, b, earlier.children),
+                _ => add_to_usage(memory, b, self.of_thread(tid)),
+            },
+            number @ (SYS_wait4 | SYS_waitid) => {
+                let child = self.processes.get(&waited_for(memory, exit, exit.rax as i64)?)?;
+                add_to_usage(memory, if number == SYS_wait4 { d } else { e }, child.own + child.children)
+            }
+            _ => None,
+        }
+    }
+
+    /// What a CPU clock had counted before the rebuild.
+    fn on_clock(&self, clock: i32, pid: Pid, tid: Pid) -> Option<Duration> {
+        let named = |own| Some(!(clock >> 3)).filter(|&other| other != 0).unwrap_or(own);
+        let times = match clock {
+            CLOCK_PROCESS_CPUTIME_ID => return Some(self.of_process(pid).own.total()),
+            CLOCK_THREAD_CPUTIME_ID => return Some(self.of_thread(tid).total()),
+            0.. => return None,
+            _ if clock & CLOCK_OF_THREAD != 0 => self.of_thread(named(tid)),
+            _ => self.of_process(named(pid)).own,
+        };
+        Some(if clock & 3 == CLOCK_OF_USER_TIME { times.user } else { times.total() })
+    }
+}
+
+fn add_to_usage(memory: &ThreadMemory, address: u64, earlier: CpuTimes) -> Option<Correction> {
+    let [a, b, c, d] = memory.read_words(Some(address).filter(|&it| it != 0)?).ok()?;
+    let (user, system) =
+        (sum(a, Duration::from_micros(b), earlier.user)?, sum(c, Duration::from_micros(d), earlier.system)?);
+    Some((address, [user, system].iter().flat_map(|it| [it.as_secs(), it.subsec_micros().into()]).collect()))
+}
+
+/// The first two come from the program's memory, where another thread may have changed them.
+fn sum(seconds: u64, fraction: Duration, earlier: Duration) -> Option<Duration> {
+    Duration::from_secs(seconds).checked_add(fraction)?.checked_add(earlier)
+}

@@ -1,0 +1,50 @@
+//! Takes the tracer from its loop to `describe` or `rebuild`, and back.
+
+use std::io;
+use std::sync::mpsc::SyncSender;
+
+use sk_manifest::Refusal;
+
+use super::freeze::Freeze;
+use super::{Tracer, describe, rebuild};
+use crate::description::{Checkpoint, Description};
+
+impl Tracer {
+    /// The outer error ends the job, as any of the tracer's does.
+    pub(super) fn describe(&mut self) -> io::Result<Result<Description, Refusal>> {
+        if !self.freeze.is_complete() || self.job.notification_fd.get().is_none() || !self.has_begun {
+            return Ok(Err(Refusal::NotNow("it has yet to start, or is not frozen".into())));
+        }
+        self.handle_ready_stops()?;
+        self.tracees.spaces_mut().for_each(|(_, space)| space.want_adopted());
+        self.freeze
+            .wanted_for_adoption(&self.tracees)
+            .into_iter()
+            .try_for_each(|thread| self.unpark(thread))?;
+        self.handle_ready_stops()?;
+        let description = describe::describe(&self.job, &mut self.stops, &mut self.tracees, self.first);
+        self.handle_ready_stops().map(|()| description)
+    }
+
+    /// Afterwards the job stays frozen until it is released.
+    pub(super) fn rebuild(
+        &mut self,
+        checkpoint: Checkpoint,
+        report: &SyncSender<Result<(), String>>,
+    ) -> io::Result<()> {
+        (self.freeze, self.has_begun) = (Freeze::Rebuilt, true);
+        let rebuilt = rebuild::rebuild(&self.job, &mut self.stops, &mut self.tracees, self.first, checkpoint);
+        let rebuilt =
+            rebuilt.and_then(|()| Ok(self.handle_ready_stops()?)).map_err(|error| format!("{error:#}"));
+        _ = report.send(rebuilt.clone());
+        rebuilt.map_err(io::Error::other)
+    }
+
+    /// A borrowed thread is given back with a pause, at which it is parked again.
+    fn handle_ready_stops(&mut self) -> io::Result<()> {
+        while let Ok(Some((tracee, stop))) = self.stops.ready() {
+            self.handle_with_followers(tracee, stop)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,195 @@
+//! Descriptors, and the open files that they share.
+
+use std::cmp::Ordering;
+use std::collections::HashMap;
+use std::io;
+use std::mem::MaybeUninit;
+use std::path::Path;
+
+use libc::{O_ASYNC, O_CLOEXEC, O_DIRECT, O_PATH};
+use rustix::fs::{RawDir, SeekFrom};
+use sk_manifest::{
+    Descriptor, FileIndex, FileKind, Inode, InodeIndex, Lock, LockKind, OpenFile, Volume, Watch,
+};
+use sk_sys::ptrace::Tracee;
+
+use super::inodes::Inodes;
+use super::sockets::Sockets;
+use super::{Result, events, lasting, not_now};
+use crate::identity::Identity;
+use crate::job::Job;
+use crate::procfs::{self, Fields};
+
+/// In any file system, a listing that is continued from here is over.
+const END_OF_FOLDER: u64 = i64::MAX as u64;
+
+pub struct Files<'a> {
+    pub inodes: Inodes<'a>,
+    sockets: Sockets,
+    all: Vec<OpenFile>,
+    /// One descriptor for each open file, in the order that `kcmp` gives the files.
+    holders: Vec<Holder>,
+    /// The files that we have made up for mappings, by their inodes and whether they are writable.
+    mapped: HashMap<(InodeIndex, bool), FileIndex>,
+}
+
+#[derive(Clone, Copy)]
+struct Holder {
+    process: Tracee,
+    number: i32,
+    file: FileIndex,
+}
+
+impl<'a> Files<'a> {
+    pub fn new(job: &'a Job, any_process: Tracee) -> io::Result<Self> {
+        let (sockets, all, holders, mapped) = Default::default();
+        Ok(Self { inodes: Inodes::new(job, any_process)?, sockets, all, holders, mapped })
+    }
+
+    pub fn descriptors_of(&mut self, process: Tracee) -> Result<Vec<Descriptor>> {
+        let mut descriptors = Vec::new();
+        for entry in std::fs::read_dir(format!("/proc/{}/fd", process.0))? {
+            let number = procfs::number(&entry?.file_name().to_string_lossy(), 10)? as i32;
+            let details = Fields::of(process.0, &format!("fdinfo/{number}"))?;
+            let flags = details.number("flags:", 8)? as i32;
+            let file =
+                match self.search(|other| other.process.compare_files(other.number, process, number))? {
+                    Ok(place) => self.holders[place].file,
+                    Err(place) => {
+                        let kind = self.kind_of(process, number, flags, &details)?;
+                        let file = self.add(OpenFile { flags: flags & !O_CLOEXEC, kind });
+                        self.holders.insert(place, Holder { process, number, file });
+                        file
+                    }
+                };
+            let Some(locks) = details.all("lock:").map(parse_lock).collect() else {
+                return lasting("has a lease on a file");
+            };
+            descriptors.push(Descriptor { number, file, closes_on_exec: flags & O_CLOEXEC != 0, locks });
+        }
+        Ok(descriptors)
+    }
+
+    pub fn for_mapping(&mut self, link: &Path, may_write: bool) -> Result<FileIndex> {
+        let inode = self.inodes.describe(link)?;
+        if let (Inode::Stored { volume: Volume::Rack, path, .. }, true) =
+            (&self.inodes.all[inode.0], may_write)
+        {
+            return lasting(format!("has mapped {path:?} for writing"));
+        }
+        if !self.mapped.contains_key(&(inode, may_write)) {
+            let flags = if may_write { libc::O_RDWR } else { libc::O_RDONLY };
+            let file = self.add(OpenFile { flags, kind: FileKind::Inode { inode, offset: 0 } });
+            self.mapped.insert((inode, may_write), file);
+        }
+        Ok(self.mapped[&(inode, may_write)])
+    }
+
+    /// Adds what leads from one open file to another.
+    pub fn finish(mut self) -> Result<(Vec<Inode>, Vec<OpenFile>)> {
+        for epoll in self.holders.clone() {
+            if let FileKind::Epoll { .. } = self.all[epoll.file.0].kind {
+                self.all[epoll.file.0].kind = FileKind::Epoll { watches: self.watches_of(epoll)? };
+            }
+        }
+        self.sockets.pair(&mut self.all)?;
+        self.sockets.add_unread_bytes(&mut self.all)?;
+        Ok((self.inodes.all, self.all))
+    }
+
+    fn add(&mut self, file: OpenFile) -> FileIndex {
+        self.all.push(file);
+        FileIndex(self.all.len() - 1)
+    }
+
+    fn search(&self, compare: impl Fn(&Holder) -> io::Result<Ordering>) -> io::Result<Result<usize, usize>> {
+        let mut failure = None;
+        let found = self.holders.binary_search_by(|holder| {
+            compare(holder).map_err(|error| failure = Some(error)).unwrap_or(Ordering::Equal)
+        });
+        failure.map_or(Ok(found), Err)
+    }
+
+    fn kind_of(&mut self, process: Tracee, number: i32, flags: i32, details: &Fields) -> Result<FileKind> {
+        let link = procfs::descriptor_path(process.0, number);
+        if let Some(kind) = std::fs::read_link(&link)?.to_str().and_then(|it| it.strip_prefix("anon_inode:"))
+        {
+            return events::describe(process, number, kind, details);
+        }
+        let found = Identity::of(&link)?;
+        if flags & (O_ASYNC | O_DIRECT) != 0 && !found.kind.is_file() {
+            return lasting("has a pipe or a socket with O_ASYNC or O_DIRECT");
+        }
+        if found.kind.is_socket() && flags & O_PATH == 0 {
+            let index = FileIndex(self.all.len());
+            return self
+                .sockets
+                .describe(process, number, found.number, index, &self.inodes.mounts)
+                .map(FileKind::Socket);
+        }
+        let (inode, mut offset) = (self.inodes.describe(&link)?, details.number("pos:", 10)?);
+        // The place that a listing or a generated text has reached means nothing on another node, unless it is the end.
+        if found.kind.is_dir() && offset != 0 {
+            if !is_listed_to_the_end(process, number, offset)? {
+                return not_now("is in the middle of listing a folder");
+            }
+            offset = END_OF_FOLDER;
+        }
+        match &self.inodes.all[inode.0] {
+            Inode::Local { path, fingerprint: None, .. } if found.kind.is_file() && offset != 0 => {
+                not_now(format!("is reading {path:?}"))
+            }
+            _ => Ok(FileKind::Inode { inode, offset }),
+        }
+    }
+
+    fn watches_of(&self, epoll: Holder) -> Result<Vec<Watch>> {
+        let (mut watches, mut counts) = (Vec::new(), HashMap::new());
+        for line in Fields::of(epoll.process.0, &format!("fdinfo/{}", epoll.number))?.all("tfd:") {
+            let word =
+                |place, radix| procfs::number(line.split_ascii_whitespace().nth(place).unwrap_or(""), radix);
+            let number = word(0, 10)? as i32;
+            let entry =
+                [epoll.number, number, *counts.entry(number).and_modify(|count| *count += 1).or_insert(0)];
+            let Ok(place) =
+                self.search(|it| it.process.compare_with_watched(it.number, epoll.process, entry))?
+            else {
+                return not_now("it has an epoll set with a file that has no descriptor");
+            };
+            watches.push(Watch {
+                number,
+                file: self.holders[place].file,
+                events: word(2, 16)? as u32,
+                data: word(4, 16)?,
+            });
+        }
+        Ok(watches)
+    }
+}
+
+fn is_listed_to_the_end(process: Tracee, number: i32, offset: u64) -> io::Result<bool> {
+    let (folder, mut buffer) = (process.descriptor(number)?, [MaybeUninit::uninit(); 512]);
+    let is_over = RawDir::new(&folder, &mut buffer).next().is_none();
+    rustix::fs::seek(&folder, SeekFrom::Start(offset))?;
+    Ok(is_over)
+}
+
+/// As in proc_locks(5). Gives nothing for a lease.
+fn parse_lock(line: &str) -> Option<Lock> {
+    let [_, kind, _, mode, _, _, first, last] = line.split_ascii_whitespace().collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let kind = match kind {
+        "FLOCK" => LockKind::Flock,
+        "POSIX" => LockKind::OfProcess,
+        "OFDLCK" => LockKind::OfOpenFile,
+        _ => return None,
+    };
+    let start = first.parse().ok()?;
+    Some(Lock {
+        kind,
+        is_exclusive: mode == "WRITE",
+        start,
+        length: last.parse().map_or(0, |last: u64| last - start + 1),
+    })
+}

@@ -1,0 +1,133 @@
+//! The inodes that a job has open or mapped, or works in.
+
+use std::collections::HashMap;
+use std::ffi::CString;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FileType, MemfdFlags, memfd_create};
+use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
+use sk_manifest::{Inode, InodeIndex, Volume};
+use sk_sys::ptrace::Tracee;
+
+use super::{Result, lasting, not_now};
+use crate::identity::{Identity, Mounts, fingerprint};
+use crate::job::Job;
+use crate::procfs::own_path;
+
+/// That of `/dev/null`, `/dev/urandom` and their kin, which have no state.
+const MEMORY_DEVICES: u32 = 1;
+
+pub struct Inodes<'a> {
+    job: &'a Job,
+    /// The job's root, as our links name it.
+    root: PathBuf,
+    pub mounts: Mounts,
+    /// The device of the kernel's own shared memory.
+    pub kernel_memory: u64,
+    pub all: Vec<Inode>,
+    known: HashMap<(u64, u64), InodeIndex>,
+}
+
+impl<'a> Inodes<'a> {
+    pub fn new(job: &'a Job, any_process: Tracee) -> io::Result<Self> {
+        let sample = File::from(memfd_create("sample", MemfdFlags::CLOEXEC)?);
+        Ok(Self {
+            job,
+            root: fs::read_link(format!("/proc/{}/root", any_process.0))?,
+            mounts: Mounts::of(any_process)?,
+            kernel_memory: Identity::of(own_path(&sample))?.device,
+            all: Vec::new(),
+            known: HashMap::new(),
+        })
+    }
+
+    /// `link` is one of those in `/proc` that lead straight to an inode.
+    pub fn describe(&mut self, link: &Path) -> Result<InodeIndex> {
+        let found = Identity::of(link)?;
+        if let Some(&index) = self.known.get(&(found.device, found.number)) {
+            return Ok(index);
+        }
+        let inode = self.describe_new(link, found)?;
+        let index = self.add(inode);
+        self.known.insert((found.device, found.number), index);
+        Ok(index)
+    }
+
+    fn add(&mut self, inode: Inode) -> InodeIndex {
+        self.all.push(inode);
+        InodeIndex(self.all.len() - 1)
+    }
+
+    fn describe_new(&mut self, link: &Path, found: Identity) -> Result<Inode> {
+        let Identity { device, number, kind, .. } = found;
+        let target = fs::read_link(link)?;
+        let shown = Path::new("/").join(target.strip_prefix(&self.root).unwrap_or(&target));
+        // The kernel also says this of a name that it has merely dropped from its cache.
+        let bytes = shown.as_os_str().as_bytes();
+        let path =
+            CString::new(bytes.strip_suffix(b" (deleted)").unwrap_or(bytes)).map_err(io::Error::from)?;
+        let volume = Volume::ALL.into_iter().find(|volume| self.mounts.device(volume.path()) == device);
+        let stream = self.job.streams.get().and_then(|all| all.iter().position(|it| *it == (device, number)));
+
+        Ok(match (kind, volume, stream) {
+            (FileType::Fifo, None, Some(stream)) => Inode::Stream(stream as u8),
+            (FileType::Fifo, None, _) if target.is_relative() => describe_pipe(link, found, None)?,
+            (FileType::Fifo, Some(volume @ (Volume::Tmp | Volume::SharedMemory)), _) => {
+                let is_named =
+                    Identity::of(&target).is_ok_and(|named| (named.device, named.number) == (device, number));
+                describe_pipe(
+                    link,
+                    found,
+                    is_named.then(|| self.add(Inode::Stored { volume, number, path })),
+                )?
+            }
+            (FileType::RegularFile | FileType::Directory, Some(volume), _) => {
+                Inode::Stored { volume, number, path }
+            }
+            (FileType::RegularFile, ..) if device == self.kernel_memory => {
+                Inode::Memory { contents: fs::read(link)? }
+            }
+            _ if bytes
+                .strip_prefix(b"/proc/")
+                .and_then(|rest| rest.first())
+                .is_some_and(u8::is_ascii_digit) =>
+            {
+                return not_now(format!("is reading {shown:?}"));
+            }
+            (FileType::RegularFile | FileType::Directory, ..) if bytes.ends_with(b" (deleted)") => {
+                return lasting(format!("uses {path:?}, which has been replaced or removed on its node"));
+            }
+            _ if kind.is_file()
+                || kind.is_dir()
+                || kind.is_char_device() && found.major == MEMORY_DEVICES =>
+            {
+                let device = self.job.resumed.borrow().shown_device(device);
+                Inode::Local { path, device, number, fingerprint: fingerprint(link)? }
+            }
+            (FileType::CharacterDevice, ..) => return lasting(format!("has a terminal open, {shown:?}")),
+            _ => {
+                return lasting(format!(
+                    "has {shown:?} open, which other jobs may use or which is no plain file"
+                ));
+            }
+        })
+    }
+}
+
+/// `tee` copies what a pipe holds without taking it out.
+fn describe_pipe(link: &Path, found: Identity, name: Option<InodeIndex>) -> io::Result<Inode> {
+    let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link)?;
+    let (capacity, mut contents) =
+        (fcntl_getpipe_size(&pipe)?, vec![0; rustix::io::ioctl_fionread(&pipe)? as usize]);
+    if !contents.is_empty() {
+        let (mut copy, writer) = io::pipe()?;
+        fcntl_setpipe_size(&writer, capacity)?;
+        tee(&pipe, writer, contents.len(), SpliceFlags::NONBLOCK)?;
+        copy.read_exact(&mut contents)?;
+    }
+    Ok(Inode::Pipe { name, owner: found.owner, capacity: capacity as u64, contents })
+}

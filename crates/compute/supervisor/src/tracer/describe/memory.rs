@@ -1,0 +1,104 @@
+//! A process's mappings, and the job's System V objects.
+
+use std::fs;
+use std::io;
+use std::ops::Range;
+
+use libc::*;
+use rangemap::RangeSet;
+use sk_manifest::{AddressSpace, Backing, Mapping, Segment};
+use sk_sys::ptrace::Tracee;
+
+use super::files::Files;
+use super::{Result, lasting};
+use crate::addresses::{PAGE, overlap};
+use crate::job::Job;
+use crate::paged::{Paged, written_pages};
+use crate::procfs::{self, Details};
+
+const KERNEL_MAPPINGS: [&str; 3] = ["[vdso]", "[vvar]", "[vvar_vclock]"];
+/// These and the next are by their names among the `VmFlags` of proc_pid_smaps(5).
+const FLAGS: [(&str, i32); 2] = [("gd", MAP_GROWSDOWN), ("nr", MAP_NORESERVE)];
+const ADVICE: [(&str, i32); 7] = [
+    ("dc", MADV_DONTFORK),
+    ("wf", MADV_WIPEONFORK),
+    ("dd", MADV_DONTDUMP),
+    ("hg", MADV_HUGEPAGE),
+    ("nh", MADV_NOHUGEPAGE),
+    ("sr", MADV_SEQUENTIAL),
+    ("rr", MADV_RANDOM),
+];
+
+pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<AddressSpace> {
+    let (mut mappings, mut unpaged) = (Vec::new(), RangeSet::new());
+    for (mapping, details) in procfs::mappings_in_detail(process.0)? {
+        let is_ours = |own: &Range<u64>| overlap(own, &mapping.range) == Some(mapping.range.clone());
+        if mapping.name == "[vsyscall]" || paged.agent_ranges().iter().any(is_ours) {
+            continue;
+        }
+        if details.has_private_pages && !details.has("um") {
+            unpaged
+                .extend(written_pages(process.0, &mapping.range)?.into_iter().map(|page| page..page + PAGE));
+        }
+        let backing = backing(files, process, &mapping, &details)?;
+        let chosen =
+            |all: &[(&str, i32)]| Vec::from_iter(all.iter().filter(|it| details.has(it.0)).map(|it| it.1));
+        mappings.push(Mapping {
+            protection: mapping.protection,
+            flags: chosen(&FLAGS).into_iter().sum::<i32>()
+                | if mapping.shared { MAP_SHARED } else { MAP_PRIVATE },
+            advice: if matches!(backing, Backing::Kernel { .. }) { Vec::new() } else { chosen(&ADVICE) },
+            lock_flags: details.has("lo").then_some(if details.has("lf") { MLOCK_ONFAULT } else { 0 }),
+            range: mapping.range,
+            backing,
+        });
+    }
+    let paging = paged.save(|file| files.for_mapping(&procfs::own_path(file), false))?;
+    let mut stat = procfs::stat(process.0)?;
+    stat[0] = paging.heap[1];
+    Ok(AddressSpace {
+        mappings,
+        landmarks: [26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51].map(|field| stat[field]),
+        auxiliary_vector: fs::read(format!("/proc/{}/auxv", process.0))?,
+        unpaged: unpaged.into_iter().collect(),
+        paging,
+    })
+}
+
+fn backing(
+    files: &mut Files,
+    process: Tracee,
+    mapping: &procfs::Mapping,
+    details: &Details,
+) -> Result<Backing> {
+    let (name, may_write) = (&mapping.name, mapping.shared && details.has("mw"));
+    Ok(if mapping.is_anonymous() {
+        Backing::Anonymous { is_paged: details.has("um") }
+    } else if KERNEL_MAPPINGS.contains(&name.as_str()) {
+        Backing::Kernel { name: name.clone() }
+    } else if mapping.device == files.inodes.kernel_memory && name.starts_with("/SYSV") {
+        if (mapping.offset, mapping.bytes()) != (0, PAGE) {
+            return lasting("has mapped a System V segment beyond its end");
+        }
+        Backing::Segment { id: mapping.inode as i32, may_write }
+    } else if name.starts_with("/[aio]") {
+        return lasting("uses asynchronous I/O (io_setup)");
+    } else if name.starts_with('/') {
+        let file = files.for_mapping(&procfs::mapped_file_path(process.0, mapping), may_write)?;
+        Backing::File { file, offset: mapping.offset }
+    } else {
+        return lasting(format!("has mapped {name}"));
+    })
+}
+
+pub fn segments(job: &Job, any_process: Tracee) -> Result<Vec<Segment>> {
+    // This moves our thread into the job's IPC namespace, whose objects `/proc` then lists.
+    let saved = job.segments.borrow_mut().save(any_process)?;
+    let has_any =
+        |kind| io::Result::Ok(fs::read_to_string(format!("/proc/sysvipc/{kind}"))?.lines().count() > 1);
+    match (has_any("sem")?, has_any("msg")?) {
+        (true, _) => lasting("it has System V semaphores"),
+        (_, true) => lasting("it has a System V message queue"),
+        _ => Ok(saved),
+    }
+}

@@ -1,0 +1,171 @@
+//! Describes a frozen job as a [`Manifest`]. Every process must be paged, and every thread parked at a pause.
+//!
+//! The kernel objects that we know are an allow-list. Anything else is refused by name, and nothing that is done here
+//! changes what the job will see when it goes on.
+
+mod events;
+mod files;
+mod inodes;
+mod memory;
+mod process;
+mod sockets;
+mod thread;
+
+use std::collections::VecDeque;
+use std::ffi::CString;
+use std::io;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use sk_manifest::{Clocks, Manifest, Pid, Process, Refusal, State};
+use sk_sys::measuring::compare_descriptor_tables;
+use sk_sys::ptrace::Tracee;
+
+use self::files::Files;
+use super::tracees::Tracees;
+use crate::description::Description;
+use crate::identity::{self, Mounts};
+use crate::job::Job;
+use crate::procfs::{self, Fields};
+use crate::stops::Stops;
+
+type Result<T, E = Refusal> = std::result::Result<T, E>;
+
+fn not_now<T>(reason: impl Into<String>) -> Result<T> {
+    Err(Refusal::NotNow(reason.into()))
+}
+
+fn lasting<T>(reason: impl Into<String>) -> Result<T> {
+    Err(Refusal::Lasting(reason.into()))
+}
+
+pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Tracee) -> Result<Description> {
+    if let Some(feature) = job.unsaved_feature.get() {
+        return lasting(format!("it has used {feature}"));
+    }
+    let family = family(tracees, first)?;
+    refuse_shared_tables(family.iter().map(|(it, _)| *it).filter(|&it| tracees.contains(it)).collect())?;
+    let segments = memory::segments(job, first)?;
+
+    let (mut files, mut processes, mut spaces) = (Files::new(job, first)?, Vec::new(), Vec::new());
+    for (process, parent) in family {
+        let status = Fields::of(process.0, "status")?;
+        let id = |label| status.number(label, 10).map(|id| id as Pid);
+        let (pid, name) = (id("NSpid:")?, name_of(process)?);
+        let blame = |reason| format!("process {pid} ({}) {reason}", name.to_string_lossy().escape_debug());
+        let state = if tracees.contains(process) {
+            let live =
+                process::describe(job, stops, tracees, &mut files, process).map_err(
+                    |refusal| match refusal {
+                        Refusal::NotNow(reason) => Refusal::NotNow(blame(reason)),
+                        Refusal::Lasting(reason) => Refusal::Lasting(blame(reason)),
+                    },
+                )?;
+            let paged = tracees.space_of(process).paged().expect("it has been described");
+            spaces.push((paged.agent().clone(), paged.space().clone()));
+            State::Live(live.into())
+        } else {
+            match procfs::stat(process.0)?[52] as i32 {
+                status if libc::WCOREDUMP(status) => return not_now(blame("has just dumped core".into())),
+                status => State::Zombie { status, name },
+            }
+        };
+        let parent = parent.map(|thread| job.pids.borrow().own_pid(thread)).transpose()?;
+        processes.push(Process { pid, parent, group: id("NSpgid:")?, session: id("NSsid:")?, state });
+    }
+
+    let ((inodes, files), resumed) = (files.finish()?, job.resumed.borrow());
+    let manifest = Manifest {
+        class: identity::node_class()?,
+        generation: resumed.generation,
+        clocks: clocks(first)?,
+        devices: Mounts::of(first)?.0.map(|device| resumed.shown_device(device)),
+        processes,
+        inodes,
+        files,
+        segments,
+    };
+    manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
+    Ok(Description::new(manifest, spaces))
+}
+
+/// Every process, zombies too, with the thread whose child it is. Parents come first.
+fn family(tracees: &Tracees, first: Tracee) -> Result<Vec<(Tracee, Option<Tracee>)>> {
+    if !tracees.contains(first) || tracees.tasks().any(|(_, task)| task.is_exiting()) {
+        return not_now("one of its threads has exited, or is exiting, before the rest of its process");
+    }
+    let parent_of = |process: Tracee| procfs::parent(process.0).map(Tracee);
+    if parent_of(first).and_then(|parent| procfs::own_pid(parent.0)) == Some(1) {
+        return lasting("it has killed the parent of its first process");
+    }
+    let leaders =
+        || tracees.tasks().filter(|&(thread, task)| task.process == thread).map(|(leader, _)| leader);
+    let orphans =
+        leaders().filter(|&it| it != first && !parent_of(it).is_some_and(|parent| tracees.contains(parent)));
+    let mut waiting: VecDeque<_> = [first].into_iter().chain(orphans).map(|root| (root, None)).collect();
+    let mut family = Vec::new();
+    while let Some((process, parent)) = waiting.pop_front() {
+        if procfs::exit_signal(process.0) != Some(libc::SIGCHLD) {
+            return not_now("it has a process that is to announce its end by another signal than SIGCHLD");
+        }
+        family.push((process, parent));
+        for thread in tracees.threads_of(process) {
+            // A subreaper inherits agents.
+            let is_jobs = |child: &Tracee| {
+                tracees.contains(*child) || name_of(*child).is_ok_and(|it| it != c"sk-agent")
+            };
+            let children = procfs::children(thread.0)?.into_iter().map(Tracee).filter(is_jobs);
+            waiting.extend(children.map(|child| (child, Some(thread))));
+        }
+    }
+    let (live, dead): (Vec<&(Tracee, _)>, Vec<_>) =
+        family.iter().partition(|(process, _)| tracees.contains(*process));
+    if live.len() != leaders().count() || !dead.iter().all(|(process, _)| procfs::has_exited(process.0)) {
+        return not_now("one of its processes is just being born");
+    }
+    Ok(family)
+}
+
+/// `clone` can have processes share their descriptors or their working directory, as threads do.
+fn refuse_shared_tables(mut processes: Vec<Tracee>) -> Result<()> {
+    type Compare = fn(&Tracee, &Tracee) -> Option<std::cmp::Ordering>;
+    let comparisons: [Compare; 2] =
+        [|a, b| compare_descriptor_tables(a.0 as u32, b.0 as u32), |a, b| a.compare_directories(*b).ok()];
+    for compare in comparisons {
+        for process in std::mem::take(&mut processes) {
+            match processes
+                .binary_search_by(|other| compare(other, &process).unwrap_or(std::cmp::Ordering::Equal))
+            {
+                Ok(_) => {
+                    return not_now(
+                        "two of its processes share their descriptors or their working directory",
+                    );
+                }
+                Err(place) => processes.insert(place, process),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn name_of(thread: Tracee) -> io::Result<CString> {
+    let mut name = std::fs::read(format!("/proc/{}/comm", thread.0))?;
+    name.pop();
+    Ok(CString::new(name)?)
+}
+
+/// A job that has been resumed before has a time namespace, and we do not.
+fn clocks(process: Tracee) -> io::Result<Clocks> {
+    let offsets = Fields::of(process.0, "timens_offsets")?;
+    let read = |clock, label| {
+        let (now, offset) = (clock_gettime(clock), offsets.numbers(label, 10)?);
+        let [seconds, nanoseconds] = offset[..] else {
+            return Err(io::Error::from(io::ErrorKind::InvalidData));
+        };
+        Ok(Duration::new((now.tv_sec as u64).wrapping_add(seconds), now.tv_nsec as u32 + nanoseconds as u32))
+    };
+    Ok(Clocks {
+        monotonic: read(ClockId::Monotonic, "monotonic")?,
+        boot: read(ClockId::Boottime, "boottime")?,
+    })
+}

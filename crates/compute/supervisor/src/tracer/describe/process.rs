@@ -1,0 +1,187 @@
+//! One live process, with what its threads have in common.
+
+use std::cmp::Ordering::Equal;
+use std::io;
+
+use libc::*;
+use sk_manifest::{Live, SignalInformation, Timer, Usage};
+use sk_sys::measuring::compare_descriptor_tables;
+use sk_sys::ptrace::{Stop, Tracee};
+
+use super::files::Files;
+use super::{Result, lasting, memory, not_now, thread};
+use crate::addresses::PAGE;
+use crate::batch::{Caller, Workspace};
+use crate::job::Job;
+use crate::procfs::{self, Fields};
+use crate::stops::Stops;
+use crate::tracer::tracees::Tracees;
+
+const ARCH_GET_XCOMP_PERM: u64 = 0x1022;
+const MEMBARRIER_CMD_GET_REGISTRATIONS: u64 = 1 << 9;
+const PR_GET_MDWE: i32 = 66;
+const PROTECTION_KEYS: std::ops::Range<u64> = 1..16;
+
+pub fn describe(
+    job: &Job,
+    stops: &mut Stops,
+    tracees: &mut Tracees,
+    files: &mut Files,
+    process: Tracee,
+) -> Result<Live> {
+    let mut threads: Vec<_> = tracees.threads_of(process).collect();
+    threads.sort_by_key(|&thread| thread != process);
+    refuse_odd_threads(tracees, process, &threads)?;
+    let Some(paged) = tracees.space_of(process).paged() else {
+        return not_now("has too many mappings to be paged");
+    };
+    let mut live = Live {
+        descriptors: files.descriptors_of(process)?,
+        program: files.inodes.describe(format!("/proc/{}/exe", process.0).as_ref())?,
+        directory: files.inodes.describe(format!("/proc/{}/cwd", process.0).as_ref())?,
+        umask: Fields::of(process.0, "status")?.number("Umask:", 8)? as u32,
+        timers: timers(process)?,
+        ..Live::default()
+    };
+
+    let mappings = procfs::mappings(process.0)?;
+    let workspace = Workspace::outside(mappings.iter().map(|mapping| &mapping.range))?;
+    let asked = paged.add_workspace(process, workspace).map_err(Into::into).and_then(|()| {
+        // A timer that fires meanwhile could be saved both as a signal and as yet to fire, or as neither.
+        let before = all_pending(process, &threads)?;
+        thread::borrow(stops, tracees, process, workspace, |caller| ask_leader(job, caller, &mut live))??;
+        for &thread in &threads {
+            live.threads.push(thread::describe(job, stops, tracees, thread, workspace)?);
+        }
+        if all_pending(process, &threads)? == before {
+            Ok(before)
+        } else {
+            not_now("has just been sent a signal")
+        }
+    });
+    let paged = tracees.space_of(process).paged().expect("no stop has been handled since");
+    paged.remove_workspace(workspace)?;
+
+    let queues = live.threads.iter_mut().map(|thread| &mut thread.pending).chain([&mut live.pending]);
+    queues.zip(asked?).for_each(|(queue, signals)| *queue = signals);
+    // Last, since the kernel stores to a thread's rseq area whenever the thread has run.
+    Ok(Live { space: memory::describe(files, paged, process)?, ..live })
+}
+
+fn refuse_odd_threads(tracees: &Tracees, process: Tracee, threads: &[Tracee]) -> Result<()> {
+    if tracees.space_of(process).users.len() != threads.len() {
+        return not_now("shares its address space with another process");
+    }
+    for &thread in threads {
+        let task = tracees.task(thread);
+        if tracees.paused_stop(thread) != Some(Stop::Paused { job_control: false }) {
+            return not_now("has been stopped by a signal");
+        }
+        if task.exit_action.is_some() || task.remote_write.is_some() {
+            return not_now("is between two parts of a system call");
+        }
+        if compare_descriptor_tables(process.0 as u32, thread.0 as u32) != Some(Equal)
+            || process.compare_directories(thread)? != Equal
+        {
+            return lasting("has a thread with descriptors or a working directory of its own");
+        }
+    }
+    Ok(())
+}
+
+fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
+    let mut batch = caller.batch();
+    let mut ask = |words: usize, number: i64, before: &[u64], after: &[u64]| {
+        let place = batch.reserve(words);
+        batch.call(number, &[before, &[place], after].concat());
+        place
+    };
+    let actions: Vec<_> = (1..=64).map(|signal| ask(4, SYS_rt_sigaction, &[signal, 0], &[8])).collect();
+    let limits = std::array::from_fn(|resource| ask(2, SYS_getrlimit, &[resource as u64], &[]));
+    let interval_timers = [0, 1, 2].map(|which| ask(4, SYS_getitimer, &[which], &[]));
+    let timers: Vec<_> =
+        live.timers.iter().map(|it| ask(4, SYS_timer_gettime, &[it.id as u64], &[])).collect();
+    let [own, children] =
+        [RUSAGE_SELF, RUSAGE_CHILDREN].map(|whose| ask(18, SYS_getrusage, &[whose as u64], &[]));
+    let subreaper = ask(1, SYS_prctl, &[PR_GET_CHILD_SUBREAPER as u64], &[]);
+    let permitted = ask(1, SYS_arch_prctl, &[ARCH_GET_XCOMP_PERM], &[]);
+    let [dumpable, huge_pages, denials] =
+        [PR_GET_DUMPABLE, PR_GET_THP_DISABLE, PR_GET_MDWE].map(|option| batch.prctl(option, &[]));
+    let barriers = batch.call(SYS_membarrier, &[MEMBARRIER_CMD_GET_REGISTRATIONS]);
+    let place = batch.reserve(1);
+    let segment_table = batch.try_call(SYS_modify_ldt, &[0, place, 8]);
+    // This call fails for a key that the process has not allocated.
+    let last_page = caller.workspace.range().end - PAGE;
+    let keys: Vec<_> =
+        PROTECTION_KEYS.map(|key| batch.try_call(SYS_pkey_mprotect, &[last_page, PAGE, 0, key])).collect();
+    let results = caller.run(batch)?;
+
+    live.actions = actions.into_iter().map(|place| results.words(place)).collect();
+    live.limits = limits.map(|place| results.words(place));
+    live.interval_timers = interval_timers.map(|place| results.words(place));
+    live.timers.iter_mut().zip(timers).for_each(|(timer, place)| timer.setting = results.words(place));
+    (live.is_subreaper, [live.permitted_registers]) =
+        (results.words(subreaper) != [0], results.words(permitted));
+    (live.is_dumpable, live.huge_page_setting) = (results.value(dumpable) == 1, results.value(huge_pages));
+    live.barriers = results.value(barriers);
+
+    let (process, peaks) = (caller.tracee, &job.sizes.borrow().peaks);
+    let earlier = job.resumed.borrow().of_process(job.pids.borrow().own_pid(process)?);
+    let usage = |place, earlier, peak_bytes: u64| {
+        let [times @ .., peak_kib] = results.words::<5>(place);
+        Usage { times: thread::times(times) + earlier, peak_bytes: peak_bytes.max(peak_kib << 10) }
+    };
+    live.usage = usage(own, earlier.own, peaks.own(process, process));
+    live.usage_of_children = usage(children, earlier.children, peaks.of_children(process));
+
+    let obstacles = [
+        (live.limits[RLIMIT_CPU as usize][0] != RLIM_INFINITY, "has a limit on its CPU time"),
+        (keys.into_iter().any(|key| results.outcome(key).is_ok()), "has memory protection keys"),
+        (results.value(segment_table) != 0, "has a local descriptor table"),
+        (results.value(denials) != 0, "has denied itself executable memory"),
+    ];
+    obstacles.into_iter().find(|(is_there, _)| *is_there).map_or(Ok(()), |(_, reason)| lasting(reason))
+}
+
+/// The signals that wait for each thread, and last those for the whole process.
+fn all_pending(process: Tracee, threads: &[Tracee]) -> Result<Vec<Vec<SignalInformation>>> {
+    threads.iter().map(|&thread| pending(thread, false)).chain([pending(process, true)]).collect()
+}
+
+fn pending(thread: Tracee, of_process: bool) -> Result<Vec<SignalInformation>> {
+    let set = Fields::of(thread.0, "status")?.number(if of_process { "ShdPnd:" } else { "SigPnd:" }, 16)?;
+    if set & procfs::signal_set([SIGKILL, SIGSTOP]) != 0 {
+        return not_now("is about to be killed or stopped");
+    }
+    let mut queued = thread.queued_signals(of_process)?;
+    // When a user has too many signals queued, the kernel keeps only the bit.
+    let bare = set & !procfs::signal_set(queued.iter().map(|information| information[0] as i32));
+    let signals = (1..=64).filter(|signal| bare >> (signal - 1) & 1 == 1);
+    queued.extend(signals.map(|signal| std::array::from_fn(|word| if word == 0 { signal } else { 0 })));
+    Ok(queued)
+}
+
+/// See proc_pid_timers(5).
+fn timers(process: Tracee) -> io::Result<Vec<Timer>> {
+    let listed = Fields::of(process.0, "timers")?;
+    let parse = |(((id, signal), notify), clock): (((&str, &str), &str), &str)| {
+        let ((signal, value), (how, whom)) = (signal.split_once('/')?, notify.split_once('/')?);
+        let (kind, target) = whom.split_once('.')?;
+        Some(Timer {
+            id: id.parse().ok()?,
+            clock: clock.parse().ok()?,
+            signal: signal.parse().ok()?,
+            value: u64::from_str_radix(value, 16).ok()?,
+            notify: match (how, kind) {
+                ("none", _) => SIGEV_NONE,
+                (_, "tid") => SIGEV_THREAD_ID,
+                _ => SIGEV_SIGNAL,
+            },
+            thread: target.parse().ok()?,
+            setting: [0; 4],
+        })
+    };
+    let entries =
+        listed.all("ID:").zip(listed.all("signal:")).zip(listed.all("notify:")).zip(listed.all("ClockID:"));
+    entries.map(|entry| parse(entry).ok_or(io::ErrorKind::InvalidData.into())).collect()
+}

@@ -1,0 +1,280 @@
+//! Unix and TCP sockets whose peers, if they have any, are within the job.
+
+use std::collections::HashMap;
+use std::ffi::{CStr, OsStr};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, Instant};
+
+use libc::*;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::net::RecvFlags;
+use sk_manifest::{FileIndex, FileKind, OpenFile, Socket, SocketName, SocketOption, SocketState};
+use sk_sys::checkpoint::{socket_address, socket_option, unacknowledged_bytes};
+use sk_sys::ptrace::Tracee;
+use sk_sys::socket_list::{self, UnixSocket};
+
+use super::{Result, lasting, not_now};
+use crate::identity::{Identity, Mounts};
+use crate::procfs::Fields;
+
+/// A delayed acknowledgement takes up to 40 ms on loopback.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(60);
+/// The states of `netinet/tcp.h`, which Unix sockets use too.
+const ESTABLISHED: u8 = 1;
+const FIN_WAIT2: u8 = 5;
+const CLOSE: u8 = 7;
+const CLOSE_WAIT: u8 = 8;
+const LISTEN: u8 = 10;
+/// In `struct tcp_info`, where a listener has its backlog.
+const BACKLOG_OFFSET: usize = 28;
+
+/// Those that a program can notice. One that does not apply to a socket cannot be read from it, and is left out.
+const OPTIONS: [(i32, &[i32]); 3] = [
+    (
+        SOL_SOCKET,
+        &[
+            SO_REUSEADDR,
+            SO_REUSEPORT,
+            SO_KEEPALIVE,
+            SO_LINGER,
+            SO_OOBINLINE,
+            SO_RCVLOWAT,
+            SO_RCVTIMEO,
+            SO_SNDTIMEO,
+            SO_PASSCRED,
+            SO_PASSPIDFD,
+            SO_TIMESTAMP,
+            SO_TIMESTAMPNS,
+        ],
+    ),
+    (
+        SOL_TCP,
+        &[
+            TCP_NODELAY,
+            TCP_CORK,
+            TCP_KEEPIDLE,
+            TCP_KEEPINTVL,
+            TCP_KEEPCNT,
+            TCP_USER_TIMEOUT,
+            TCP_DEFER_ACCEPT,
+        ],
+    ),
+    (SOL_IPV6, &[IPV6_V6ONLY]),
+];
+
+/// One end of a connection, by which its peer finds it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum End {
+    Unix { inode: u64 },
+    Tcp { own: (IpAddr, u16), peer: (IpAddr, u16) },
+}
+
+#[derive(Default)]
+pub struct Sockets {
+    ends: HashMap<End, FileIndex>,
+    wanted_peers: Vec<(FileIndex, End)>,
+    /// Our copies of the connected TCP sockets.
+    connections: Vec<(FileIndex, OwnedFd)>,
+}
+
+impl Sockets {
+    /// The socket is to be the open file with this `index`.
+    pub fn describe(
+        &mut self,
+        process: Tracee,
+        number: i32,
+        inode: u64,
+        index: FileIndex,
+        mounts: &Mounts,
+    ) -> Result<Socket> {
+        let socket = process.descriptor(number)?;
+        let integer = |name| socket_option(&socket, SOL_SOCKET, name).map(|value| word(&value, 0) as i32);
+        let (family, kind, address) =
+            (integer(SO_DOMAIN)?, integer(SO_TYPE)?, socket_address(&socket, false)?);
+        let read = |level, name| {
+            Some(SocketOption { level, name, value: socket_option(&socket, level, name).ok()? })
+        };
+        let options = OPTIONS
+            .iter()
+            .flat_map(|&(level, names)| names.iter().filter_map(move |&name| read(level, name)));
+        let mut options: Vec<_> =
+            options.filter(|option| option.value.iter().any(|&byte| byte != 0)).collect();
+
+        // This comes first, since even a peek would take the error away.
+        if is_ready(&socket, PollFlags::ERR | PollFlags::PRI)?
+            || integer(SO_PEEK_OFF).is_ok_and(|offset| offset >= 0)
+        {
+            return not_now("has a socket with an unread error, urgent data or a peek offset");
+        }
+        let (state, is_bound) = match (family, integer(SO_PROTOCOL)?) {
+            (AF_UNIX, _) => {
+                // The kernel doubles what it is given.
+                let value = (integer(SO_SNDBUF)? / 2).to_ne_bytes().into();
+                options.push(SocketOption { level: SOL_SOCKET, name: SO_SNDBUF, value });
+                if Fields::of(process.0, &format!("fdinfo/{number}"))?.number("scm_fds:", 10)? != 0 {
+                    return not_now("is being sent a descriptor");
+                }
+                (self.unix_state(&socket, kind, inode, index)?, address.len() > size_of::<sa_family_t>())
+            }
+            (AF_INET | AF_INET6, IPPROTO_TCP) => (self.tcp_state(&socket, index)?, address[2..4] != [0, 0]),
+            (AF_INET | AF_INET6, _) => return not_now("has a UDP socket, or another that is not for TCP"),
+            _ => return not_now(format!("has a socket of the address family {family}")),
+        };
+        let is_listener = matches!(state, SocketState::Listening { .. });
+        if is_listener && is_ready(&socket, PollFlags::IN)? {
+            return not_now("has yet to accept a connection");
+        }
+        // A connected Unix socket is made again as one of a pair, which has no address.
+        let is_paired = family == AF_UNIX && matches!(state, SocketState::Connected { .. });
+        if is_paired && is_bound && kind == SOCK_DGRAM {
+            return lasting("has a datagram socket that is both bound and connected");
+        }
+        let address = (is_bound && !is_paired).then_some(address);
+        let path = address
+            .as_ref()
+            .filter(|_| family == AF_UNIX)
+            .and_then(|it| CStr::from_bytes_until_nul(&it[2..]).ok());
+        let name = path.filter(|path| !path.is_empty()).map(|path| name_of(process, inode, path, mounts));
+        Ok(Socket { family, kind, name: name.transpose()?, address, options, state })
+    }
+
+    /// Tells each connected socket in `files` its peer.
+    pub fn pair(&self, files: &mut [OpenFile]) -> Result<()> {
+        for (index, wanted) in &self.wanted_peers {
+            let FileKind::Socket(Socket { state: SocketState::Connected { peer, .. }, .. }) =
+                &mut files[index.0].kind
+            else {
+                unreachable!("only connected sockets want peers");
+            };
+            *peer = match (self.ends.get(wanted), wanted) {
+                (Some(&found), _) => Some(found),
+                (None, End::Unix { .. }) => {
+                    return not_now(
+                        "it has a Unix socket whose peer is outside the job, as `srun` and `splitkernel run` do",
+                    );
+                }
+                (None, End::Tcp { own, .. }) => {
+                    return not_now(format!(
+                        "it is connected to {}, outside the job",
+                        SocketAddr::from(*own)
+                    ));
+                }
+            };
+        }
+        Ok(())
+    }
+
+    fn unix_state(
+        &mut self,
+        socket: &OwnedFd,
+        kind: i32,
+        inode: u64,
+        index: FileIndex,
+    ) -> Result<SocketState> {
+        let UnixSocket { state, peer, backlog, may_send, may_receive, .. } = socket_list::unix_socket(inode)?;
+        match peer {
+            _ if state == LISTEN => return Ok(SocketState::Listening { backlog }),
+            // Messages have borders, and a peek shows only the first.
+            _ if kind != SOCK_STREAM && (is_ready(socket, PollFlags::IN)? || !may_send) => {
+                return not_now("has a socket with unread messages, or one that has been shut down");
+            }
+            None => return Ok(SocketState::Unconnected),
+            Some(0) if may_send || may_receive => {
+                return not_now("has a connection that has yet to be accepted");
+            }
+            Some(0) => {}
+            Some(peer) => self.connect(index, End::Unix { inode }, End::Unix { inode: peer }),
+        }
+        let unread = unread(socket)?;
+        if !unread.is_empty() && sk_sys::socket::names_senders(socket) {
+            return not_now("has a socket with unread credentials");
+        }
+        Ok(SocketState::Connected { peer: None, unread, may_send })
+    }
+
+    fn tcp_state(&mut self, socket: &OwnedFd, index: FileIndex) -> Result<SocketState> {
+        let information = socket_option(socket, SOL_TCP, TCP_INFO)?;
+        match information[0] {
+            LISTEN => return Ok(SocketState::Listening { backlog: word(&information, BACKLOG_OFFSET) }),
+            CLOSE if !is_ready(socket, PollFlags::RDHUP)? => return Ok(SocketState::Unconnected),
+            ESTABLISHED | FIN_WAIT2 | CLOSE_WAIT => {}
+            _ => return not_now("has a TCP connection that is being opened or closed"),
+        }
+        let plain = |address: Option<_>| {
+            let address =
+                address.and_then(|it| SocketAddr::try_from(it).ok()).ok_or(io::ErrorKind::NotConnected)?;
+            io::Result::Ok((address.ip().to_canonical(), address.port()))
+        };
+        let (own, peer) = (
+            plain(rustix::net::getsockname(socket).ok())?,
+            plain(rustix::net::getpeername(socket).ok().flatten())?,
+        );
+        self.connect(index, End::Tcp { own, peer }, End::Tcp { own: peer, peer: own });
+        self.connections.push((index, socket.try_clone()?));
+        Ok(SocketState::Connected { peer: None, unread: Vec::new(), may_send: information[0] != FIN_WAIT2 })
+    }
+
+    /// Gives TCP sockets their unread bytes. Those are complete only once no socket has any on their way.
+    pub fn add_unread_bytes(&self, files: &mut [OpenFile]) -> Result<()> {
+        let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
+        for (_, socket) in &self.connections {
+            while unacknowledged_bytes(socket)? > 0 {
+                if Instant::now() > deadline {
+                    return not_now("it has a TCP connection that is full");
+                }
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        for (index, socket) in &self.connections {
+            if let FileKind::Socket(Socket { state: SocketState::Connected { unread: bytes, .. }, .. }) =
+                &mut files[index.0].kind
+            {
+                *bytes = unread(socket)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn connect(&mut self, index: FileIndex, own: End, peer: End) {
+        self.ends.insert(own, index);
+        self.wanted_peers.push((index, peer));
+    }
+}
+
+fn word(bytes: &[u8], offset: usize) -> u32 {
+    bytes.get(offset..).and_then(|rest| rest.first_chunk()).map_or(0, |word| u32::from_ne_bytes(*word))
+}
+
+fn is_ready(socket: &OwnedFd, events: PollFlags) -> io::Result<bool> {
+    let mut polled = [PollFd::new(socket, events)];
+    rustix::io::retry_on_intr(|| rustix::event::poll(&mut polled, Some(&Timespec::default())))?;
+    Ok(polled[0].revents().intersects(events))
+}
+
+fn unread(socket: &OwnedFd) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; rustix::io::ioctl_fionread(socket).map_err(io::Error::from)? as usize];
+    let peeked = rustix::net::recv(socket, &mut bytes[..], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    match bytes.is_empty() || peeked.is_ok_and(|(length, _)| length == bytes.len()) {
+        true => Ok(bytes),
+        false => not_now("has a socket whose unread bytes cannot be read in one piece"),
+    }
+}
+
+/// Binding again replaces the name, so it must be the job's alone, and still this socket's.
+fn name_of(process: Tracee, inode: u64, path: &CStr, mounts: &Mounts) -> Result<SocketName> {
+    let seen_here = [format!("/proc/{}/root", process.0).as_bytes(), path.to_bytes()].concat();
+    let bound_to = socket_list::unix_socket(inode)?.bound_to;
+    let is_private =
+        |found: &Identity| [mounts.device("/tmp"), mounts.device("/dev/shm")].contains(&found.device);
+    match Identity::of(OsStr::from_bytes(&seen_here)) {
+        Ok(found) if is_private(&found) && Some(found.number as u32) == bound_to => {
+            Ok(SocketName { path: path.into(), mode: found.mode, owner: found.owner })
+        }
+        _ => lasting(format!(
+            "has a socket at {path:?}, which is not a full path in /tmp or /dev/shm, or has been removed"
+        )),
+    }
+}

@@ -1,0 +1,204 @@
+//! Has the seed find every inode, and open every file but the sockets.
+
+use std::ffi::CStr;
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+
+use anyhow::{Context, Result, ensure};
+use libc::*;
+use rustix::fs::OFlags;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile, Volume};
+use sk_sys::seccomp::NotificationFd;
+
+use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
+use crate::batch::{Batch, Caller};
+use crate::identity::{Identity, Mounts, fingerprint};
+use crate::job::Job;
+use crate::procfs::{self, Fields};
+
+/// `F_GETFL` can show these, which matter only to the first open of a name.
+const FLAGS_OF_LOOKUP: i32 = O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_TMPFILE;
+const TFD_IOC_SET_TICKS: u64 = 0x4008_5400;
+
+/// Returns what each inode is on this node.
+pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash) -> Result<Vec<Identity>> {
+    let inodes =
+        || manifest.inodes.iter().enumerate().map(|(index, inode)| (stash.inode(InodeIndex(index)), inode));
+    seed.make(|batch| {
+        batch.call(SYS_close_range, &[THIRD_NEW + 1, u32::MAX.into()]);
+        for (place, inode) in inodes() {
+            if let Inode::Stream(number) = inode {
+                batch.call(SYS_dup3, &[u64::from(*number), place]);
+            }
+        }
+        batch.call(SYS_close_range, &[FIRST_NEW, THIRD_NEW]);
+    })?;
+    let (mounts, mut found) = (Mounts::of(seed.tracee)?, Vec::new());
+    for (place, inode) in inodes() {
+        find(job, seed, &mounts, stash, inode, place)
+            .with_context(|| format!("cannot find {}", name_of(inode)))?;
+        found.push(identify(seed, place)?);
+    }
+    for (index, file) in manifest.files.iter().enumerate() {
+        let mut batch = seed.batch();
+        match file.kind {
+            FileKind::Socket(_) => continue,
+            FileKind::Inode { inode, offset } => {
+                let saved = &manifest.inodes[inode.0];
+                open(job, seed, saved, stash.inode(inode), file.flags)
+                    .with_context(|| format!("cannot open {}", name_of(saved)))?;
+                if offset != 0 {
+                    batch.call(SYS_lseek, &[FIRST_NEW, offset]);
+                }
+            }
+            _ => make_event_file(&mut batch, file),
+        }
+        renumber(&mut batch, FIRST_NEW, stash.file(FileIndex(index)));
+        seed.run(batch)?;
+    }
+    Ok(found)
+}
+
+fn name_of(inode: &Inode) -> String {
+    match inode {
+        Inode::Stored { path, .. } | Inode::Local { path, .. } => format!("{path:?}"),
+        Inode::Stream(_) => "one of its standard streams".into(),
+        Inode::Pipe { .. } => "a pipe".into(),
+        Inode::Memory { .. } => "its shared memory".into(),
+    }
+}
+
+fn identify(seed: &Caller, descriptor: u64) -> io::Result<Identity> {
+    Identity::of(procfs::descriptor_path(seed.tracee.0, descriptor as i32))
+}
+
+/// Gives the seed a descriptor for the inode, at `place`.
+fn find(
+    job: &Job,
+    seed: &mut Caller,
+    mounts: &Mounts,
+    stash: &Stash,
+    inode: &Inode,
+    place: u64,
+) -> Result<()> {
+    match inode {
+        Inode::Stream(_) => ensure!(identify(seed, place)?.kind.is_fifo(), "it is no longer a pipe"),
+        Inode::Stored { volume, number, path } => {
+            let is_it =
+                |found: Identity| (found.device, found.number) == (mounts.device(volume.path()), *number);
+            if !locate(seed, path, place).and_then(|()| identify(seed, place)).is_ok_and(is_it) {
+                let file =
+                    open_by_number(job, seed, *volume, *number).context("it has been removed or renamed")?;
+                lend(job, seed, file, place)?;
+            }
+        }
+        Inode::Local { path, fingerprint: wanted, .. } => {
+            locate(seed, path, place)?;
+            let link = procfs::descriptor_path(seed.tracee.0, place as i32);
+            ensure!(fingerprint(&link)? == *wanted, "this node has another version of it");
+        }
+        Inode::Pipe { name, owner: [user, group], capacity, contents } => seed.make(|batch| {
+            // A descriptor that both reads and writes lets either end be opened without waiting.
+            if let Some(name) = name {
+                reopen(batch, stash.inode(*name), O_RDWR | O_NONBLOCK);
+                renumber(batch, FIRST_NEW, place);
+            } else {
+                let ends = batch.reserve(1);
+                batch.call(SYS_pipe2, &[ends]);
+                reopen(batch, FIRST_NEW, O_RDWR | O_NONBLOCK);
+                renumber(batch, THIRD_NEW, place);
+                batch.call(SYS_close_range, &[FIRST_NEW, SECOND_NEW]);
+                batch.call(SYS_fchown, &[place, u64::from(*user), u64::from(*group)]);
+            }
+            batch.call(SYS_fcntl, &[place, F_SETPIPE_SZ as u64, *capacity]);
+            let address = batch.put(contents);
+            batch.call(SYS_write, &[place, address, contents.len() as u64]);
+        })?,
+        Inode::Memory { contents } => {
+            job.unpaged_shared_bytes.update(|bytes| bytes + contents.len() as u64);
+            seed.make(|batch| {
+                let (name, address) = (batch.put(b"zero\0"), batch.put(contents));
+                batch.call(SYS_memfd_create, &[name]);
+                batch.call(SYS_write, &[FIRST_NEW, address, contents.len() as u64]);
+                renumber(batch, FIRST_NEW, place);
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn locate(seed: &mut Caller, path: &CStr, place: u64) -> io::Result<()> {
+    seed.make(|batch| {
+        let path = batch.put(path.to_bytes_with_nul());
+        batch.call(SYS_open, &[path, O_PATH as u64]);
+        renumber(batch, FIRST_NEW, place);
+    })
+}
+
+fn open_by_number(job: &Job, seed: &Caller, volume: Volume, number: u64) -> io::Result<OwnedFd> {
+    if volume == Volume::SharedMemory {
+        return job.shared_files.open(number, OFlags::RDONLY).map(OwnedFd::from);
+    }
+    let mount = File::open(format!("/proc/{}/root{}", seed.tracee.0, volume.path()))?;
+    sk_sys::file_handle::open_fuse_inode(mount.as_fd(), number)
+}
+
+/// Gives the seed one of our files, at `place`.
+fn lend(job: &Job, seed: &mut Caller, file: OwnedFd, place: u64) -> Result<()> {
+    let pid = seed.tracee.0;
+    let pidfd = pidfd_open(Pid::from_raw(pid).context("it has no pid")?, PidfdFlags::empty())?;
+    let answer = || job.notification_fd()?.add_descriptors(pid, pidfd.as_fd(), &[(file.as_fd(), place)]);
+    Ok(seed.call_while(NotificationFd::CALL, answer)?)
+}
+
+fn reopen(batch: &mut Batch, descriptor: u64, flags: i32) {
+    let path = batch.put(format!("/proc/self/fd/{descriptor}\0").as_bytes());
+    batch.call(SYS_open, &[path, flags as u64]);
+}
+
+/// Leaves the new file at [`FIRST_NEW`].
+fn open(job: &Job, seed: &mut Caller, inode: &Inode, place: u64, flags: i32) -> Result<()> {
+    let flags = flags & !(FLAGS_OF_LOOKUP | O_DIRECT);
+    let Err(error) = seed.make(|batch| reopen(batch, place, flags)) else { return Ok(()) };
+    // A file can be open in a way that its mode forbids, as when `cp` copies a read-only one. We open it for the job if
+    // the job could change that mode anyway. Shared memory is all the job's own, though root makes some of it.
+    let user = Fields::of(seed.tracee.0, "status")?.number("Uid:", 10)?;
+    let is_own = match inode {
+        Inode::Stored { volume, .. } => {
+            *volume == Volume::SharedMemory || u64::from(identify(seed, place)?.owner[0]) == user
+        }
+        _ => false,
+    };
+    ensure!(is_own && error.kind() == io::ErrorKind::PermissionDenied, error);
+    let (link, flags) =
+        (procfs::descriptor_path(seed.tracee.0, place as i32), OFlags::from_bits_retain(flags as u32));
+    lend(job, seed, rustix::fs::open(link, flags | OFlags::CLOEXEC, rustix::fs::Mode::empty())?, FIRST_NEW)
+}
+
+/// The same for the kinds that have no inode. An epoll set gets its entries later.
+fn make_event_file(batch: &mut Batch, file: &OpenFile) {
+    match file.kind {
+        FileKind::Event { count, is_semaphore } => {
+            let count = batch.put_words(&[count]);
+            batch.call(SYS_eventfd2, &[0, if is_semaphore { EFD_SEMAPHORE as u64 } else { 0 }]);
+            batch.call(SYS_write, &[FIRST_NEW, count, 8]);
+        }
+        FileKind::Timer { clock, flags, setting, ticks } => {
+            let (setting, count) = (batch.put_words(&setting), batch.put_words(&[ticks]));
+            batch.call(SYS_timerfd_create, &[clock as u64]);
+            batch.call(SYS_timerfd_settime, &[FIRST_NEW, flags as u64, setting]);
+            if ticks > 0 {
+                batch.call(SYS_ioctl, &[FIRST_NEW, TFD_IOC_SET_TICKS, count]);
+            }
+        }
+        FileKind::Signals { mask } => {
+            let mask = batch.put_words(&[mask]);
+            batch.call(SYS_signalfd4, &[u64::MAX, mask, 8]);
+        }
+        FileKind::Epoll { .. } => _ = batch.call(SYS_epoll_create1, &[]),
+        FileKind::Inode { .. } | FileKind::Socket(_) => unreachable!("the caller opens those"),
+    }
+    batch.call(SYS_fcntl, &[FIRST_NEW, F_SETFL as u64, (file.flags & O_NONBLOCK) as u64]);
+}

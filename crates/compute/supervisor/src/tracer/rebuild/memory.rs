@@ -1,0 +1,129 @@
+//! Gives a process that has just executed its program its old mappings in place of the new ones.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use anyhow::{Context, Result, ensure};
+use libc::*;
+use sk_manifest::{AddressSpace, Backing, Mapping, Reader, Segment};
+
+use super::stash::Stash;
+use crate::addresses::PAGE;
+use crate::batch::{Batch, Caller};
+use crate::description::unpaged_pieces;
+use crate::job::Job;
+use crate::procfs;
+
+const LAST_ADDRESS: u64 = (1 << 47) - PAGE;
+/// The end of the workspace, where the kernel's own mappings wait while all else is unmapped.
+const PARKING_BYTES: u64 = 1 << 20;
+/// In a segment's mode: it goes with its last attachment.
+const SHM_DEST: u32 = 0o1000;
+
+pub fn map_all(job: &Job, leader: &mut Caller, space: &AddressSpace, stash: &Stash) -> Result<()> {
+    let (workspace, mut batch) = (leader.workspace.range(), leader.batch());
+    let (mut parked, mut next) = (HashMap::new(), workspace.end - PARKING_BYTES);
+    for own in procfs::mappings(leader.tracee.0)?.into_iter().filter(|it| it.name.starts_with("[v")) {
+        move_mapping(&mut batch, own.range.start, own.bytes(), next);
+        parked.insert((own.name.clone(), own.bytes()), next);
+        next += own.bytes();
+    }
+    batch.call(SYS_munmap, &[0, workspace.start]);
+    batch.call(SYS_munmap, &[workspace.end, LAST_ADDRESS - workspace.end]);
+    leader.run(batch)?;
+
+    // These come first, since the kernel attaches a segment whole, and there must be room for that.
+    for mapping in &space.mappings {
+        if let Backing::Segment { id, may_write } = mapping.backing {
+            attach_first_page(leader, id, job.segments.borrow().bytes(id), may_write, mapping)?;
+        }
+    }
+    let mut batch = leader.batch();
+    for Mapping { range, protection, flags, advice, backing, .. } in &space.mappings {
+        let bytes = range.end - range.start;
+        let flags = flags & (MAP_SHARED | MAP_PRIVATE | MAP_GROWSDOWN | MAP_NORESERVE) | MAP_FIXED_NOREPLACE;
+        let mut map = |flags: i32, descriptor, offset| {
+            batch.call(SYS_mmap, &[range.start, bytes, *protection as u64, flags as u64, descriptor, offset]);
+        };
+        match backing {
+            Backing::Anonymous { .. } => map(flags | MAP_ANONYMOUS, u64::MAX, 0),
+            Backing::File { file, offset } => map(flags, stash.file(*file), *offset),
+            Backing::Kernel { name } => {
+                let from = parked
+                    .get(&(name.clone(), bytes))
+                    .with_context(|| format!("this kernel has another {name}"))?;
+                move_mapping(&mut batch, *from, bytes, range.start);
+            }
+            Backing::Segment { .. } => {}
+        }
+        advice.iter().for_each(|&advice| _ = batch.call(SYS_madvise, &[range.start, bytes, advice as u64]));
+    }
+    // The last field of `struct prctl_mm_map` is -1, which keeps the program's file.
+    let vector =
+        [batch.put(&space.auxiliary_vector), space.auxiliary_vector.len() as u64 | u64::from(u32::MAX) << 32];
+    let map = [&space.landmarks[..], &vector].concat();
+    let address = batch.put_words(&map);
+    batch.prctl(PR_SET_MM, &[PR_SET_MM_MAP as u64, address, size_of_val(&map[..]) as u64]);
+    Ok(leader.run(batch).map(drop)?)
+}
+
+fn move_mapping(batch: &mut Batch, from: u64, bytes: u64, to: u64) {
+    batch.call(SYS_mremap, &[from, bytes, bytes, (MREMAP_MAYMOVE | MREMAP_FIXED) as u64, to]);
+}
+
+fn attach_first_page(
+    leader: &mut Caller,
+    id: i32,
+    bytes: u64,
+    may_write: bool,
+    mapping: &Mapping,
+) -> io::Result<()> {
+    let start = leader.call(SYS_shmat, &[id as u64, 0, if may_write { 0 } else { SHM_RDONLY as u64 }])?;
+    leader.make(|batch| {
+        if bytes > PAGE {
+            batch.call(SYS_munmap, &[start + PAGE, bytes - PAGE]);
+        }
+        if start != mapping.range.start {
+            move_mapping(batch, start, PAGE, mapping.range.start);
+        }
+        batch.call(SYS_mprotect, &[mapping.range.start, PAGE, mapping.protection as u64]);
+    })
+}
+
+/// Their contents come next in `from`.
+pub fn write_unpaged_pages(leader: &Caller, space: &AddressSpace, from: &mut Reader) -> Result<()> {
+    let memory = File::options().write(true).open(format!("/proc/{}/mem", leader.tracee.0))?;
+    for (address, bytes) in unpaged_pieces(space) {
+        let piece = from.read_bytes()?;
+        ensure!(piece.len() == bytes, "its checkpoint has other pages than its manifest names");
+        memory.write_all_at(&piece, address).context("a file that it has mapped has been cut short")?;
+    }
+    Ok(())
+}
+
+pub fn create_segments(job: &Job, seed: &mut Caller, segments: &[Segment]) -> Result<()> {
+    for segment @ Segment { id, key, bytes, contents, .. } in segments {
+        job.segments.borrow_mut().choose_next_id(seed.tracee, *id)?;
+        let flags = IPC_CREAT | IPC_EXCL | SHM_NORESERVE | 0o700;
+        ensure!(
+            seed.call(SYS_shmget, &[*key as u64, *bytes, flags as u64])? == *id as u64,
+            "segment {id} got another id"
+        );
+        job.segments.borrow_mut().restore(segment, &job.shared_files)?;
+        if !contents.is_empty() {
+            let start = seed.call(SYS_shmat, &[*id as u64])?;
+            seed.tracee.write(start, &contents[..contents.len().min(PAGE as usize)])?;
+            seed.call(SYS_shmdt, &[start])?;
+        }
+    }
+    Ok(())
+}
+
+/// Call it once every process has attached its segments.
+pub fn finish_segments(segments: &[Segment]) -> io::Result<()> {
+    segments.iter().try_for_each(|it| {
+        sk_sys::checkpoint::set_segment(it.id, it.owner, it.mode & 0o777, it.mode & SHM_DEST != 0)
+    })
+}

@@ -1,0 +1,214 @@
+//! Turns a member of the family into the process that it was, but for its threads' own state.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use libc::*;
+use sk_manifest::{Backing, Descriptor, FileIndex, FileKind, Live, Lock, LockKind, Manifest, Reader, Timer};
+
+use super::family::Family;
+use super::stash::Stash;
+use super::{memory, thread};
+use crate::batch::{Batch, Caller};
+use crate::inject::{Borrowed, Position};
+use crate::job::Job;
+use crate::paged::{Paged, is_ordinary};
+use crate::stops::Stops;
+use crate::tracer::adoption;
+use crate::tracer::tracees::{Memory, Tracees};
+
+const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
+/// The only registers that a process must ask for: those of AMX.
+const TILE_DATA: u64 = 18;
+const PR_TIMER_CREATE_RESTORE_IDS: i32 = 77;
+
+pub struct Rebuilt<'a> {
+    pub job: &'a Job,
+    pub stops: &'a mut Stops,
+    pub tracees: &'a mut Tracees,
+    pub manifest: &'a Manifest,
+    pub stash: &'a Stash,
+    pub family: &'a Family,
+    pub live: &'a Live,
+}
+
+impl Rebuilt<'_> {
+    /// Its unpaged pages and its table come next in `from`.
+    pub fn rebuild(&mut self, from: &mut Reader, filled_epolls: &mut HashSet<FileIndex>) -> Result<()> {
+        let (job, live, stash) = (self.job, self.live, self.stash);
+        memory::map_all(job, &mut self.leader(), &live.space, stash)?;
+        memory::write_unpaged_pages(&self.leader(), &live.space, from)?;
+        let paged_files = self.paged_files()?;
+        self.take_descriptors(filled_epolls)?;
+        // An agent keeps the credentials of its birth.
+        for saved in &live.threads {
+            thread::set_credentials(&mut self.family.caller(self.stops, saved.tid), &saved.credentials)?;
+        }
+        self.adopt(from, &paged_files).context("its memory could not be paged")?;
+        self.restore_settings()?;
+        self.leader()
+            .make(|batch| live.descriptors.iter().for_each(|descriptor| take_locks(batch, descriptor)))?;
+        Ok(self.restore_limits()?)
+    }
+
+    fn leader(&mut self) -> Caller<'_> {
+        self.family.caller(self.stops, self.live.threads[0].tid)
+    }
+
+    /// Our own copies of the files that the pager fills private mappings from.
+    fn paged_files(&mut self) -> Result<HashMap<FileIndex, Arc<File>>> {
+        let (process, mut files) = (self.leader().tracee, HashMap::new());
+        for index in
+            HashSet::<_>::from_iter(self.live.space.paging.parts.iter().filter_map(|part| Some(part.file?.0)))
+        {
+            let file = File::from(process.descriptor(self.stash.file(index) as i32)?);
+            ensure!(is_ordinary(&file), "a file that it has mapped is no ordinary one");
+            files.insert(index, Arc::new(file));
+        }
+        Ok(files)
+    }
+
+    fn take_descriptors(&mut self, filled_epolls: &mut HashSet<FileIndex>) -> io::Result<()> {
+        let (live, stash, mut batch) = (self.live, self.stash, self.leader().batch());
+        // Their first holder fills them, since an entry for a signalfd listens to the process that has added it.
+        for &Descriptor { file, .. } in &live.descriptors {
+            if let FileKind::Epoll { watches } = &self.manifest.files[file.0].kind
+                && filled_epolls.insert(file)
+            {
+                for watch in watches {
+                    let event =
+                        batch.put(&[&watch.events.to_ne_bytes()[..], &watch.data.to_ne_bytes()].concat());
+                    batch.call(SYS_dup3, &[stash.file(watch.file), watch.number as u64]);
+                    batch.call(
+                        SYS_epoll_ctl,
+                        &[stash.file(file), EPOLL_CTL_ADD as u64, watch.number as u64, event],
+                    );
+                    batch.call(SYS_close, &[watch.number as u64]);
+                }
+            }
+        }
+        batch.call(SYS_fchdir, &[stash.inode(live.directory)]);
+        for &Descriptor { number, file, closes_on_exec, .. } in &live.descriptors {
+            batch.call(
+                SYS_dup3,
+                &[stash.file(file), number as u64, if closes_on_exec { O_CLOEXEC as u64 } else { 0 }],
+            );
+        }
+        let mut unwanted = 0;
+        for kept in live.descriptors.iter().map(|it| it.number as u64).chain([1 << u32::BITS]) {
+            if unwanted < kept {
+                batch.call(SYS_close_range, &[unwanted, kept - 1]);
+            }
+            unwanted = kept + 1;
+        }
+        self.leader().run(batch).map(drop)
+    }
+
+    fn adopt(&mut self, from: &mut Reader, files: &HashMap<FileIndex, Arc<File>>) -> io::Result<()> {
+        let (process, Live { space, usage, usage_of_children, .. }) = (self.leader().tracee, self.live);
+        let paged = space.mappings.iter().filter(|it| it.backing == Backing::Anonymous { is_paged: true });
+        let ranges: Vec<_> = paged.map(|mapping| mapping.range.clone()).collect();
+        let mut thread = Borrowed::new(self.stops, process, Position::Trapped)?;
+        let paged = Paged::restore(self.job, &mut thread, &space.paging, &ranges, from, |index| {
+            files[&index].clone()
+        })?;
+        self.tracees.space_of_mut(process).memory = Memory::Paged(paged);
+        self.job.sizes.borrow_mut().peaks.carry_over(process, usage.peak_bytes, usage_of_children.peak_bytes);
+        adoption::show_true_size(self.job, self.tracees, &mut thread)?;
+        thread.give_back().map(drop)
+    }
+
+    fn restore_settings(&mut self) -> io::Result<()> {
+        let (live, mut batch) = (self.live, self.leader().batch());
+        batch.call(SYS_umask, &[live.umask.into()]);
+        // This drops the signal that its rebuilt zombies have sent it.
+        let default = batch.reserve(4);
+        batch.call(SYS_rt_sigaction, &[SIGCHLD as u64, default, 0, 8]);
+        for (signal, action) in
+            (1..).zip(&live.actions).filter(|(signal, _)| ![SIGKILL, SIGSTOP].contains(signal))
+        {
+            let action = batch.put_words(action);
+            batch.call(SYS_rt_sigaction, &[signal as u64, action, 0, 8]);
+        }
+        for signal in &live.pending {
+            let information = batch.put_words(signal);
+            batch.call(
+                SYS_rt_sigqueueinfo,
+                &[live.threads[0].tid as u64, signal[0] as u32 as u64, information],
+            );
+        }
+        for (which, setting) in (0..).zip(live.interval_timers) {
+            let setting = batch.put_words(&kept_running(setting));
+            batch.call(SYS_setitimer, &[which, setting]);
+        }
+        live.timers.iter().for_each(|timer| create_timer(&mut batch, timer));
+        for mapping in &live.space.mappings {
+            let (start, end) = (mapping.range.start, mapping.range.end);
+            mapping
+                .lock_flags
+                .into_iter()
+                .for_each(|flags| _ = batch.call(SYS_mlock2, &[start, end - start, flags.into()]));
+        }
+        for command in (0..u32::BITS).map(|bit| 1 << bit).filter(|command| live.barriers & command != 0) {
+            batch.call(SYS_membarrier, &[command]);
+        }
+        if live.permitted_registers >> TILE_DATA & 1 == 1 {
+            batch.call(SYS_arch_prctl, &[ARCH_REQ_XCOMP_PERM, TILE_DATA]);
+        }
+        batch.prctl(PR_SET_THP_DISABLE, &[live.huge_page_setting & 1, live.huge_page_setting & !1]);
+        batch.prctl(PR_SET_DUMPABLE, &[live.is_dumpable.into()]);
+        if live.is_subreaper {
+            self.job.subreapers.borrow_mut().note_one();
+            batch.prctl(PR_SET_CHILD_SUBREAPER, &[1]);
+        }
+        self.leader().run(batch).map(drop)
+    }
+
+    /// As for a new job, the node's hard limits stay, and bound the job's own.
+    fn restore_limits(&mut self) -> io::Result<()> {
+        let (saved, mut batch) = (self.live.limits, self.leader().batch());
+        let places = saved.map(|_| batch.reserve(2));
+        (0..).zip(places).for_each(|(resource, place)| _ = batch.call(SYS_getrlimit, &[resource, place]));
+        let present = self.leader().run(batch)?;
+        self.leader().make(|batch| {
+            for ((resource, limits), place) in (0..).zip(saved).zip(places) {
+                let [_, most] = present.words(place);
+                let limits = batch.put_words(&limits.map(|limit| limit.min(most)));
+                batch.call(SYS_setrlimit, &[resource, limits]);
+            }
+        })
+    }
+}
+
+/// A periodic timer whose signal is pending shows no time left, and setting that would stop it.
+fn kept_running(setting: [u64; 4]) -> [u64; 4] {
+    match setting {
+        [seconds, fraction, 0, 0] => [seconds, fraction, seconds, fraction],
+        running => running,
+    }
+}
+
+fn create_timer(batch: &mut Batch, &Timer { id, clock, signal, value, notify, thread, setting }: &Timer) {
+    let event =
+        batch.put_words(&[value, signal as u32 as u64 | (notify as u64) << 32, thread as u64, 0, 0, 0, 0, 0]);
+    let (wanted, setting) = (batch.put_words(&[id as u64]), batch.put_words(&setting));
+    batch.prctl(PR_TIMER_CREATE_RESTORE_IDS, &[1]);
+    batch.call(SYS_timer_create, &[clock as u64, event, wanted]);
+    batch.prctl(PR_TIMER_CREATE_RESTORE_IDS, &[0]);
+    batch.call(SYS_timer_settime, &[id as u64, 0, setting]);
+}
+
+fn take_locks(batch: &mut Batch, descriptor: &Descriptor) {
+    for &Lock { kind, is_exclusive, start, length } in &descriptor.locks {
+        let (operation, mode) = if is_exclusive { (LOCK_EX, F_WRLCK) } else { (LOCK_SH, F_RDLCK) };
+        let (number, range) = (descriptor.number as u64, batch.put_words(&[mode as u64, start, length, 0]));
+        match kind {
+            LockKind::Flock => batch.call(SYS_flock, &[number, (operation | LOCK_NB) as u64]),
+            LockKind::OfProcess => batch.call(SYS_fcntl, &[number, F_SETLK as u64, range]),
+            LockKind::OfOpenFile => batch.call(SYS_fcntl, &[number, F_OFD_SETLK as u64, range]),
+        };
+    }
+}

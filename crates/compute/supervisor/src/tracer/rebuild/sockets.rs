@@ -1,0 +1,142 @@
+//! Has the seed make every socket. A connection is simply made again, between the same addresses, and refilled.
+
+use anyhow::{Context, Result, ensure};
+use libc::*;
+use sk_manifest::{FileIndex, FileKind, Manifest, Socket, SocketName, SocketState};
+
+use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
+use crate::batch::{Batch, Caller};
+
+pub fn open_all(seed: &mut Caller, manifest: &Manifest, stash: &Stash) -> Result<()> {
+    let socket_at = |index: FileIndex| match &manifest.files[index.0].kind {
+        FileKind::Socket(socket) => Some(socket),
+        _ => None,
+    };
+    let all =
+        || (0..manifest.files.len()).map(FileIndex).filter_map(|index| Some((index, socket_at(index)?)));
+
+    // Connections come before listeners, since each borrows the address of one of its ends to listen at.
+    for (index, socket) in all() {
+        let SocketState::Connected { peer, .. } = socket.state else { continue };
+        if peer.is_none_or(|peer| peer.0 > index.0) {
+            let other = peer.and_then(socket_at);
+            connect(seed, socket, other)?;
+            fill(seed, SECOND_NEW, other, socket)?;
+            other.map(|other| fill(seed, FIRST_NEW, Some(socket), other)).transpose()?;
+            seed.make(|batch| {
+                renumber(batch, FIRST_NEW, stash.file(index));
+                peer.into_iter().for_each(|peer| _ = batch.call(SYS_dup3, &[SECOND_NEW, stash.file(peer)]));
+                batch.call(SYS_close, &[SECOND_NEW]);
+            })?;
+        }
+    }
+    let mut batch = seed.batch();
+    for (index, socket) in all().filter(|(_, it)| !matches!(it.state, SocketState::Connected { .. })) {
+        make_bound(&mut batch, FIRST_NEW, socket);
+        renumber(&mut batch, FIRST_NEW, stash.file(index));
+    }
+    for (index, socket) in all() {
+        if let SocketState::Listening { backlog } = socket.state {
+            batch.call(SYS_listen, &[stash.file(index), backlog.into()]);
+        }
+    }
+    for (index, socket) in all() {
+        set_option(&mut batch, stash.file(index), SOL_SOCKET, SO_REUSEADDR, &0i32.to_ne_bytes());
+        for option in socket.options.iter().filter(|it| (it.level, it.name) != (SOL_IPV6, IPV6_V6ONLY)) {
+            set_option(&mut batch, stash.file(index), option.level, option.name, &option.value);
+        }
+        batch.call(
+            SYS_fcntl,
+            &[stash.file(index), F_SETFL as u64, (manifest.files[index.0].flags & O_NONBLOCK) as u64],
+        );
+    }
+    Ok(seed.run(batch).map(drop)?)
+}
+
+fn set_option(batch: &mut Batch, descriptor: u64, level: i32, name: i32, value: &[u8]) {
+    let address = batch.put(value);
+    batch.call(SYS_setsockopt, &[descriptor, level as u64, name as u64, address, value.len() as u64]);
+}
+
+/// `descriptor` is the number that the new socket will get.
+fn make_bound(batch: &mut Batch, descriptor: u64, socket: &Socket) {
+    batch.call(SYS_socket, &[socket.family as u64, socket.kind as u64]);
+    set_option(batch, descriptor, SOL_SOCKET, SO_REUSEADDR, &1i32.to_ne_bytes());
+    if socket.family == AF_INET6 {
+        let is_only = socket.options.iter().any(|it| (it.level, it.name) == (SOL_IPV6, IPV6_V6ONLY));
+        set_option(batch, descriptor, SOL_IPV6, IPV6_V6ONLY, &i32::from(is_only).to_ne_bytes());
+    }
+    let Some(address) = &socket.address else { return };
+    let binding = [descriptor, batch.put(address), address.len() as u64];
+    let Some(SocketName { path, mode, owner: [user, group] }) = &socket.name else {
+        batch.call(SYS_bind, &binding);
+        return;
+    };
+    let path = batch.put(path.to_bytes_with_nul());
+    batch.call(SYS_unlink, &[path]);
+    batch.call(SYS_bind, &binding);
+    batch.call(SYS_chown, &[path, u64::from(*user), u64::from(*group)]);
+    batch.call(SYS_chmod, &[path, u64::from(*mode)]);
+}
+
+/// Leaves `socket` at [`FIRST_NEW`], and its peer at [`SECOND_NEW`].
+fn connect(seed: &mut Caller, socket: &Socket, peer: Option<&Socket>) -> Result<()> {
+    let mut batch = seed.batch();
+    if socket.family == AF_UNIX {
+        let ends = batch.reserve(1);
+        batch.call(SYS_socketpair, &[AF_UNIX as u64, socket.kind as u64, 0, ends]);
+        return Ok(seed.run(batch).map(drop)?);
+    }
+    let (own, peer) = socket.address.as_deref().zip(peer).context("a TCP connection has only one end")?;
+    let destination = in_family(own, peer.family).context("a TCP connection has an impossible address")?;
+    let source = peer.address.as_deref().and_then(|it| in_family(it, socket.family));
+    make_bound(&mut batch, FIRST_NEW, socket);
+    make_bound(&mut batch, SECOND_NEW, peer);
+    batch.call(SYS_listen, &[FIRST_NEW, 1]);
+    // After a failure so far, the address could be a stranger's.
+    seed.run(batch)?;
+    seed.make(|batch| {
+        let address = batch.put(&destination);
+        batch.call(SYS_connect, &[SECOND_NEW, address, destination.len() as u64]);
+    })?;
+
+    let mut batch = seed.batch();
+    let (caller, length) = (batch.reserve(4), batch.put_words(&[32]));
+    batch.call(SYS_accept, &[FIRST_NEW, caller, length]);
+    renumber(&mut batch, THIRD_NEW, FIRST_NEW);
+    let caller = seed.run(batch)?.words::<4>(caller).map(u64::to_ne_bytes);
+    ensure!(source.is_some_and(|it| caller.as_flattened().starts_with(&it)), "a stranger connected first");
+    Ok(())
+}
+
+/// A socket for IPv6 can be connected to one for IPv4, whose addresses it knows as `::ffff:a.b.c.d`.
+fn in_family(address: &[u8], family: i32) -> Option<Vec<u8>> {
+    let (family_bytes, port) = ((family as u16).to_ne_bytes(), address.get(2..4)?);
+    Some(match family {
+        _ if address.starts_with(&family_bytes) => address.into(),
+        AF_INET => [&family_bytes, port, address.get(20..24)?, &[0; 8]].concat(),
+        _ => [&family_bytes, port, &[0; 14], &[0xff; 2], address.get(4..8)?, &[0; 4]].concat(),
+    })
+}
+
+/// Has the `sender`, which is at `descriptor`, send what its `receiver` had yet to read.
+fn fill(seed: &mut Caller, descriptor: u64, sender: Option<&Socket>, receiver: &Socket) -> Result<()> {
+    if let SocketState::Connected { unread, .. } = &receiver.state
+        && !unread.is_empty()
+    {
+        let mut batch = seed.batch();
+        if receiver.family == AF_UNIX {
+            set_option(&mut batch, descriptor, SOL_SOCKET, SO_SNDBUF, &i32::MAX.to_ne_bytes());
+        }
+        let address = batch.put(unread);
+        let sent = batch.call(SYS_sendto, &[descriptor, address, unread.len() as u64, MSG_DONTWAIT as u64]);
+        ensure!(
+            seed.run(batch)?.value(sent) == unread.len() as u64,
+            "a new connection cannot hold its unread bytes"
+        );
+    }
+    if let Some(Socket { state: SocketState::Connected { may_send: false, .. }, .. }) = sender {
+        seed.call(SYS_shutdown, &[descriptor, SHUT_WR as u64])?;
+    }
+    Ok(())
+}

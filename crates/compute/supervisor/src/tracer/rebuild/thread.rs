@@ -1,0 +1,87 @@
+//! Gives a thread its own state back, and last its registers.
+
+use std::io;
+
+use libc::*;
+use linux_raw_sys::elf_uapi::NT_X86_XSTATE;
+use linux_raw_sys::general::_LINUX_CAPABILITY_VERSION_3;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use sk_manifest::{Credentials, Pid, Rseq, Thread};
+use sk_sys::checkpoint::registers_of;
+use zerocopy::IntoBytes;
+
+use crate::batch::Caller;
+use crate::inject::Borrowed;
+use crate::job::Job;
+use crate::procfs::Fields;
+use crate::restart::Restart;
+use crate::tracer::tracees::Tracees;
+
+/// Only in a job of root's can they differ from the seed's. For any other, the kernel refuses these calls.
+pub fn set_credentials(caller: &mut Caller, wanted: &Credentials) -> io::Result<()> {
+    if Fields::of(caller.tracee.0, "status")?.credentials()? == *wanted {
+        return Ok(());
+    }
+    let (users, groups) = (wanted.users.map(u64::from), wanted.groups.map(u64::from));
+    caller.make(|batch| {
+        let others = batch.put(wanted.other_groups.as_bytes());
+        let header = batch.put_words(&[_LINUX_CAPABILITY_VERSION_3.into()]);
+        let sets =
+            batch.put([0, 32].map(|shift| wanted.capabilities.map(|set| (set >> shift) as u32)).as_bytes());
+        batch.prctl(PR_SET_KEEPCAPS, &[1]);
+        batch.call(SYS_setgroups, &[wanted.other_groups.len() as u64, others]);
+        batch.call(SYS_setresgid, &groups[..3]);
+        batch.call(SYS_setfsgid, &groups[3..]);
+        batch.call(SYS_setresuid, &users[..3]);
+        batch.call(SYS_setfsuid, &users[3..]);
+        batch.call(SYS_capset, &[header, sets]);
+        batch.prctl(PR_SET_KEEPCAPS, &[0]);
+    })
+}
+
+/// Leaves the thread paused, with that stop still to be handled. Its process must be complete.
+pub fn restore(
+    job: &Job,
+    tracees: &mut Tracees,
+    mut caller: Caller,
+    process: Pid,
+    saved: &Thread,
+) -> io::Result<()> {
+    let (thread, mut batch) = (caller.tracee, caller.batch());
+    let [stack, flags, bytes] = saved.signal_stack;
+    let stack = batch.put_words(&[stack, flags & !(SS_ONSTACK as u64), bytes]);
+    let (name, scheduling) = (batch.put(saved.name.to_bytes_with_nul()), batch.put_words(&saved.scheduling));
+    batch.call(SYS_sigaltstack, &[stack]);
+    batch.call(SYS_set_tid_address, &[saved.tid_address]);
+    batch.call(SYS_set_robust_list, &[saved.robust_list, size_of::<[u64; 3]>() as u64]);
+    batch.call(SYS_personality, &[saved.personality]);
+    // It fails if this node runs its jobs at a lower priority.
+    batch.try_call(SYS_sched_setattr, &[0, scheduling]);
+    batch.prctl(PR_SET_NAME, &[name]);
+    batch.prctl(PR_SET_TIMERSLACK, &[saved.timer_slack_ns]);
+    batch.prctl(PR_SET_PDEATHSIG, &[saved.parent_death_signal]);
+    for signal in &saved.pending {
+        let information = batch.put_words(signal);
+        batch.call(
+            SYS_rt_tgsigqueueinfo,
+            &[process as u64, saved.tid as u64, signal[0] as u32 as u64, information],
+        );
+    }
+    let mut _pin = None;
+    if let Some(Rseq { address, bytes, signature }) = saved.rseq {
+        _pin = tracees.memory_of(thread).pin(address, bytes.into())?;
+        batch.call(SYS_rseq, &[address, bytes.into(), 0, signature.into()]);
+    }
+    caller.run(batch)?;
+
+    let (restart, registers) = Restart::restore(&mut caller, registers_of(saved.registers), saved.call)?;
+    Borrowed::pause_as(caller.stops, thread, registers, saved.blocked_signals)?;
+    thread.set_register_set(NT_X86_XSTATE, &saved.extended_registers)?;
+    let task = tracees.task_mut(thread);
+    (task.restart, task.tid_address) = (restart, saved.tid_address);
+
+    let mut cpus = CpuSet::new();
+    saved.cpus.iter().filter_map(|&place| job.machine.cpus.get(place)).for_each(|&cpu| cpus.set(cpu));
+    let cpus = if cpus.count() == 0 { job.cpu_set() } else { cpus };
+    Ok(sched_setaffinity(rustix::process::Pid::from_raw(thread.0), &cpus)?)
+}

@@ -1,0 +1,313 @@
+// What a job keeps when it is moved to another compute node. Each check sets something up, waits to be moved, and looks again.
+#include "check.h"
+
+#include <arpa/inet.h>
+#include <dirent.h>
+#include <linux/futex.h>
+#include <linux/membarrier.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
+#include <sys/shm.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <sys/time.h>
+#include <sys/timerfd.h>
+#include <sys/times.h>
+#include <sys/un.h>
+#include <xmmintrin.h>
+
+// Each move gives the job's clocks new offsets.
+static void read_offsets(char text[static 128]) {
+    int file = open("/proc/self/timens_offsets", O_RDONLY);
+    long length = read(file, text, 127);
+    CHECK(length > 0 && close(file) == 0);
+    text[length] = 0;
+}
+
+// It waits for two moves, so that a rebuilt job is described too.
+static void await_moves(void) {
+    for (int move = 0; move < 2 && on_rack(); move++) {
+        char before[128], after[128];
+        read_offsets(before);
+        do usleep(2000), read_offsets(after);
+        while (strcmp(before, after) == 0);
+    }
+}
+
+static bool reads(int file, const char *wanted) {
+    char found[64] = "";
+    return read(file, found, *wanted ? strlen(wanted) : 1) >= 0 && strcmp(found, wanted) == 0;
+}
+
+static void put(int file, const char *text) { CHECK(write(file, text, strlen(text)) == (long)strlen(text)); }
+
+static void enter_new_folder(void) { CHECK(chdir(mkdtemp((char[]){"/tmp/moves-XXXXXX"})) == 0); }
+
+static sigset_t block(int signal) {
+    sigset_t set;
+    CHECK(sigemptyset(&set) == 0 && sigaddset(&set, signal) == 0 && sigprocmask(SIG_BLOCK, &set, NULL) == 0);
+    return set;
+}
+
+PROMISE(a_move_keeps_private_memory_and_what_was_asked_for_it) {
+    char *plain = map(32 * MIB, MAP_PRIVATE), *wiped = map(MIB, MAP_PRIVATE), *heap = sbrk(MIB), stack[MIB];
+    char *from_file = mmap(NULL, 4 * MIB, READ_WRITE, MAP_PRIVATE, filled_file(4 * MIB, 1), 0);
+    fill(plain, 32 * MIB, 2), fill(wiped, MIB, 3), fill(heap, MIB, 4), fill(stack, MIB, 5), fill(from_file, MIB, 6);
+    char *moved = mremap(plain, 8 * MIB, 8 * MIB, MREMAP_MAYMOVE | MREMAP_FIXED, map(8 * MIB, MAP_PRIVATE));
+    CHECK(madvise(wiped, MIB, MADV_WIPEONFORK) == 0 && mprotect(moved, MIB, PROT_NONE) == 0 && mlock(heap, PAGE) == 0);
+    pid_t child = IN_CHILD(fill(heap, MIB, 7); await_moves(); CHECK(holds(heap, MIB, 7) && holds(stack, MIB, 5)));
+    await_moves();
+
+    CHECK(WTERMSIG(status_of(IN_CHILD(prctl(PR_SET_DUMPABLE, 0); *(volatile char *)moved))) == SIGSEGV);
+    CHECK(mprotect(moved, MIB, PROT_READ) == 0 && holds(moved, 8 * MIB, 2) && holds_at(plain + 8 * MIB, 24 * MIB, 2, 8 * MIB));
+    CHECK(holds(heap, MIB, 4) && holds(stack, MIB, 5) && sbrk(8 * MIB) == heap + MIB && is_zero(heap + MIB, 8 * MIB));
+    CHECK(holds(from_file, MIB, 6) && madvise(from_file, MIB, MADV_DONTNEED) == 0 && holds(from_file, 4 * MIB, 1));
+    CHECK(holds(wiped, MIB, 3) && status_of(IN_CHILD(CHECK(is_zero(wiped, MIB)))) == 0 && status_of(child) == 0);
+}
+
+PROMISE(a_move_keeps_shared_memory_shared) {
+    int sealed = memfd_create("sealed", MFD_ALLOW_SEALING), go[2];
+    int segments[] = {shmget(IPC_PRIVATE, 24 * MIB, 0600), shmget(IPC_PRIVATE, PAGE, 0600)};
+    CHECK(ftruncate(sealed, MIB) == 0 && fcntl(sealed, F_ADD_SEALS, F_SEAL_GROW) == 0 && pipe(go) == 0);
+    long sizes[] = {PAGE, 8 * MIB, MIB, 24 * MIB, PAGE};
+    char *all[] = {map(PAGE, MAP_SHARED), map(8 * MIB, MAP_SHARED), mmap(NULL, MIB, READ_WRITE, MAP_SHARED, sealed, 0),
+                   shmat(segments[0], NULL, 0), shmat(segments[1], NULL, 0)};
+    for (int n = 0; n < 5; n++) fill(all[n], sizes[n], n);
+    CHECK(shmctl(segments[0], IPC_RMID, NULL) == 0 && shmctl(segments[1], IPC_RMID, NULL) == 0);
+    pid_t child = IN_CHILD(CHECK(reads(go[0], "go")); for (int n = 0; n < 5; n++) fill(all[n], sizes[n], n + 5));
+    await_moves();
+
+    struct shmid_ds status;
+    CHECK(shmctl(segments[0], IPC_STAT, &status) == 0 && status.shm_nattch == 2);
+    for (int n = 0; n < 5; n++) CHECK(holds(all[n], sizes[n], n));
+    put(go[1], "go");
+    CHECK(status_of(child) == 0 && fcntl(sealed, F_GET_SEALS) == F_SEAL_GROW);
+    for (int n = 0; n < 5; n++) CHECK(holds(all[n], sizes[n], n + 5));
+    CHECK(shmdt(all[3]) == 0 && shmdt(all[4]) == 0);
+    FAILS(shmctl(segments[0], IPC_STAT, &status), EINVAL);
+}
+
+PROMISE(a_move_keeps_open_files_with_their_offsets_and_locks) {
+    enter_new_folder();
+    int shared = open("file", O_RDWR | O_CREAT | O_CLOEXEC, 0600), unlinked = open("gone", O_RDWR | O_CREAT, 0600);
+    int read_only = open("read-only", O_WRONLY | O_CREAT | O_APPEND, 0400), copy = dup2(shared, 700);
+    put(shared, "abcdef"), put(unlinked, "nameless"), put(read_only, "one");
+    struct flock range = {.l_type = F_WRLCK, .l_start = 2, .l_len = 3};
+    CHECK(unlink("gone") == 0 && lseek(shared, 1, SEEK_SET) == 1 && flock(shared, LOCK_EX) == 0);
+    CHECK(fcntl(shared, F_SETLK, &range) == 0);
+    struct stat before, after;
+    DIR *folder = opendir(".");
+    CHECK(stat("file", &before) == 0 && readdir(folder));
+    await_moves();
+
+    CHECK(reads(shared, "bc") && reads(copy, "de") && fcntl(shared, F_GETFD) == FD_CLOEXEC && fcntl(copy, F_GETFD) == 0);
+    CHECK(lseek(unlinked, 0, SEEK_SET) == 0 && reads(unlinked, "nameless"));
+    put(read_only, "two");
+    CHECK(reads(open("read-only", O_RDONLY), "onetwo"));
+    CHECK(fstat(copy, &after) == 0 && before.st_dev == after.st_dev && before.st_ino == after.st_ino);
+    CHECK(readdir(folder) && readdir(folder) && readdir(folder) && !readdir(folder));
+    int other = open("file", O_RDWR);
+    FAILS(flock(other, LOCK_SH | LOCK_NB), EWOULDBLOCK);
+    range = (struct flock){.l_type = F_RDLCK};
+    CHECK(status_of(IN_CHILD(CHECK(fcntl(other, F_GETLK, &range) == 0 && range.l_start == 2 && range.l_len == 3))) == 0);
+}
+
+PROMISE(a_move_keeps_what_pipes_and_local_sockets_hold) {
+    enter_new_folder();
+    int open_pipe[2], closed_pipe[2], pair[2], widowed[2], listener = socket(AF_UNIX, SOCK_STREAM, 0);
+    CHECK(pipe2(open_pipe, O_NONBLOCK) == 0 && pipe(closed_pipe) == 0 && mkfifo("fifo", 0600) == 0);
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, pair) == 0 && socketpair(AF_UNIX, SOCK_STREAM, 0, widowed) == 0);
+    int fifo = open("fifo", O_RDWR);
+    put(open_pipe[1], "open"), put(closed_pipe[1], "closed"), put(fifo, "named");
+    put(pair[0], "there"), put(pair[1], "back"), put(widowed[1], "last");
+    CHECK(close(closed_pipe[1]) == 0 && close(widowed[1]) == 0 && shutdown(pair[0], SHUT_WR) == 0);
+    CHECK(fcntl(open_pipe[0], F_SETPIPE_SZ, MIB) == MIB);
+    struct sockaddr_un name = {AF_UNIX};
+    strcat(getcwd(name.sun_path, 90), "/socket");
+    CHECK(bind(listener, &name, sizeof name) == 0 && listen(listener, 4) == 0);
+    await_moves();
+
+    CHECK(reads(open_pipe[0], "open") && !reads(open_pipe[0], "") && errno == EAGAIN);
+    CHECK(reads(closed_pipe[0], "closed") && reads(closed_pipe[0], "") && fcntl(open_pipe[1], F_GETPIPE_SZ) == MIB);
+    CHECK(reads(open("fifo", O_RDONLY), "named") && reads(widowed[0], "last") && reads(widowed[0], ""));
+    put(pair[1], "!");
+    CHECK(reads(pair[1], "there") && reads(pair[1], "") && reads(pair[0], "back!"));
+    CHECK(connect(socket(AF_UNIX, SOCK_STREAM, 0), &name, sizeof name) == 0 && accept(listener, NULL, NULL) >= 0);
+}
+
+PROMISE(a_move_keeps_connections_within_the_job) {
+    struct sockaddr_in address = {AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}}, before, after;
+    int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), option = 1;
+    socklen_t length = sizeof address;
+    CHECK(bind(listener, &address, length) == 0 && listen(listener, 4) == 0 && getsockname(listener, &address, &length) == 0);
+    CHECK(connect(client, &address, length) == 0 && setsockopt(client, SOL_TCP, TCP_NODELAY, &option, 4) == 0);
+    int server = accept(listener, &before, &length);
+    put(client, "question"), put(server, "answer");
+    await_moves();
+
+    put(client, "?");
+    CHECK(reads(server, "question") && reads(server, "?") && reads(client, "answer"));
+    CHECK(getpeername(server, &after, &length) == 0 && before.sin_port == after.sin_port);
+    CHECK(getsockopt(client, SOL_TCP, TCP_NODELAY, &option, &(socklen_t){4}) == 0 && option);
+    CHECK(connect(socket(AF_INET, SOCK_STREAM, 0), &address, length) == 0 && accept(listener, NULL, NULL) >= 0);
+}
+
+PROMISE(a_move_keeps_event_files_and_who_watches_them) {
+    sigset_t set = block(SIGUSR1);
+    int epoll = epoll_create1(0), counter = eventfd(3, EFD_SEMAPHORE), signals = signalfd(-1, &set, 0);
+    int fired = timerfd_create(CLOCK_MONOTONIC, 0), distant = timerfd_create(CLOCK_REALTIME, 0);
+    struct itimerspec setting = {.it_value = {time(NULL) + 1000}};
+    CHECK(timerfd_settime(distant, TFD_TIMER_ABSTIME, &setting, NULL) == 0);
+    CHECK(timerfd_settime(fired, 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL) == 0);
+    struct epoll_event event = {EPOLLIN, {.u64 = 1L << 40}};
+    CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, signals, &event) == 0 && epoll_ctl(epoll, EPOLL_CTL_ADD, distant, &event) == 0);
+    await_moves();
+
+    eventfd_t count;
+    CHECK(eventfd_read(counter, &count) == 0 && count == 1 && eventfd_read(fired, &count) == 0 && count == 1);
+    CHECK(timerfd_gettime(distant, &setting) == 0 && setting.it_value.tv_sec > 500 && setting.it_value.tv_sec <= 1000);
+    CHECK(epoll_wait(epoll, &event, 1, 0) == 0 && raise(SIGUSR1) == 0);
+    CHECK(epoll_wait(epoll, &event, 1, -1) == 1 && event.data.u64 == 1L << 40);
+    CHECK(epoll_ctl(epoll, EPOLL_CTL_DEL, distant, NULL) == 0);
+}
+
+static char signal_stack[64 << 10];
+static volatile int signal_values;
+
+static void add_value(int signal, siginfo_t *information, void *context) {
+    CHECK((char *)&signal > signal_stack && (char *)&signal < signal_stack + sizeof signal_stack);
+    signal_values = 10 * signal_values + information->si_int;
+}
+
+PROMISE(a_move_keeps_signals_and_timers) {
+    sigset_t set = block(SIGRTMIN), alarms = block(SIGALRM);
+    struct sigaction action = {.sa_sigaction = add_value, .sa_flags = SA_SIGINFO | SA_ONSTACK};
+    stack_t stack = {signal_stack, 0, sizeof signal_stack};
+    CHECK(sigaction(SIGRTMIN, &action, NULL) == 0 && sigaltstack(&stack, NULL) == 0 && signal(SIGHUP, SIG_IGN) != SIG_ERR);
+    CHECK(pthread_sigqueue(pthread_self(), SIGRTMIN, (union sigval){1}) == 0);
+    CHECK(sigqueue(getpid(), SIGRTMIN, (union sigval){2}) == 0 && sigqueue(getpid(), SIGRTMIN, (union sigval){3}) == 0);
+    timer_t deleted, timer;
+    struct itimerspec setting = {{7}, {1000}};
+    struct itimerval often = {{0, 1000}, {0, 1000}};
+    CHECK(timer_create(CLOCK_MONOTONIC, NULL, &deleted) == 0 && timer_create(CLOCK_MONOTONIC, NULL, &timer) == 0);
+    CHECK(timer_delete(deleted) == 0 && timer_settime(timer, 0, &setting, NULL) == 0 && setitimer(ITIMER_REAL, &often, NULL) == 0);
+    await_moves();
+
+    CHECK(raise(SIGHUP) == 0 && signal_values == 0 && sigprocmask(SIG_UNBLOCK, &set, NULL) == 0 && signal_values == 123);
+    CHECK(timer_gettime(timer, &setting) == 0 && setting.it_interval.tv_sec == 7 && setting.it_value.tv_sec / 500 == 1);
+    for (int tick = 0; tick < 3; tick++) CHECK(sigwaitinfo(&alarms, NULL) == SIGALRM);
+}
+
+static void *keep_own_state(void *name) {
+    static __thread void *own;
+    pid_t tid = gettid();
+    char found[16];
+    own = name;
+    _MM_SET_ROUNDING_MODE(_MM_ROUND_UP);
+    CHECK(prctl(PR_SET_NAME, name) == 0 && setpriority(PRIO_PROCESS, tid, 19) == 0);
+    await_moves();
+    CHECK(own == name && gettid() == tid && _MM_GET_ROUNDING_MODE() == _MM_ROUND_UP && getpriority(PRIO_PROCESS, tid) == 19);
+    CHECK(prctl(PR_GET_NAME, found) == 0 && strcmp(found, name) == 0);
+    return NULL;
+}
+
+static void *die_holding(void *mutex) {
+    CHECK(pthread_mutex_lock(mutex) == 0);
+    await_moves();
+    return NULL;
+}
+
+PROMISE(a_move_keeps_the_settings_of_threads_and_their_process) {
+    pthread_mutex_t mutex;
+    pthread_mutexattr_t robust;
+    pthread_mutexattr_init(&robust), pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST);
+    struct rlimit limit = {50, 60};
+    CHECK(pthread_mutex_init(&mutex, &robust) == 0 && setrlimit(RLIMIT_NOFILE, &limit) == 0);
+    CHECK(syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, 0) == 0);
+    umask(027);
+    pthread_t threads[] = {start_thread(keep_own_state, "one"), start_thread(keep_own_state, "two"), start_thread(die_holding, &mutex)};
+    for (int n = 0; n < 3; n++) CHECK(pthread_join(threads[n], NULL) == 0);
+
+    CHECK(pthread_mutex_lock(&mutex) == EOWNERDEAD && syscall(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0) == 0);
+    CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0 && limit.rlim_cur == 50 && limit.rlim_max == 60 && umask(0) == 027);
+    CHECK(strcmp(realpath("/proc/self/exe", NULL), realpath(program_invocation_name, NULL)) == 0);
+}
+
+static int reports[2];
+
+// `parent` is a process that is about to exit, or zero.
+static void keep_relatives(pid_t parent) {
+    while (getppid() == parent) usleep(1000);
+    pid_t before[] = {getpid(), getppid(), getpgrp(), getsid(0)};
+    await_moves();
+    put(reports[1], memcmp(before, (pid_t[]){getpid(), getppid(), getpgrp(), getsid(0)}, sizeof before) ? "n" : "y");
+}
+
+static void leave_an_orphan(void) {
+    pid_t parent = getpid();
+    IN_CHILD(keep_relatives(parent));
+}
+
+PROMISE(a_move_keeps_parents_groups_sessions_orphans_and_zombies) {
+    CHECK(pipe(reports) == 0);
+    pid_t exited = IN_CHILD(_exit(42)), killed = IN_CHILD(raise(SIGTERM));
+    IN_CHILD(setpgid(0, 0); IN_CHILD(keep_relatives(0)); wait(NULL));
+    IN_CHILD(setsid(); status_of(IN_CHILD(leave_an_orphan())); keep_relatives(0));
+    CHECK(status_of(IN_CHILD(setsid(); leave_an_orphan())) == 0 && status_of(IN_CHILD(setpgid(0, 0); leave_an_orphan())) == 0);
+    keep_relatives(0);
+
+    for (int report = 0; report < 6; report++) CHECK(reads(reports[0], "y"));
+    CHECK(status_of(exited) == 42 << 8 && status_of(killed) == SIGTERM);
+}
+
+static void *sleep_a_second(void *how) {
+    struct timespec second = {1}, left;
+    struct epoll_event event;
+    double began = now();
+    int word = 0;
+    switch ((long)how) {
+    case 0: CHECK(nanosleep(&second, &left) == 0); break;
+    case 1: CHECK(syscall(SYS_nanosleep, &second, NULL) == 0); break;
+    case 2: CHECK(poll(NULL, 0, 1000) == 0); break;
+    case 3: CHECK(epoll_wait(epoll_create1(0), &event, 1, 1000) == 0); break;
+    case 4: CHECK(pselect(0, NULL, NULL, NULL, &second, NULL) == 0); break;
+    default: FAILS(syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &second), ETIMEDOUT);
+    }
+    CHECK(now() - began >= 1);
+    return NULL;
+}
+
+// A sleep that began afresh at each move would never end, since the job is moved more often than once a second.
+PROMISE(moves_neither_cut_a_sleep_short_nor_begin_it_again) {
+    pthread_t sleepers[6];
+    for (long how = 0; how < 6; how++) sleepers[how] = start_thread(sleep_a_second, (void *)how);
+    for (int how = 0; how < 6; how++) CHECK(pthread_join(sleepers[how], NULL) == 0);
+}
+
+static bool has_used_a_fifth_of_a_second(clockid_t clock) {
+    struct timespec time;
+    return clock_gettime(clock, &time) == 0 && time.tv_sec + time.tv_nsec / 1e9 > 0.2;
+}
+
+PROMISE(no_clock_goes_back_at_a_move) {
+    pid_t child = IN_CHILD(while (!has_used_a_fifth_of_a_second(CLOCK_THREAD_CPUTIME_ID)); await_moves());
+    while (!has_used_a_fifth_of_a_second(CLOCK_THREAD_CPUTIME_ID)) {}
+    double before = now();
+    await_moves();
+
+    clockid_t own;
+    CHECK(now() > before && pthread_getcpuclockid(pthread_self(), &own) == 0 && has_used_a_fifth_of_a_second(own));
+    CHECK(has_used_a_fifth_of_a_second(CLOCK_THREAD_CPUTIME_ID) && has_used_a_fifth_of_a_second(CLOCK_PROCESS_CPUTIME_ID));
+    struct rusage usages[3];
+    CHECK(wait4(child, NULL, 0, usages) == child && !getrusage(RUSAGE_SELF, usages + 1) && !getrusage(RUSAGE_CHILDREN, usages + 2));
+    for (struct rusage *usage = usages; usage < usages + 3; usage++) {
+        timeradd(&usage->ru_utime, &usage->ru_stime, &usage->ru_utime);
+        CHECK(usage->ru_utime.tv_sec > 0 || usage->ru_utime.tv_usec > 190000);
+    }
+    struct tms ticks;
+    CHECK(times(&ticks) != -1 && ticks.tms_utime + ticks.tms_stime >= 16 && ticks.tms_cutime + ticks.tms_cstime >= 16);
+}
