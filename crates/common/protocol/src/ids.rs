@@ -194,3 +194,12 @@ pub struct AttemptId {
     /// Counts from 0.
     pub attempt: u32,
 }
+
+impl AttemptId {
+    /// The name under which memory nodes file one [stay](crate::job::VirtualNode::stay) of the attempt.
+    ///
+    /// Placement ignores the upper half of an attempt's number, so a page is in the same group in every stay.
+    pub fn at_stay(self, stay: u16) -> Self {
+        Self { attempt: u32::from(stay) << 16 | self.attempt & 0xffff, ..self }
+    }
+}

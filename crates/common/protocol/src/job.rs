@@ -21,6 +21,8 @@ const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
 pub const OVER_ITS_TIME: &str = "it reached its time limit; ask for more with --time";
 /// The reason of a running job whose nodes have yet to say whether they could suspend it.
 pub const BEING_SUSPENDED: &str = "it is being suspended";
+/// The reason of a running job that may yet move, or stay where it is.
+pub const BEING_MOVED: &str = "it is being moved";
 
 typed_number! {
     /// Milliseconds since 1970, by the clock of the manager that led at the time.
@@ -394,6 +396,12 @@ pub struct JobInfo {
     pub ended: Option<Timestamp>,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub suspended: TimeSuspended,
+    /// Its present [stay](VirtualNode::stay).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub stay: u16,
+    /// The stay that its latest move has begun, or was to begin.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub last_move: u16,
 }
 
 impl JobInfo {
@@ -455,6 +463,16 @@ pub enum Order {
     Suspend { attempt: AttemptId },
     /// It takes the place of a `Suspend` that the node has yet to fetch, so the attempt may be running already.
     Resume { attempt: AttemptId },
+    /// Freeze and save the attempt, so that another node can begin this stay of it. The node answers with
+    /// [`Saved`](crate::manager::Request::Saved).
+    Save { attempt: AttemptId, stay: u16 },
+    /// Rebuild a saved attempt, and run none of it unless [`Rehearsed`](crate::manager::Request::Rehearsed) is granted.
+    Rehearse {
+        virtual_node: VirtualNode,
+        spec: Arc<JobSpec>,
+        array_task: Option<ArrayTask>,
+        progress: Box<Progress>,
+    },
 }
 
 /// The slice of the rack that the manager assembled for one attempt.
@@ -468,6 +486,34 @@ pub struct VirtualNode {
     pub resources: Resources,
     /// Earlier runs have shown how much cache it needs, so its node need not find out.
     pub is_need_known: bool,
+    /// A *stay* is an attempt's time on one node. The first is 0, and each move takes a new number, even if it fails.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub stay: u16,
+}
+
+impl VirtualNode {
+    pub fn memory_id(&self) -> AttemptId {
+        self.attempt.at_stay(self.stay)
+    }
+}
+
+/// What a compute node knows of an attempt, and passes on when that moves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Its name may be in those of the job's output files.
+    pub first_node: NodeName,
+    pub time_run: Duration,
+    /// It has had its [`Warning`].
+    pub is_warned: bool,
+    pub report: JobReport,
+    pub orphans: Orphans,
+}
+
+/// The files that a job has open or mapped, and that have no name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Orphans {
+    pub in_rack: Vec<u64>,
+    pub in_tmp: Vec<u64>,
 }
 
 /// What a job's memory cost. These names are the `--report` file's.
@@ -499,6 +545,28 @@ pub struct JobReport {
 }
 
 impl JobReport {
+    /// Adds what the job did on earlier nodes. The fault latencies, but for the longest, are those of the last node.
+    pub fn after(self, earlier: &Self) -> Self {
+        let seconds_before = earlier.wall_seconds.min(self.wall_seconds);
+        let byte_seconds = earlier.mean_memory_bytes as f64 * seconds_before
+            + self.mean_memory_bytes as f64 * (self.wall_seconds - seconds_before);
+        Self {
+            peak_memory_bytes: self.peak_memory_bytes.max(earlier.peak_memory_bytes),
+            mean_memory_bytes: (byte_seconds / self.wall_seconds) as u64,
+            peak_cache_bytes: self.peak_cache_bytes.max(earlier.peak_cache_bytes),
+            peak_unpaged_bytes: self.peak_unpaged_bytes.max(earlier.peak_unpaged_bytes),
+            faults: self.faults + earlier.faults,
+            misses: self.misses + earlier.misses,
+            fetched_bytes: self.fetched_bytes + earlier.fetched_bytes,
+            written_back_bytes: self.written_back_bytes + earlier.written_back_bytes,
+            fault_max_us: self.fault_max_us.max(earlier.fault_max_us),
+            stall_seconds: self.stall_seconds + earlier.stall_seconds,
+            delay_seconds: self.delay_seconds + earlier.delay_seconds,
+            file_wait_seconds: self.file_wait_seconds + earlier.file_wait_seconds,
+            ..self
+        }
+    }
+
     /// Whether paging cost this run under a fifth.
     pub fn had_enough_cache(&self) -> bool {
         self.delay_seconds <= self.tolerable_seconds()

@@ -25,7 +25,7 @@ use crate::process::InitProcess;
 use crate::program::{FileNaming, describe_job};
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{earlier_run, self_fence, suspension, watch};
+use crate::{earlier_run, moving, self_fence, suspension, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,6 +33,7 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 const MANAGER_TIMEOUT: Duration = Duration::from_millis(250);
 /// Within this the job's children have been killed, or else their nodes fenced.
 const CHILDREN_TIMEOUT: Duration = Duration::from_secs(5);
+const RETURN_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 pub struct Attempt {
     pub monitor: Arc<Monitor>,
@@ -52,6 +53,9 @@ impl Attempt {
     pub async fn run(self, attached: oneshot::Receiver<(Attach, Links)>) {
         let (tell_run, outcome_for_run) = oneshot::channel();
         let wired = match &self.spec.batch {
+            Some(batch) if self.job.earlier.is_some() => {
+                Ok((batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
+            }
             Some(batch) => {
                 drop(attached);
                 if self.may_have_run {
@@ -70,11 +74,15 @@ impl Attempt {
         };
 
         let (monitor, attempt) = (&self.monitor, self.job.node.attempt);
+        if !self.is_this_nodes(&outcome).await {
+            monitor.jobs.remove(attempt);
+            _ = monitor.files.remove_scratch(attempt).await;
+            return;
+        }
         tracing::info!(job = %attempt.job, state = %outcome.state, reason = outcome.reason, "a job ended");
         monitor.jobs.remove(attempt);
         monitor.jobs_ended.inc();
-        let tell_manager =
-            monitor.membership.manager().ended(self.job.node.compute, attempt, outcome.clone());
+        let tell_manager = monitor.membership.manager().ended(&self.job.node, outcome.clone());
         tokio::pin!(tell_manager);
         let answer = tokio::time::timeout(MANAGER_TIMEOUT, &mut tell_manager).await;
         if let Ok(Some(job)) = &answer
@@ -88,6 +96,29 @@ impl Attempt {
             _ = tell_manager.await;
         }
         _ = monitor.files.remove_scratch(attempt).await;
+    }
+
+    /// Rehearses a job that another node has saved, and runs it to its end if the manager agrees.
+    pub async fn receive(self) {
+        let (monitor, job) = (self.monitor.clone(), self.job.clone());
+        // A job that comes back may find its last stay still ending. If that takes too long, its node calls the move off.
+        while !monitor.jobs.add(job.clone()) {
+            tokio::time::sleep(RETURN_POLL_PERIOD).await;
+        }
+        if let Err(error) = monitor.files.share_scratch(job.node.attempt).await {
+            monitor.jobs.remove(job.node.attempt);
+            let refusal = format!("its /tmp could not be taken over: {error}");
+            monitor.membership.manager().rehearsed(&job.node, Some(refusal)).await;
+            return;
+        }
+        self.run(oneshot::channel().1).await;
+    }
+
+    /// For a job of which nothing is left here. A rehearsal may have failed just after the manager had moved the job.
+    async fn is_this_nodes(&self, outcome: &Outcome) -> bool {
+        let refusal = outcome.reason.clone().unwrap_or("it ended".into());
+        let is_here = self.job.presence.lock().await.is_here;
+        is_here || self.monitor.membership.manager().rehearsed(&self.job.node, Some(refusal)).await
     }
 
     async fn stop_if_it_has_run(&self) {
@@ -114,12 +145,18 @@ impl Attempt {
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
             Ok(()) = leave => {}
         }
+        self.start_clock();
+        Ok(())
+    }
+
+    fn start_clock(&self) {
+        let (manager, node, attempt) =
+            (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
         self.job.clock.set_running(true);
         if let Some(limit) = self.spec.time_limit() {
             let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
             self.job.limit_time(limit, kill_wait, async move { manager.overdue(node, attempt).await });
         }
-        Ok(())
     }
 
     async fn stop_if_isolated(&self, shim: &Shim) -> Infallible {
@@ -136,7 +173,10 @@ impl Attempt {
             // Sent at the very start, it would come before the program could catch it.
             let delay = limit.saturating_sub(Duration::from_secs(warning.seconds_before));
             self.job.clock.reaches(if delay.is_zero() { limit / 2 } else { delay }).await;
-            self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
+            let mut presence = self.job.presence.lock().await;
+            if !std::mem::replace(&mut presence.is_warned, true) {
+                self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
+            }
         }
         std::future::pending().await
     }
@@ -147,7 +187,7 @@ impl Attempt {
             attempt.job,
             &self.spec.name,
             self.array_task,
-            Some(self.job.node.compute.name),
+            Some(self.job.earlier.as_ref().map_or(self.job.node.compute.name, |it| it.first_node)),
         );
         naming.restarts = attempt.attempt;
         let expand = |pattern: &PathBuf| naming.expand(pattern);
@@ -182,11 +222,16 @@ impl Attempt {
     async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
         let (monitor, node) = (&self.monitor, &self.job.node);
         describe_job(&mut program, node, &self.spec, self.array_task);
+        let checkpoint = match moving::open_checkpoint(monitor, &self.job).await {
+            Ok(checkpoint) => checkpoint,
+            Err(error) => return self.outcome(Err(error), false),
+        };
+        let resumes = checkpoint.is_some();
         let Spare { process, socket, init_socket } = match monitor.spares.take().await {
             Ok(spare) => spare,
             Err(error) => return self.outcome(Err(error), false),
         };
-        monitor.memory.delegate(node.attempt);
+        monitor.memory.delegate(node.memory_id());
         let mut views = monitor.membership.watch();
         let admission = Admission {
             node: node.clone(),
@@ -194,7 +239,7 @@ impl Attempt {
             cache_bytes: monitor.cache.lock().add(node, Instant::now()),
             bounds: monitor.bounds.of_job(&node.resources),
             view: views.borrow_and_update().clone(),
-            checkpoint: None,
+            checkpoint: resumes.then(|| moving::checkpoint_path(monitor, node.memory_id())),
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());
@@ -208,8 +253,12 @@ impl Attempt {
             let limited = process.group.as_ref().map(|group| group.limit(bounds, &cpus));
             limited.transpose().context("cannot limit its cgroup")?;
             // If the node is fenced, `publish_files` below keeps the outcome from anybody.
-            let (shared_memory, _) =
-                tokio::join!(admitted, monitor.files.create_scratch(node.attempt, &node.user));
+            let make_tmp = async {
+                if !resumes {
+                    _ = monitor.files.create_scratch(node.attempt, &node.user).await;
+                }
+            };
+            let (shared_memory, ()) = tokio::join!(admitted, make_tmp);
             let launch = Launch {
                 attempt: node.attempt,
                 node: node.compute.name,
@@ -227,7 +276,7 @@ impl Attempt {
                 terminal,
                 script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
                 rack_dir: monitor.context.rack_dir.clone(),
-                resumes: false,
+                resumes,
             };
             self.launch(&launch, streams, init_socket, &shim).await
         };
@@ -236,11 +285,15 @@ impl Attempt {
                 init = start => init?,
                 stop = self.job.stopped() => anyhow::bail!(stop.reason),
             };
+            if let Some(_checkpoint) = checkpoint {
+                moving::take_over(monitor, &self.job, &mut init, &shim).await?;
+                self.start_clock();
+            }
             let running = self.job.running.get().expect("it was launched");
             let grace = Duration::from_secs(monitor.context.config.grace_seconds);
             tokio::select! {
                 exit = init.run(&self.job, &shim) => exit,
-                never = suspension::follow_orders(monitor, &self.job, running) => match never {},
+                () = suspension::follow_orders(monitor, &self.job, running) => anyhow::bail!("it has moved away"),
                 never = watch::keep_watching(&self.job, running, bounds, &monitor.jobs, grace) => match never {},
             }
         };
@@ -286,6 +339,7 @@ impl Attempt {
             shim: shim.clone(),
             since,
             clock: self.job.clock.clone(),
+            earlier_report: self.job.earlier.as_ref().map(|it| it.report.clone()),
             pid_namespace,
             files,
         });
@@ -327,7 +381,7 @@ impl Attempt {
         };
         outcome.report = self.job.running.get().map(Running::report);
 
-        let (memory, attempt) = (self.monitor.memory.clone(), self.job.node.attempt);
+        let (memory, attempt) = (self.monitor.memory.clone(), self.job.node.memory_id());
         let ending = tokio::spawn(async move {
             let status = if has_exited { process.reap().await } else { process.kill_and_reap().await };
             if has_died {

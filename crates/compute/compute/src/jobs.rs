@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sk_file_client::JobFiles;
 use sk_protocol::compute::Attach;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::job::{JobReport, JobState, OVER_ITS_TIME, VirtualNode};
+use sk_protocol::job::{JobReport, JobState, OVER_ITS_TIME, Progress, VirtualNode};
 use sk_protocol::manager::OrderNumber;
 use sk_transport::{AsyncLink, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
@@ -33,6 +33,10 @@ pub struct Job {
     pub running: OnceLock<Running>,
     pub clock: RunClock,
     pub wanted: watch::Sender<Wanted>,
+    /// A move holds the lock from before it freezes the job until it is over, so that no signal is left behind.
+    pub presence: tokio::sync::Mutex<Presence>,
+    /// What it did before it was moved here.
+    pub earlier: Option<Box<Progress>>,
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
     pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
     to_init: mpsc::Sender<ToInit>,
@@ -47,6 +51,17 @@ pub enum Wanted {
     #[default]
     Running,
     Suspended(OrderNumber),
+    /// If that fails, it is to run on.
+    Moved {
+        stay: u16,
+    },
+}
+
+pub struct Presence {
+    /// False while it is rehearsed, and once it has moved away. This node then does not speak for it.
+    pub is_here: bool,
+    /// It has been told that its time limit is near.
+    pub is_warned: bool,
 }
 
 #[derive(Default)]
@@ -63,24 +78,31 @@ pub struct Running {
     pub clock: RunClock,
     pub pid_namespace: u64,
     pub files: JobFiles,
+    /// For its stays on other nodes.
+    pub earlier_report: Option<JobReport>,
 }
 
 impl Running {
     pub fn report(&self) -> JobReport {
         let wall_seconds = self.clock.elapsed().as_secs_f64();
         let Status { report, delays, largest_cache_bytes, .. } = self.shim.last_status();
-        JobReport {
+        let here = JobReport {
             delay_seconds: delays.delay_with(0).min(wall_seconds),
             miss_curve: delays.points_from(largest_cache_bytes),
             wall_seconds,
             file_wait_seconds: self.files.waited().as_secs_f64(),
             ..report
-        }
+        };
+        self.earlier_report.iter().fold(here, JobReport::after)
     }
 }
 
 impl Job {
-    pub fn new(node: VirtualNode, attach: oneshot::Sender<(Attach, Links)>) -> Self {
+    pub fn new(
+        node: VirtualNode,
+        earlier: Option<Box<Progress>>,
+        attach: oneshot::Sender<(Attach, Links)>,
+    ) -> Self {
         let (to_init, for_init) = mpsc::channel(WAITING_MESSAGES_MAX);
         Self {
             node,
@@ -90,7 +112,13 @@ impl Job {
             attach: Mutex::new(Some(attach)),
             shim: OnceLock::new(),
             running: OnceLock::new(),
-            clock: RunClock::at(Duration::ZERO),
+            clock: RunClock::at(earlier.as_ref().map_or(Duration::ZERO, |it| it.time_run)),
+            presence: Presence {
+                is_here: earlier.is_none(),
+                is_warned: earlier.as_ref().is_some_and(|it| it.is_warned),
+            }
+            .into(),
+            earlier,
             wanted: watch::Sender::default(),
             fate: watch::Sender::default(),
         }
@@ -124,7 +152,6 @@ impl Job {
     }
 
     /// For a frozen job. Returns once all that it has printed is in its log.
-    #[allow(dead_code)]
     pub async fn drain_output(&self) {
         let drained = self.drained.notified();
         _ = self.to_init.send(ToInit::Drain).await;
@@ -268,12 +295,13 @@ pub mod tests {
             user: User { uid: 1, gid: 1, groups: Vec::new() },
             resources: Resources::default(),
             is_need_known: false,
+            stay: 0,
         }
     }
 
     #[tokio::test]
     async fn a_job_that_hangs_as_it_ends_still_meets_its_time_limit() {
-        let job = Arc::new(Job::new(virtual_node(), oneshot::channel().0));
+        let job = Arc::new(Job::new(virtual_node(), None, oneshot::channel().0));
         job.limit_time(Duration::from_millis(1), Duration::from_millis(1), async {});
         job.note_exit();
         let stop = tokio::time::timeout(Duration::from_secs(60), job.stopped()).await;

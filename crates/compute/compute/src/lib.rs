@@ -17,6 +17,7 @@ mod jobs;
 pub mod lines;
 mod machine_files;
 mod monitor;
+mod moving;
 mod node_names;
 mod process;
 mod program;

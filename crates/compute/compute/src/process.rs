@@ -42,7 +42,6 @@ impl InitProcess {
     }
 
     /// For a job that resumes. Returns once it has been rebuilt, and has run nothing. It writes no output before [`Self::run`].
-    #[allow(dead_code)]
     pub async fn rebuild(&mut self, shim: &Shim) -> anyhow::Result<()> {
         _ = self.control.write_all(&control::encode(&ToInit::Go)).await;
         shim.order(FreezerOrder::AwaitRebuilding).await

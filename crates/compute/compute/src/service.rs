@@ -40,7 +40,12 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
             Err("a node's credential cannot signal jobs, nor freeze or thaw them".into())
         }
         Request::Signal { attempt, signal, recipients } => {
-            find(attempt)?.tell_init(ToInit::SignalTo(recipients, signal));
+            let job = find(attempt)?;
+            let presence = job.presence.lock().await;
+            if !presence.is_here {
+                return Err(format!("job {} has moved to another node", attempt.job));
+            }
+            job.tell_init(ToInit::SignalTo(recipients, signal));
             Ok(Response::Signalled)
         }
         Request::Describe { attempt } => match shim_of(attempt)?.order(FreezerOrder::Describe).await {

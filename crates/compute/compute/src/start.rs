@@ -156,7 +156,7 @@ impl Monitor {
             match order {
                 Order::Start { virtual_node, spec, array_task, may_have_run } => {
                     let (attach, attached) = oneshot::channel();
-                    let job = Arc::new(Job::new(virtual_node, attach));
+                    let job = Arc::new(Job::new(virtual_node, None, attach));
                     if self.jobs.add(job.clone()) {
                         tokio::spawn(
                             Attempt { monitor: self.clone(), job, spec, array_task, may_have_run }
@@ -171,6 +171,12 @@ impl Monitor {
                     self.jobs.get(attempt).inspect(|job| job.terminate(Stop { state, reason }, kill_wait));
                 }
                 Order::Suspend { attempt } => self.jobs.want(attempt, Wanted::Suspended(number)),
+                Order::Save { attempt, stay } => self.jobs.want(attempt, Wanted::Moved { stay }),
+                Order::Rehearse { virtual_node, spec, array_task, progress } => {
+                    let job = Arc::new(Job::new(virtual_node, Some(progress), oneshot::channel().0));
+                    let monitor = self.clone();
+                    tokio::spawn(Attempt { monitor, job, spec, array_task, may_have_run: false }.receive());
+                }
                 Order::Resume { attempt } => self.jobs.want(attempt, Wanted::Running),
             }
             *self.last_order.lock() = number;

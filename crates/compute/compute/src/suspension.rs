@@ -5,32 +5,39 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::manager::Request;
 
-use crate::cache;
 use crate::jobs::{Job, Running, Wanted};
 use crate::monitor::Monitor;
 use crate::shim::FreezerOrder;
+use crate::{cache, moving};
 
 /// An attached job cannot start once its `run` command has been frozen, so it is waited for only this long.
 const ATTACH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Keeps the job as the manager wants it. While it runs, that includes keeping its cache at its share.
-pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running) -> Infallible {
+///
+/// Returns once the job has moved away. What is left of it here is frozen, and must be killed.
+pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running) {
     let (mut orders, mut is_suspended) = (job.wanted.subscribe(), false);
     loop {
         let wanted = *orders.borrow_and_update();
-        let mut refusal = None;
-        if wanted != Wanted::Running && !std::mem::replace(&mut is_suspended, true) {
+        let (is_to_pause, mut refusal) = (matches!(wanted, Wanted::Suspended(_)), None);
+        if is_to_pause && !std::mem::replace(&mut is_suspended, true) {
             refusal = suspend(monitor, job, running).await.err().map(|error| error.to_string());
         }
-        if (wanted == Wanted::Running || refusal.is_some()) && std::mem::take(&mut is_suspended) {
+        if (!is_to_pause || refusal.is_some()) && std::mem::take(&mut is_suspended) {
             resume(monitor, job, running).await;
         }
         answer(monitor, job, wanted, refusal);
+        if let Wanted::Moved { stay } = wanted
+            && moving::hand_over(monitor, job, running, stay).await
+        {
+            return;
+        }
         tokio::select! {
             _ = orders.changed() => {}
             never = kill_if_terminated(job), if is_suspended => match never {},
             never = cache::keep_reviewing(&monitor.cache, &job.node, running), if !is_suspended => match never {},
-            never = keep_asking(running), if is_suspended => match never {},
+            never = running.shim.keep_asking(), if is_suspended => match never {},
         }
     }
 }
@@ -68,14 +75,6 @@ fn answer(monitor: &Monitor, job: &Job, wanted: Wanted, refusal: Option<String>)
     if let Wanted::Suspended(order) = wanted {
         let (node, attempt) = (job.node.compute, job.node.attempt);
         monitor.report(Request::Suspended { node, attempt, order, refusal });
-    }
-}
-
-/// A shim that gave no status for long would be taken to be stuck.
-async fn keep_asking(running: &Running) -> Infallible {
-    loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        _ = running.shim.refresh().await;
     }
 }
 

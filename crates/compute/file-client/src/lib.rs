@@ -36,6 +36,7 @@ use crate::client::leases::Dependents;
 use crate::client::{Client, housekeeping, inquiries};
 use crate::kernel::Volume;
 use crate::kernel_cache::WHOLE_FILE;
+use crate::kernel_cache::prober::Prober;
 
 type Result<T, E = FileError> = std::result::Result<T, E>;
 
@@ -47,6 +48,7 @@ pub struct FileClient(Arc<Client>);
 pub struct Mounts {
     shared: Mount,
     scratch: Mount,
+    scratch_prober: Prober,
 }
 
 impl Mounts {
@@ -90,7 +92,9 @@ impl FileClient {
         let mounts = Mounts {
             shared: Volume::mount(&self.0, InodeId::ROOT, &directory.join("shared"))?,
             scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"))?,
+            scratch_prober: Prober::default(),
         };
+        mounts.scratch_prober.start(mounts.scratch.directory().into(), InodeId::SCRATCH)?;
         self.0.absent_names.start([&mounts.shared, &mounts.scratch].map(|mount| mount.directory().into()))?;
         Ok(mounts)
     }

@@ -67,7 +67,7 @@ impl Job {
         let cpus = resources.cpus as usize;
         let signals =
             Arc::new(Signals::new(cpus, resources.memory, kill).expect("a job can have four descriptors"));
-        let pages = client.open_job(granted.attempt, digest_key, resources.memory.0);
+        let pages = client.open_job(granted.memory_id(), digest_key, resources.memory.0);
         let told = Arc::downgrade(&signals);
         pages.on_failure(move |lost| {
             told.upgrade().into_iter().for_each(|signals| signals.kill(lost.clone().into()))
@@ -90,7 +90,7 @@ impl Job {
         });
         let (reclaimer, cpus, processes) = Default::default();
         Self {
-            attempt: granted.attempt,
+            attempt: granted.memory_id(),
             client,
             pages,
             shared: SharedObjects::new(cache.clone()),

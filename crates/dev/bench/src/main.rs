@@ -18,6 +18,7 @@ mod large;
 mod layouts;
 mod ltp;
 mod matrix;
+mod pause;
 mod redundancy;
 mod render;
 mod shared;
@@ -65,6 +66,7 @@ enum Benchmark {
     /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
     Failover(failover::Options),
     /// One compute node missing at random as fast as it can
+    Pause(pause::Options),
     Storm(storm::Options),
     /// Many compute nodes missing at once, with a memory node slowed and then killed
     Storms(storm::many::Options),
@@ -111,6 +113,7 @@ fn main() -> ExitCode {
         Benchmark::Exchange(options) => exchange::run(options),
         Benchmark::Distant(options) => distant::run(options),
         Benchmark::Failover(options) => failover::run(options),
+        Benchmark::Pause(options) => pause::run(options),
         Benchmark::Storm(options) => storm::run(options),
         Benchmark::Storms(options) => storm::many::run(options),
         Benchmark::StormModel(options) => storm::model::run(options),

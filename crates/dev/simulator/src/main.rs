@@ -134,6 +134,12 @@ mod tests {
     }
 
     #[test]
+    fn no_sampled_fault_schedule_loses_or_leaks_a_page_of_a_job_that_moves() {
+        let first = crate::world::FIRST_SEED_WITH_MOVES;
+        assert!(run_seeds(Subject::Memory, first..first + 400).unwrap()["moves completed"] > 400);
+    }
+
+    #[test]
     fn no_sampled_fault_schedule_gives_a_stale_answer_or_saves_steps_out_of_order() {
         run_seeds(Subject::Files, 0..1000).unwrap();
     }

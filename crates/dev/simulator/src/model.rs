@@ -35,7 +35,7 @@ pub struct Space {
     pub layout: Option<Arc<[Mapping]>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Job {
     pub spaces: BTreeMap<SpaceId, Space>,
     spaces_made: u64,

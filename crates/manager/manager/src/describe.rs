@@ -2,16 +2,17 @@
 
 use std::cell::OnceCell;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use sk_protocol::archive::{Record, SEGMENT_BYTES_MAX};
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobState, Order, OutputFiles, VirtualNode};
+use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobSpec, JobState, Order, OutputFiles, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use crate::leader::explain::Outlook;
 use crate::state::queue::{Job, Queue, ROOT, Submission};
-use crate::state::stored::EarlierAttempt;
+use crate::state::stored::{EarlierAttempt, Move, MovePhase};
 use crate::state::{RackState, environments};
 
 const PAGE_JOBS: usize = 500;
@@ -82,18 +83,7 @@ impl Queue {
             let Some(start) = job.start.as_ref().filter(|start| start.node == node) else { continue };
             let attempt = AttemptId { job: id, attempt: job.attempt };
             if start.order > after {
-                let Submission { spec, environment, .. } = &self.submissions[&job.submission];
-                let spec = environments::put_back(spec, environment.as_deref());
-                let (user, resources) = (spec.user.clone(), spec.resources.clone());
-                let is_need_known = start.expected.known_cache_bytes > 0;
-                let virtual_node = VirtualNode {
-                    attempt,
-                    compute: node,
-                    other_nodes: job.other_nodes(),
-                    user,
-                    resources,
-                    is_need_known,
-                };
+                let (virtual_node, spec) = self.grant(attempt, node, start.stay);
                 let (array_task, may_have_run) = (job.array_task(), self.is_from_an_earlier_era(job));
                 orders.push((start.order, Order::Start { virtual_node, spec, array_task, may_have_run }));
             }
@@ -112,10 +102,48 @@ impl Queue {
                 ));
             }
         }
+        let jobs =
+            self.loads.get(&node.name).into_iter().flat_map(|load| load.jobs.iter().chain(&load.arriving));
+        orders.extend(jobs.filter_map(|&id| self.order_to_move(id, node, after)));
         orders.sort_by_key(|(number, _)| *number);
         let mut has_room = page_budget();
         let fits = |(_, order): &(_, Order)| has_room(encoded_bytes(order));
         orders.into_iter().take(PAGE_ORDERS).take_while(fits).collect()
+    }
+
+    /// What a node needs to know to run a started job.
+    fn grant(&self, attempt: AttemptId, node: NodeId, stay: u16) -> (VirtualNode, Arc<JobSpec>) {
+        let job = &self.jobs[&attempt.job];
+        let start = job.start.as_ref().expect("it was started");
+        let Submission { spec, environment, .. } = &self.submissions[&job.submission];
+        let spec = environments::put_back(spec, environment.as_deref());
+        let (user, resources) = (spec.user.clone(), spec.resources.clone());
+        let is_need_known = start.expected.known_cache_bytes > 0;
+        let virtual_node = VirtualNode {
+            attempt,
+            compute: node,
+            other_nodes: job.other_nodes(),
+            user,
+            resources,
+            is_need_known,
+            stay,
+        };
+        (virtual_node, spec)
+    }
+
+    /// The present order of the job's move, if that is for this node.
+    fn order_to_move(&self, id: JobId, node: NodeId, after: OrderNumber) -> Option<(OrderNumber, Order)> {
+        let job = &self.jobs[&id];
+        let (start, attempt) = (job.start.as_ref()?, AttemptId { job: id, attempt: job.attempt });
+        let Move { stay, to, order, phase } = start.move_under_way().filter(|it| it.order > after)?.clone();
+        match phase {
+            MovePhase::Saving if node == start.node => Some((order, Order::Save { attempt, stay })),
+            MovePhase::Rehearsing(progress) if node == to.node => {
+                let (virtual_node, spec) = self.grant(attempt, node, stay);
+                Some((order, Order::Rehearse { virtual_node, spec, array_task: job.array_task(), progress }))
+            }
+            _ => None,
+        }
     }
 
     pub fn end_of_forgotten(&self, job: JobId, uid: u32) -> Option<(JobState, Exit)> {
@@ -149,7 +177,7 @@ impl RackState {
                 Some(stop) => stop.reason.clone(),
                 None => "the jobs that it started have yet to stop".into(),
             }),
-            JobState::Running => job.start.as_ref().and_then(|start| start.suspension.as_ref()?.reason()),
+            JobState::Running => job.start.as_ref().and_then(|start| start.reason()),
             _ => end.and_then(|(_, outcome)| outcome.reason.clone()),
         };
         let address = |node: NodeId| self.members.view.members[&node.name].address.clone();
@@ -179,6 +207,8 @@ impl RackState {
             started: job.start.as_ref().map(|start| start.at),
             ended: end.map(|(at, _)| *at),
             suspended: job.start.as_ref().map(|start| start.suspended).unwrap_or_default(),
+            stay: job.start.as_ref().map_or(0, |start| start.stay),
+            last_move: job.start.as_ref().map_or(0, |start| start.last_move()),
         })
     }
 

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_protocol::ids::{JobId, LogMark, NodeId, Role};
+use sk_protocol::job::Timestamp;
 use sk_protocol::manager::NodeStatus;
 use sk_protocol::storage::{Disk, HighWater, Introduction, NamesReply, NamesRequest};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+use crate::leader::moving::next_for_a_drain;
 use crate::monitor::Monitor;
 use crate::state::{Command, MemberChange, Past, RackState};
 
@@ -44,6 +46,7 @@ impl Monitor {
                 leading.spawn(self.clone().compare_with_storage());
                 leading.spawn(self.clone().outwait_fenced_nodes());
                 leading.spawn(self.clone().cancel_abandoned_jobs());
+                leading.spawn(self.clone().retry_moves());
                 leading.spawn(self.clone().archive_ended_attempts());
                 leading.spawn(self.clone().maintain_archive());
                 leading.spawn(self.clone().raise_version());
@@ -215,6 +218,16 @@ impl Monitor {
                 if since.elapsed().saturating_sub(KILLING_TIME) > limit {
                     let _ = self.propose(Command::JobsGone(node)).await;
                 }
+            }
+        }
+    }
+
+    /// The leader decides only when it makes an entry, so on a quiet rack a drain's next try needs an empty one.
+    async fn retry_moves(self: Arc<Self>) {
+        loop {
+            sleep(MAINTENANCE_INTERVAL).await;
+            if self.read(|state| next_for_a_drain(state, Timestamp::now()).is_some()) {
+                _ = self.propose(Command::Members(Vec::new())).await;
             }
         }
     }

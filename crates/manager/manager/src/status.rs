@@ -13,8 +13,12 @@ use sk_protocol::view::MemberState;
 use tokio::time::timeout;
 
 use crate::detector::{Detector, Sickness};
+use crate::leader::moving::why_not_moved;
 use crate::monitor::{Monitor, replica_id};
 use crate::state::RackState;
+
+/// A draining node names this many of the jobs that it waits for.
+const NAMED_JOBS_MAX: usize = 4;
 
 /// The names group itself gives up after a second. The rest is for an election, or a busy host.
 const COPIES_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -181,7 +185,9 @@ impl Survey<'_> {
         let RackState { members, queue, .. } = self.state;
         let node = NodeId { name, incarnation: members.view.members.get(&name)?.incarnation };
         if let (jobs @ 1.., _) = queue.load_of(name) {
-            Some(format!("{jobs} jobs left"))
+            let first = queue.loads[&name].jobs.iter().take(NAMED_JOBS_MAX);
+            let reasons: String = first.map(|&job| format!("; {}", why_not_moved(self.state, job))).collect();
+            Some(format!("{jobs} jobs left{reasons}"))
         } else if let Some(job) = queue.job_that_needs(name) {
             Some(format!("job {job} needs it for its steps"))
         } else {

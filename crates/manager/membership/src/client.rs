@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName};
-use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome};
+use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Since, Token};
 use sk_protocol::view::RackView;
 use sk_transport::Endpoint;
@@ -122,6 +122,13 @@ impl ManagerClient {
         ask!(self, Request::Resume { job, uid: self.uid }, Response::Job(job) => *job)
     }
 
+    /// The job is still on its node when this returns. [`Self::watch`] shows whether it could be moved.
+    pub async fn move_running(&self, job: &JobInfo, to: Option<NodeName>) -> Result<JobInfo, ManagerError> {
+        let request =
+            Request::MoveRunning { attempt: job.attempt, last_move: job.last_move, to, uid: self.uid };
+        ask!(self, request, Response::Job(job) => *job)
+    }
+
     /// Asks for another node for an attached job that has not begun. [`Self::watch`] shows whether there was one.
     pub async fn move_elsewhere(&self, attempt: AttemptId) -> Result<(), ManagerError> {
         ask!(self, Request::Move { attempt, uid: self.uid }, Response::Done => ())
@@ -217,17 +224,37 @@ impl ManagerClient {
     }
 
     /// Tries for as long as it takes. A fenced node's word is ignored. Gives the job if its children have yet to stop.
-    pub async fn ended(&self, node: NodeId, attempt: AttemptId, outcome: Outcome) -> Option<JobInfo> {
+    pub async fn ended(&self, job: &VirtualNode, outcome: Outcome) -> Option<JobInfo> {
+        let VirtualNode { compute: node, attempt, stay, .. } = *job;
         let client = Self { timeout: None, ..self.clone() };
-        let response = client.ask(Request::Ended { node, attempt, outcome }).await.inspect_err(|error| {
-            tracing::error!(job = %attempt.job, "the manager refused a job's outcome: {error}");
-        });
+        let response =
+            client.ask(Request::Ended { node, attempt, outcome, stay }).await.inspect_err(|error| {
+                tracing::error!(job = %attempt.job, "the manager refused a job's outcome: {error}");
+            });
         if let Ok(Response::Job(job)) = response { Some(*job) } else { None }
     }
 
     /// Tries for as long as it takes.
     pub async fn overdue(&self, node: NodeId, attempt: AttemptId) {
         self.report(Request::Overdue { node, attempt }).await;
+    }
+
+    /// Waits until the move to this stay is over, and says whether the job is still where it was.
+    pub async fn may_thaw(&self, job: &VirtualNode, stay: u16) -> bool {
+        let client = Self { timeout: None, ..self.clone() };
+        loop {
+            let request = Request::AwaitMove { node: job.compute, attempt: job.attempt, stay };
+            match client.ask(request).await {
+                Ok(Response::MayThaw(None)) => {}
+                answer => return matches!(answer, Ok(Response::MayThaw(Some(true)))),
+            }
+        }
+    }
+
+    /// Tries for as long as it takes, and says whether the job has moved to this virtual node.
+    pub async fn rehearsed(&self, job: &VirtualNode, refusal: Option<String>) -> bool {
+        let request = Request::Rehearsed { node: job.compute, attempt: job.attempt, stay: job.stay, refusal };
+        Self { timeout: None, ..self.clone() }.ask(request).await.is_ok()
     }
 
     /// Tells the manager how an order went. Tries for as long as it takes.

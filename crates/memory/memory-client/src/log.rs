@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId};
 use sk_protocol::memory::{Change, Edit, JobKey, MAX_PAGES, Sequence, Step, Upstream};
 use sk_protocol::page::{DigestKey, SpaceId};
@@ -51,10 +52,17 @@ struct JobLog<D> {
 }
 
 /// Where a space has anything, so that a process that has evicted nothing causes no message.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Footprint {
     regions: BTreeSet<u64>,
     has_layout: bool,
+}
+
+/// What the log on a job's next node must know of its memory.
+#[derive(Serialize, Deserialize)]
+pub struct Inheritance {
+    from: JobKey,
+    spaces: BTreeMap<SpaceId, Footprint>,
 }
 
 struct GroupLog<D> {
@@ -111,6 +119,20 @@ impl<D> ChangeLog<D> {
         }
         self.append(attempt, groups, Arc::new(Entry { edit, data }));
         self.forget_if_over(attempt);
+    }
+
+    /// All of the job's changes must have been acknowledged, and it must make no more until its heir's first is.
+    pub fn inheritance(&self, attempt: AttemptId) -> Option<Inheritance> {
+        let job = self.jobs.get(&attempt).filter(|job| !job.is_closed)?;
+        Some(Inheritance { from: JobKey { attempt, owner: self.me }, spaces: job.spaces.clone() })
+    }
+
+    /// This must be the job's first change.
+    pub fn inherit(&mut self, attempt: AttemptId, Inheritance { from, spaces }: Inheritance) {
+        let Some(job) = self.jobs.get_mut(&attempt) else { return };
+        assert!(job.groups.is_empty(), "a job inherits before it changes anything");
+        job.spaces = spaces;
+        self.record(attempt, Edit::Inherit { from }, None);
     }
 
     pub fn used_groups(&self) -> Vec<GroupId> {
@@ -296,7 +318,7 @@ impl<D> JobLog<D> {
     fn groups_changed_by(&mut self, attempt: AttemptId, edit: &Edit, group_count: u16) -> BTreeSet<GroupId> {
         let group_of = |region: &u64| GroupId::of(attempt, *region, group_count);
         let home = GroupId::home_of(attempt, group_count);
-        let groups_of = |space: &Footprint| {
+        let groups_of = |space: &Footprint| -> BTreeSet<GroupId> {
             space.regions.iter().map(group_of).chain(space.has_layout.then_some(home)).collect()
         };
         match edit {
@@ -330,6 +352,7 @@ impl<D> JobLog<D> {
             Edit::DropSpace { space } => {
                 self.spaces.remove(space).as_ref().map(groups_of).unwrap_or_default()
             }
+            Edit::Inherit { .. } => self.spaces.values().flat_map(groups_of).collect(),
             Edit::KeepOnly { .. } => unreachable!("no job makes this change"),
             Edit::Close => {
                 self.groups.values_mut().for_each(|log| log.waiting.clear());

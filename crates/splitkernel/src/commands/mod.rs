@@ -13,6 +13,7 @@ mod jobs;
 mod logs;
 mod manual;
 mod mount;
+mod move_job;
 mod node;
 mod nodes;
 mod recover;
@@ -59,6 +60,8 @@ pub enum Command {
     Suspend(suspend::Arguments),
     /// Let suspended jobs go on, as soon as there is room for them
     Resume(suspend::Arguments),
+    /// Move a running batch job to another compute node
+    Move(move_job::Arguments),
     /// List your jobs, and why they wait or were killed
     Jobs(jobs::Arguments),
     /// Show a running job's address spaces, as the memory nodes have them
@@ -113,6 +116,7 @@ impl Command {
             Self::Cancel(arguments) => block_on(cancel::execute(rack, arguments))?,
             Self::Suspend(arguments) => block_on(suspend::suspend(rack, arguments))?,
             Self::Resume(arguments) => block_on(suspend::resume(rack, arguments))?,
+            Self::Move(arguments) => block_on(move_job::execute(rack, arguments))?,
             Self::Inspect(arguments) => block_on(inspect::execute(rack, arguments))?,
             Self::Jobs(arguments) => block_on(jobs::execute(rack, arguments))?,
             Self::Slurm(command) => return block_on(command.execute(rack)),

@@ -18,7 +18,7 @@ pub struct Arguments {
 
 /// Returns once every job is suspended, or is known to run on. All are suspended at the same time.
 pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = connect(rack).await?;
+    let queue = connect(rack, "suspending a job").await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     let mut under_way = Vec::new();
     for job in jobs {
@@ -33,7 +33,7 @@ pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 /// Does not wait for room.
 pub async fn resume(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = connect(rack).await?;
+    let queue = connect(rack, "suspending a job").await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     for job in jobs {
         match queue.manager.resume(job.attempt.job).await {
@@ -46,10 +46,10 @@ pub async fn resume(rack: &Rack, arguments: Arguments) -> Result<()> {
 }
 
 /// A manager of the last release would not understand the request.
-async fn connect(rack: &Rack) -> Result<Queue> {
+pub async fn connect(rack: &Rack, feature: &str) -> Result<Queue> {
     let queue = Queue::connect(rack)?.with_timeout();
     let view = queue.while_rack_is_up(queue.manager.view()).await??;
-    view.version.require(Version(12), "suspending a job").map_err(|refusal| anyhow!(refusal))?;
+    view.version.require(Version(12), feature).map_err(|refusal| anyhow!(refusal))?;
     Ok(queue)
 }
 

@@ -39,6 +39,7 @@ mod memory_room;
 mod memory_service;
 mod memory_shares;
 mod memory_slow_disks;
+mod moving;
 mod neighbours;
 mod old_racks;
 mod operators;

@@ -25,7 +25,7 @@ pub fn log(rack: &Rack, id: &str) -> String {
     rack.cli(&format!("logs {id}")).stdout
 }
 
-fn start_holder(rack: &Rack, options: &str) -> String {
+pub fn start_holder(rack: &Rack, options: &str) -> String {
     let id = submit(rack, options, HOLDER);
     wait_until("it has its memory", || log(rack, &id) == "ready\n");
     id

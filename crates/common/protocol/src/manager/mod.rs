@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use status::*;
 
 use crate::ids::{AttemptId, Incarnation, JobId, LogMark, NodeId, NodeName};
-use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome};
+use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome, Progress};
 use crate::rpc::Rpc;
 use crate::typed_number;
 use crate::view::RackView;
@@ -41,7 +41,10 @@ impl Rpc for ManagerRpc {
     fn held_for(request: &Request) -> Duration {
         let is_held = matches!(
             request,
-            Request::Orders { .. } | Request::AwaitCopies | Request::Watch { seen: Some(_), .. }
+            Request::Orders { .. }
+                | Request::AwaitMove { .. }
+                | Request::AwaitCopies
+                | Request::Watch { seen: Some(_), .. }
         );
         if is_held { LONG_POLL } else { Duration::ZERO }
     }
@@ -94,6 +97,9 @@ pub enum Request {
         node: NodeId,
         attempt: AttemptId,
         outcome: Outcome,
+        /// A job may have come back to the node since this was sent.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        stay: u16,
     },
     /// The job has reached its time limit, and is being ended. Should its node fail first, it is not requeued.
     Overdue {
@@ -145,6 +151,33 @@ pub enum Request {
     Resume {
         job: JobId,
         uid: u32,
+    },
+    /// Begins to move a running batch job, unless another move has begun since `last_move`. Answered with the job.
+    MoveRunning {
+        attempt: AttemptId,
+        last_move: u16,
+        to: Option<NodeName>,
+        uid: u32,
+    },
+    /// A compute node's answer to an order to save. A refusal calls the move off, also later, unless the job has moved.
+    Saved {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        outcome: Result<Box<Progress>, String>,
+    },
+    /// Waits a moment for the move to this stay to be over. Answered with [`Response::MayThaw`].
+    AwaitMove {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+    },
+    /// A compute node's answer to an order to rehearse. It is refused unless the attempt is that node's afterwards.
+    Rehearsed {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        refusal: Option<String>,
     },
     /// `run` cannot reach the job's node, and would like another, if the job has not begun.
     Move {
@@ -248,6 +281,8 @@ pub enum Response {
     /// Why it cannot be said that the chunks committed so far have all their copies.
     Shortfall(Option<String>),
     View(RackView),
+    /// Whether a saved job is still its old node's. `None` while it may yet move.
+    MayThaw(Option<bool>),
     /// Asking again will not help.
     Refused(String),
     /// Ask the leader, or if there is none, wait for the reason given.

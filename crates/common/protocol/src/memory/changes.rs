@@ -123,6 +123,9 @@ impl Change {
             Some("it has too many pages")
         } else if matches!(&self.edit, Edit::SetLayout { layout, .. } if layout.len() > MAX_MAPPINGS) {
             Some("it has too many mappings")
+        } else if matches!(&self.edit, Edit::Inherit { from } if from.attempt.at_stay(0) != self.job.attempt.at_stay(0))
+        {
+            Some("it inherits from another job")
         } else {
             None
         }
@@ -163,6 +166,11 @@ pub enum Edit {
     /// Frees all of the owner's other jobs. The heir to a lost group may have missed their end.
     KeepOnly {
         jobs: Vec<AttemptId>,
+    },
+    /// The first change of a job that is moving. It gets all the spaces that it has on its old node, which stay as they
+    /// are and share their frames with it. Nothing may change those until this has been acknowledged.
+    Inherit {
+        from: JobKey,
     },
 }
 

@@ -114,7 +114,9 @@ pub enum Change {
         uid: u32,
         gid: u32,
     },
-    /// Removes a job's folder with all that is in it.
+    /// Makes another session's folder this one's too, for a job that is moving. It goes when the last of them lets go.
+    ShareScratch(AttemptId),
+    /// Removes a job's folder with all that is in it, unless another session shares it.
     RemoveScratch(AttemptId),
 }
 
@@ -153,7 +155,7 @@ impl Change {
             | Self::Punch { inode, .. }
             | Self::Extend { inode, .. }
             | Self::SetLock { inode, .. } => *inode,
-            Self::MakeScratch { .. } | Self::RemoveScratch(_) => InodeId::SCRATCH,
+            Self::MakeScratch { .. } | Self::ShareScratch(_) | Self::RemoveScratch(_) => InodeId::SCRATCH,
         }
     }
 
@@ -188,6 +190,7 @@ impl Change {
             Self::Rewrite { .. }
             | Self::SetLock { .. }
             | Self::MakeScratch { .. }
+            | Self::ShareScratch(_)
             | Self::RemoveScratch(_) => false,
             _ => true,
         }

@@ -83,6 +83,10 @@ impl State {
                 self.on_its_cpus(move || saving::describe(&supervisor, None).map(drop)).await??
             }
             FreezerOrder::Save(path) => return self.save(path).await.map(Answer::Saved),
+            FreezerOrder::AwaitMemory => {
+                let pages = self.memory.pages().clone();
+                tokio::task::spawn_blocking(move || pages.flush()).await??
+            }
             FreezerOrder::AwaitRebuilding => {
                 tokio::task::spawn_blocking(move || supervisor.await_rebuilding())
                     .await?

@@ -79,7 +79,6 @@ impl Shim {
     }
 
     /// `path` is in the sandbox. The job's output and files are the caller's to settle afterwards.
-    #[allow(dead_code)]
     pub async fn save(&self, path: PathBuf) -> anyhow::Result<Result<Saved, Refusal>> {
         match self.ask(Question::Freezer(FreezerOrder::Save(path))).await? {
             Answer::Saved(outcome) => Ok(outcome),
@@ -103,6 +102,14 @@ impl Shim {
     /// Never waits long. Fails only if the shim is dead.
     pub async fn refresh(&self) -> anyhow::Result<()> {
         tokio::time::timeout(STATUS_TIMEOUT, self.status()).await.map_or(Ok(()), |status| status.map(drop))
+    }
+
+    /// For a job whose cache is not being reviewed. A shim that gave no status for long would be taken to be stuck.
+    pub async fn keep_asking(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            _ = self.refresh().await;
+        }
     }
 
     pub fn last_status(&self) -> Status {

@@ -64,6 +64,8 @@ pub enum FreezerOrder {
     Describe,
     /// Freeze the job, and write its checkpoint to this file. It then stays frozen until it is resumed or killed.
     Save(PathBuf),
+    /// Wait until the memory nodes have given a job that was admitted with a checkpoint its pages.
+    AwaitMemory,
     /// Wait until a job that was admitted with a checkpoint has been rebuilt. Pid 1 must have been told to go.
     AwaitRebuilding,
     /// Let that job run.

@@ -1,12 +1,14 @@
 //! Saves a shim's job as a checkpoint, or finds out whether it could be saved.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use sk_manifest::{Refusal, Volume, Writer};
 use sk_pager::JobMemory;
+use sk_protocol::codec;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Description, Hold, Supervisor};
 
@@ -58,6 +60,8 @@ pub fn write(
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
         description.write(memory, &shared_memory.files(), Writer::new(file.try_clone()?)?)?;
         file.sync_all()?;
+        let inheritance = memory.pages().inheritance().context("it has lost its memory")?;
+        fs::write(inheritance_path(path), codec::encode(&inheritance))?;
         tracing::debug!(?flushed, took = ?began.elapsed(), bytes = file.metadata()?.len(), "a job was saved");
         anyhow::Ok(())
     };
@@ -65,4 +69,14 @@ pub fn write(
     let [in_rack, in_tmp] =
         [Volume::Rack, Volume::Tmp].map(|it| description.manifest.held_inodes(it).collect());
     Ok(Saved { in_rack, in_tmp })
+}
+
+/// Asks the memory nodes for the pages of the job that was saved at `path`.
+pub fn inherit(memory: &JobMemory, path: &Path) -> anyhow::Result<()> {
+    memory.pages().inherit(codec::decode(&fs::read(inheritance_path(path))?)?);
+    Ok(())
+}
+
+fn inheritance_path(checkpoint: &Path) -> PathBuf {
+    checkpoint.with_extension("pages")
 }

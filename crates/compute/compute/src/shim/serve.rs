@@ -26,6 +26,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::freezer::Freezer;
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
+use super::saving;
 use crate::announcements::Announcements;
 use crate::bounds::sampler::Sampler;
 use crate::curve::{Curve, Mean};
@@ -165,9 +166,9 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
 
 impl Tenant {
     fn admit(prepared: &Prepared, admission: Admission, outbox: &Outbox) -> anyhow::Result<Self> {
-        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint } = admission;
+        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: path } = admission;
         let open = |path| Checkpoint::open(Reader::new(File::open(path)?)?);
-        let mut checkpoint = checkpoint.map(open).transpose()?;
+        let mut checkpoint = path.as_ref().map(open).transpose()?;
         rustix::thread::set_name(c"job-shim")?;
         name_job_in_panics(node.attempt.job);
         let (views, reports) = (watch::Sender::new(view), outbox.clone());
@@ -175,7 +176,7 @@ impl Tenant {
         let sampler_for_reports = sampler.clone();
         let observer = Observer::Job {
             node: node.compute,
-            attempt: node.attempt,
+            attempt: node.memory_id(),
             views: views.subscribe(),
             // A peer that stays out of reach is reported again.
             report: Arc::new(move |peer, error| {
@@ -191,6 +192,7 @@ impl Tenant {
         let kill = Box::new(move |reason| stop_for_pager(stop_for(&reason)));
         let memory =
             Pager::start(client).admit(&node, cache_bytes, checkpoint.as_ref().map(|it| it.pager), kill);
+        path.iter().try_for_each(|path| saving::inherit(&memory, path))?;
         memory.run_on(&cpus);
         let init_account = memory.account();
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });

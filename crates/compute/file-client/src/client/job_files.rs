@@ -38,6 +38,14 @@ impl JobFiles {
         self.record.check_losses()
     }
 
+    /// Whether it may hold a lock on a file in `/rack`.
+    pub fn holds_locks(&self) -> bool {
+        self.client.files.all().iter().any(|file| {
+            file.job().is_none_or(|job| Arc::ptr_eq(&job, &self.record))
+                && file.inode.state.lock().lock_owners.iter().any(|held| held.handle == file.id)
+        })
+    }
+
     /// The time during which at least one of its requests was unanswered.
     pub fn waited(&self) -> Duration {
         self.record.waited()

@@ -1,5 +1,6 @@
 //! Puts together the parts that all mounts of one session share. Each part uses only those made before it.
 
+mod hand_over;
 pub mod housekeeping;
 pub mod inquiries;
 pub mod job_files;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{Attributes, FileError, InodeId};
 
 use super::{Inode, Sharing};
@@ -119,6 +120,12 @@ impl Inodes {
             drop(state);
             table.remove_if_unused(inode.id);
         }
+    }
+
+    pub fn in_scratch(&self, attempt: AttemptId) -> Vec<Arc<Inode>> {
+        let table = self.table.lock();
+        let inodes = table.entries.values().map(|entry| &entry.inode);
+        inodes.filter(|inode| inode.sharing == Sharing::Scratch(attempt)).cloned().collect()
     }
 
     /// Some of the inodes beyond `limit`, for the kernel to drop if it can.

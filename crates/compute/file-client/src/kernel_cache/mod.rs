@@ -342,9 +342,10 @@ impl KernelCache {
         self.notifiers.invalidate(inode, -1, 0);
     }
 
-    /// In the background. The kernel then forgets the folder's files, and frees their pages.
-    pub fn drop_scratch_folder(&self, name: String) {
-        if let Some(notifier) = self.notifiers.scratch.get().cloned() {
+    /// Drops a name in the root of a mount, in the background. The kernel then forgets what is below it, and frees the pages.
+    pub fn drop_top_name(&self, sharing: Sharing, name: String) {
+        let mount = if sharing == Sharing::Shared { &self.notifiers.shared } else { &self.notifiers.scratch };
+        if let Some(notifier) = mount.get().cloned() {
             self.runtime.spawn_blocking(move || notifier.inval_entry(INodeNo::ROOT, name.as_ref()));
         }
     }

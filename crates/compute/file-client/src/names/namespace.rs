@@ -17,7 +17,7 @@ use crate::commit::Committer;
 use crate::inode::handles::ORPHAN_LIFETIME_MIN;
 use crate::inode::range_reader::RangeReader;
 use crate::inode::{Inode, Inodes, Sharing};
-use crate::names::scratch::ScratchFolders;
+use crate::names::scratch::{ORPHAN_PREFIX, ScratchFolders};
 
 /// How old the attributes of an open file may be. A path always gives current ones.
 const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
@@ -47,7 +47,9 @@ impl Namespace {
     }
 
     pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
-        if parent == InodeId::SCRATCH {
+        if parent == InodeId::SCRATCH
+            || (parent == InodeId::ROOT && name.starts_with(ORPHAN_PREFIX.as_bytes()))
+        {
             return self.scratch.lookup(name).await;
         }
         let sharing = self.inodes.get(parent)?.sharing;

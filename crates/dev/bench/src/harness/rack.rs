@@ -109,7 +109,7 @@ impl Rack {
     /// `splitkernel SUBCOMMAND` for this rack.
     pub fn command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.binary);
-        command.arg("--rack").arg(self.folder()).arg(subcommand).stdin(Stdio::null());
+        command.arg("--rack").arg(self.folder()).args(subcommand.split(' ')).stdin(Stdio::null());
         command
     }
 

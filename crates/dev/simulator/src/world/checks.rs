@@ -36,6 +36,12 @@ impl History {
         }
     }
 
+    /// The heir shares the frames, and so their damage.
+    pub fn inherited(&mut self, from: JobKey, heir: JobKey) {
+        let damaged = self.corrupted.iter().filter(|(job, _)| *job == from);
+        self.corrupted.extend(damaged.map(|&(_, digest)| (heir, digest)).collect::<Vec<_>>());
+    }
+
     pub fn corrupted(&mut self, job: JobKey, page: PageVersion) {
         self.corrupted.insert((job, page.digest.0));
     }
@@ -118,6 +124,7 @@ impl World {
                 self.stopped.is_empty() && self.names.members.len() == 3 && view.members.values().all(serves),
                 "a node is not up",
             ),
+            (self.moves.iter().all(BTreeMap::is_empty), "a job is being moved"),
             (self.memory.values().all(is_whole), "a node wants pages"),
             (view.placement.fully_replicated() && view.placement.is_settled(), "a group is being copied"),
             (self.compute.values().all(|machine| machine.is_idle()), "a change is unacknowledged"),

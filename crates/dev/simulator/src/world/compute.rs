@@ -82,6 +82,13 @@ impl ComputeMachine {
         }
     }
 
+    fn start_shim(&mut self, attempt: AttemptId) {
+        let mut log = ChangeLog::for_one_job(self.id, self.view.clone());
+        log.open(attempt, DIGEST_KEY, u64::MAX);
+        self.shims.insert(attempt, Shim { log, map_epoch: self.view.placement.epoch });
+        self.log.open(attempt, DIGEST_KEY, 0);
+    }
+
     pub fn oldest_write(&self) -> Option<u64> {
         self.under_way.iter().find(|(_, life)| life.strong_count() > 0).map(|&(tick, _)| tick)
     }
@@ -158,10 +165,7 @@ impl World {
         if machine.jobs.len() < MAX_JOBS {
             let attempt = AttemptId { job: JobId(self.rng.random()), attempt: 0 };
             machine.jobs.insert(attempt, Job::default());
-            let mut log = ChangeLog::for_one_job(machine.id, machine.view.clone());
-            log.open(attempt, DIGEST_KEY, u64::MAX);
-            machine.shims.insert(attempt, Shim { log, map_epoch: machine.view.placement.epoch });
-            return machine.log.open(attempt, DIGEST_KEY, 0);
+            return machine.start_shim(attempt);
         }
         let (&attempt, job) = machine.jobs.iter_mut().choose(&mut self.rng).expect("there are jobs");
         let key = JobKey { attempt, owner: machine.id };
@@ -169,6 +173,11 @@ impl World {
             return self.end_job(key);
         }
         let shim = &machine.shims[&attempt];
+        match &self.moves {
+            Some(moves) if moves.contains_key(&key) => return,
+            Some(_) if shim.log.is_idle() && self.rng.random_ratio(1, 4) => return self.begin_job_move(key),
+            _ => {}
+        }
         if shim.log.unacknowledged(attempt) >= WINDOW {
             return;
         }
@@ -179,6 +188,47 @@ impl World {
         machine.under_way.push((self.tick, Rc::downgrade(&ticket.life)));
         self.note("changes", format_args!("{name} {attempt:?} {edit:?}"));
         self.act_on_log(key.into(), |log| log.record(attempt, edit, Some(ticket)));
+    }
+
+    /// The job is frozen from now on, and its heir asks for its pages.
+    fn begin_job_move(&mut self, from: JobKey) {
+        let inheritance = self.machine(from.owner.name).shims[&from.attempt].log.inheritance(from.attempt);
+        let target =
+            self.compute.keys().copied().filter(|&name| self.faults.is_running(name)).choose(&mut self.rng);
+        let Some((inheritance, target)) = inheritance.zip(target) else { return };
+        self.note("moves begun", format_args!("{from:?} to {target}"));
+        let attempt = from.attempt.at_stay(self.tally["moves begun"] as u16);
+        let machine = self.machine(target);
+        machine.start_shim(attempt);
+        let heir = JobKey { attempt, owner: machine.id };
+        self.moves.get_or_insert_default().insert(from, heir);
+        self.act_on_log(heir.into(), |log| log.inherit(attempt, inheritance));
+    }
+
+    /// As the manager does, it lets an heir go on only if the original has lasted until the heir had its pages.
+    pub fn conclude_moves(&mut self) {
+        for (from, heir) in self.moves.clone().unwrap_or_default() {
+            let exists = |job: JobKey| {
+                self.is_alive(job.owner) && self.compute[&job.owner.name].shims.contains_key(&job.attempt)
+            };
+            let loser = if !exists(heir) {
+                None
+            } else if !exists(from) || self.manager.view().is_fenced(from.owner) {
+                Some(heir)
+            } else if !self.compute[&heir.owner.name].shims[&heir.attempt].log.is_idle() {
+                continue;
+            } else if self.rng.random_ratio(1, 4) {
+                Some(heir)
+            } else {
+                self.note("moves completed", format_args!("{from:?} is now {heir:?}"));
+                let job = self.compute[&from.owner.name].jobs[&from.attempt].clone();
+                self.machine(heir.owner.name).jobs.insert(heir.attempt, job);
+                self.history.inherited(from, heir);
+                Some(from)
+            };
+            self.moves.get_or_insert_default().remove(&from);
+            loser.into_iter().for_each(|job| self.end_job(job));
+        }
     }
 
     /// Asks one node, so that a search may outlast maps, repairs and faults.

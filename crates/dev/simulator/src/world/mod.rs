@@ -23,6 +23,7 @@ use rand::{Rng, SeedableRng};
 use sk_manager::detector::{TICK, Timing};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::memory::JobKey;
 
 use self::bystanders::Bystanders;
 use self::checks::History;
@@ -40,6 +41,7 @@ use crate::Tally;
 pub const SECOND: u64 = 20;
 /// Short, so that it passes within a sickness.
 pub const GRACE_SECONDS: u64 = 8;
+pub const FIRST_SEED_WITH_MOVES: u64 = 2000;
 const STORMY_TICKS: u64 = 150;
 const SICK_TICKS: u64 = 14 * SECOND;
 /// The rack must be whole again this long after the last fault has healed, not counting the time that nodes are on probation.
@@ -94,6 +96,8 @@ pub struct World {
     pub faults: Faults,
     pub sizes: BTreeMap<NodeName, Size>,
     pub history: History,
+    /// Each job that is being moved, and its heir. `None` in a world where no job moves.
+    pub moves: Option<BTreeMap<JobKey, JobKey>>,
     tally: Tally,
     is_traced: bool,
 }
@@ -122,6 +126,7 @@ impl World {
             sizes: Size::draw(&mut rng, stopped.iter().copied()),
             stopped,
             history: History::default(),
+            moves: (seed >= FIRST_SEED_WITH_MOVES).then(BTreeMap::new),
             tally: Tally::new(),
             is_traced,
             rng,
@@ -201,6 +206,7 @@ impl World {
         self.end_due_faults();
         self.start_machines();
         self.tend_links();
+        self.conclude_moves();
         self.run_probes();
         self.run_manager()?;
         self.run_names()

@@ -13,6 +13,7 @@ mod expectation;
 pub(crate) mod explain;
 pub(crate) mod forgetting;
 mod job_ids;
+pub(crate) mod moving;
 mod resuming;
 mod retries;
 mod rooms;
@@ -30,6 +31,7 @@ use sk_protocol::view::MemberState;
 
 use self::draft::Draft;
 pub use self::job_ids::JobIds;
+pub use self::moving::MoveRequest;
 use self::schedule::Scheduler;
 use crate::state::{Change, Command, Entry, RackState, Reply};
 
@@ -39,6 +41,7 @@ const TOKENS_PER_NODE: usize = 8;
 #[derive(Clone, Debug)]
 pub enum Ask {
     Submit(Submit, JobIds),
+    Move(MoveRequest),
     Command(Command),
 }
 
@@ -115,6 +118,7 @@ impl Leader {
     pub fn handle(&mut self, by: Option<AttemptId>, ask: Ask) -> Reply {
         let reply = self.draft.state().check_asker(by).and_then(|()| match ask {
             Ask::Submit(submit, ids) => self.submit(by, submit, ids),
+            Ask::Move(request) => moving::begin(&mut self.draft, by, request),
             Ask::Command(command) => self.command(by, command),
         });
         self.place_pages();
@@ -132,6 +136,7 @@ impl Leader {
     }
 
     pub fn finish_entry(&mut self) -> Entry {
+        moving::relieve_draining_nodes(&mut self.draft);
         self.scheduler.follow(&mut self.draft);
         if !self.holds_starts {
             self.scheduler.schedule(&mut self.draft);
@@ -179,6 +184,7 @@ impl Leader {
             Command::Suspend { .. } | Command::Suspended { .. } | Command::Resume { .. } => {
                 self.draft.state().members.view.version.require(Version(12), "suspending a job")?;
             }
+            Command::Saved { .. } | Command::Rehearsed { .. } => moving::check_version(self.draft.state())?,
             Command::Move { attempt, uid } if self.has_nowhere_to_go(*attempt, *uid) => {
                 return Ok(Reply::Done);
             }

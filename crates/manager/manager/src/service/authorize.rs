@@ -19,6 +19,9 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Begin { node, .. }
             | Request::Ended { node, .. }
             | Request::Suspended { node, .. }
+            | Request::Saved { node, .. }
+            | Request::AwaitMove { node, .. }
+            | Request::Rehearsed { node, .. }
             | Request::Overdue { node, .. },
             _,
         ) if !is(node.name) => {
@@ -34,6 +37,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Requeue { .. }
             | Request::Suspend { .. }
             | Request::Resume { .. }
+            | Request::MoveRunning { .. }
             | Request::Move { .. },
             Peer::Node(_),
         ) => {
@@ -47,6 +51,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Requeue { uid, .. }
             | Request::Suspend { uid, .. }
             | Request::Resume { uid, .. }
+            | Request::MoveRunning { uid, .. }
             | Request::Move { uid, .. }
             | Request::RequeuedAttempts { uid, .. }
             | Request::Jobs { uid, .. },

@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout_at;
 
 use self::authorize::authorize;
-use crate::leader::{Ask, Submit};
+use crate::leader::{Ask, MoveRequest, Submit};
 use crate::monitor::Monitor;
 use crate::state::stored::Cause;
 use crate::state::{Application, Command, ROOT, RackState, Reply};
@@ -115,7 +115,12 @@ impl Monitor {
             // A lost part of the log may have begun it already.
             Request::Begin { .. } if !self.await_vouching().await => Err(GroupError::Uncertain),
             Request::Begin { node, attempt } => command(Command::Begin { node, attempt }, ROOT).await,
-            Request::Ended { node, attempt, outcome } => {
+            Request::Ended { node, attempt, stay, .. }
+                if self.read(|state| state.queue.stay_on(node, attempt)) > Some(stay) =>
+            {
+                Ok(Response::Done)
+            }
+            Request::Ended { node, attempt, outcome, .. } => {
                 command(Command::Ended { node, attempt, outcome }, ROOT).await
             }
             Request::Overdue { node, attempt } => command(Command::Overdue { node, attempt }, ROOT).await,
@@ -140,6 +145,24 @@ impl Monitor {
             }
             Request::Resume { job, uid } => {
                 self.command_on(job, by, Command::Resume { job, uid }.into(), uid).await
+            }
+            Request::MoveRunning { attempt, last_move, to, uid } => {
+                self.command_on(attempt.job, by, Ask::Move(MoveRequest { attempt, last_move, to, uid }), uid)
+                    .await
+            }
+            Request::Saved { node, attempt, stay, outcome } => {
+                command(Command::Saved { node, attempt, stay, outcome: outcome.map_err(shortened) }, ROOT)
+                    .await
+            }
+            Request::AwaitMove { node, attempt, stay } => {
+                let verdict = |state: &RackState| state.queue.may_thaw(node, attempt, stay);
+                self.long_poll(self.news.of_job(attempt.job), verdict).await?;
+                // A deposed leader may not even know that the move has begun.
+                self.group.read(|replicated| Response::MayThaw(verdict(&replicated.state))).await
+            }
+            Request::Rehearsed { node, attempt, stay, refusal } => {
+                command(Command::Rehearsed { node, attempt, stay, refusal: refusal.map(shortened) }, ROOT)
+                    .await
             }
             Request::Claim { nodes } => {
                 let Some(attempt) = by else {

@@ -14,6 +14,7 @@ use super::stored::Ending;
 
 impl Queue {
     pub(super) fn fail_jobs_on(&mut self, now: Timestamp, fenced: NodeId) {
+        self.call_off_moves_to(now, fenced);
         let jobs = self.loads.get(&fenced.name).map(|load| load.jobs.clone()).unwrap_or_default();
         // Children come first, so that they end for their node's failure and not for their parent's.
         for id in jobs.into_iter().rev() {

@@ -11,6 +11,7 @@ mod experience;
 pub(crate) mod history;
 mod lost_on;
 mod members;
+mod moving;
 pub(crate) mod queue;
 pub(crate) mod sizes;
 mod snapshot;
@@ -24,7 +25,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
-use sk_protocol::job::{Outcome, Timestamp};
+use sk_protocol::job::{Outcome, Progress, Timestamp};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::storage::HighWater;
@@ -34,7 +35,7 @@ pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
 pub use queue::{Admitted, Queue, ROOT};
 pub use starting::Grant;
 pub use stored::Past;
-use stored::{Cause, Kind, Use};
+use stored::{Cause, Kind, Target, Use};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -97,6 +98,25 @@ pub enum Command {
     },
     /// The leader has found room for a job that is queued to resume.
     Wake(JobId),
+    /// The leader has found another node for a running job.
+    BeginMove {
+        job: JobId,
+        to: Target,
+    },
+    /// See [`sk_protocol::manager::Request::Saved`].
+    Saved {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        outcome: Result<Box<Progress>, String>,
+    },
+    /// Without a refusal, this is the one step in which a job changes nodes.
+    Rehearsed {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        refusal: Option<String>,
+    },
     /// Queued attached jobs whose `run` command has gone.
     Abandoned(Vec<JobId>),
     /// Its node is ending it, for its time limit.
@@ -282,11 +302,18 @@ impl RackState {
             Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid)?,
             Command::Claim { job, nodes } => queue.claim(job, nodes, members)?,
             Command::PartLost { attempt, reason } => queue.part_lost(attempt, &reason),
-            Command::Suspend { job, cause } => queue.suspend(job, cause)?,
+            Command::Suspend { job, cause } => queue.suspend(now, job, cause)?,
             Command::Suspended { node, attempt, order, refusal } => {
                 queue.note_suspended(now, node, attempt, order, refusal);
             }
             Command::Resume { job, uid } => queue.resume(now, job, uid)?,
+            Command::BeginMove { job, to } => queue.begin_move(job, to)?,
+            Command::Saved { node, attempt, stay, outcome } => {
+                queue.note_saved(now, node, attempt, stay, outcome)
+            }
+            Command::Rehearsed { node, attempt, stay, refusal } => {
+                queue.note_rehearsed(now, (node, attempt, stay), refusal, members)?;
+            }
             Command::Wake(job) => queue.wake(now, job)?,
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
             Command::BeginEra(next) if next <= *era => {}

@@ -60,6 +60,8 @@ impl Queue {
             has_begun: false,
             ending: None,
             suspension: None,
+            stay: 0,
+            moving: None,
             suspended: Default::default(),
         };
         let job = self.job_mut(id);
@@ -83,6 +85,7 @@ impl Queue {
 
     /// A suspended job is among its node's jobs, but takes nothing of any node.
     pub(super) fn occupy_nodes(&mut self, id: JobId) {
+        self.occupy_target(id);
         let start = self.jobs[&id].start.as_ref().expect("it was started");
         let load = self.loads.entry(start.node.name).or_default();
         load.jobs.insert(id);
@@ -98,6 +101,7 @@ impl Queue {
     }
 
     pub(super) fn vacate_nodes(&mut self, id: JobId) {
+        self.vacate_target(id);
         let start = self.jobs[&id].start.as_ref().expect("it was started");
         self.resuming.remove(&id);
         let others = start.other_nodes.iter().map(|other| (other.name, other.share, Expectation::default()));

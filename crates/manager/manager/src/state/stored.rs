@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
-use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, TimeSuspended, Timestamp};
+use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, Progress, TimeSuspended, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::view::RackView;
 
@@ -137,6 +137,37 @@ pub struct Start {
     pub suspension: Option<Suspension>,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub suspended: TimeSuspended,
+    /// See [`sk_protocol::job::VirtualNode::stay`].
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub stay: u16,
+    /// Its latest move, unless that has succeeded.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub moving: Option<Box<Move>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    /// The stay that it is to begin.
+    pub stay: u16,
+    pub to: Target,
+    /// The order to save the attempt, and then that to rehearse it.
+    pub order: OrderNumber,
+    pub phase: MovePhase,
+}
+
+/// What a moving job gets on its next node.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Target {
+    pub node: NodeId,
+    pub share: Share,
+    pub expected: Expectation,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MovePhase {
+    Saving,
+    Rehearsing(Box<Progress>),
+    Failed { at: Timestamp, reason: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

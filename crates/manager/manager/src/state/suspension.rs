@@ -54,10 +54,11 @@ impl Suspension {
 }
 
 impl Queue {
-    pub(super) fn suspend(&mut self, id: JobId, cause: Cause) -> Result<(), String> {
+    pub(super) fn suspend(&mut self, now: Timestamp, id: JobId, cause: Cause) -> Result<(), String> {
         let uid = if let Cause::User(uid) = cause { uid } else { ROOT };
         match (self.start_of_head(id, uid)?.phase(), cause) {
             (Phase::Resumed, _) => {
+                self.call_off_move(now, id, "it was suspended meanwhile".into());
                 for member in self.family_of(id) {
                     let order = self.next_order();
                     self.change_start(member, |start| {

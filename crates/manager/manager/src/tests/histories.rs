@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sk_protocol::job::Tasks;
 
+use super::moving::Parties;
 use super::*;
 use crate::state::stored::Cause;
 
@@ -122,6 +123,26 @@ impl History {
         command.map(|command| self.rack.commit(None, command.into()));
     }
 
+    /// Begins a move, or has a node of any earlier one speak. No job may both thaw and run elsewhere.
+    fn step_of_a_move(&mut self, moves: &mut Vec<(Parties, bool)>) {
+        let started: Vec<_> = self.jobs().into_iter().filter(has_a_node).collect();
+        let job = started.choose(&mut self.random).filter(|_| self.random.random_bool(0.3));
+        moves.extend(
+            job.and_then(|job| self.rack.ask_to_move(job.attempt.job)).map(|parties| (parties, false)),
+        );
+        let Some((parties, has_thawed)) = moves.iter_mut().rev().nth(self.random.random_range(0..2)) else {
+            return;
+        };
+        *has_thawed |= parties.may_thaw(&self.rack) == Some(true);
+        let refusal = self.random.random_bool(0.2).then_some("no");
+        if self.random.random() {
+            self.rack.commit(None, parties.saved(refusal).into());
+        } else if self.rack.commit(None, parties.rehearsed(refusal).into()) == Reply::Done {
+            assert!(!*has_thawed && parties.may_thaw(&self.rack) == Some(false), "it runs on two nodes");
+            self.begun.insert(parties.attempt, parties.target);
+        }
+    }
+
     fn submit(&mut self, by: Option<AttemptId>, submit: Submit) {
         let before = self.rack.state.high_water().job;
         if let Reply::Submitted(id) = self.rack.commit(by, submit.clone().into()) {
@@ -195,7 +216,7 @@ impl History {
 #[test]
 fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
     let empty = Rack::new(3, &[12, 12, 12]).upgraded().state;
-    for seed in 0..380 {
+    for seed in 0..440 {
         println!("seed {seed}");
         let rack = Rack {
             nodes_are_deaf: true,
@@ -205,10 +226,14 @@ fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
         let (submissions, fenced, begun, requeued, ends) = Default::default();
         let mut history =
             History { random: StdRng::seed_from_u64(seed), rack, submissions, fenced, begun, requeued, ends };
+        let mut moves = Vec::new();
         for _ in 0..150 {
             history.step();
             if seed >= 300 {
                 history.step_of_a_suspension();
+            }
+            if seed >= 380 {
+                history.step_of_a_move(&mut moves);
             }
             history.check();
         }

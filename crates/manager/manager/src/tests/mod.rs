@@ -10,6 +10,7 @@ mod expectations;
 mod failures;
 mod histories;
 mod long_queues;
+mod moving;
 mod queue;
 mod sickness;
 mod suspension;

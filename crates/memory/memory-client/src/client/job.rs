@@ -14,6 +14,7 @@ use sk_protocol::placement::GroupId;
 
 use super::Shared;
 use crate::MemoryLost;
+use crate::log::Inheritance;
 
 /// A write waits while this many of its job's pages are unacknowledged.
 const WINDOW_PAGES: usize = 16384;
@@ -152,6 +153,17 @@ impl JobPages {
     /// Gives the new space `child` the pages and the layout that `parent` has now.
     pub fn fork(&self, parent: SpaceId, child: SpaceId) {
         self.0.record(Edit::Fork { parent, child }, None);
+    }
+
+    /// For a job that is frozen and flushed. Gives nothing if it has been closed.
+    pub fn inheritance(&self) -> Option<Inheritance> {
+        self.0.client.log.lock().inheritance(self.0.attempt)
+    }
+
+    /// Gives a job that has made no change yet all the spaces that it has on its last node. Read none before a flush.
+    pub fn inherit(&self, inheritance: Inheritance) {
+        self.0.client.worker.start();
+        self.0.client.change(|log| log.inherit(self.0.attempt, inheritance));
     }
 
     pub fn discard(&self, space: SpaceId, pages: Range<PageNumber>) {

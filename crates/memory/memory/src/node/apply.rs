@@ -119,6 +119,13 @@ impl<F: Page> Node<F> {
         if skips_some && !step.is_oldest {
             return false;
         }
+        if let Edit::Inherit { from } = &change.edit
+            && applied == 0
+            && let Some(copy) =
+                shards.get(from).filter(|it| it.digest_key == change.digest_key).map(Shard::copy)
+        {
+            shards.insert(change.job, copy);
+        }
         let shard = shards.entry(change.job).or_insert_with(|| Shard::new(change.digest_key));
         // Under another key its pages would later pass for the damage of a bad disk.
         if shard.digest_key != change.digest_key {
@@ -137,6 +144,7 @@ impl<F: Page> Node<F> {
                 Edit::Discard { space, pages } => shard.discard(*space, pages),
                 Edit::SetLayout { space, layout } => shard.set_layout(*space, layout.clone()),
                 Edit::DropSpace { space } => shard.drop_space(*space),
+                Edit::Inherit { .. } => {}
                 Edit::Close | Edit::KeepOnly { .. } => unreachable!("handled above"),
             }
         }

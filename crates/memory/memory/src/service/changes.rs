@@ -106,7 +106,10 @@ async fn listen(monitor: Arc<Monitor>, from: Hello, mut receiver: Receiver) -> i
             }
         }
         catch_up(&mut map_epoch, message.epoch()).await?;
-        let brings_work = matches!(message, Downstream::TablesDone { .. });
+        let brings_work = matches!(
+            message,
+            Downstream::TablesDone { .. } | Downstream::Change(Change { edit: Edit::Inherit { .. }, .. })
+        );
         let is_current = monitor
             .act_without_blocking(is_brief(&message), move |_, node| node.handle(from, message, frames));
         if !is_current.await? {
@@ -140,8 +143,10 @@ async fn catch_up(map_epoch: &mut watch::Receiver<Epoch>, with: Epoch) -> io::Re
 async fn receive_pages(monitor: &Monitor, change: &Change, receiver: &mut Receiver) -> io::Result<Arrival> {
     let pages = change.edit.pages();
     // A discard gives its space tables of its own.
-    let adds_records =
-        matches!(change.edit, Edit::Fork { .. } | Edit::Discard { .. } | Edit::SetLayout { .. });
+    let adds_records = matches!(
+        change.edit,
+        Edit::Fork { .. } | Edit::Discard { .. } | Edit::SetLayout { .. } | Edit::Inherit { .. }
+    );
     if adds_records && monitor.pool.is_full_of_records() {
         return Ok(Arrival::NoRoom);
     }

@@ -58,6 +58,7 @@ impl Recency {
     }
 }
 
+#[derive(Clone)]
 struct Table {
     spaces: Vec<SpaceId>,
     slots: SlotMap,
@@ -77,6 +78,11 @@ impl<F> Default for Region<F> {
 }
 
 impl<F: Page> Region<F> {
+    pub fn copy(&self) -> Self {
+        let has_moved = self.has_moved.load(Relaxed).into();
+        Self { tables: self.tables.clone(), versions: self.versions.clone(), has_moved, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.counts().all == 0
     }

@@ -53,6 +53,12 @@ impl<F: Page> Shard<F> {
         }
     }
 
+    /// It has tables of its own, shares every frame, and counts its changes afresh.
+    pub fn copy(&self) -> Self {
+        let regions = self.regions().map(|(number, region)| (number, Box::new(region.copy()))).collect();
+        Self { has_gaps: self.has_gaps, layouts: self.layouts.clone(), regions, ..Self::new(self.digest_key) }
+    }
+
     pub fn contents(&self, page: PageVersion) -> Option<&Contents<F>> {
         self.region(page.number.region())?.contents(page)
     }

@@ -57,13 +57,19 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     );
     let name = arguments.job;
     let running = queue.find(name).await?.into_iter().filter(|job| !job.state.has_ended());
-    let (attempt, (owner, address)) = running
-        .filter_map(|job| Some((job.attempt, job.compute?)))
+    let (attempt, stay, (owner, address)) = running
+        .filter_map(|job| Some((job.attempt, job.stay, job.compute?)))
         .next()
         .with_context(|| format!("job {name} is not running, so it has no memory"))?;
     let compute = queue.endpoint.client::<ComputeRpc>(owner.name, address);
     if arguments.movable {
-        queue.manager.view().await?.version.require(Version(12), "moving jobs").map_err(|why| anyhow!(why))?;
+        queue
+            .manager
+            .view()
+            .await?
+            .version
+            .require(Version(12), "moving jobs")
+            .map_err(|why| anyhow!(why))?;
         let described = compute.call(Request::Describe { attempt }, FLUSH_TIMEOUT).await;
         described
             .with_context(|| format!("{} did not describe the job", owner.name))?
@@ -78,7 +84,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
             .map_err(|why| anyhow!(why))?;
     }
     let view = queue.manager.view().await?;
-    let memory = Memory::new(JobKey { attempt, owner }, view, &queue.endpoint);
+    let memory = Memory::new(JobKey { attempt: attempt.at_stay(stay), owner }, view, &queue.endpoint);
     match arguments.read.zip(arguments.space) {
         Some((address, space)) => memory.copy_out(SpaceId(space), address, arguments.length.0).await,
         None if arguments.json => print::json(&memory.survey().await?),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{CLUSTER_NAME, JobInfo, JobState, Recipients};
@@ -116,13 +116,27 @@ async fn cancel(queue: &Queue, job: &JobInfo) -> Result<()> {
     Ok(queue.while_rack_is_up(queue.manager.cancel_task(job.attempt.job)).await??)
 }
 
+/// Follows a job that moves meanwhile.
 async fn signal(queue: &Queue, job: &JobInfo, signal: i32, recipients: Recipients) -> Result<()> {
+    let mut job = job.clone();
+    while let Err(refusal) = ask_node(queue, &job, signal, recipients).await? {
+        let news = queue.manager.job(job.attempt.job).await?;
+        ensure!(news.attempt == job.attempt && news.stay != job.stay, refusal);
+        job = news;
+    }
+    Ok(())
+}
+
+/// The inner error is the node's refusal, after which the signal has surely not been sent.
+async fn ask_node(
+    queue: &Queue,
+    job: &JobInfo,
+    signal: i32,
+    recipients: Recipients,
+) -> Result<Result<(), String>> {
     let running = job.compute.clone().filter(|_| job.state != JobState::Pending);
     let (node, address) = running.with_context(|| format!("job {} has not started", JobName::of(job)))?;
     let request = Request::Signal { attempt: job.attempt, signal, recipients };
     let answer = queue.endpoint.client::<ComputeRpc>(node.name, address).call(request, SIGNAL_TIMEOUT).await;
-    answer
-        .with_context(|| format!("{} does not answer", node.name))?
-        .map(drop)
-        .map_err(|refusal| anyhow!(refusal))
+    Ok(answer.with_context(|| format!("{} does not answer", node.name))?.map(drop))
 }

@@ -18,7 +18,7 @@ use sk_protocol::storage::{
     Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space,
     Step,
 };
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use self::drafts::Drafts;
 pub use self::leases::{Attempt, Holder, LeaseUser, Loss, Route, Term};
@@ -56,12 +56,14 @@ struct Shared {
     client: StorageClient,
     ledger: Ledger,
     drafts: Drafts,
+    is_sealed: OnceLock<Box<dyn Fn(InodeId) -> bool + Send + Sync>>,
     leases: OnceLock<Arc<Leases>>,
     term: Mutex<Term>,
     is_renewing: AtomicBool,
     /// As the names group last said.
     has_room: AtomicBool,
     last_heard: Mutex<Instant>,
+    heartbeat_wanted: Arc<Notify>,
     prefetched: Mutex<Prefetched>,
     /// Reserved for the inodes that are made here first.
     numbers: tokio::sync::Mutex<Range<u64>>,
@@ -80,11 +82,13 @@ impl Session {
             client: client.clone(),
             ledger: Ledger::new(id),
             drafts: Drafts::default(),
+            is_sealed: OnceLock::new(),
             leases: OnceLock::new(),
             term: Mutex::default(),
             is_renewing: AtomicBool::new(false),
             has_room: AtomicBool::new(false),
             last_heard: Mutex::new(Instant::now()),
+            heartbeat_wanted: Arc::default(),
             prefetched: Mutex::default(),
             numbers: Default::default(),
             turns_to_wait: Semaphore::new(OWN_WAITS_MAX),
@@ -138,6 +142,17 @@ impl Session {
         self.0.ledger.hold(inode)
     }
 
+    /// Returns once the names group has heard of all holds so far. Another session may then give up its own on an orphan.
+    pub async fn confirm_holds(&self) -> Result<(), FileError> {
+        let asked_at = Instant::now();
+        self.0.heartbeat_wanted.notify_one();
+        while self.last_heard() <= asked_at {
+            self.check_alive()?;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
+    }
+
     /// No file that loses its last name from now on is destroyed until this is dropped, or its hold is.
     pub fn keep_new_orphans(&self) -> impl Sized + Send + '_ {
         self.0.ledger.begin_change()
@@ -150,6 +165,11 @@ impl Session {
     /// Makes the change only if the user may, as things are at that moment. In a scratch folder the kernel knows best.
     pub async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<Changed, FileError> {
         self.change_then(change, user, |changed| changed).await
+    }
+
+    /// From now on, a change fails if this says so of its [subject](Change::subject). Only the first call counts.
+    pub fn refuse_changes_to(&self, is_sealed: impl Fn(InodeId) -> bool + Send + Sync + 'static) {
+        _ = self.0.is_sealed.set(Box::new(is_sealed));
     }
 
     /// Makes a file and opens it.
@@ -174,6 +194,9 @@ impl Session {
         user: Option<&Identity>,
         finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
+        if self.0.is_sealed.get().is_some_and(|is_sealed| is_sealed(change.subject())) {
+            return Err(FileError::NotPermitted);
+        }
         if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
             self.0.client.expect_room();
         }
@@ -477,8 +500,8 @@ impl Session {
     /// Succeeds when the last clone has been dropped.
     async fn keep_alive(shared: Weak<Shared>) -> Result<(), FileError> {
         while let Some(session) = shared.upgrade().map(Self) {
+            let (sent_at, wanted) = (Instant::now(), session.0.heartbeat_wanted.clone());
             let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
-            let sent_at = Instant::now();
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
             let (orphans, map, has_room) = expect_reply!(reply, NamesReply::Alive { orphans, map, has_room } => (orphans, map, has_room))?;
             session.0.has_room.store(has_room, Ordering::Relaxed);
@@ -486,7 +509,8 @@ impl Session {
             map.into_iter().for_each(|map| session.0.client.learn_map(map));
             let news = session.0.ledger.hear_of_orphans(orphans);
             drop(session);
-            tokio::time::sleep(if news { HEARTBEAT_PERIOD_AFTER_NEWS } else { HEARTBEAT_PERIOD }).await;
+            let period = if news { HEARTBEAT_PERIOD_AFTER_NEWS } else { HEARTBEAT_PERIOD };
+            _ = tokio::time::timeout(period, wanted.notified()).await;
         }
         Ok(())
     }

@@ -331,7 +331,12 @@ impl Names {
                 if !self.sessions.get_mut(session)?.scratch.remove(&attempt) {
                     return Err(FileError::NotFound);
                 }
-                self.tree.change(change, None, now)?
+                self.remove_scratch_unless_shared(attempt, now)?
+            }
+            Change::ShareScratch(attempt) => {
+                let folder = self.scratch_folder(attempt)?;
+                self.sessions.get_mut(session)?.scratch.insert(attempt);
+                folder
             }
         };
         let attributes = self.tree.inode(inode)?.attributes;

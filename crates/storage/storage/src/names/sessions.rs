@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sk_protocol::ids::{Incarnation, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, Incarnation, NodeId, NodeName};
 use sk_protocol::storage::{
-    Change, ChangeId, ChunkId, FileError, FileTime, NamesReply, SessionHolder, SessionId,
+    Change, ChangeId, ChunkId, FileError, FileTime, InodeId, NamesReply, SessionHolder, SessionId,
+    scratch_name,
 };
 
 use super::stored::{self, Session};
@@ -170,8 +171,23 @@ impl Names {
         self.locks.forget_session(id);
         self.leases.begin_lapse(id);
         for attempt in session.scratch {
-            _ = self.tree.change(Change::RemoveScratch(attempt), None, now);
+            _ = self.remove_scratch_unless_shared(attempt, now);
         }
+    }
+
+    pub(super) fn scratch_folder(&self, attempt: AttemptId) -> Outcome<InodeId> {
+        self.tree.find(InodeId::SCRATCH, scratch_name(attempt).as_bytes())?.ok_or(FileError::NotFound)
+    }
+
+    pub(super) fn remove_scratch_unless_shared(
+        &mut self,
+        attempt: AttemptId,
+        now: FileTime,
+    ) -> Outcome<InodeId> {
+        if self.sessions.iter().any(|(_, session)| session.scratch.contains(&attempt)) {
+            return self.scratch_folder(attempt);
+        }
+        self.tree.change(Change::RemoveScratch(attempt), None, now)
     }
 
     pub(super) fn abandon(&mut self, session: SessionId, sequences: Vec<u64>) -> Outcome<()> {

@@ -241,7 +241,10 @@ impl Builder<'_> {
             self.tracees.add_light_process(child);
             self.job.sizes.borrow_mut().peaks.note_birth(self.tracees.task(creator).process, child, pid);
         }
-        self.job.shared_files.touches().note_thread(child.0 as u32, self.tracees.task(child).process.0 as u32);
+        self.job
+            .shared_files
+            .touches()
+            .note_thread(child.0 as u32, self.tracees.task(child).process.0 as u32);
         self.tracees.task_mut(child).creator = Some(creator);
         self.family.0.insert(pid, (child, workspace));
         self.caller(parent).finish_call()?;

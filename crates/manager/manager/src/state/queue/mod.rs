@@ -138,6 +138,8 @@ pub(crate) struct Job {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Load {
     pub jobs: BTreeSet<JobId>,
+    /// The jobs that are being moved here. `taken` and `expected` include them.
+    pub arriving: BTreeSet<JobId>,
     pub taken: Share,
     pub expected: Expectation,
 }

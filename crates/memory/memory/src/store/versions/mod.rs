@@ -18,6 +18,7 @@ const OTHER_BYTES: usize = 44;
 pub struct Index(std::num::NonZeroU32);
 
 /// A slot has more than one version only while spaces differ there, so most are found without a search.
+#[derive(Clone)]
 pub struct Versions<F> {
     all: Vec<Version<F>>,
     newest: SlotMap,
@@ -27,6 +28,7 @@ pub struct Versions<F> {
     counts: Counts,
 }
 
+#[derive(Clone)]
 pub struct Version<F> {
     pub digest: Digest,
     pub slot: u16,

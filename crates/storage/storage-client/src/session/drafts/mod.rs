@@ -157,14 +157,27 @@ impl Session {
         }
         drop(entered);
         if self.drafts().is_too_large(&folder, self.is_short_of_room()) {
-            let mut has_ended = folder.has_ended.write().await;
-            if !*has_ended {
-                self.send_steps(&folder).await?;
-                *has_ended = true;
-                self.drafts().discard(&folder);
-            }
+            self.end_draft(&folder).await?;
         }
         Ok(outcome)
+    }
+
+    /// Gives the names group all of the scratch folder with this inode, so that another session can share it.
+    pub async fn store_scratch_folder(&self, inode: InodeId) -> Result<()> {
+        let Some(folder) = self.drafts().enter(inode).await.map(|entered| entered.folder) else {
+            return Ok(());
+        };
+        self.end_draft(&folder).await
+    }
+
+    async fn end_draft(&self, folder: &Arc<Folder>) -> Result<()> {
+        let mut has_ended = folder.has_ended.write().await;
+        if !*has_ended {
+            self.send_steps(folder).await?;
+            *has_ended = true;
+            self.drafts().discard(folder);
+        }
+        Ok(())
     }
 
     pub(crate) async fn query_draft(

@@ -1,0 +1,100 @@
+//! Hands a frozen job's scratch folder from one node to another. [`crate::names::scratch`] explains the seal.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use sk_protocol::ids::AttemptId;
+use sk_protocol::storage::{AttributeChanges, Change, FileError, FileKind, InodeId, SetTime};
+use sk_storage_client::Hold;
+
+use crate::inode::{Inode, Sharing};
+use crate::kernel_cache::WHOLE_FILE;
+use crate::{FileClient, Mounts, Result};
+
+/// Each open file takes a thread.
+const FILES_AT_ONCE: usize = 32;
+
+/// While this is kept, a file that has no name can be opened by its number.
+pub struct ShownOrphan {
+    client: FileClient,
+    name: String,
+    hold: Arc<Hold>,
+}
+
+impl Drop for ShownOrphan {
+    fn drop(&mut self) {
+        self.client.0.scratch.remove_orphans_name(std::mem::take(&mut self.name));
+    }
+}
+
+impl FileClient {
+    /// Gives the storage nodes all of a folder that nobody is changing, and seals it. Unseal it also after a failure.
+    pub async fn offer_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
+        let inodes = futures::stream::iter(self.0.inodes.in_scratch(attempt)).map(Ok).boxed();
+        inodes.try_for_each_concurrent(FILES_AT_ONCE, |inode| self.settle(mounts, inode)).await?;
+        self.0.scratch.offer(attempt).await
+    }
+
+    /// Shows an offered folder at [`Mounts::scratch`], sealed. After a success, it must be removed here too.
+    pub async fn share_scratch(&self, attempt: AttemptId) -> Result<()> {
+        self.0.scratch.share(attempt).await
+    }
+
+    /// Call it only once it is certain that the job goes on here.
+    pub fn unseal_scratch(&self, attempt: AttemptId) {
+        self.0.scratch.unseal(attempt);
+    }
+
+    /// The files among these that have lost their last names.
+    pub async fn orphans_among(&self, inodes: Vec<u64>) -> Vec<u64> {
+        let asked = futures::stream::iter(inodes).map(|number| self.0.session.attributes(InodeId(number)));
+        let found: Vec<_> = asked.buffer_unordered(FILES_AT_ONCE).boxed().collect().await;
+        let files = found.into_iter().flatten().filter(|it| it.kind == FileKind::Regular);
+        files.filter(|it| it.links == 0).map(|it| it.inode.0).collect()
+    }
+
+    /// For orphans that another node holds, in this job's scratch folder or else in `/rack`. It may let go afterwards.
+    pub async fn show_orphans(
+        &self,
+        mounts: &Mounts,
+        scratch: Option<AttemptId>,
+        orphans: &[u64],
+    ) -> Result<Vec<ShownOrphan>> {
+        let (sharing, prober, root) = match scratch {
+            Some(attempt) => (Sharing::Scratch(attempt), &mounts.scratch_prober, InodeId::SCRATCH),
+            None => (Sharing::Shared, self.0.kernel_cache.prober(), InodeId::ROOT),
+        };
+        let mut all = Vec::new();
+        for orphan in orphans.iter().copied().map(InodeId) {
+            let (name, hold) =
+                (self.0.scratch.name_orphan(orphan, sharing), self.0.session.hold(orphan).into());
+            let shown = ShownOrphan { client: self.clone(), name, hold };
+            prober.look_up(root, vec![shown.name.clone().into()]).await;
+            self.0.inodes.get(orphan)?.state.lock().lookups_hold = Arc::downgrade(&shown.hold);
+            all.push(shown);
+        }
+        if !all.is_empty() {
+            self.0.session.confirm_holds().await?;
+        }
+        Ok(all)
+    }
+
+    async fn settle(&self, mounts: &Mounts, inode: Arc<Inode>) -> Result<()> {
+        // The kernel has written a file's pages and times back when it was closed.
+        let is_open = inode.state.lock().open_handles > 0;
+        if is_open && mounts.scratch_prober.with_file(inode.id, File::sync_all).await.is_none() {
+            self.0.kernel_cache.drop_pages(&inode, WHOLE_FILE).await;
+        }
+        self.0.committer.commit_all(&inode).await;
+        // The job has yet to hear of such a loss, and its next node could not tell it.
+        inode.state.lock().losses.since(0)?;
+        let Some((accessed, modified)) = inode.state.lock().unsaved_times else { return Ok(()) };
+        let (accessed, modified) = (Some(SetTime::To(accessed)), Some(SetTime::To(modified)));
+        let changes = AttributeChanges { accessed, modified, ..Default::default() };
+        match self.0.namespace.change(Change::SetAttributes { inode: inode.id, changes }).await {
+            Ok(_) | Err(FileError::InodeGone) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Moves a job that keeps rewriting all its memory, and reports the pauses that the job itself sees.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sk_protocol::size::{ByteSize, MIB};
+
+use crate::harness::rack::{Rack, RackOptions, output_of};
+
+/// It counts in every page. At each `SIGUSR1` it prints the longest that it has stood still since the last, by the wall
+/// clock. At the end it checks its memory, and times writing all of that to a file and reading it back.
+const JOB: &str = r#"
+import os, random, signal, sys, time
+size, block = int(sys.argv[1]), lambda at: random.Random(at).randbytes(1 << 20)
+data = bytearray(size)
+for at in range(0, size, 1 << 20): data[at:at + (1 << 20)] = block(at)
+longest, last, passes = 0, time.time(), 0
+def report(*_):
+    global longest
+    print(f"{longest:.3f}", flush=True); longest = 0
+signal.signal(signal.SIGUSR1, report)
+report()
+while not os.path.exists("/rack/done"):
+    for at in range(0, size, 4096):
+        data[at] = (data[at] + 1) % 256
+        now = time.time(); longest, last = max(longest, now - last), now
+    passes += 1
+for at in range(0, size, 4096): data[at] = (data[at] - passes) % 256
+assert all(data[at:at + (1 << 20)] == block(at) for at in range(0, size, 1 << 20))
+began = time.time()
+with open("/rack/dump", "wb") as file: file.write(data); os.fsync(file.fileno())
+with open("/rack/dump", "rb") as file: file.readinto(data)
+print(f"{time.time() - began:.3f}")
+"#;
+
+/// Times how long a move pauses a job, beside writing and reading its whole memory
+#[derive(clap::Args)]
+pub struct Options {
+    /// The job's memory
+    #[arg(long, default_value = "1G")]
+    memory: ByteSize,
+    /// Its cache, in percent of that
+    #[arg(long, default_value_t = 25)]
+    cache: u64,
+    #[arg(long, default_value_t = 5)]
+    moves: usize,
+    #[command(flatten)]
+    rack: RackOptions,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let (mib, cpus) = (options.memory.0.div_ceil(MIB), options.rack.compute_cpus(2)?);
+    let (reserved, cache) = (mib + 256, mib * options.cache / 100);
+    let shape =
+        format!("--compute 2 --compute-cpus {cpus} --node-cache {cache}M --node-memory {}M", 2 * reserved);
+    let rack = Rack::up(&options.rack, &shape)?;
+    let ask = |command: &str| output_of(&mut rack.command(command));
+    let submit =
+        format!("submit --parsable -D /rack --mem {reserved}M --cache {cache}M -- /usr/bin/python3 -c");
+    let id = output_of(rack.command(&submit).args([JOB, &(mib * MIB).to_string()]))?;
+    let line = |number: usize| loop {
+        let is_active = ask(&format!("jobs --active {id}"))?.contains("job");
+        if let Some(line) = ask(&format!("logs {id}")).unwrap_or_default().lines().nth(number) {
+            return line.parse::<f64>().with_context(|| format!("the job said: {line}"));
+        }
+        ensure!(is_active, "the job has ended early");
+        sleep(Duration::from_millis(100));
+    };
+    line(0)?;
+    for number in 1..=options.moves {
+        let began = Instant::now();
+        ask(&format!("move {id}"))?;
+        let command_seconds = began.elapsed().as_secs_f64();
+        // Long enough for it to change its whole cache again.
+        sleep(Duration::from_secs(2 + cache / 256));
+        ask(&format!("scancel -b -s USR1 {id}"))?;
+        println!("move {number}: paused for {:.3} s; the command took {command_seconds:.3} s", line(number)?);
+    }
+    fs::write(rack.files().join("done"), "")?;
+    println!("writing and reading its whole memory: {:.3} s", line(options.moves + 1)?);
+    ask(&format!("wait {id}")).map(drop)
+}
