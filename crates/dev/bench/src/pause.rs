@@ -60,6 +60,7 @@ pub fn run(options: Options) -> Result<()> {
     let submit =
         format!("submit --parsable -D /rack --mem {reserved}M --cache {cache}M -- /usr/bin/python3 -c");
     let id = output_of(rack.command(&submit).args([JOB, &(mib * MIB).to_string()]))?;
+    let id = id.trim();
     let line = |number: usize| loop {
         let is_active = ask(&format!("jobs --active {id}"))?.contains("job");
         if let Some(line) = ask(&format!("logs {id}")).unwrap_or_default().lines().nth(number) {
