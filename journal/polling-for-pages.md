@@ -29,6 +29,8 @@ Each node also had two spinning threads and four tokio workers, so eighteen thre
 | Acknowledgements that wait a turn, to share a packet | Writes alone: 377,000, 301,000, 379,000 and 325,000, against 268,000, 300,000 and 342,000 |
 | CUBIC from before a connection is made | Timers had taken about 1 µs a page of each sender. 329,000 to 342,000 pages a second is within the noise |
 | No spinning with over two nodes to a CPU | With 48 nodes on four CPUs, a lone read's median fell from 98 to 45 µs, and its p99 from 437 to 102 |
+| Dense writes cut into changes of 128 pages | `sk-bench exchange`, dense, in two rounds: 402,000 and 285,000 pages a second with one thread, against 299,000 and 207,000; 386,000 and 355,000 with four, against 378,000 and 267,000. Parts of 64 gave 1 to 9% less |
+| Looking for acknowledgements only every 20 µs, and reference counts that threads do not share | No effect that the noise lets us see. Looking took 2% of the pager's profile under lone misses |
 | Datagrams that may not be fragmented, and so need no shared id | 0.3 µs a round trip in the profile |
 
 We had long set CUBIC on each link once it was open, and believed that this ended BBR's pacing. It does not: the socket stays marked as paced, and a
@@ -44,6 +46,8 @@ With four threads it went from 201,000 to 216,000, and from 286,000 to 326,000. 
 | A second thread for each node under a flood, so six on four CPUs | 180,000 against 232,000 pages a second. More spinners than CPUs lose |
 | Yielding only every 20 µs while no other thread wants the CPU | A lone read's median was 14.6 to 16.9 µs, against 14.0 when yielding at every turn |
 | Never sleeping after a long preemption | 13.3 and 14.9 µs, which is within the noise |
+| Asking only two of three nodes for 64 scattered pages | 193,000 and 221,000 pages a second, against 211,000 and 244,000 |
+| No low-water mark on links for changes | 329,000 and 341,000 against 397,000 and 271,000 |
 | Letting forwarded pages wait a turn too | 212,000 against 240,000 |
 | [Hedged reads](polling-for-pages-hedged-reads.patch): after three usual waits, and at least 50 µs, a small read asks the other copy | About 1% of reads were hedged. SQLite took 29.8 and 30.6 s, against 30.1 and 26.0 without, and the JVM 40.9 against 35.4. The long waits that we had blamed on the nodes are mostly the reader's own: its poller evicts while the answer lies in the socket |
 | Lending the pages that a head forwards | Not built. The copy is 0.35 µs a page, lending costs half of that, and the head would have to hold frames until they are acknowledged |

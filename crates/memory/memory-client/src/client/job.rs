@@ -1,9 +1,11 @@
 //! One job's changes to its address spaces.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use sk_memory_link::PageSource;
@@ -18,6 +20,11 @@ use crate::log::Inheritance;
 
 /// A write waits while this many of its job's pages are unacknowledged.
 const WINDOW_PAGES: usize = 16384;
+/// A head passes a change on only when it has all of it. With parts of this size the next node works meanwhile, and the
+/// pages are still in the head's CPU cache.
+const PART_PAGES: usize = 128;
+/// A thread looks for acknowledgements no more often, since every look takes cache lines from the other CPUs.
+const POLL_INTERVAL: Duration = Duration::from_micros(20);
 /// Other changes never wait, so a job that makes this many while its nodes are away is given up.
 const MAX_UNACKNOWLEDGED: usize = 1 << 22;
 
@@ -38,6 +45,8 @@ type Tell = Box<dyn FnOnce(MemoryLost) + Send>;
 #[derive(Clone)]
 pub struct JobPages(pub(crate) Arc<Job>);
 
+/// The alignment keeps its fields off the cache line of its reference count.
+#[repr(align(128))]
 pub(crate) struct Job {
     client: Arc<Shared>,
     pub attempt: AttemptId,
@@ -124,9 +133,12 @@ impl JobPages {
             data,
             done: done.into(),
         })));
-        for (first, pages) in (0..).step_by(MAX_PAGES).zip(pages.chunks(MAX_PAGES)) {
+        let mut first = 0;
+        while first < pages.len() {
+            let pages = first_change(&pages[first..]);
             let edit = Edit::Write { spaces: spaces.clone(), pages: pages.to_vec() };
             self.0.record(edit, Some(Part { batch: batch.clone(), first }));
+            first += pages.len();
         }
     }
 
@@ -137,6 +149,12 @@ impl JobPages {
         if self.0.writes_in_flight.load(Relaxed) == 0 {
             return false;
         }
+        thread_local!(static NEXT_POLL: Cell<Option<Instant>> = const { Cell::new(None) });
+        let now = Instant::now();
+        if NEXT_POLL.get().is_some_and(|next| now < next) {
+            return false;
+        }
+        NEXT_POLL.set(Some(now + POLL_INTERVAL));
         let timer = sk_time_budget::time!("write back: acknowledgements");
         let has_worked = self.0.client.standby.poll();
         if !has_worked {
@@ -204,6 +222,17 @@ impl JobPages {
     }
 }
 
+/// A region's pages all go down one chain, so a change ends with the first region that has a full part.
+fn first_change(pages: &[PageVersion]) -> &[PageVersion] {
+    let pages = &pages[..pages.len().min(MAX_PAGES)];
+    let is_full = |run: &[PageVersion]| run[0].number.region() == run[run.len() - 1].number.region();
+    // A small remainder is not worth a change of its own.
+    pages
+        .windows(PART_PAGES + PART_PAGES / 2)
+        .position(is_full)
+        .map_or(pages, |start| &pages[..start + PART_PAGES])
+}
+
 /// As much of a batch as fits in one change.
 pub(crate) struct Part {
     batch: Arc<Batch>,
@@ -237,5 +266,19 @@ impl Drop for Batch {
             job.window_opened.notify_all();
             done.into_inner()(job.outcome());
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dense_write_is_cut_into_parts_and_a_scattered_one_only_at_the_limit() {
+        let length = |count, stride| {
+            let page = |index| PageVersion { number: PageNumber(index * stride), digest: Default::default() };
+            first_change(&Vec::from_iter((0..count).map(page))).len()
+        };
+        assert_eq!([length(512u64, 1u64), length(150, 1), length(600, 8)], [PART_PAGES, 150, MAX_PAGES]);
     }
 }

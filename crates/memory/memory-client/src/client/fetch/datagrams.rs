@@ -13,7 +13,7 @@ use super::connector::{Connector, Pending, Waker};
 use super::port::Port;
 use super::reads::{Reads, Request, Waiting};
 use super::selector::Source;
-use super::session::Session;
+use super::session::{OwnSession, Session};
 use super::{Buffers, Context};
 use crate::Urgency;
 
@@ -41,7 +41,7 @@ pub struct Datagrams {
 enum Path {
     Opening(Pending<Arc<Session>>, Waiting),
     /// A firewall may let only one of a node's ports through, so each urgency has a health of its own.
-    Open(Arc<Session>, [Health; 2]),
+    Open(OwnSession, [Health; 2]),
     Refused {
         until: Instant,
     },
@@ -77,7 +77,7 @@ impl Datagrams {
         let path = self.paths.entry(request.node).or_insert(Path::Refused { until: context.now });
         if path.needs_session(context.now) {
             *path = match self.connector.session(request.node, &self.waker) {
-                Ok(session) => Path::Open(session, Default::default()),
+                Ok(session) => Path::Open(session.into(), Default::default()),
                 Err(pending) => Path::Opening(pending, Waiting::default()),
             };
         }
@@ -122,7 +122,7 @@ impl Datagrams {
             let Ok(outcome) = pending.try_recv() else { continue };
             requests.extend(waiting.take());
             *path = match outcome {
-                Ok(session) => Path::Open(session, Default::default()),
+                Ok(session) => Path::Open(session.into(), Default::default()),
                 Err(CallError::Rejected(_)) => Path::Refused { until: now + REJECTION_DELAY },
                 Err(_) => Path::Refused { until: now + REOPEN_DELAY },
             };

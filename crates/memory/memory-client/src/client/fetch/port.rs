@@ -3,7 +3,6 @@
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_memory_link::datagram::{DatagramSocket, MAX_PAGES, Piece, Position, RequestId};
@@ -11,7 +10,7 @@ use sk_protocol::ids::NodeId;
 use sk_protocol::page::PAGE_BYTES;
 
 use super::reads::{Reads, Request};
-use super::session::Session;
+use super::session::OwnSession;
 use super::{Buffers, Context};
 
 /// The pages that may be on their way. A loss halves it, and what does not fit goes by TCP.
@@ -31,7 +30,7 @@ pub struct Port {
 /// An answer that has not all come.
 struct Due {
     id: RequestId,
-    session: Arc<Session>,
+    session: OwnSession,
     request: Request,
     /// For each page, the pieces that have come.
     pieces: [u8; MAX_PAGES],
@@ -64,7 +63,7 @@ impl Port {
         &mut self,
         now: Instant,
         id: RequestId,
-        session: Arc<Session>,
+        session: OwnSession,
         request: Request,
         timeout: Duration,
     ) {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use sk_memory_link::datagram;
 use sk_protocol::ids::{Epoch, NodeId};
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use sk_protocol::placement::{Group, GroupId};
@@ -22,6 +23,8 @@ use crate::{JobPages, MemoryLost, Urgency};
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A request costs as much as several pages, so a read of this many goes to as few nodes as it easily can.
 const FEW_PAGES: usize = 32;
+/// And so does one that has no more than this for each of the rack's memory nodes.
+const FEW_PAGES_A_NODE: usize = 4;
 
 /// Small, and used again once the read has come back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -311,10 +314,14 @@ impl Read {
         let (wanted, is_first_try) = (&self.wanted, self.search.is_fresh());
         let go_together =
             |&a: &usize, &b: &usize| is_first_try && wanted[a].number.region() == wanted[b].number.region();
+        let few_pages = (FEW_PAGES_A_NODE * view.placement.rooms.len()).max(FEW_PAGES);
         for run in places.chunk_by(go_together) {
             let (group, number) = (self.group_of(view, run[0]), wanted[run[0]].number);
-            let is_asked = |node| requests.iter().any(|request| request.node == node) && !is_slow(node);
-            let joins = places.len() <= FEW_PAGES && group.holders.iter().copied().any(is_asked);
+            let has_room = |request: &Request| request.places.len() + run.len() <= datagram::MAX_PAGES;
+            let is_asked = |node| {
+                requests.iter().any(|request| request.node == node && has_room(request)) && !is_slow(node)
+            };
+            let joins = places.len() <= few_pages && group.holders.iter().copied().any(is_asked);
             let costs_more = |node| if joins { !is_asked(node) } else { is_slow(node) };
             let node = match self.search.next(view, group, run[0], number, costs_more) {
                 Next::Ask(node) => node,

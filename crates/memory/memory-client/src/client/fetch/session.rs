@@ -12,12 +12,20 @@ use tokio::sync::oneshot;
 
 use crate::Urgency;
 
+/// A thread's own handle, so that its requests change no count that other CPUs change.
+pub type OwnSession = Arc<Arc<Session>>;
+
+/// All threads write it, so it has a cache line to itself.
+#[derive(Default)]
+#[repr(align(128))]
+struct Counter(AtomicU32);
+
 pub struct Session {
     pub key: SessionKey,
     /// For each urgency.
     addresses: [SocketAddr; 2],
     /// `MAX_REQUESTS` or more once the session is over.
-    next_sequence: AtomicU32,
+    next_sequence: Counter,
     _ends_link: oneshot::Sender<()>,
 }
 
@@ -41,7 +49,7 @@ impl Session {
             SessionKey::new(&grant).ok_or_else(|| CallError::Rejected("its packets are too small".into()))?;
         let (_ends_link, is_unused) = oneshot::channel();
         let addresses = grant.ports.map(|port| SocketAddr::new(address.ip(), port));
-        let session = Arc::new(Self { key, addresses, next_sequence: AtomicU32::new(0), _ends_link });
+        let session = Arc::new(Self { key, addresses, next_sequence: Counter::default(), _ends_link });
         let link = SessionLink { link, session: Arc::downgrade(&session), is_unused };
         Ok((session, link))
     }
@@ -51,12 +59,12 @@ impl Session {
     }
 
     pub fn is_over(&self) -> bool {
-        self.next_sequence.load(Ordering::Relaxed) >= MAX_REQUESTS
+        self.next_sequence.0.load(Ordering::Relaxed) >= MAX_REQUESTS
     }
 
     /// A thread drops a session that has refused it, so the counter cannot wrap.
     pub fn take_sequence(&self) -> Option<u32> {
-        Some(self.next_sequence.fetch_add(1, Ordering::Relaxed)).filter(|&sequence| sequence < MAX_REQUESTS)
+        Some(self.next_sequence.0.fetch_add(1, Ordering::Relaxed)).filter(|&sequence| sequence < MAX_REQUESTS)
     }
 }
 
@@ -68,7 +76,7 @@ impl SessionLink {
             _ = self.is_unused => return Ok(()),
         };
         if let Some(session) = self.session.upgrade() {
-            session.next_sequence.fetch_max(MAX_REQUESTS, Ordering::Relaxed);
+            session.next_sequence.0.fetch_max(MAX_REQUESTS, Ordering::Relaxed);
         }
         Err(ending.err().map_or(CallError::Reset, CallError::from))
     }
