@@ -39,6 +39,12 @@ profile's call stacks showed a timer being armed and fired within every large se
 Through the real pager, with one thread, `sk-bench exchange` went from 181,000 to 238,000 scattered pages a second, and from 240,000 to 362,000 dense ones.
 With four threads it went from 201,000 to 216,000, and from 286,000 to 326,000. SQLite, whose misses are serial, did not change (30.4 s against 31.1).
 
+## A whole rack on two CPUs
+
+There the test of a small JVM job took 70 to 89 s before these changes, and 56 to 65 after. We guessed that a spinner which has yielded keeps requests waiting, and had its backoff double
+while the CPU stays crowded. That gave 62 and 70 s, although a fixed backoff ten times as long gave 24 and 27. So the spinners are seldom kept waiting, and more likely they starve the pager,
+which polls in the idle class. With no spinning the test takes 17 to 19 s. Nodes that share their CPUs with a compute node now spin only if that takes under half of them.
+
 ## What did not pay
 
 | Idea | Result |

@@ -33,8 +33,8 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
     let (changes, reads) = (context.listener.accept(CHANGES), reads::Offered::on(&context.listener));
     let membership = Membership::join(&context, capacity.0, 0).await?;
-    let sharers = neighbours(&context).filter(|node| node.cpus == context.node().cpus).count();
-    let pollers = Pollers::new(sharers.max(1))?;
+    let sharers = |role| neighbours(&context, role).filter(|node| node.cpus == context.node().cpus).count();
+    let pollers = Pollers::new(sharers(Role::Memory).max(1), sharers(Role::Compute) > 0)?;
     let monitor = Monitor::new(&context, membership, Hardware { pool, disk }, pollers.bulk.clone());
     tiering::review_room(&monitor);
 
@@ -60,17 +60,17 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     monitor.follow_views().await
 }
 
-/// The memory nodes on this host, this one included.
-fn neighbours(context: &NodeContext) -> impl Iterator<Item = &NodeConfig> {
+/// The nodes of a role that are on this host.
+fn neighbours(context: &NodeContext, role: Role) -> impl Iterator<Item = &NodeConfig> {
     let host = |node: &NodeConfig| node.address.rsplit_once(':').map(|(host, _)| host.to_owned());
-    let nodes = context.config.nodes_of(Role::Memory).map(|(_, node)| node);
+    let nodes = context.config.nodes_of(role).map(|(_, node)| node);
     nodes.filter(move |node| host(node) == host(context.node()))
 }
 
 /// A node does without a disk that cannot serve, unless the rack's file counts on one.
 fn open_disk(context: &NodeContext, capacity_bytes: u64) -> anyhow::Result<Option<Arc<Disk>>> {
     let (size, folder) = (context.config.spill, context.data_dir());
-    let sharers = neighbours(context).count();
+    let sharers = neighbours(context, Role::Memory).count();
     let size_bytes = size.map(|size| size.0.min(Budget::spill_bytes_max(capacity_bytes)));
     if size_bytes == Some(0) {
         return Ok(None);

@@ -42,11 +42,13 @@ pub struct Pollers {
 
 impl Pollers {
     /// `sharers` is the number of memory nodes that use the same CPUs, this one included.
-    pub fn new(sharers: usize) -> io::Result<Self> {
+    pub fn new(sharers: usize, is_beside_jobs: bool) -> io::Result<Self> {
         let all_cpus = std::thread::available_parallelism()?.get();
         let (cpus, demand) = (all_cpus / sharers, Reactor::new()?);
         let bulk = if cpus < 2 { demand.clone() } else { Reactor::new()? };
-        let may_spin = all_cpus > 1 && sharers <= MOST_SPINNERS_A_CPU * all_cpus;
+        // Jobs' pagers poll in the idle class, and so get no time on a CPU that has one of our spinners.
+        let most_spinners = if is_beside_jobs { (all_cpus - 1) / 2 } else { MOST_SPINNERS_A_CPU * all_cpus };
+        let may_spin = all_cpus > 1 && sharers <= most_spinners;
         Ok(Self { cpus, spin: if may_spin { SPIN } else { Duration::ZERO }, demand, bulk })
     }
 
