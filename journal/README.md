@@ -20,6 +20,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [unit-of-transfer](unit-of-transfer.md): how much to fetch at a miss
 - [scouts](scouts.md): running a stalled thread's code ahead of it, to fetch its next misses together
 - [sharing-a-trip](sharing-a-trip.md): using the CPUs that a scout leaves idle
+- [a-grid-of-layouts](a-grid-of-layouts.md): plain passes over memory that the prefetchers did not follow
 - [looking-far-ahead](looking-far-ahead.md): following a long loop, so that the cache keeps just what it will want
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [holding-frames](holding-frames.md): evicting with no write protection, a little at a time, and what else a page costs

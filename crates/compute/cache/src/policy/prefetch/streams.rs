@@ -13,15 +13,24 @@ use crate::table::{Entry, Page, PageTable, REGION, STRIPE, Tick, overlap, region
 const MOST_STREAMS: usize = 1024;
 /// A stream has up to this many regions fetched ahead of it.
 const DEEPEST: f32 = 8.0;
+/// All streams together fetch about one part in this many of the cache ahead.
+const SHARE_AHEAD: u64 = 8;
 /// A miss beside a frontier belongs to its stream only if chance would put one there less than once in this many times.
 const ODDS_AGAINST_CHANCE: u64 = 16;
 const LONGEST_RUN: u64 = 4 * REGION;
+/// So many regions may lie between a miss and those that its stream has used up.
+const WIDEST_GAP: i64 = 1;
+/// So many misses in a row do not come near each other by chance.
+const NEARBY_MISSES: u64 = 3;
 
 #[derive(Default)]
 pub struct Streams {
     /// Each with how many misses there had been when it was last seen.
     by_frontier: BTreeMap<Page, (Stream, u64)>,
     misses: u64,
+    /// The last miss, and how many in a row have been within a few regions of the one before.
+    last_miss: Page,
+    nearby_misses: u64,
 }
 
 impl Prefetcher for Streams {
@@ -48,8 +57,15 @@ impl Prefetcher for Streams {
     }
 
     fn expects_batch_at(&self, page: Page, since: Tick) -> bool {
-        let mut near = self.by_frontier.range(page.saturating_sub(8)..page + 8);
-        near.any(|(_, (stream, _))| stream.run > 16 && stream.seen.0 >= since.0)
+        // One that fetches whole regions may enter its next one anywhere.
+        let region = region_pages(page / REGION);
+        self.by_frontier.range(region.start.saturating_sub(8)..region.end + 8).any(
+            |(frontier, (stream, _))| {
+                let is_near =
+                    frontier.abs_diff(page) <= 8 || (stream.depth > 0.0 && region.contains(frontier));
+                is_near && stream.run > 16 && stream.seen.0 >= since.0
+            },
+        )
     }
 }
 
@@ -57,7 +73,14 @@ impl Streams {
     /// For a miss that belongs to a stream. Its window includes `least`.
     fn follow(&mut self, miss: &Miss, least: &Range<Page>, waits: bool) -> Option<Advice> {
         self.misses += 1;
-        let Stream { upwards, run, depth, .. } = self.resume(miss).or_else(|| start(miss))?;
+        let distance = std::mem::replace(&mut self.last_miss, miss.page).abs_diff(miss.page);
+        self.nearby_misses =
+            if distance < (WIDEST_GAP as u64 + 2) * REGION { self.nearby_misses + 1 } else { 0 };
+        let is_local = self.nearby_misses >= NEARBY_MISSES;
+        let Stream { upwards, run, depth, seen } = self
+            .resume(miss)
+            .or_else(|| is_local.then(|| start_by_regions(miss))?)
+            .or_else(|| start(miss))?;
         let (page, batch) = (miss.page, miss.geometry.batch);
         let length = run.clamp(2, batch);
         let window = match upwards {
@@ -70,11 +93,13 @@ impl Streams {
             window = miss.aligned(batch);
         }
         let run = (run + (window.end - window.start).min(length)).min(LONGEST_RUN);
-        let deepest = DEEPEST.min((miss.geometry.limit / REGION / 12) as f32);
+        // Other streams' fills age what this one has fetched ahead, which it must reach before that is evicted.
+        let fills_a_region = miss.now.0.saturating_sub(seen.0).max(REGION);
+        let deepest = DEEPEST.min((miss.geometry.limit / SHARE_AHEAD / fills_a_region) as f32);
         let depth = match waits {
             _ if batch < REGION || run < 2 * REGION => 0.0,
             true => (depth + 1.0).min(deepest),
-            false => (depth - 0.125).max(1.0),
+            false => (depth - 0.125).min(deepest).max(1.0),
         };
         let beyond = if upwards { Some(window.end) } else { window.start.checked_sub(1) };
         let stream = beyond.map(|beyond| (Stream { upwards, run, depth, seen: miss.now }, beyond));
@@ -120,12 +145,39 @@ impl Streams {
     }
 }
 
+fn is_fresh(miss: &Miss, entry: Entry) -> bool {
+    entry.has(Entry::CACHED) && entry.age(miss.now) <= miss.geometry.limit / 8
+}
+
+/// A stream also starts with a miss that has two regions behind it that have just been used up, one after the other.
+///
+/// The order within them does not matter. The C library maps each large buffer below the last, so a pass over a list of them goes
+/// up through each and down through memory.
+fn start_by_regions(miss: &Miss) -> Option<Stream> {
+    let cached = miss.table.region(miss.page).map_or(0, |region| region.cached());
+    if miss.geometry.batch < REGION || miss.is_first_touch() || cached > REGION / 8 || 1u64 == 0 {
+        return None;
+    }
+    // Regions that were filled in turn have rising sums of their pages' ages.
+    let age_if_used_up = |distance: i64| {
+        let region = miss.table.regions.get(&(miss.page / REGION).checked_add_signed(distance)?)?;
+        let sample = (0..REGION).step_by(32).map(|place| region.entry(place));
+        let ages = sample.map(|entry| is_fresh(miss, entry).then(|| entry.age(miss.now)));
+        (region.cached() == REGION && !region.has_busy_pages()).then(|| ages.sum::<Option<u64>>())?
+    };
+    // The last buffer may have begun in the middle of a region, and the next may be larger than one.
+    let leads_here = |step: i64| {
+        (1..=WIDEST_GAP + 1).any(|near| {
+            age_if_used_up(-step * near).is_some_and(|age| age_if_used_up(-step * (near + 1)) >= Some(age))
+        })
+    };
+    let (upwards, downwards) = (leads_here(1), leads_here(-1));
+    (upwards != downwards).then_some(Stream { upwards, run: 2 * REGION, depth: 0.0, seen: miss.now })
+}
+
 /// A stream starts with a miss that has two fresh pages behind it.
 fn start(miss: &Miss) -> Option<Stream> {
-    let is_fresh = |page: Option<Page>| {
-        let entry = page.map_or(Entry::default(), |page| miss.table.entry(page));
-        entry.has(Entry::CACHED) && entry.age(miss.now) <= miss.geometry.limit / 8
-    };
+    let is_fresh = |page: Option<Page>| page.is_some_and(|page| is_fresh(miss, miss.table.entry(page)));
     let leads_here =
         |step: i64| (1..=2).all(|distance| is_fresh(miss.page.checked_add_signed(-step * distance)));
     let upwards = [true, false].into_iter().find(|&upwards| leads_here(if upwards { 1 } else { -1 }))?;

@@ -78,6 +78,18 @@ fn scans_up_and_down_take_about_one_miss_a_region() {
 }
 
 #[test]
+fn a_pass_up_through_buffers_that_each_lie_below_the_last_takes_about_one_miss_a_region() {
+    for pages in [17, 65, 257] {
+        let mut program = Program::evicted(200 * REGION);
+        for buffer in (0..200 * REGION / pages).rev() {
+            (buffer * pages..(buffer + 1) * pages).for_each(|page| program.touch(page));
+        }
+        // The first two regions of the smallest buffers take over a hundred misses each.
+        assert!(program.misses < 500, "buffers of {pages} pages: {program:?}");
+    }
+}
+
+#[test]
 fn scattered_misses_fetch_little_that_was_not_asked_for() {
     let (mut program, mut random) = (Program::evicted(1000 * REGION), StdRng::seed_from_u64(1));
     (0..10_000).for_each(|_| program.touch(random.random_range(0..1000 * REGION)));
