@@ -32,6 +32,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [spinning-in-a-fault](spinning-in-a-fault.md): a BPF program that spares a lone miss its sleep
 - [who-evicts](who-evicts.md): keeping evictions out of the way of faults
 - [replacement](replacement.md): which pages leave
+- [learning-what-to-evict](learning-what-to-evict.md): a small model that each job trains on its own victims
 - [load-control](load-control.md): letting threads that thrash take turns
 - [compression](compression.md): whether to keep evicted pages compressed on the compute node
 - [forks-and-the-cache](forks-and-the-cache.md): charging once for what forked processes share

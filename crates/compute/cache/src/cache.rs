@@ -13,6 +13,7 @@ use crate::buffers::{Bytes, Guarantee, Pool};
 use crate::host::{Fatal, Host, PageStore, SpinLock};
 use crate::policy::Policies;
 use crate::policy::displacement::Displacement;
+use crate::policy::hit_density::Outcomes;
 use crate::policy::load::ActiveSet;
 use crate::policy::prefetch::Prefetcher;
 use crate::refaults::Refaults;
@@ -47,6 +48,7 @@ pub struct Cache {
     pub(crate) shards: Shards,
     pub(crate) threads: Threads,
     pub(crate) displacement: Displacement,
+    pub(crate) outcomes: Outcomes,
     pub(crate) fill_buffers: Arc<Pool>,
     pub(crate) eviction_buffers: Arc<Pool>,
     /// For dirty shared pages, which an eviction that has the others may be waiting for.
@@ -122,6 +124,7 @@ impl Cache {
             shards: Shards::new(settings.shards, budget.clone(), host.clone()),
             threads: Threads::new(),
             displacement: Displacement::default(),
+            outcomes: Outcomes::default(),
             fill_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::None),
             eviction_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::Prepaid),
             save_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::Overdraft),

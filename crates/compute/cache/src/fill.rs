@@ -13,12 +13,13 @@ use crate::cache::Cache;
 use crate::host::{Fatal, lock_events};
 use crate::outgoing::Outgoing;
 use crate::policy::displacement::Returns;
+use crate::policy::hit_density::Return;
 use crate::policy::{Heuristic, Reason};
 use crate::process::{Piece, Process, Slot, Stop};
 use crate::shard::{Parked, Part, Shard};
 use crate::shards::Locked;
 use crate::space::{AddressSpace, ForkState, Space, Waiter};
-use crate::table::{Entry, Extent, Origin, PAGE, Page, REGION, STRIPE, region_pages};
+use crate::table::{Entry, Extent, Origin, PAGE, Page, REGION, Region, STRIPE, Tick, region_pages};
 
 /// A region is filled write-protected once this many more of its pages have left unchanged than changed.
 const READ_ONLY: i8 = 16;
@@ -103,7 +104,7 @@ impl Fill {
             | if is_clean { Entry::CLEAN } else { 0 };
         let (now, geometry) = (cache.budget.advance(pages.len() as u64), cache.budget.geometry());
         cache.refaults.record(&cache.budget, region.entry(span.start), pages.len() as u64, now);
-        let mut returns = Returns::default();
+        self.record_returns(cache, region, pages, now);
         for &page in pages {
             let source = match region.version(page).map(|stored| extent.version(page, stored)) {
                 Some(version) => {
@@ -120,8 +121,6 @@ impl Fill {
             };
             self.pages.push((page, source));
             let mut entry = region.entry(page);
-            let absence = if entry.has(Entry::STORED) { entry.age(now) } else { u64::MAX };
-            returns.add(absence, geometry.soon(), self.missed == Some(page));
             if !entry.is_awaited(now) {
                 let score = cache.settings.policies.replacement.score(entry, now, &geometry, reason(page));
                 entry = entry.with_score(score).stamped(now);
@@ -131,7 +130,6 @@ impl Fill {
                 region.mark_exclusive(page);
             }
         }
-        cache.displacement.add(returns);
         let is_most = pages.len() as u64 > REGION / 2 && region.cached() > REGION - REGION / 16;
         if pages.len() as u64 == REGION || (is_most && reason(span.start) == Reason::Scan) {
             region.unite(pages[pages.len() / 2], now);
@@ -140,6 +138,29 @@ impl Fill {
         }
         self.file = is_file.then(|| extent.part(span.clone()));
         self.protected.extend(is_clean.then_some(span));
+    }
+
+    /// Tells the policies that `pages` are wanted again. Their entries must still say when they left.
+    fn record_returns(&self, cache: &Cache, region: &mut Region, pages: &[Page], now: Tick) {
+        let (mut returns, soon) = (Returns::default(), cache.budget.geometry().soon());
+        let unasked = if self.may_be_huge { Return::InWholeRegion } else { Return::Prefetched };
+        for &page in pages {
+            let (entry, is_missed) = (region.entry(page), self.missed == Some(page));
+            let absence = entry.has(Entry::STORED).then(|| entry.age(now));
+            returns.add(absence.unwrap_or(u64::MAX), soon, is_missed);
+            absence.into_iter().for_each(|absence| region.history.add_return(absence));
+            cache.outcomes.returned(
+                self.space.id,
+                page,
+                now,
+                if is_missed { Return::Missed } else { unasked },
+            );
+        }
+        cache.displacement.add(returns);
+        region.history.last_fill = now;
+        if self.missed.is_some() {
+            region.history.last_miss = now;
+        }
     }
 
     /// Keeps of `pages` those that one fill can bring together with `page`: a file's pages come by themselves.

@@ -302,6 +302,16 @@ mod tests {
     }
 
     #[test]
+    fn the_cache_learns_to_keep_part_of_a_loop_that_does_not_fit() {
+        let lap = (0..PAGES).map(|step| step * 7919 % PAGES);
+        let recording = one_thread_touching((0..PAGES).chain(lap.cycle().take(8 * PAGES as usize)));
+        let misses = |without| run(&recording, PAGES * PAGE / 100 * 60, without, MACHINE).traffic.misses;
+        let [learnt, unlearnt] =
+            [&[Heuristic::Clusters][..], &[Heuristic::Clusters, Heuristic::HitDensity]].map(misses);
+        assert!(learnt < unlearnt / 10 * 9, "{learnt} against {unlearnt}");
+    }
+
+    #[test]
     fn a_smaller_cache_a_longer_link_or_no_streams_each_cost_time() {
         let seconds =
             |share: u64, without, machine| run(&recording(), PAGES * PAGE / share, without, machine).seconds;

@@ -1,6 +1,7 @@
 //! What to fetch, what to evict, and who may run. These decide speed, never correctness, and none knows of another.
 
 pub mod displacement;
+pub mod hit_density;
 pub mod load;
 pub mod prefetch;
 pub mod replacement;
@@ -20,6 +21,8 @@ pub enum Heuristic {
     Clusters,
     Companions,
     ReuseScores,
+    /// Victims are ranked by a model that learns from the job's earlier victims.
+    HitDensity,
     /// Regions that seem only to be read are filled write-protected, so that they can be dropped unread.
     CleanPages,
     /// Victims' frames are held while they are dropped, where that is safe, so that nothing need be write-protected.

@@ -5,6 +5,7 @@
 
 mod detach;
 mod evict;
+mod ranking;
 mod sweep;
 mod victims;
 

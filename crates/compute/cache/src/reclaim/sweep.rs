@@ -4,23 +4,18 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use sk_protocol::page::SpaceId;
 
-use super::victims::{Batch, Search};
-use crate::budget::Geometry;
+use super::ranking::{AboveThreshold, Rank, Ranking, YOUNGEST_VICTIM, may_go};
+use super::victims::{Batch, Judge, Search};
 use crate::buffers::Buffer;
 use crate::cache::Cache;
-use crate::policy::replacement::Replacement;
+use crate::policy::Heuristic;
+use crate::policy::hit_density::Learner;
 use crate::space::AddressSpace;
-use crate::table::{ALL_PAGES, Entry, Page, REGION, Region, SHARED_SPACE, STRIPE, Tick};
+use crate::table::{ALL_PAGES, Entry, Page, REGION, Region, SHARED_SPACE, STRIPE};
 
-/// Pages younger than this stay, so that an instruction that needs several can always get them all.
-const YOUNGEST_VICTIM: u64 = 128;
-/// The rank of a page whose next use has been foreseen. It goes only if nothing else can.
-const AWAITED: u64 = 0;
 const SAMPLES: u64 = 256;
-/// The share of the cache that may be evicted at any time. A larger one makes denser, cheaper batches.
-const ELIGIBLE_SHARE: usize = 4;
-/// Runners only just fit, so every early victim is missed.
-const ELIGIBLE_SHARE_IN_A_QUANTUM: usize = 8;
+/// One page in this many may be evicted at any time. Fewer make better victims, but sparser batches that take longer to find.
+const ELIGIBLE_SHARE: usize = 8;
 
 #[derive(Default)]
 pub struct Sweep {
@@ -31,13 +26,15 @@ pub struct Sweep {
     /// How many more pages may go before the next survey.
     survey_lasts: u64,
     pub probe: Option<(SpaceId, u64)>,
+    /// Made at the first survey.
+    learner: Option<Box<Learner>>,
 }
 
 /// What a sample of the cache shows.
 #[derive(Default)]
 pub struct Survey {
     /// The rank that marks out the stalest part.
-    threshold: u64,
+    threshold: Rank,
     /// The share that is kept for uses that are known to be coming.
     pub awaited: f32,
     /// The first page of each stripe that has cached pages, in order.
@@ -61,39 +58,24 @@ type Found = Option<(Batch, Option<Buffer>)>;
 /// There are victims, but no buffer to copy them to.
 struct NoBuffer;
 
-fn rank(cache: &Cache, now: Tick) -> impl Fn(Entry) -> Option<u64> {
-    rank_by(&*cache.settings.policies.replacement, cache.budget.geometry(), now)
-}
-
-/// How ready a page is to leave, or `None` if it may not.
-fn rank_by(policy: &dyn Replacement, geometry: Geometry, now: Tick) -> impl Fn(Entry) -> Option<u64> {
-    move |entry| match entry.is_settled() {
-        true if entry.is_awaited(now) => Some(AWAITED),
-        true if entry.age(now) >= YOUNGEST_VICTIM => {
-            Some(AWAITED + 1 + policy.staleness(entry, now, &geometry))
-        }
-        _ => None,
-    }
-}
-
 impl Sweep {
     pub fn next_batch(&mut self, cache: &Cache, aim: Aim) -> Found {
-        let rank = rank(cache, cache.budget.now());
-        let may_go = |entry| rank(entry).is_some();
+        let now = cache.budget.now();
+        let may_go = |entry| may_go(entry, now);
         let found = match aim {
             Aim::Guessed => {
                 self.take_survey(cache);
                 let is_doubted = |entry: Entry| entry.has(Entry::GUESSED) && !entry.has(Entry::STORED);
-                self.revolve(cache, &|_, _| true, &|entry| entry.is_settled() && is_doubted(entry))
+                self.revolve(cache, &|_, _| true, |entry: Entry| entry.is_settled() && is_doubted(entry))
             }
             Aim::Probe => {
                 let probe = self.probe.take()?;
                 self.take_survey(cache);
-                self.revolve(cache, &|place, _| place == probe, &may_go)
+                self.revolve(cache, &|place, _| place == probe, may_go)
             }
             Aim::Shared => {
                 self.take_survey(cache);
-                self.revolve(cache, &|(space, _), _| space == SHARED_SPACE, &may_go)
+                self.revolve(cache, &|(space, _), _| space == SHARED_SPACE, may_go)
             }
             Aim::Stale => match self.leavers(cache, &may_go) {
                 Ok(None) => self.stalest(cache),
@@ -128,12 +110,19 @@ impl Sweep {
         for attempt in 0..3 {
             if attempt == 2 {
                 // The stalest pages are all pinned or busy.
-                (self.survey.threshold, self.survey_lasts) = (0, 0);
+                (self.survey.threshold, self.survey_lasts) = (Rank::Awaited, 0);
             } else if attempt == 1 || self.survey_lasts == 0 {
                 self.take_survey(cache);
             }
-            let (rank, threshold) = (rank(cache, cache.budget.now()), Some(self.survey.threshold));
-            if let found @ Some(_) = self.revolve(cache, &|_, _| true, &|entry| rank(entry) >= threshold)? {
+            let mut learner = self.learner.take();
+            let (ranking, threshold) = (Ranking::new(cache, learner.as_deref_mut()), self.survey.threshold);
+            let found = self.revolve(
+                cache,
+                &|_, _| true,
+                AboveThreshold { ranking, threshold, share: ELIGIBLE_SHARE as u64 },
+            );
+            self.learner = learner;
+            if let found @ Some(_) = found? {
                 return Ok(found);
             }
         }
@@ -142,11 +131,15 @@ impl Sweep {
 
     fn take_survey(&mut self, cache: &Cache) {
         let (now, geometry) = (cache.budget.now(), cache.budget.geometry());
+        if cache.policies().has(Heuristic::HitDensity) {
+            let learner = self.learner.get_or_insert_with(|| Box::new(Learner::new(cache.settings.seed)));
+            learner.train(&cache.outcomes, now, geometry.limit);
+        }
         // An odd step does not fall in with the regions' size.
         let step = (cache.budget.counts().cached / SAMPLES) | 1;
         let (mut skip, mut samples, mut stripes) = (now.0 % step, Vec::new(), Vec::new());
         cache.shards.for_each(|locked| {
-            let rank = rank(cache, cache.budget.now());
+            let mut ranking = Ranking::new(cache, self.learner.as_deref_mut());
             for (&id, part) in &locked.shard.parts {
                 for (&index, region) in part.table.regions.iter().filter(|(_, region)| region.cached() > 0) {
                     let stripe = (id, index * REGION / STRIPE * STRIPE);
@@ -156,7 +149,9 @@ impl Sweep {
                         // Pinned pages only grow staler, and would set a threshold that no others reach.
                         let sampled =
                             sampled.filter(|place| !locked.spaces[&id].is_pinned(index * REGION + place));
-                        samples.extend(sampled.filter_map(|place| rank(region.entry(place))));
+                        samples.extend(sampled.filter_map(|place| {
+                            Some((ranking.of(id, region, index * REGION + place)?, region.entry(place)))
+                        }));
                         skip += (region.cached() - skip).div_ceil(step) * step;
                     }
                     skip -= region.cached();
@@ -164,16 +159,12 @@ impl Sweep {
             }
         });
         stripes.sort_unstable();
-        samples.sort_unstable_by(|a, b| b.cmp(a));
-        let share =
-            if cache.is_in_force.load(Relaxed) { ELIGIBLE_SHARE_IN_A_QUANTUM } else { ELIGIBLE_SHARE };
-        let others = samples.partition_point(|&rank| rank > AWAITED);
-        let threshold = samples.get((samples.len() / share).min(others / 2)).copied().unwrap_or(0);
+        samples.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));
+        let others = samples.partition_point(|&(rank, _)| rank > Rank::Awaited);
+        let threshold =
+            samples.get((samples.len() / ELIGIBLE_SHARE).min(others / 2)).map_or(Rank::Awaited, |it| it.0);
         let awaited = (samples.len() - others) as f32 / samples.len().max(1) as f32;
-        // Hot pages can leave a stream's very little time.
-        cache
-            .stream_life
-            .store(if threshold <= 1 { u64::MAX } else { 2 * threshold + geometry.grace() }, Relaxed);
+        cache.stream_life.store(stream_life(cache, samples.iter().map(|&(_, entry)| entry)), Relaxed);
         (self.survey, self.survey_lasts) = (Survey { threshold, awaited, stripes }, geometry.limit / 32);
         self.has_surveyed = true;
     }
@@ -183,11 +174,11 @@ impl Sweep {
         &mut self,
         cache: &Cache,
         in_scope: &dyn Fn((SpaceId, u64), &Region) -> bool,
-        is_victim: &impl Fn(Entry) -> bool,
+        judge: impl Judge,
     ) -> Result<Found, NoBuffer> {
         let stripes = &self.survey.stripes;
         let first = stripes.partition_point(|&(id, start)| (id, start + STRIPE) <= self.hand);
-        let mut search = Search::new(cache, in_scope, is_victim);
+        let mut search = Search::new(cache, in_scope, judge);
         let mut places =
             stripes[first..].iter().chain(&stripes[..first]).chain(stripes.get(first)).enumerate();
         while let Some((index, &(id, start))) = places.next().filter(|(_, (id, _))| search.goes_on_in(*id)) {
@@ -202,6 +193,16 @@ impl Sweep {
     }
 }
 
+/// How long a stream's page may expect to stay, among pages like these. Hot ones can leave it very little time.
+fn stream_life(cache: &Cache, sample: impl Iterator<Item = Entry>) -> u64 {
+    let (now, geometry) = (cache.budget.now(), cache.budget.geometry());
+    let mut staleness: Vec<u64> =
+        sample.map(|entry| cache.policies().replacement.staleness(entry, now, &geometry)).collect();
+    staleness.sort_unstable();
+    let upper_quartile = staleness.get(staleness.len() * 3 / 4).filter(|&&staleness| staleness > 0);
+    upper_quartile.map_or(u64::MAX, |staleness| 2 * staleness + geometry.grace())
+}
+
 /// Nothing could go. If no operation is the cause, what is cached is pinned, and the job gets room beside it.
 ///
 /// Returns true if it has instead made some pages old enough to go.
@@ -213,12 +214,12 @@ fn recount_immovable(cache: &Cache) -> bool {
         if !is_still {
             return false;
         }
-        let rank = rank(cache, cache.budget.now());
+        let now = cache.budget.now();
         let entries = parts()
             .flat_map(|part| part.table.regions.values())
             .filter(|it| it.cached() > 0)
             .flat_map(Region::entries);
-        let young = entries.filter(|entry| entry.is_settled() && rank(**entry).is_none()).count() as u64;
+        let young = entries.filter(|entry| entry.is_settled() && !may_go(**entry, now)).count() as u64;
         // Runahead stamps pages without moving the clock. Those must not pass for pinned, or the cache would grow.
         if young > 2 * (YOUNGEST_VICTIM + cache.budget.geometry().batch) {
             cache.budget.advance(2 * YOUNGEST_VICTIM);
@@ -228,30 +229,10 @@ fn recount_immovable(cache: &Cache) -> bool {
         let is_free = |space: &AddressSpace, page| !space.is_pinned(page);
         let mut movable = 0;
         for (id, part) in all.shards.iter().flat_map(|shard| &shard.parts) {
-            let pages = part.table.select(&ALL_PAGES, |entry| rank(entry).is_some());
+            let pages = part.table.select(&ALL_PAGES, |entry| may_go(entry, now));
             movable += pages.into_iter().filter(|&page| is_free(&all.spaces[id], page)).count() as u64;
         }
         cache.budget.immovable.set(cache.budget.counts().cached.saturating_sub(YOUNGEST_VICTIM + movable));
         false
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::policy::replacement::ReuseScores;
-
-    #[test]
-    fn a_page_whose_use_is_foreseen_goes_last_but_can_go() {
-        const LIMIT: u64 = 1 << 16;
-        let rank = |entry, now| rank_by(&ReuseScores, Geometry::new(LIMIT), Tick(now))(entry);
-        let cached = Entry::default().with(Entry::CACHED);
-        let hot = cached.with_score(Entry::TOP_SCORE).stamped(Tick(LIMIT - 256));
-        let awaited = cached.stamped(Tick(2 * LIMIT));
-        assert!(rank(awaited, LIMIT).is_some() && rank(awaited, LIMIT) < rank(hot, LIMIT));
-        assert!(
-            rank(awaited, 3 * LIMIT) > rank(hot, 3 * LIMIT),
-            "once its time has passed, it is like any other"
-        );
-    }
 }

@@ -61,30 +61,40 @@ impl Batch {
     }
 }
 
+/// Says which cached pages a search may take.
+pub trait Judge {
+    fn is_victim(&mut self, space: SpaceId, region: &Region, page: Page) -> bool;
+
+    /// These pages of one region are about to be claimed.
+    fn chosen(&mut self, _space: SpaceId, _region: &Region, _victims: &[Page]) {}
+}
+
+impl<F: Fn(Entry) -> bool> Judge for F {
+    fn is_victim(&mut self, _: SpaceId, region: &Region, page: Page) -> bool {
+        self(region.entry(page))
+    }
+}
+
 /// Builds one batch, from one stripe after another.
 pub struct Search<'a, V> {
     cache: &'a Cache,
     /// For the space at hand.
     method: Method,
     in_scope: &'a dyn Fn((SpaceId, u64), &Region) -> bool,
-    is_victim: &'a V,
+    judge: V,
     batch: Option<Batch>,
     buffer: Option<Buffer>,
     is_complete: bool,
     lacks_buffer: bool,
 }
 
-impl<'a, V: Fn(Entry) -> bool> Search<'a, V> {
-    pub fn new(
-        cache: &'a Cache,
-        in_scope: &'a dyn Fn((SpaceId, u64), &Region) -> bool,
-        is_victim: &'a V,
-    ) -> Self {
+impl<'a, V: Judge> Search<'a, V> {
+    pub fn new(cache: &'a Cache, in_scope: &'a dyn Fn((SpaceId, u64), &Region) -> bool, judge: V) -> Self {
         Self {
             cache,
             method: Method::Protect,
             in_scope,
-            is_victim,
+            judge,
             batch: None,
             buffer: None,
             is_complete: false,
@@ -120,6 +130,9 @@ impl<'a, V: Fn(Entry) -> bool> Search<'a, V> {
                     return pages[0];
                 }
                 from = pages[pages.len() - 1] + 1;
+                for group in pages.chunk_by(|a, b| a / REGION == b / REGION) {
+                    self.judge.chosen(id, table.region(group[0]).expect("it has cached pages"), group);
+                }
                 let victims = claim(cache, space, locked.shard, pages, self.method);
                 let batch = self.batch.get_or_insert_with(|| Batch {
                     space: space.handle.clone(),
@@ -155,7 +168,12 @@ impl<'a, V: Fn(Entry) -> bool> Search<'a, V> {
     }
 
     /// The next victims within one extent, and whether they are a whole region.
-    fn choose(&self, space: &AddressSpace, part: &Part, within: Range<Page>) -> Option<(Vec<Page>, bool)> {
+    fn choose(
+        &mut self,
+        space: &AddressSpace,
+        part: &Part,
+        within: Range<Page>,
+    ) -> Option<(Vec<Page>, bool)> {
         let (mut suspects_left, most) = self.allowance();
         let (mut victims, mut end) = (Vec::<Page>::new(), within.end);
         let may_protect = |pages: &Range<Page>| !space.is_changing(pages) && !part.is_being_protected(pages);
@@ -175,7 +193,9 @@ impl<'a, V: Fn(Entry) -> bool> Search<'a, V> {
             {
                 let is_due = goes_alone
                     && (self.in_scope)((space.handle.id, index), region)
-                    && region.typical().is_some_and(self.is_victim);
+                    && region.typical().is_some_and(|place| {
+                        self.judge.is_victim(space.handle.id, region, index * REGION + place)
+                    });
                 match victims.is_empty() {
                     true if is_due && !region.has_busy_pages() && may_protect(&region_pages(index)) => {
                         return Some((
@@ -190,7 +210,9 @@ impl<'a, V: Fn(Entry) -> bool> Search<'a, V> {
             let is_clear = may_protect(&pages);
             let is_free = |page: &Page| pages.contains(page) && !pins.iter().any(|pin| pin.contains(page));
             let cached = region.cached_places().map(|place| index * REGION + place);
-            for page in cached.filter(|page| (self.is_victim)(region.entry(*page)) && is_free(page)) {
+            for page in
+                cached.filter(|page| self.judge.is_victim(space.handle.id, region, *page) && is_free(page))
+            {
                 // Another batch may have the first part of this region.
                 if !is_clear && !may_protect(&(victims.first().copied().unwrap_or(page)..page + 1)) {
                     if victims.is_empty() { continue } else { return Some((victims, false)) }

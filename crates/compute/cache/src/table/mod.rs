@@ -4,6 +4,7 @@
 //! is the stored version with its digest, or else the mapping's origin.
 
 mod entry;
+mod history;
 mod layout;
 mod ledger;
 mod page_table;
@@ -12,6 +13,7 @@ mod region;
 use std::ops::Range;
 
 pub use entry::{Entry, Tick};
+pub use history::History;
 pub use layout::{Extent, Inheritance, Layout, Origin};
 pub use ledger::{Counts, Ledger};
 pub use page_table::PageTable;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sk_protocol::page::{Bank, Digest, REGION_PAGES};
 
-use super::{Entry, Ledger, Page, REGION, Tick};
+use super::{Entry, History, Ledger, Page, REGION, Tick};
 
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
@@ -31,6 +31,7 @@ pub struct Region {
     pub refuses_huge: bool,
     /// The thread that last faulted here, or 0.
     pub owner: u32,
+    pub history: History,
 }
 
 /// A version that the memory nodes have, and where.
@@ -71,6 +72,7 @@ impl Default for Region {
             whole: false,
             refuses_huge: false,
             owner: 0,
+            history: History::default(),
         }
     }
 }
@@ -97,10 +99,9 @@ impl Region {
         })
     }
 
-    /// The entry of a cached page. Those of a whole region nearly all have the same age and score.
-    pub fn typical(&self) -> Option<Entry> {
-        let (low, high) = self.entries.split_at(REGION_PAGES / 2);
-        high.iter().chain(low).copied().find(|entry| entry.has(Entry::CACHED))
+    /// The place of a cached page. Those of a whole region nearly all have the same age and score.
+    pub fn typical(&self) -> Option<u64> {
+        (REGION / 2..REGION).chain(0..REGION / 2).find(|&place| self.entry(place).has(Entry::CACHED))
     }
 
     pub fn cached(&self) -> u64 {
