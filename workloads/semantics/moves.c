@@ -45,7 +45,11 @@ static bool reads(int file, const char *wanted) {
 
 static void put(int file, const char *text) { CHECK(write(file, text, strlen(text)) == (long)strlen(text)); }
 
-static void enter_new_folder(void) { CHECK(chdir(mkdtemp((char[]){"/tmp/moves-XXXXXX"})) == 0); }
+static char removal[] = "rm -rf /tmp/moves-XXXXXX";
+
+static void remove_folder(void) { CHECK(system(removal) == 0); }
+
+static void enter_new_folder(void) { CHECK(chdir(mkdtemp(strchr(removal, '/'))) == 0 && atexit(remove_folder) == 0); }
 
 static sigset_t block(int signal) {
     sigset_t set;
@@ -127,7 +131,7 @@ PROMISE(a_move_keeps_what_pipes_and_local_sockets_hold) {
     CHECK(close(closed_pipe[1]) == 0 && close(widowed[1]) == 0 && shutdown(pair[0], SHUT_WR) == 0);
     CHECK(fcntl(open_pipe[0], F_SETPIPE_SZ, MIB) == MIB);
     struct sockaddr_un name = {AF_UNIX};
-    strcat(getcwd(name.sun_path, 90), "/socket");
+    sprintf(name.sun_path, "/dev/shm/moves-%d", getpid());
     CHECK(bind(listener, &name, sizeof name) == 0 && listen(listener, 4) == 0);
     await_moves();
 
@@ -137,6 +141,7 @@ PROMISE(a_move_keeps_what_pipes_and_local_sockets_hold) {
     put(pair[1], "!");
     CHECK(reads(pair[1], "there") && reads(pair[1], "") && reads(pair[0], "back!"));
     CHECK(connect(socket(AF_UNIX, SOCK_STREAM, 0), &name, sizeof name) == 0 && accept(listener, NULL, NULL) >= 0);
+    CHECK(unlink(name.sun_path) == 0);
 }
 
 PROMISE(a_move_keeps_connections_within_the_job) {
@@ -285,6 +290,7 @@ static void *sleep_a_second(void *how) {
 PROMISE(moves_neither_cut_a_sleep_short_nor_begin_it_again) {
     pthread_t sleepers[6];
     for (long how = 0; how < 6; how++) sleepers[how] = start_thread(sleep_a_second, (void *)how);
+    await_moves();
     for (int how = 0; how < 6; how++) CHECK(pthread_join(sleepers[how], NULL) == 0);
 }
 

@@ -46,6 +46,7 @@ mod operators;
 mod outside_programs;
 mod own_disks;
 mod pager_limits;
+mod rebuilding;
 mod runahead;
 mod saved_racks;
 mod security;

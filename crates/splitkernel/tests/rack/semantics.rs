@@ -41,6 +41,12 @@ fn holds_while_freezing(file: &str, promise: &str) {
         .succeeded();
 }
 
+fn holds_while_moving(file: &str, promise: &str) {
+    let rack = Rack::up("--compute 2");
+    let script = format!("sleep 0.3; exec {} {promise}", rack.install(build(file).1));
+    crate::rebuilding::run_while_moving(&rack, options_for(file), &script);
+}
+
 fn options_for(file: &str) -> &'static str {
     if file == "progress" { "-c 1 --mem 1G --cache 16M" } else { OPTIONS }
 }
@@ -56,6 +62,10 @@ macro_rules! promises {
     ($($file:ident: [$($promise:ident),* $(,)?]),* $(,)?) => {
         unfrozen_promises! { $($file: [$($promise),*]),* }
 
+        mod moved {
+            $($(#[test] #[ignore = "CI has no time for these"]
+            fn $promise() { super::holds_while_moving(stringify!($file), stringify!($promise)) })*)*
+        }
         mod frozen {
             $($(#[test] fn $promise() { super::holds_while_freezing(stringify!($file), stringify!($promise)) })*)*
         }

@@ -263,18 +263,17 @@ fn unread(socket: &OwnedFd) -> Result<Vec<u8>> {
     }
 }
 
-/// Binding again replaces the name, so it must be the job's alone, and still this socket's.
+/// Binding again replaces the name, so it must still be this socket's. Only `/dev/shm` is not shared with the original.
 fn name_of(process: Tracee, inode: u64, path: &CStr, mounts: &Mounts) -> Result<SocketName> {
     let seen_here = [format!("/proc/{}/root", process.0).as_bytes(), path.to_bytes()].concat();
     let bound_to = socket_list::unix_socket(inode)?.bound_to;
-    let is_private =
-        |found: &Identity| [mounts.device("/tmp"), mounts.device("/dev/shm")].contains(&found.device);
+    let is_private = |found: &Identity| found.device == mounts.device("/dev/shm");
     match Identity::of(OsStr::from_bytes(&seen_here)) {
         Ok(found) if is_private(&found) && Some(found.number as u32) == bound_to => {
             Ok(SocketName { path: path.into(), mode: found.mode, owner: found.owner })
         }
         _ => lasting(format!(
-            "has a socket at {path:?}, which is not a full path in /tmp or /dev/shm, or has been removed"
+            "has a socket at {path:?}, which is not a full path in /dev/shm, or has been removed"
         )),
     }
 }

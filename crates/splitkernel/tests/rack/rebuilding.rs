@@ -1,0 +1,99 @@
+//! What a job keeps when it is rebuilt on another compute node, and what keeps it from being moved.
+//!
+//! Most tests run the function of the same name in `workloads/semantics/moves.c`.
+
+use std::process::Command;
+use std::time::Duration;
+
+use sk_testkit::{Rack, finish, wait_until};
+
+use crate::batch::{field, submit};
+use crate::semantics::build;
+use crate::suspending::log;
+
+const TIME_BETWEEN_MOVES: Duration = Duration::from_millis(60);
+
+/// Runs the script as a job that is moved whenever it can be. It must succeed. Gives its output and the number of moves.
+pub fn run_while_moving(rack: &Rack, options: &str, script: &str) -> (String, usize) {
+    let (id, mut moves, mut refusal) = (submit(rack, options, script), 0, String::new());
+    wait_until("the job ends", || {
+        std::thread::sleep(TIME_BETWEEN_MOVES);
+        let moved = rack.command(&format!("move {id}")).output().unwrap();
+        moves += usize::from(moved.status.success());
+        if !moved.status.success() && refusal.as_bytes() != moved.stderr {
+            refusal = String::from_utf8_lossy(&moved.stderr).into();
+            eprint!("{refusal}");
+        }
+        !["PENDING", "RUNNING"].contains(&&*field(rack, &id, "state"))
+    });
+    let output = log(rack, &id);
+    eprintln!("after {moves} moves: {output}");
+    rack.cli(&format!("wait {id}")).succeeded();
+    (output, moves)
+}
+
+fn holds_across_moves(promise: &str) {
+    let (_folder, program) = build("moves");
+    // So that a failure on the rack is not the test's fault.
+    finish(Command::new(&program).arg(promise)).succeeded();
+    let rack = Rack::up("--compute 2");
+    let script = format!("exec {} {promise}", rack.install(program));
+    assert!(run_while_moving(&rack, "--cache 32M", &script).1 >= 2);
+}
+
+macro_rules! promises {
+    ($($promise:ident,)*) => { $(#[test] fn $promise() { holds_across_moves(stringify!($promise)) })* };
+}
+
+promises! {
+    a_move_keeps_private_memory_and_what_was_asked_for_it,
+    a_move_keeps_shared_memory_shared,
+    a_move_keeps_open_files_with_their_offsets_and_locks,
+    a_move_keeps_what_pipes_and_local_sockets_hold,
+    a_move_keeps_event_files_and_who_watches_them,
+    a_move_keeps_signals_and_timers,
+    a_move_keeps_the_settings_of_threads_and_their_process,
+    a_move_keeps_parents_groups_sessions_orphans_and_zombies,
+    moves_neither_cut_a_sleep_short_nor_begin_it_again,
+    no_clock_goes_back_at_a_move,
+}
+
+#[test]
+fn a_move_gives_no_process_a_right_that_it_had_given_up() {
+    let rack = Rack::up("--compute 2");
+    let script = r#"exec setpriv --reuid 61001 --regid 61002 --groups 61003 sh -c '
+        show() { grep -E "^(Uid|Gid|Groups|Cap|NoNewPrivs)" /proc/$$/status; ls /proc/$$/fd; }
+        show; here=$(uname -n); while [ "$(uname -n)" = "$here" ]; do sleep 0.01; done; show'"#;
+    let (output, _) = run_while_moving(&rack, "", script);
+    let (before, after) = output.split_at(output.len() / 2);
+    assert!(before.contains("CapPrm:\t0000000000000000") && before == after, "{output}");
+}
+
+#[test]
+fn what_cannot_be_rebuilt_is_refused_by_name_and_the_job_runs_on() {
+    let rack = Rack::up("--compute 2");
+    let obstacles = [
+        ("libc.inotify_init()", "inotify"),
+        ("libc.semget(0, 1, 0o600)", "System V semaphores"),
+        (r#"libc.mq_close(libc.mq_open(b"/queue", os.O_CREAT, 0o600, None))"#, "POSIX message queues"),
+        ("os.openpty()", "a terminal"),
+        (r#"held = socket.socket(socket.AF_UNIX); held.bind("/tmp/socket")"#, "/tmp/socket"),
+    ];
+    for (setup, name) in obstacles {
+        let script = format!(
+            r#"exec python3 -c 'import ctypes, os, socket, time; libc = ctypes.CDLL(None); {setup}; print("ready", flush=True)
+while not os.path.exists("/rack/" + os.environ["SLURM_JOB_ID"]): time.sleep(0.02)'"#
+        );
+        let id = submit(&rack, "", &script);
+        wait_until("it is ready", || log(&rack, &id) == "ready\n");
+        for command in ["inspect --movable", "move"] {
+            let refusal = rack.cli(&format!("{command} {id}")).refusal().to_owned();
+            assert!(refusal.contains(name), "{refusal}");
+        }
+        std::fs::write(rack.files().join(&id), "").unwrap();
+        rack.cli(&format!("wait {id}")).succeeded();
+    }
+    let id = submit(&rack, "", "echo ready; exec sleep 1000");
+    wait_until("it is ready", || log(&rack, &id) == "ready\n");
+    rack.cli(&format!("inspect --movable {id}")).succeeded();
+}
