@@ -44,6 +44,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 
 - [supervising-calls](supervising-calls.md): how the pager learns of `munmap`, `fork` and their kin, and what a stop costs
 - [moving-jobs](moving-jobs.md): suspending in place, and handing a frozen job's pages, `/tmp` and right to run to another node
+- [rebuilding-jobs](rebuilding-jobs.md): a new shim has the job's own unprivileged processes rebuild it from a manifest
 - [parking-and-freezing](parking-and-freezing.md): one way to keep a thread stopped, and holding a whole job still
 - [following-the-kernel](following-the-kernel.md): calls that fail halfway or race, and a fuzzer that needs no model
 - [the-agent](the-agent.md): acting inside an address space unseen, and keeping its userfaultfd open
