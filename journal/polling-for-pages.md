@@ -39,6 +39,21 @@ profile's call stacks showed a timer being armed and fired within every large se
 Through the real pager, with one thread, `sk-bench exchange` went from 181,000 to 238,000 scattered pages a second, and from 240,000 to 362,000 dense ones.
 With four threads it went from 201,000 to 216,000, and from 286,000 to 326,000. SQLite, whose misses are serial, did not change (30.4 s against 31.1).
 
+## Where it stands
+
+`sk-bench transfer --exchange-only`, one pair of runs, before and after. The last two columns were taken while tests loaded the machine.
+
+| | In the clear | Encrypted | 48 nodes on four CPUs |
+|---|---|---|---|
+| A lone read, p50 and p99 in µs | 14.2, 38 to 13.2, 18 | 16.1, 102 to 16.4, 84 | 55, 451 to 82, 936 |
+| The same beside writes | 13.8, 65 to 12.9, 41 | 18.5, 102 to 16.7, 76 | 85, 988 to 87, 1,609 |
+| Four threads' lone reads beside writes | 20.4, 428 to 19.6, 54 | 19.4, 543 to 17.1, 139 | 90, 4,391 to 88, 3,437 |
+| Reads of 64 pages beside writes, thousands of pages a second | 173 to 270 | 106 to 188 | 38 to 28 |
+| Writes alone | 268 to 242 | 135 to 171 | 68 to 48 |
+
+That was our best run for lone reads. Others had medians of 14 to 17 µs, and a p99 beside writes of 43 to 74. A scattered write still costs about 9 µs a page, spread evenly over copying, TCP, the tables and
+allocation, and one thread a node leaves the fourth CPU unused. With 48 nodes, writes alone were slower in an earlier pair too (58,000 against 78,000), and we have not found why.
+
 ## A whole rack on two CPUs
 
 There the test of a small JVM job took 70 to 89 s before these changes, and 56 to 65 after. We guessed that a spinner which has yielded keeps requests waiting, and had its backoff double
