@@ -33,6 +33,24 @@ Placement already hashed only the lower 16 bits of an attempt's number, so a sta
 
 **Standby checkpoints** can use the same two operations. `Inherit` into a key that no node owns would keep pages, if it is ordered among the job's own changes. They do need a copy of `/tmp` and the record with its voids, since the job goes on.
 
+**What failed.** `tac` keeps a removed file open, and the target's kernel opens by number only what it knows. The target now gives each such file a name in the root of its mount, which only root can enter, for as long as it rebuilds.
+It also has its hold confirmed before the switch. Holds travel in heartbeats, so the old node's release could otherwise arrive first.
+`Inherit` was first put among the other edits, whose encoding is positional. The saved examples caught that.
+
+**Planted bugs.** The first, an `Inherit` that is applied again when it is repeated, was not caught in 400 seeds. The heir has changed nothing by then, so it is probably harmless. `scripts/plant-bugs` has one that an incoming node skips.
+
+## The pause
+
+`sk-bench pause --moves 4`: a job of 1 GiB with a cache of 25%, which changes every page again and again, and times its own longest standstill. The whole rack had two CPUs of a machine with a load of over 100, and a lightly optimised build.
+
+| | Seconds |
+|---|---|
+| The job's pause | 0.61, 0.47, 0.54, 0.60 |
+| The command, which also flushes while the job runs | 2.7, 1.6, 2.3, 1.8 |
+| Writing its memory to `/rack` and reading it back | 15.1 |
+
+The aim was 0.5 s, so three of four missed it. No quiet machine, larger job or CRIU was timed, and neither was a move without the first flush. That flush cannot help this job.
+
 ## Not done
 
 - A suspension does not free the node, and a suspended job cannot be moved. It resumes on the CPUs that it had.

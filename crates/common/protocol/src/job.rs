@@ -460,7 +460,12 @@ pub enum Order {
     /// The job gets `SIGTERM` first, unless it is to die `at_once`. The attempt may have ended already.
     Stop { attempt: AttemptId, state: JobState, reason: String, at_once: bool },
     /// The node answers with [`Suspended`](crate::manager::Request::Suspended), unless the attempt ends first.
-    Suspend { attempt: AttemptId },
+    Suspend {
+        attempt: AttemptId,
+        /// Refuse if it holds a lock on one of the rack's files, for which the job that it makes way for might wait.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        unless_locking: bool,
+    },
     /// It takes the place of a `Suspend` that the node has yet to fetch, so the attempt may be running already.
     Resume { attempt: AttemptId },
     /// Freeze and save the attempt, so that another node can begin this stay of it. The node answers with

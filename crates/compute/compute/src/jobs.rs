@@ -50,7 +50,10 @@ pub struct Job {
 pub enum Wanted {
     #[default]
     Running,
-    Suspended(OrderNumber),
+    Suspended {
+        order: OrderNumber,
+        unless_locking: bool,
+    },
     /// If that fails, it is to run on.
     Moved {
         stay: u16,
@@ -83,6 +86,11 @@ pub struct Running {
 }
 
 impl Running {
+    pub fn check_holds_no_locks(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.files.holds_locks(), "it holds a lock on one of the rack's files");
+        Ok(())
+    }
+
     pub fn report(&self) -> JobReport {
         let wall_seconds = self.clock.elapsed().as_secs_f64();
         let Status { report, delays, largest_cache_bytes, .. } = self.shim.last_status();

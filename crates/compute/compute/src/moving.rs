@@ -93,11 +93,9 @@ async fn save(
     checkpoint: AttemptId,
 ) -> anyhow::Result<Orphans> {
     let (Monitor { files, mounts, .. }, began) = (monitor, Instant::now());
-    let check_locks = || {
-        ensure!(!running.files.holds_locks(), "it holds a lock on one of the rack's files");
-        Ok(())
-    };
-    check_locks()?;
+    // A drain asks again and again, so a job that cannot move should be refused before its cache is flushed.
+    running.check_holds_no_locks()?;
+    running.shim.order(FreezerOrder::Describe).await?;
     files.create_scratch(checkpoint, &User { uid: 0, gid: 0, groups: Vec::new() }).await?;
     // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
     job.drain_output().await;
@@ -115,7 +113,7 @@ async fn save(
     tokio::try_join!(publish, tmp, own).context("its files could not be saved")?;
     tracing::info!(job = %checkpoint.job, ?flushed, ?saved, settled = ?began.elapsed(), "a job is ready to move");
     running.shim.refresh().await?;
-    check_locks()?;
+    running.check_holds_no_locks()?;
     let (in_rack, in_tmp) = tokio::join!(files.orphans_among(held.in_rack), files.orphans_among(held.in_tmp));
     ensure!(in_rack.len() + in_tmp.len() <= ORPHANS_MAX, "it has over {ORPHANS_MAX} removed files open");
     Ok(Orphans { in_rack, in_tmp })

@@ -170,7 +170,9 @@ impl Monitor {
                 Order::Stop { attempt, state, reason, at_once: false } => {
                     self.jobs.get(attempt).inspect(|job| job.terminate(Stop { state, reason }, kill_wait));
                 }
-                Order::Suspend { attempt } => self.jobs.want(attempt, Wanted::Suspended(number)),
+                Order::Suspend { attempt, unless_locking } => {
+                    self.jobs.want(attempt, Wanted::Suspended { order: number, unless_locking })
+                }
                 Order::Save { attempt, stay } => self.jobs.want(attempt, Wanted::Moved { stay }),
                 Order::Rehearse { virtual_node, spec, array_task, progress } => {
                     let job = Arc::new(Job::new(virtual_node, Some(progress), oneshot::channel().0));

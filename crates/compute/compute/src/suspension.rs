@@ -20,9 +20,9 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running) {
     let (mut orders, mut is_suspended) = (job.wanted.subscribe(), false);
     loop {
         let wanted = *orders.borrow_and_update();
-        let (is_to_pause, mut refusal) = (matches!(wanted, Wanted::Suspended(_)), None);
+        let (is_to_pause, mut refusal) = (matches!(wanted, Wanted::Suspended { .. }), None);
         if is_to_pause && !std::mem::replace(&mut is_suspended, true) {
-            refusal = suspend(monitor, job, running).await.err().map(|error| error.to_string());
+            refusal = suspend(monitor, job, running, wanted).await.err().map(|error| error.to_string());
         }
         if (!is_to_pause || refusal.is_some()) && std::mem::take(&mut is_suspended) {
             resume(monitor, job, running).await;
@@ -52,8 +52,14 @@ pub async fn refuse_orders(monitor: &Monitor, job: &Job) -> Infallible {
     }
 }
 
-async fn suspend(monitor: &Monitor, job: &Job, running: &Running) -> anyhow::Result<()> {
+async fn suspend(monitor: &Monitor, job: &Job, running: &Running, wanted: Wanted) -> anyhow::Result<()> {
+    let check_locks = || {
+        let is_spared = matches!(wanted, Wanted::Suspended { unless_locking: true, .. });
+        if is_spared { running.check_holds_no_locks() } else { Ok(()) }
+    };
+    check_locks()?;
     running.shim.order(FreezerOrder::Suspend).await?;
+    check_locks()?;
     // Only now, or a job that refuses to freeze could run on for nothing.
     job.clock.set_running(false);
     running.files.set_allowance(0);
@@ -72,7 +78,7 @@ async fn resume(monitor: &Monitor, job: &Job, running: &Running) {
 }
 
 fn answer(monitor: &Monitor, job: &Job, wanted: Wanted, refusal: Option<String>) {
-    if let Wanted::Suspended(order) = wanted {
+    if let Wanted::Suspended { order, .. } = wanted {
         let (node, attempt) = (job.node.compute, job.node.attempt);
         monitor.report(Request::Suspended { node, attempt, order, refusal });
     }

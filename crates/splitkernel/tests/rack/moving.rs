@@ -60,7 +60,8 @@ fn removed_and_mapped_files_move_with_their_job_and_outlast_its_old_node() {
     let rack = Rack::up("--compute 2");
     let script = r#"exec python3 -c '
 import mmap, os, tempfile, time
-files = [tempfile.TemporaryFile(dir=folder, buffering=0) for folder in ("/tmp", "/rack", "/tmp")]
+files = [tempfile.NamedTemporaryFile(dir=it, buffering=0, delete=False) for it in ("/tmp", "/rack", "/tmp")]
+for it in files: os.unlink(it.name)
 files[2].truncate(3); mapped = mmap.mmap(files[2].fileno(), 3)
 for step in range(3):
     for it in (files[0], files[1], mapped): it.write(b"%d" % step)

@@ -35,8 +35,12 @@ impl Start {
 
 impl Suspension {
     pub fn order_for(&self, attempt: AttemptId) -> (OrderNumber, Order) {
+        let unless_locking = matches!(self.cause, Cause::Preemption(_));
         let is_over = self.phase == Phase::Resumed;
-        (self.order, if is_over { Order::Resume { attempt } } else { Order::Suspend { attempt } })
+        (
+            self.order,
+            if is_over { Order::Resume { attempt } } else { Order::Suspend { attempt, unless_locking } },
+        )
     }
 
     /// What `jobs` says of it.

@@ -28,7 +28,9 @@ impl Rack {
         let JobInfo { attempt, compute, .. } = self.job(job);
         let (node, refusal) = (compute?.0, refusal.map(String::from));
         let orders = self.state.queue.orders(node, OrderNumber(0));
-        let (order, _) = orders.into_iter().find(|(_, order)| *order == Order::Suspend { attempt })?;
+        let (order, _) = orders
+            .into_iter()
+            .find(|(_, order)| matches!(order, Order::Suspend { attempt: it, .. } if *it == attempt))?;
         Some(Command::Suspended { node, attempt, order, refusal })
     }
 
