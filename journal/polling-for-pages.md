@@ -54,6 +54,9 @@ With four threads it went from 201,000 to 216,000, and from 286,000 to 326,000. 
 That was our best run for lone reads. Others had medians of 14 to 17 µs, and a p99 beside writes of 43 to 74. A scattered write still costs about 9 µs a page, spread evenly over copying, TCP, the tables and
 allocation, and one thread a node leaves the fourth CPU unused. With 48 nodes, writes alone were slower in an earlier pair too (58,000 against 78,000), and we have not found why.
 
+The longest stall when a node crashes (`sk-bench failover`, eight crashes each) rose from a median of 16 ms (12 to 31) to 27 (16 to 45). The target is 200. We have not found the cause.
+When a node falls silent it is 810 to 1,028 ms, and was 759 to 1,006.
+
 ## A whole rack on two CPUs
 
 There the test of a small JVM job took 70 to 89 s before these changes, and 56 to 65 after. We guessed that a spinner which has yielded keeps requests waiting, and had its backoff double
