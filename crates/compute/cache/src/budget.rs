@@ -14,7 +14,7 @@ const REQUEST_BYTES_A_PAGE: u64 = 104;
 const MARGIN_PAGES: u64 = 192;
 /// Page tables and records take no room from the cache up to this, and what a dense job would need.
 const FREE_TABLE_PAGES: u64 = 4096;
-/// Fewer scattered victims at a time would not pay for a batch's three TLB shootdowns. More would keep stores waiting.
+/// Fewer scattered victims at a time would not pay for a batch's TLB shootdowns and its messages to the memory nodes.
 const SCATTERED_BATCH: u64 = 128;
 
 /// Copies that the kernel makes with no fault show only in a measurement. Until then they are bounded by this.
@@ -36,12 +36,13 @@ impl Geometry {
 
     /// The most scattered pages that one eviction copies.
     pub fn scattered_batch(&self) -> u64 {
-        self.batch.min(SCATTERED_BATCH)
+        self.batch.min(SCATTERED_BATCH).max(self.batch / 2)
     }
 
-    /// The most that the buffers of fills may take, and likewise those of evictions.
+    /// The most that the buffers of fills may take, and likewise those of evictions. They take it only while they are in use,
+    /// and a scan is no faster than the regions that it can have in flight.
     pub fn buffer_pages(&self) -> u64 {
-        (self.limit / 64).clamp(2 * self.batch, 16 * self.batch)
+        (self.limit / 16).clamp(2 * self.batch, 16 * self.batch)
     }
 
     /// What is always set aside for evictions' buffers. Waiting faults take room as fast as it is made, so they leave
