@@ -6,9 +6,20 @@
 
 **Cause.** `UFFDIO_WAKE` walks past every thread that waits on the userfaultfd. So each fault cost time in proportion to the threads, which made more of them wait.
 
-**Fix.** While over 128 faults are unread, wake-ups are gathered for up to 20 ms, and one call covers all their addresses (`pager/src/crowd.rs`).
-The 2,000 threads take 10.9 s.
+**Fix.** While over 128 faults are unread, wake-ups are gathered for up to 60 ms, and one call covers all their addresses (`pager/src/crowd.rs`).
+While room is short, the loops leave the other faults unread.
+
+| Step, in single runs | Seconds for 2,000 threads | Thousands of wake-ups in bulk |
+|---|---|---|
+| Wake in bulk, after a pause of 0.5 ms or at most 20 ms | 7.9 to 10.9 | 287 |
+| And leave faults unread while room is short | 5.2 | 130 |
+| Only wait longer: 2 ms, or at most 60 | 4.0 | 200 |
+| Both | 3.3 | 144 |
+
+In the same build 20 threads take 0.9 s, so the crowd still pages at under a third of their rate. It fetches one page a fault where they fetch regions:
+so much is filled between two faults of one thread that no stream is recognised.
 
 **Test.** `thousands_of_threads_that_wait_for_pages_are_woken_in_bulk`.
 
-**Cost.** A reader that finds a long queue counts it, at most every 5 ms. In a crowd, a thread whose page is not ready may fault again for nothing.
+**Cost.** A reader that finds a long queue counts it, at most every 5 ms. In a crowd, a thread whose page is not ready may fault again for nothing, and a fault
+may take 60 ms longer.

@@ -21,8 +21,8 @@ const COUNT_INTERVAL: Duration = Duration::from_millis(5);
 /// A needless fault costs about as much as walking past a thread this many times. Fewer threads are woken one by one.
 const LEAST_IN_BULK: usize = 64;
 /// Threads are woken when no other has become ready for this long, or when the first has waited for the longest delay.
-const PAUSE: Duration = Duration::from_micros(500);
-const LONGEST_DELAY: Duration = Duration::from_millis(20);
+const PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_DELAY: Duration = Duration::from_millis(60);
 /// The crowd has dispersed when too few were ready this many times in a row.
 const MOST_SMALL_ROUNDS: u32 = 3;
 

@@ -215,6 +215,10 @@ impl EventLoop {
                 if count == most && paged.process.crowd.is_gathering(&paged.process.uffd) {
                     all.tend_crowd(paged.process.clone());
                 }
+                // A fault that is read now would only be woken to fault again, which is dear in a crowd.
+                if paged.process.crowd.is_gathered() && all.job.cache.is_short_of_room() {
+                    break;
+                }
             }
         }
         self.faults.unexplained.clear();
