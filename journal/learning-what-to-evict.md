@@ -53,4 +53,31 @@ Recordings flatter it, as they hide reuse within their own cache. One run each a
 | matmul | 16.7, 104/2432 | 12.3, 88/1587 |
 | sort | 31.7, 58/2618 | 32.3, 112/2411 |
 
-Sparse victims take back part of the gain, since write-protecting their span costs twice as much at 1 in 12 as at 1 in 4. So we chose 1 in 8.
+Sparse victims take back part of the gain, since write-protecting their span costs twice as much at 1 in 12 as at 1 in 4. So we chose 1 in 8. That was before eviction by held frames, with which a smaller share may pay.
+Sort's misses [vary twofold](compiling-slices.md#what-we-learnt) with the model or without it.
+
+## Other jobs and sizes
+
+Replays without strides, in thousands of misses / pages. Nothing was tuned on `phrases`, or at 50%.
+
+| | `phrases` | `network` | pool |
+|---|---|---|---|
+| 25%, reuse scores, 1 in 4 | 1007/1791 | 1836/2031 | 1156/1381 |
+| 25%, learnt, 1 in 8 | 834/1555 | 1653/1829 | 1013/1065 |
+| 50%, reuse scores, 1 in 4 | 277/729 | 447/598 | 706/663 |
+| 50%, learnt, 1 in 8 | 235/720 | 367/452 | 651/542 |
+
+Single real runs of the model alone, both with 1 in 8 and held frames:
+
+| | `--without hit-density` | With it |
+|---|---|---|
+| matmul, 50% | 5.4, 52/531 | 6.1, 32/410 |
+| SQLite, 50% | 14.1, 213/625 | 15.3, 195/590 |
+| JVM, 50% | 11.6, 81/580 | 11.5, 73/586 |
+| pool, 50% | 11.7, 5/483 | 12.6, 5/461 |
+| xz, 25% | 21.3, 73/350 | 19.3, 47/253; and 22.0, 62/338 |
+| `build`, 25%, half size | 11.6, 34/369 | 10.7, 32/351 |
+| `join`, 25%, half size | Stopped at 70 s | Stopped at 70 s |
+
+**Three of the four jobs at 50% took 7 to 13% longer,** with no more misses. That is within this host's noise, and has not been repeated. Ranking took about 0.4 µs a victim in replay, but it holds a shard's lock meanwhile.
+The everyday and large groups have not been run.
