@@ -38,3 +38,23 @@ The rules are in its one main filter, and not in a third, since the supervisor c
 
 A TCP connection within a job is made again between the same ports. A rehearsal does that while the original holds them, so between two nodes on one host the target always declines.
 It was tried only with a temporary patch that killed the original first, and has no test. A socket's name in `/tmp` worked there too, but a rehearsal shares `/tmp` with the original, so that is now refused.
+
+## What was measured and found
+
+Nine programs at 8% of their sizes were moved 230 times, on a busy host, by a build with little optimisation. Two thirds of those moves were of `pool`, which has five processes.
+
+| Step | Least | Median | Worst |
+|---|---|---|---|
+| Describing | 4 ms | 24 ms | 139 ms |
+| Flushing | 5 ms | 40 ms | 441 ms |
+| Writing the file, of 0.15 to 7.6 MB | 8 ms | 39 ms | 107 ms |
+| Rebuilding | | 37 to 136 ms, by program | 225 ms |
+
+Fifteen programs of the mix and hard groups gave their native output. But `pool` and `build` did not finish within two minutes when they ran only 150 ms between moves, and did once the moves stopped.
+Each move empties the cache, and nothing prefetches what was cached. The everyday group was not run.
+
+The differential fuzzer printed 112,833 lines across 83 moves before it was stopped, and one differed from Linux. It tells removed files apart by their names in `/proc`, and one that has been opened by its number is called `/` there.
+It also found that `mlock` fails on a locked mapping that is inaccessible, which made the target decline.
+
+A review found four wrong answers, each from taking what the kernel shows for all that it knows. A stopped `ITIMER_PROF` was started. A `flock` that only a mapping kept open was lost.
+A FIFO that had never had a writer polled as ended, and a spent one-shot epoll entry fired again. The first two are now kept, and the others refused.

@@ -1,11 +1,9 @@
 // What a job keeps when it is moved to another compute node. Each check sets something up, waits to be moved, and looks again.
 #include "check.h"
 
-#include <arpa/inet.h>
 #include <dirent.h>
 #include <linux/futex.h>
 #include <linux/membarrier.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -13,6 +11,7 @@
 #include <sys/prctl.h>
 #include <sys/shm.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/timerfd.h>
@@ -63,6 +62,7 @@ PROMISE(a_move_keeps_private_memory_and_what_was_asked_for_it) {
     fill(plain, 32 * MIB, 2), fill(wiped, MIB, 3), fill(heap, MIB, 4), fill(stack, MIB, 5), fill(from_file, MIB, 6);
     char *moved = mremap(plain, 8 * MIB, 8 * MIB, MREMAP_MAYMOVE | MREMAP_FIXED, map(8 * MIB, MAP_PRIVATE));
     CHECK(madvise(wiped, MIB, MADV_WIPEONFORK) == 0 && mprotect(moved, MIB, PROT_NONE) == 0 && mlock(heap, PAGE) == 0);
+    FAILS(mlock(moved, PAGE), ENOMEM);
     pid_t child = IN_CHILD(fill(heap, MIB, 7); await_moves(); CHECK(holds(heap, MIB, 7) && holds(stack, MIB, 5)));
     await_moves();
 
@@ -103,6 +103,8 @@ PROMISE(a_move_keeps_open_files_with_their_offsets_and_locks) {
     struct flock range = {.l_type = F_WRLCK, .l_start = 2, .l_len = 3};
     CHECK(unlink("gone") == 0 && lseek(shared, 1, SEEK_SET) == 1 && flock(shared, LOCK_EX) == 0);
     CHECK(fcntl(shared, F_SETLK, &range) == 0);
+    int mapped = open("read-only", O_RDONLY);
+    CHECK(flock(mapped, LOCK_EX) == 0 && mmap(NULL, PAGE, PROT_READ, MAP_SHARED, mapped, 0) != MAP_FAILED && close(mapped) == 0);
     struct stat before, after;
     DIR *folder = opendir(".");
     CHECK(stat("file", &before) == 0 && readdir(folder));
@@ -114,6 +116,7 @@ PROMISE(a_move_keeps_open_files_with_their_offsets_and_locks) {
     CHECK(reads(open("read-only", O_RDONLY), "onetwo"));
     CHECK(fstat(copy, &after) == 0 && before.st_dev == after.st_dev && before.st_ino == after.st_ino);
     CHECK(readdir(folder) && readdir(folder) && readdir(folder) && !readdir(folder));
+    FAILS(flock(read_only, LOCK_SH | LOCK_NB), EWOULDBLOCK);
     int other = open("file", O_RDWR);
     FAILS(flock(other, LOCK_SH | LOCK_NB), EWOULDBLOCK);
     range = (struct flock){.l_type = F_RDLCK};
@@ -142,23 +145,6 @@ PROMISE(a_move_keeps_what_pipes_and_local_sockets_hold) {
     CHECK(reads(pair[1], "there") && reads(pair[1], "") && reads(pair[0], "back!"));
     CHECK(connect(socket(AF_UNIX, SOCK_STREAM, 0), &name, sizeof name) == 0 && accept(listener, NULL, NULL) >= 0);
     CHECK(unlink(name.sun_path) == 0);
-}
-
-PROMISE(a_move_keeps_connections_within_the_job) {
-    struct sockaddr_in address = {AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}}, before, after;
-    int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), option = 1;
-    socklen_t length = sizeof address;
-    CHECK(bind(listener, &address, length) == 0 && listen(listener, 4) == 0 && getsockname(listener, &address, &length) == 0);
-    CHECK(connect(client, &address, length) == 0 && setsockopt(client, SOL_TCP, TCP_NODELAY, &option, 4) == 0);
-    int server = accept(listener, &before, &length);
-    put(client, "question"), put(server, "answer");
-    await_moves();
-
-    put(client, "?");
-    CHECK(reads(server, "question") && reads(server, "?") && reads(client, "answer"));
-    CHECK(getpeername(server, &after, &length) == 0 && before.sin_port == after.sin_port);
-    CHECK(getsockopt(client, SOL_TCP, TCP_NODELAY, &option, &(socklen_t){4}) == 0 && option);
-    CHECK(connect(socket(AF_INET, SOCK_STREAM, 0), &address, length) == 0 && accept(listener, NULL, NULL) >= 0);
 }
 
 PROMISE(a_move_keeps_event_files_and_who_watches_them) {
@@ -195,6 +181,8 @@ PROMISE(a_move_keeps_signals_and_timers) {
     CHECK(sigaction(SIGRTMIN, &action, NULL) == 0 && sigaltstack(&stack, NULL) == 0 && signal(SIGHUP, SIG_IGN) != SIG_ERR);
     CHECK(pthread_sigqueue(pthread_self(), SIGRTMIN, (union sigval){1}) == 0);
     CHECK(sigqueue(getpid(), SIGRTMIN, (union sigval){2}) == 0 && sigqueue(getpid(), SIGRTMIN, (union sigval){3}) == 0);
+    struct itimerval stopped = {.it_interval = {1000}};
+    CHECK(setitimer(ITIMER_PROF, &stopped, NULL) == 0);
     timer_t deleted, timer;
     struct itimerspec setting = {{7}, {1000}};
     struct itimerval often = {{0, 1000}, {0, 1000}};
@@ -204,6 +192,7 @@ PROMISE(a_move_keeps_signals_and_timers) {
 
     CHECK(raise(SIGHUP) == 0 && signal_values == 0 && sigprocmask(SIG_UNBLOCK, &set, NULL) == 0 && signal_values == 123);
     CHECK(timer_gettime(timer, &setting) == 0 && setting.it_interval.tv_sec == 7 && setting.it_value.tv_sec / 500 == 1);
+    CHECK(getitimer(ITIMER_PROF, &stopped) == 0 && !timerisset(&stopped.it_value));
     for (int tick = 0; tick < 3; tick++) CHECK(sigwaitinfo(&alarms, NULL) == SIGALRM);
 }
 

@@ -163,7 +163,11 @@ pub mod tests {
         Manifest {
             processes: vec![first.clone(), Process { pid: FIRST + 1, parent: Some(FIRST), state, ..first }],
             inodes: vec![Inode::Stream(1)],
-            files: vec![OpenFile { flags: 1, kind: FileKind::Inode { inode: InodeIndex(0), offset: 0 } }],
+            files: vec![OpenFile {
+                flags: 1,
+                flock_of_mapping: None,
+                kind: FileKind::Inode { inode: InodeIndex(0), offset: 0 },
+            }],
             ..Manifest::default()
         }
     }

@@ -66,6 +66,8 @@ pub struct OpenFile {
     /// As `F_GETFL` gives them.
     pub flags: i32,
     pub kind: FileKind,
+    /// `LOCK_SH` or `LOCK_EX`, if it has such a lock and only mappings keep it open.
+    pub flock_of_mapping: Option<i32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

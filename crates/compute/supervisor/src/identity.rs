@@ -13,6 +13,8 @@ use crate::procfs;
 
 /// A file up to this long is hashed whole.
 const SMALL_FILE_BYTES: u64 = 64 << 10;
+/// A job's script is no longer. The image may have a tmpfs of the host's too, whose files could outgrow the shim.
+const SCRIPT_BYTES_MAX: u64 = 4 << 20;
 
 /// What the kernel knows of an inode without asking its file system.
 #[derive(Clone, Copy)]
@@ -72,7 +74,8 @@ pub fn fingerprint(link: &Path) -> io::Result<Option<u64>> {
     let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link)?;
     let found = file.metadata()?;
     // Each node writes the job's script afresh, so that has another time there.
-    let is_whole = found.len() <= SMALL_FILE_BYTES || kind == libc::TMPFS_MAGIC;
+    let is_whole =
+        found.len() <= SMALL_FILE_BYTES || kind == libc::TMPFS_MAGIC && found.len() <= SCRIPT_BYTES_MAX;
     let mut sample =
         [found.len(), if is_whole { 0 } else { found.mtime() as u64 }].map(u64::to_le_bytes).concat();
     sample.reserve(SMALL_FILE_BYTES as usize);

@@ -14,10 +14,12 @@ use crate::suspending::log;
 const TIME_BETWEEN_MOVES: Duration = Duration::from_millis(60);
 
 /// Runs the script as a job that is moved whenever it can be. It must succeed. Gives its output and the number of moves.
-pub fn run_while_moving(rack: &Rack, options: &str, script: &str) -> (String, usize) {
+///
+/// Each move empties the cache, and gives the job `backoff` longer before the next, so that a large one gets to its end.
+pub fn run_while_moving(rack: &Rack, options: &str, script: &str, backoff: Duration) -> (String, usize) {
     let (id, mut moves, mut refusal) = (submit(rack, options, script), 0, String::new());
     wait_until("the job ends", || {
-        std::thread::sleep(TIME_BETWEEN_MOVES);
+        std::thread::sleep(TIME_BETWEEN_MOVES + backoff * moves as u32);
         let moved = rack.command(&format!("move {id}")).output().unwrap();
         moves += usize::from(moved.status.success());
         if !moved.status.success() && refusal.as_bytes() != moved.stderr {
@@ -38,7 +40,7 @@ fn holds_across_moves(promise: &str) {
     finish(Command::new(&program).arg(promise)).succeeded();
     let rack = Rack::up("--compute 2");
     let script = format!("exec {} {promise}", rack.install(program));
-    assert!(run_while_moving(&rack, "--cache 32M", &script).1 >= 2);
+    assert!(run_while_moving(&rack, "--cache 32M", &script, Duration::ZERO).1 >= 2);
 }
 
 macro_rules! promises {
@@ -64,7 +66,7 @@ fn a_move_gives_no_process_a_right_that_it_had_given_up() {
     let script = r#"exec setpriv --reuid 61001 --regid 61002 --groups 61003 sh -c '
         show() { grep -E "^(Uid|Gid|Groups|Cap|NoNewPrivs)" /proc/$$/status; ls /proc/$$/fd; }
         show; here=$(uname -n); while [ "$(uname -n)" = "$here" ]; do sleep 0.01; done; show'"#;
-    let (output, _) = run_while_moving(&rack, "", script);
+    let (output, _) = run_while_moving(&rack, "", script, Duration::ZERO);
     let (before, after) = output.split_at(output.len() / 2);
     assert!(before.contains("CapPrm:\t0000000000000000") && before == after, "{output}");
 }
@@ -76,12 +78,17 @@ fn what_cannot_be_rebuilt_is_refused_by_name_and_the_job_runs_on() {
         ("libc.inotify_init()", "inotify"),
         ("libc.semget(0, 1, 0o600)", "System V semaphores"),
         (r#"libc.mq_close(libc.mq_open(b"/queue", os.O_CREAT, 0o600, None))"#, "POSIX message queues"),
+        (r#"os.mkfifo("/tmp/fifo"); os.open("/tmp/fifo", os.O_NONBLOCK)"#, "first writer"),
+        (
+            "held = select.epoll(); held.register(1, select.EPOLLOUT | select.EPOLLONESHOT); held.poll()",
+            "one-shot",
+        ),
         ("os.openpty()", "a terminal"),
         (r#"held = socket.socket(socket.AF_UNIX); held.bind("/tmp/socket")"#, "/tmp/socket"),
     ];
     for (setup, name) in obstacles {
         let script = format!(
-            r#"exec python3 -c 'import ctypes, os, socket, time; libc = ctypes.CDLL(None); {setup}; print("ready", flush=True)
+            r#"exec python3 -c 'import ctypes, os, select, socket, time; libc = ctypes.CDLL(None); {setup}; print("ready", flush=True)
 while not os.path.exists("/rack/" + os.environ["SLURM_JOB_ID"]): time.sleep(0.02)'"#
         );
         let id = submit(&rack, "", &script);

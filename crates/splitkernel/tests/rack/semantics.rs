@@ -44,7 +44,12 @@ fn holds_while_freezing(file: &str, promise: &str) {
 fn holds_while_moving(file: &str, promise: &str) {
     let rack = Rack::up("--compute 2");
     let script = format!("sleep 0.3; exec {} {promise}", rack.install(build(file).1));
-    crate::rebuilding::run_while_moving(&rack, options_for(file), &script);
+    crate::rebuilding::run_while_moving(
+        &rack,
+        options_for(file),
+        &script,
+        std::time::Duration::from_millis(100),
+    );
 }
 
 fn options_for(file: &str) -> &'static str {

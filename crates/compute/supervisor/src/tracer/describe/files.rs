@@ -2,19 +2,23 @@
 
 use std::cmp::Ordering;
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
-use std::path::Path;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 
 use libc::{O_ASYNC, O_CLOEXEC, O_DIRECT, O_PATH};
-use rustix::fs::{RawDir, SeekFrom};
+use nix::fcntl::{FcntlArg, fcntl};
+use rustix::event::PollFlags;
+use rustix::fs::{FlockOperation, RawDir, SeekFrom, flock};
 use sk_manifest::{
     Descriptor, FileIndex, FileKind, Inode, InodeIndex, Lock, LockKind, OpenFile, Volume, Watch,
 };
 use sk_sys::ptrace::Tracee;
 
 use super::inodes::Inodes;
-use super::sockets::Sockets;
+use super::sockets::{Sockets, is_ready};
 use super::{Result, events, lasting, not_now};
 use crate::identity::Identity;
 use crate::job::Job;
@@ -31,6 +35,10 @@ pub struct Files<'a> {
     holders: Vec<Holder>,
     /// The files that we have made up for mappings, by their inodes and whether they are writable.
     mapped: HashMap<(InodeIndex, bool), FileIndex>,
+    /// Those of them that are in `/tmp` or `/dev/shm`, each with a link that leads to it.
+    lockable: Vec<(FileIndex, PathBuf)>,
+    /// The locks that descriptors have shown.
+    seen_locks: Vec<(FileIndex, LockKind)>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,8 +50,16 @@ struct Holder {
 
 impl<'a> Files<'a> {
     pub fn new(job: &'a Job, any_process: Tracee) -> io::Result<Self> {
-        let (sockets, all, holders, mapped) = Default::default();
-        Ok(Self { inodes: Inodes::new(job, any_process)?, sockets, all, holders, mapped })
+        let (sockets, all, holders, mapped, lockable, seen_locks) = Default::default();
+        Ok(Self {
+            inodes: Inodes::new(job, any_process)?,
+            sockets,
+            all,
+            holders,
+            mapped,
+            lockable,
+            seen_locks,
+        })
     }
 
     pub fn descriptors_of(&mut self, process: Tracee) -> Result<Vec<Descriptor>> {
@@ -57,14 +73,15 @@ impl<'a> Files<'a> {
                     Ok(place) => self.holders[place].file,
                     Err(place) => {
                         let kind = self.kind_of(process, number, flags, &details)?;
-                        let file = self.add(OpenFile { flags: flags & !O_CLOEXEC, kind });
+                        let file = self.add(flags & !O_CLOEXEC, kind);
                         self.holders.insert(place, Holder { process, number, file });
                         file
                     }
                 };
-            let Some(locks) = details.all("lock:").map(parse_lock).collect() else {
+            let Some(locks) = details.all("lock:").map(parse_lock).collect::<Option<Vec<_>>>() else {
                 return lasting("has a lease on a file");
             };
+            self.seen_locks.extend(locks.iter().map(|lock| (file, lock.kind)));
             descriptors.push(Descriptor { number, file, closes_on_exec: flags & O_CLOEXEC != 0, locks });
         }
         Ok(descriptors)
@@ -79,8 +96,12 @@ impl<'a> Files<'a> {
         }
         if !self.mapped.contains_key(&(inode, may_write)) {
             let flags = if may_write { libc::O_RDWR } else { libc::O_RDONLY };
-            let file = self.add(OpenFile { flags, kind: FileKind::Inode { inode, offset: 0 } });
+            let file = self.add(flags, FileKind::Inode { inode, offset: 0 });
             self.mapped.insert((inode, may_write), file);
+            if let Inode::Stored { volume: Volume::Tmp | Volume::SharedMemory, .. } = self.inodes.all[inode.0]
+            {
+                self.lockable.push((file, link.into()));
+            }
         }
         Ok(self.mapped[&(inode, may_write)])
     }
@@ -92,14 +113,61 @@ impl<'a> Files<'a> {
                 self.all[epoll.file.0].kind = FileKind::Epoll { watches: self.watches_of(epoll)? };
             }
         }
+        self.holders.iter().try_for_each(|holder| self.refuse_if_awaiting_a_writer(holder))?;
+        std::mem::take(&mut self.lockable)
+            .iter()
+            .try_for_each(|(file, link)| self.find_lock_of_mapping(*file, link))?;
         self.sockets.pair(&mut self.all)?;
         self.sockets.add_unread_bytes(&mut self.all)?;
         Ok((self.inodes.all, self.all))
     }
 
-    fn add(&mut self, file: OpenFile) -> FileIndex {
-        self.all.push(file);
+    fn add(&mut self, flags: i32, kind: FileKind) -> FileIndex {
+        self.all.push(OpenFile { flags, kind, flock_of_mapping: None });
         FileIndex(self.all.len() - 1)
+    }
+
+    fn inode_of(&self, file: FileIndex) -> Option<InodeIndex> {
+        if let FileKind::Inode { inode, .. } = self.all[file.0].kind { Some(inode) } else { None }
+    }
+
+    /// A FIFO's reader sees no end before its first writer has come and gone. A rebuilt one has had a writer of ours.
+    fn refuse_if_awaiting_a_writer(&self, reader: &Holder) -> Result<()> {
+        let inode = self.inode_of(reader.file);
+        let is_fifo =
+            inode.is_some_and(|it| matches!(self.inodes.all[it.0], Inode::Pipe { name: Some(_), .. }));
+        let writes = |it: &Holder| {
+            self.inode_of(it.file) == inode && self.all[it.file.0].flags & libc::O_ACCMODE != libc::O_RDONLY
+        };
+        if !is_fifo
+            || self.holders.iter().any(writes)
+            || is_ready(&reader.process.descriptor(reader.number)?, PollFlags::HUP)?
+        {
+            return Ok(());
+        }
+        not_now("it has a FIFO that awaits its first writer")
+    }
+
+    /// A lock outlasts its descriptor while the file stays mapped, as a JVM's does. Then only trying to take it shows it.
+    fn find_lock_of_mapping(&mut self, file: FileIndex, link: &Path) -> Result<()> {
+        let is_seen = |kind| {
+            self.seen_locks.iter().any(|it| it.1 == kind && self.inode_of(it.0) == self.inode_of(file))
+        };
+        let probe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link)?;
+        let mut range =
+            libc::flock { l_type: libc::F_WRLCK as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+        fcntl(&probe, FcntlArg::F_OFD_GETLK(&mut range)).map_err(io::Error::from)?;
+        if range.l_pid == -1 && !is_seen(LockKind::OfOpenFile) {
+            return lasting("it has a lock on part of a file, which only a mapping keeps open");
+        }
+        let is_refused = |operation| flock(&probe, operation).is_err();
+        if !is_seen(LockKind::Flock) && is_refused(FlockOperation::NonBlockingLockExclusive) {
+            let is_exclusive = is_refused(FlockOperation::NonBlockingLockShared);
+            self.all[file.0].flock_of_mapping =
+                Some(if is_exclusive { libc::LOCK_EX } else { libc::LOCK_SH });
+            self.seen_locks.push((file, LockKind::Flock));
+        }
+        Ok(())
     }
 
     fn search(&self, compare: impl Fn(&Holder) -> io::Result<Ordering>) -> io::Result<Result<usize, usize>> {
@@ -156,6 +224,14 @@ impl<'a> Files<'a> {
             else {
                 return not_now("it has an epoll set with a file that has no descriptor");
             };
+            // The kernel gives every entry this event, and takes it away only from a one-shot entry that has fired.
+            let can_hang_up = matches!(
+                self.all[self.holders[place].file.0].kind,
+                FileKind::Inode { .. } | FileKind::Socket(_)
+            );
+            if can_hang_up && word(2, 16)? & libc::EPOLLHUP as u64 == 0 {
+                return not_now("it has a one-shot epoll entry that has fired, and has yet to be set again");
+            }
             watches.push(Watch {
                 number,
                 file: self.holders[place].file,

@@ -248,7 +248,7 @@ fn word(bytes: &[u8], offset: usize) -> u32 {
     bytes.get(offset..).and_then(|rest| rest.first_chunk()).map_or(0, |word| u32::from_ne_bytes(*word))
 }
 
-fn is_ready(socket: &OwnedFd, events: PollFlags) -> io::Result<bool> {
+pub fn is_ready(socket: &OwnedFd, events: PollFlags) -> io::Result<bool> {
     let mut polled = [PollFd::new(socket, events)];
     rustix::io::retry_on_intr(|| rustix::event::poll(&mut polled, Some(&Timespec::default())))?;
     Ok(polled[0].revents().intersects(events))

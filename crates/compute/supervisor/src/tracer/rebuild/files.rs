@@ -10,6 +10,7 @@ use libc::*;
 use rustix::fs::OFlags;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile, Volume};
+use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use sk_sys::seccomp::NotificationFd;
 
 use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
@@ -49,7 +50,11 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
                 let saved = &manifest.inodes[inode.0];
                 open(job, seed, saved, stash.inode(inode), file.flags)
                     .with_context(|| format!("cannot open {}", name_of(saved)))?;
-                if offset != 0 {
+                if let Some(operation) = file.flock_of_mapping {
+                    batch.call(SYS_flock, &[FIRST_NEW, (operation | LOCK_NB) as u64]);
+                }
+                // An output file that was opened again only appends, and refuses to seek.
+                if offset != 0 && file.flags & REOPENED_OUTPUT_FLAGS != REOPENED_OUTPUT_FLAGS {
                     batch.call(SYS_lseek, &[FIRST_NEW, offset]);
                 }
             }

@@ -141,16 +141,15 @@ impl Rebuilt<'_> {
             );
         }
         for (which, setting) in (0..).zip(live.interval_timers) {
-            let setting = batch.put_words(&kept_running(setting));
+            let setting =
+                batch.put_words(&if which == ITIMER_REAL as u64 { kept_running(setting) } else { setting });
             batch.call(SYS_setitimer, &[which, setting]);
         }
         live.timers.iter().for_each(|timer| create_timer(&mut batch, timer));
-        for mapping in &live.space.mappings {
-            let (start, end) = (mapping.range.start, mapping.range.end);
-            mapping
-                .lock_flags
-                .into_iter()
-                .for_each(|flags| _ = batch.call(SYS_mlock2, &[start, end - start, flags.into()]));
+        for (range, flags) in live.space.mappings.iter().filter_map(|it| Some((&it.range, it.lock_flags?))) {
+            batch.call(SYS_mlock2, &[range.start, range.end - range.start, MLOCK_ONFAULT.into()]);
+            // Where a page cannot be touched, this call locks the mapping and then fails, as the program's own did.
+            batch.try_call(SYS_mlock2, &[range.start, range.end - range.start, flags.into()]);
         }
         for command in (0..u32::BITS).map(|bit| 1 << bit).filter(|command| live.barriers & command != 0) {
             batch.call(SYS_membarrier, &[command]);
@@ -183,7 +182,7 @@ impl Rebuilt<'_> {
     }
 }
 
-/// A periodic timer whose signal is pending shows no time left, and setting that would stop it.
+/// A periodic `ITIMER_REAL` shows no time left while its signal is pending. The other two show that only when they are stopped.
 fn kept_running(setting: [u64; 4]) -> [u64; 4] {
     match setting {
         [seconds, fraction, 0, 0] => [seconds, fraction, seconds, fraction],
