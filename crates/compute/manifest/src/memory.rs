@@ -16,6 +16,8 @@ pub struct AddressSpace {
     pub auxiliary_vector: Vec<u8>,
     /// The private pages that the pager does not have, such as libraries' data. Their contents follow the manifest.
     pub unpaged: Vec<Range<u64>>,
+    /// The pages that are resident in mappings which lock theirs only as they are touched.
+    pub locked: Vec<Range<u64>>,
     pub paging: Paging,
 }
 

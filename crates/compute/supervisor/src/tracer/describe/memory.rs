@@ -7,6 +7,7 @@ use std::ops::Range;
 use libc::*;
 use rangemap::RangeSet;
 use sk_manifest::{AddressSpace, Backing, Mapping, Segment};
+use sk_sys::pagemap::Pagemap;
 use sk_sys::ptrace::Tracee;
 
 use super::files::Files;
@@ -30,7 +31,7 @@ const ADVICE: [(&str, i32); 7] = [
 ];
 
 pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<AddressSpace> {
-    let (mut mappings, mut unpaged) = (Vec::new(), RangeSet::new());
+    let (mut mappings, mut unpaged, mut locked) = (Vec::new(), RangeSet::new(), Vec::new());
     for (mapping, details) in procfs::mappings_in_detail(process.0)? {
         let is_ours = |own: &Range<u64>| overlap(own, &mapping.range) == Some(mapping.range.clone());
         if mapping.name == "[vsyscall]" || paged.agent_ranges().iter().any(is_ours) {
@@ -39,6 +40,9 @@ pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<Add
         if details.has_private_pages && !details.has("um") {
             unpaged
                 .extend(written_pages(process.0, &mapping.range)?.into_iter().map(|page| page..page + PAGE));
+        }
+        if details.has("lf") {
+            locked.extend(Pagemap::open(process.0)?.populated(mapping.range.clone())?);
         }
         let backing = backing(files, process, &mapping, &details)?;
         let chosen =
@@ -61,6 +65,7 @@ pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<Add
         landmarks: [26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51].map(|field| stat[field]),
         auxiliary_vector: fs::read(format!("/proc/{}/auxv", process.0))?,
         unpaged: unpaged.into_iter().collect(),
+        locked,
         paging,
     })
 }

@@ -151,6 +151,9 @@ impl Rebuilt<'_> {
             // Where a page cannot be touched, this call locks the mapping and then fails, as the program's own did.
             batch.try_call(SYS_mlock2, &[range.start, range.end - range.start, flags.into()]);
         }
+        for pages in &live.space.locked {
+            batch.try_call(SYS_madvise, &[pages.start, pages.end - pages.start, MADV_POPULATE_READ as u64]);
+        }
         for command in (0..u32::BITS).map(|bit| 1 << bit).filter(|command| live.barriers & command != 0) {
             batch.call(SYS_membarrier, &[command]);
         }
