@@ -312,6 +312,7 @@ pub mod tests {
         let job = Arc::new(Job::new(virtual_node(), None, oneshot::channel().0));
         job.limit_time(Duration::from_millis(1), Duration::from_millis(1), async {});
         job.note_exit();
+        job.clock.set_running(true);
         let stop = tokio::time::timeout(Duration::from_secs(60), job.stopped()).await;
         assert_eq!(stop.unwrap().state, JobState::Timeout);
     }
