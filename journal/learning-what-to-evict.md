@@ -79,5 +79,11 @@ Single real runs of the model alone, both with 1 in 8 and held frames:
 | `build`, 25%, half size | 11.6, 34/369 | 10.7, 32/351 |
 | `join`, 25%, half size | Stopped at 70 s | Stopped at 70 s |
 
-**Three of the four jobs at 50% took 7 to 13% longer,** with no more misses. That is within this host's noise, and has not been repeated. Ranking took about 0.4 µs a victim in replay, but it holds a shard's lock meanwhile.
-The everyday and large groups have not been run.
+Three of the four jobs at 50% took 7 to 13% longer, with no more misses, so we repeated two while a test suite loaded every CPU. In seconds:
+
+| At 50% | matmul: without; with | SQLite: without; with |
+|---|---|---|
+| One after the other, with the model in the middle two | 7.7, 7.2; 10.8, 12.5 | 34.6, 20.7; over 70, 54.6 |
+| Side by side, so under much the same load | 16.9, 15.3; 14.4, 14.6 | 52.7, 40.9; 49.2, 39.5 |
+
+So the load probably made the first row, but **the times at 50% need a quiet machine.** Ranking took about 0.4 µs a victim in replay, and holds a shard's lock meanwhile. The everyday and large groups have not been run.
