@@ -1,10 +1,12 @@
 //! Requests that read and change an inode's attributes.
 
+use std::sync::Arc;
+
 use fuser::{FileHandle, INodeNo, OpenAccMode, ReplyAttr, Request, SetAttr};
 use sk_protocol::storage::InodeId;
 
 use super::{Volume, convert};
-use crate::inode::directory;
+use crate::inode::{Inode, directory};
 use crate::kernel::placement;
 use crate::kernel_cache::gate::Gate;
 
@@ -73,7 +75,18 @@ impl Volume {
             {
                 client.kernel_cache.collect_stores(&known).await;
             }
+            let is_sole_change = |known: &Arc<Inode>| {
+                let state = known.state.lock();
+                state.kernel_is_current()
+                    && client.session.is_delegated(inode)
+                    && client.session.leased(inode) == Some(state.attributes)
+            };
+            let current = client.inodes.get(inode).ok().filter(is_sole_change);
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
+            if let Some(known) = current.filter(|_| client.session.is_delegated(inode)) {
+                // Only this call has changed the permissions, and the kernel takes them before it returns.
+                known.state.lock().kernel_copy.follow_permissions(&changed);
+            }
             let answer = client.revalidator.for_change(changed, changes.size.is_some(), thread).await;
             drop(locked);
             if let Some(inode) = written {
