@@ -14,6 +14,7 @@ mod files;
 mod inode;
 mod kernel;
 mod kernel_cache;
+mod lending;
 mod names;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ use sk_storage_client::{Session, StorageClient};
 pub use crate::client::job_files::{CachedFiles, JobFiles};
 use crate::client::leases::Dependents;
 use crate::client::{Client, housekeeping, inquiries};
+pub use crate::inode::lease_state;
 use crate::kernel::Volume;
 use crate::kernel_cache::WHOLE_FILE;
 use crate::kernel_cache::prober::Prober;

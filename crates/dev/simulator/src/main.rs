@@ -8,6 +8,7 @@
 //! timeouts, and then the other machines' jobs must neither die nor wait long.
 
 mod files;
+mod loans;
 mod model;
 mod world;
 
@@ -46,6 +47,9 @@ struct Options {
     /// Simulate the names group, leases and delegations instead
     #[arg(long)]
     files: bool,
+    /// Simulate the names and attributes that a compute node lends its kernel instead
+    #[arg(long, conflicts_with = "files")]
+    loans: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -53,12 +57,19 @@ enum Subject {
     #[default]
     Memory,
     Files,
+    Loans,
 }
 
 fn main() -> ExitCode {
     let options = Options::parse();
     std::panic::set_hook(Box::new(|panic| eprintln!("{}: {panic}", how_to_replay(SEED.get()))));
-    let subject = if options.files { Subject::Files } else { Subject::Memory };
+    let subject = if options.files {
+        Subject::Files
+    } else if options.loans {
+        Subject::Loans
+    } else {
+        Subject::Memory
+    };
     let outcome = match options.replay {
         Some(seed) => run_seed(subject, seed, true),
         None => run_seeds(subject, options.first..options.first + options.seeds),
@@ -79,6 +90,7 @@ fn run_seed(subject: Subject, seed: u64, is_traced: bool) -> Result<Tally, Strin
     SEED.set((subject, seed));
     let outcome = match subject {
         Subject::Memory => World::new(seed, is_traced).run(),
+        Subject::Loans => loans::World::new(seed, is_traced).run(),
         Subject::Files => files::World::new(seed, is_traced).run(),
     };
     outcome.map_err(|violation| format!("{}: {violation}", how_to_replay((subject, seed))))
@@ -115,8 +127,12 @@ fn add(total: &mut Tally, more: Tally) {
 }
 
 fn how_to_replay((subject, seed): (Subject, u64)) -> String {
-    let files = if subject == Subject::Files { "--files " } else { "" };
-    format!("seed {seed} failed (`cargo run --release -p sk-simulator -- {files}--replay {seed}`)")
+    let option = match subject {
+        Subject::Memory => "",
+        Subject::Files => "--files ",
+        Subject::Loans => "--loans ",
+    };
+    format!("seed {seed} failed (`cargo run --release -p sk-simulator -- {option}--replay {seed}`)")
 }
 
 #[cfg(test)]
@@ -145,8 +161,16 @@ mod tests {
     }
 
     #[test]
+    fn no_sampled_schedule_leaves_the_kernel_a_stale_name_or_attribute() {
+        let tally = run_seeds(Subject::Loans, 0..2000).unwrap();
+        for what in loans::MUST_HAPPEN {
+            assert!(tally.contains_key(what), "no seed had any {what}");
+        }
+    }
+
+    #[test]
     fn a_seed_replays_exactly() {
-        for subject in [Subject::Memory, Subject::Files] {
+        for subject in [Subject::Memory, Subject::Files, Subject::Loans] {
             assert_eq!(run_seed(subject, 7, false), run_seed(subject, 7, false));
         }
     }

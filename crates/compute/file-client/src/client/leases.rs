@@ -1,4 +1,4 @@
-//! What this client keeps on top of the session's leases: listings in the kernel, and noted locks and guards.
+//! What this client keeps on top of the session's leases: names, attributes and listings in the kernel, and noted locks and guards.
 
 use std::sync::Weak;
 use std::time::Instant;
@@ -20,10 +20,16 @@ impl LeaseUser for Dependents {
         let is_locked = !inode.noted_locks.try_lock().is_ok_and(|noted| noted.is_empty());
         let is_listed = inode.state.lock().listing.is_in_use();
         let is_guarded = inode.state.lock().noted_guard.is_some();
-        if !is_locked && !is_listed && !is_guarded {
+        let is_lent = {
+            let mut state = inode.state.lock();
+            state.strays = None;
+            state.lease.next_recall_step().is_some()
+        };
+        if !is_locked && !is_listed && !is_guarded && !is_lent {
             return None;
         }
         let stopping = async move {
+            client.loans.recall(&inode).await;
             if is_locked {
                 // It fails only if the file or the session is gone.
                 _ = client.locks.store_noted_locks(&inode, &mut *inode.noted_locks.lock().await).await;

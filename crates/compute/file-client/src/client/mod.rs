@@ -32,6 +32,7 @@ use crate::kernel_cache::KernelCache;
 use crate::kernel_cache::absent_names::AbsentNames;
 use crate::kernel_cache::budget::Budget;
 use crate::kernel_cache::gate::{Gate, Locked};
+use crate::lending::Loans;
 use crate::names::directories::Directories;
 use crate::names::moved_folders::MovedFolders;
 use crate::names::namespace::Namespace;
@@ -45,6 +46,7 @@ pub struct Client {
     pub absent_names: AbsentNames,
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
+    pub loans: Arc<Loans>,
     pub committer: Arc<Committer>,
     pub resizer: Arc<Resizer>,
     pub revalidator: Arc<Revalidator>,
@@ -66,6 +68,7 @@ impl Client {
         let budget = Budget::within(bound);
         let inodes = Arc::new(Inodes::default());
         let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);
+        let loans = Arc::new(Loans::new(session.clone(), inodes.clone(), kernel_cache.clone()));
         let committer = Arc::new(Committer::new(session.clone(), kernel_cache.clone()));
         let resizer = Arc::new(Resizer::new(kernel_cache.clone()));
         let revalidator = Arc::new(Revalidator::new(
@@ -88,6 +91,7 @@ impl Client {
             committer.clone(),
             scratch.clone(),
             truncations.clone(),
+            loans.clone(),
         ));
         let locks = Arc::new(Locks::new(
             session.clone(),
@@ -140,6 +144,7 @@ impl Client {
             absent_names: AbsentNames::default(),
             inodes,
             kernel_cache,
+            loans,
             committer,
             resizer,
             revalidator,

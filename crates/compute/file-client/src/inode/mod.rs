@@ -9,6 +9,7 @@ mod exposure;
 pub mod handles;
 mod kernel_copy;
 mod layouts;
+pub mod lease_state;
 mod locks;
 mod losses;
 mod pending;
@@ -33,6 +34,7 @@ pub use self::ceiling::{Ceiling, Descent};
 use self::exposure::Exposure;
 pub use self::kernel_copy::KernelCopy;
 pub use self::layouts::Layouts;
+use self::lease_state::LeaseState;
 pub use self::locks::{IndexSign, LockOwner, NotedLocks, is_full_unlock};
 use self::losses::Losses;
 pub use self::pending::{Pending, Sealed};
@@ -105,7 +107,10 @@ pub struct State {
     pub unannounced_releases: usize,
     /// Where the kernel has a shared directory.
     pub kernel_parent: Option<InodeId>,
+    /// The subfolders that the kernel has elsewhere, once that has been looked into under the present lease.
+    pub strays: Option<Vec<InodeId>>,
     pub kernel_copy: KernelCopy,
+    pub lease: LeaseState,
     /// The size that the kernel has once it has taken our answers, and seldom more.
     pub kernel_size: u64,
     /// The version whose size the kernel was given in the answer to its last truncation.
@@ -195,6 +200,8 @@ impl Inode {
             is_own_index: false,
             was_mapped_since_sign: false,
             kernel_parent: None,
+            strays: None,
+            lease: LeaseState::new(attributes.kind == FileKind::Directory),
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,
             lacks_twins: false,

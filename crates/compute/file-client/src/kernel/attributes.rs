@@ -6,6 +6,7 @@ use fuser::{FileHandle, INodeNo, OpenAccMode, ReplyAttr, Request, SetAttr};
 use sk_protocol::storage::InodeId;
 
 use super::{Volume, convert};
+use crate::client::Client;
 use crate::inode::{Inode, directory};
 use crate::kernel::placement;
 use crate::kernel_cache::gate::Gate;
@@ -22,13 +23,16 @@ impl Volume {
             // Only root may enter the root of that mount.
             return self.root.answer_attr(reply, &directory(id, 0o700));
         }
+        if let Some((folder, lifetime)) = self.client.loans.for_trial_getattr(id) {
+            return reply.attr(&lifetime, &self.root.attr(&folder));
+        }
         let is_ours = self.client.kernel_cache.prober().is_probing(request.pid());
         if is_ours && let Ok(inode) = self.client.inodes.get(id) {
             let attributes = self.client.revalidator.for_own_thread(&inode, request.pid());
             return self.root.answer_attr(reply, &attributes);
         }
-        let thread = request.pid();
-        self.serve_attr(self.asking(request), reply, async move |client| {
+        let (root, thread) = (self.root, request.pid());
+        let work = async move |client: Arc<Client>| {
             let inode = client.inodes.get(id)?;
             if names_a_handle {
                 // A `read` asks so if it would pass the end.
@@ -36,7 +40,16 @@ impl Volume {
             }
             client.namespace.refresh_attributes(&inode).await?;
             client.moved_folders.catch_up(thread, &inode).await;
-            Ok((client.revalidator.for_getattr(&inode, names_a_handle.then_some(thread)).await, None))
+            Ok(match client.loans.for_getattr(&inode, thread) {
+                Some(lent) => lent,
+                None => (
+                    client.revalidator.for_getattr(&inode, names_a_handle.then_some(thread)).await,
+                    root.lifetime(),
+                ),
+            })
+        };
+        self.serve(self.asking(request), reply, work, move |reply, (found, lifetime)| {
+            reply.attr(&lifetime, &root.attr(&found))
         });
     }
 

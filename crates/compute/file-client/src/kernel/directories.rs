@@ -13,24 +13,34 @@ use super::{Volume, convert};
 use crate::callers::jobs::Caller;
 use crate::client::Client;
 use crate::inode::directory;
+use crate::inode::lease_state::Lifetimes;
 
 impl Volume {
     pub(super) fn serve_lookup(&self, caller: Caller, parent: InodeId, name: &OsStr, reply: ReplyEntry) {
         if name.len() > NAME_BYTES_MAX {
             return reply.error(Errno::ENAMETOOLONG);
         }
-        let (root, name, thread) = (self.root, convert::name(name), caller.thread);
+        let (root, place, thread) = (self.root, (parent, convert::name(name)), caller.thread);
+        if let Some((folder, name)) = self.client.loans.for_trial_lookup(parent, &place.1, thread) {
+            return root.answer_entry(reply, &folder, Lifetimes { name, ..Lifetimes::default() });
+        }
         self.serve_entry(caller, reply, async move |client| {
-            match client.namespace.lookup(parent, &name).await {
-                Err(FileError::InodeGone) => Err(FileError::NotFound),
-                outcome if parent == InodeId::SCRATCH => outcome,
-                // Inode 0 tells the kernel that it may remember the name's absence.
-                Err(FileError::NotFound) if root.is_scratch() => Ok(directory(InodeId(0), 0)),
-                Ok(found) if found.kind == FileKind::Directory && !root.is_scratch() => {
-                    client.moved_folders.note_lookup(thread, found.inode, (parent, name));
-                    client.revalidator.for_lookup(found).await
+            let found = match client.namespace.lookup(parent, &place.1).await {
+                Err(FileError::InodeGone) => return Err(FileError::NotFound),
+                outcome if parent == InodeId::SCRATCH => return Ok((outcome?, root.lifetimes())),
+                // Inode 0 tells the kernel that the name is absent.
+                Err(FileError::NotFound) => {
+                    let name = if root.is_scratch() { root.lifetime() } else { Lifetimes::OF_ABSENT_NAME };
+                    return Ok((directory(InodeId(0), 0), Lifetimes { name, ..Lifetimes::default() }));
                 }
-                outcome => client.revalidator.for_lookup(outcome?).await,
+                outcome => outcome?,
+            };
+            if found.kind == FileKind::Directory && !root.is_scratch() {
+                client.moved_folders.note_lookup(thread, found.inode, place.clone());
+            }
+            match client.loans.for_lookup(found.inode, &place, thread) {
+                Some(lent) => Ok(lent),
+                None => Ok((client.revalidator.for_lookup(found).await?, root.lifetimes())),
             }
         });
     }
@@ -44,11 +54,12 @@ impl Volume {
         reply: ReplyEntry,
     ) {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
-        let user = self.user(request);
+        let (user, root, thread) = (self.user(request), self.root, request.pid());
         self.serve_entry(self.naming(request), reply, async move |client| {
-            let made = client.namespace.make(parent, name, inode, user.as_ref()).await?;
+            let made = client.namespace.make(parent, name.clone(), inode, user.as_ref()).await?;
             client.namespace.note_made_or_moved(&made);
-            Ok(made)
+            client.loans.note_creation(made.inode, (parent, name), thread).await;
+            Ok((made, root.lifetimes()))
         });
     }
 
@@ -65,11 +76,12 @@ impl Volume {
         let work = async move |client: Arc<Client>| {
             let _locked = client.note_locked(inode);
             let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
+            client.loans.note_change(parent, thread);
             client.revalidator.for_change(linked, false, thread).await
         };
         self.client.files.end_writes_to(inode);
         self.serve(self.naming(request), reply, work, move |reply, answer| {
-            root.answer_entry(reply, &answer.0)
+            root.answer_entry(reply, &answer.0, root.lifetimes())
         });
     }
 
@@ -83,7 +95,7 @@ impl Volume {
     ) {
         let user = self.user(request);
         let (job, is_shared) = (self.client.jobs.of_thread(request.pid()), !self.root.is_scratch());
-        let mut caller = self.naming(request);
+        let (mut caller, thread) = (self.naming(request), request.pid());
         caller.locked = vec![from.clone(), to.clone()];
         self.serve_empty(caller, reply, async move |client| {
             if is_shared {
@@ -91,7 +103,7 @@ impl Volume {
             }
             let (parent, moves_both) = (from.0, is_shared && mode == RenameMode::Exchange && from.0 != to.0);
             let other = if moves_both { client.moved_folders.folder_at(to.0, &to.1).await } else { None };
-            client.namespace.rename(from, to, mode, user.as_ref()).await?;
+            client.namespace.rename(from, to, mode, user.as_ref(), thread).await?;
             other.inspect(|&folder| client.moved_folders.note_parent(folder, parent));
             Ok(())
         });

@@ -37,6 +37,7 @@ impl Volume {
                 client.databases.claim_joined(thread).await?;
             }
             let file = client.files.open(inode, flags, check).await?;
+            note_opener(&client, &file, thread);
             if is_unsupervised {
                 client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
             }
@@ -61,8 +62,12 @@ impl Volume {
         let thread = request.pid();
         let work = async move |client: Arc<Client>| {
             client.databases.claim_joined(thread).await?;
-            let (answer, file) =
-                client.files.create(root.inode(parent), name, inode, flags, user.as_ref(), thread).await?;
+            let (answer, file) = client
+                .files
+                .create(root.inode(parent), name.clone(), inode, flags, user.as_ref(), thread)
+                .await?;
+            client.loans.note_creation(file.inode.id, (root.inode(parent), name), thread).await;
+            note_opener(&client, &file, thread);
             if root.is_unsupervised() {
                 client.mappings.claim_for(&file).await.inspect_err(|_| {
                     client.files.release(file.id);
@@ -178,6 +183,15 @@ impl Volume {
             }
             _ => reply.error(Errno::ENOTTY),
         }
+    }
+}
+
+fn note_opener(client: &Client, file: &OpenFile, thread: u32) {
+    if file.access == OpenAccMode::O_RDONLY {
+        // While the file's attributes are lent, reads of its cached pages send no request.
+        file.inode.state.lock().ceiling.note_reader(thread);
+    } else {
+        client.loans.note_writer(&file.inode);
     }
 }
 

@@ -34,6 +34,7 @@ use crate::callers::identity;
 use crate::callers::jobs::{Caller, Purpose};
 use crate::client::Client;
 use crate::inode::handles::OpenFile;
+use crate::inode::lease_state::Lifetimes;
 use crate::inode::{Sharing, directory};
 use crate::names::namespace::SCRATCH_LIFETIME;
 
@@ -86,15 +87,19 @@ impl Root {
         convert::file_attr(self.number(attributes.inode), attributes)
     }
 
-    fn answer_entry(self, reply: ReplyEntry, found: &Attributes) {
-        reply.entry_with_ttls(&self.lifetime(), &self.lifetime(), &self.attr(found), Generation(0));
+    fn answer_entry(self, reply: ReplyEntry, found: &Attributes, lifetimes: Lifetimes) {
+        reply.entry_with_ttls(&lifetimes.attributes, &lifetimes.name, &self.attr(found), Generation(0));
     }
 
     fn answer_attr(self, reply: ReplyAttr, attributes: &Attributes) {
         reply.attr(&self.lifetime(), &self.attr(attributes));
     }
 
-    /// Of names and attributes in the kernel's cache.
+    fn lifetimes(self) -> Lifetimes {
+        Lifetimes { name: self.lifetime(), attributes: self.lifetime() }
+    }
+
+    /// Of names and attributes in the kernel's cache, unless they are [lent](crate::lending).
     fn lifetime(self) -> Duration {
         if self.is_scratch() { SCRATCH_LIFETIME } else { Duration::ZERO }
     }
@@ -132,6 +137,9 @@ impl Volume {
         if !root.is_scratch() {
             client.kernel_cache.prober().start(mount.directory().into(), root.0)?;
             client.files.release_barrier.start(mount.directory().into(), THREADS)?;
+        }
+        if root.0 == InodeId::ROOT {
+            client.loans.start(mount.directory())?;
         }
         Ok(mount)
     }

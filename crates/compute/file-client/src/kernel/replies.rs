@@ -12,6 +12,7 @@ use crate::Result;
 use crate::callers::jobs::{Caller, Purpose};
 use crate::client::Client;
 use crate::coherence::revalidator::Answer;
+use crate::inode::lease_state::{Asker, Lifetimes};
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no fixed number of inodes, but programs want to see some free.
@@ -91,7 +92,9 @@ impl Volume {
         });
         let _runtime = self.client.runtime.enter();
         if serving.as_mut().now_or_never().is_some() {
-            self.colocation.follow(thread);
+            if self.client.loans.asker(thread) != Asker::Lender {
+                self.colocation.follow(thread);
+            }
         } else {
             sk_colocation::unpin();
             self.client.runtime.spawn(serving);
@@ -107,16 +110,16 @@ impl Volume {
         self.serve(caller, reply, work, |reply, ()| reply.ok());
     }
 
-    pub(super) fn serve_entry<Work: Future<Output = Result<Attributes>> + Send + 'static>(
+    pub(super) fn serve_entry<Work: Future<Output = Result<(Attributes, Lifetimes)>> + Send + 'static>(
         &self,
         caller: Caller,
         reply: ReplyEntry,
         work: impl FnOnce(Arc<Client>) -> Work,
     ) {
         let (root, job) = (self.root, caller.job().cloned());
-        self.serve(caller, reply, work, move |reply, found| {
+        self.serve(caller, reply, work, move |reply, (found, lifetimes)| {
             job.inspect(|job| _ = job.inodes.lock().entry(found.inode).or_insert_with(Instant::now));
-            root.answer_entry(reply, &found)
+            root.answer_entry(reply, &found, lifetimes)
         });
     }
 

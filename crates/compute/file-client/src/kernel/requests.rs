@@ -125,17 +125,22 @@ impl Filesystem for Volume {
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
-        let mut caller = self.naming(request);
+        let (mut caller, thread) = (self.naming(request), request.pid());
         caller.locked = vec![(parent, name.clone())];
         self.serve_empty(caller, reply, async move |client| {
-            client.namespace.unlink(parent, name, user.as_ref()).await
+            let file = client.namespace.unlink(parent, name, user.as_ref()).await?;
+            [parent, file].into_iter().for_each(|id| client.loans.note_change(id, thread));
+            Ok(())
         });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
+        let thread = request.pid();
         self.serve_empty(self.naming(request), reply, async move |client| {
-            client.namespace.remove_directory(parent, name, user.as_ref()).await
+            client.namespace.remove_directory(parent, name, user.as_ref()).await?;
+            client.loans.note_change(parent, thread);
+            Ok(())
         });
     }
 

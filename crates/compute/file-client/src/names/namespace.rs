@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{
     AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
-    NewInode, RenameMode, SetTime,
+    NewInode, Place, RenameMode, SetTime,
 };
 use sk_storage_client::Session;
 
@@ -18,6 +18,7 @@ use crate::inode::handles::ORPHAN_LIFETIME_MIN;
 use crate::inode::range_reader::RangeReader;
 use crate::inode::{Inode, Inodes, Sharing};
 use crate::names::scratch::{ORPHAN_PREFIX, ScratchFolders};
+use crate::lending::Loans;
 
 /// How old the attributes of an open file may be. A path always gives current ones.
 const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
@@ -33,6 +34,7 @@ pub struct Namespace {
     committer: Arc<Committer>,
     scratch: Arc<ScratchFolders>,
     truncations: Arc<Truncations>,
+    loans: Arc<Loans>,
 }
 
 impl Namespace {
@@ -42,8 +44,9 @@ impl Namespace {
         committer: Arc<Committer>,
         scratch: Arc<ScratchFolders>,
         truncations: Arc<Truncations>,
+        loans: Arc<Loans>,
     ) -> Self {
-        Self { session, inodes, committer, scratch, truncations }
+        Self { session, inodes, committer, scratch, truncations, loans }
     }
 
     pub async fn lookup(&self, parent: InodeId, name: &[u8]) -> Result<Attributes> {
@@ -65,6 +68,7 @@ impl Namespace {
                 if attributes.kind == FileKind::Regular && asked_at.elapsed() > ORPHAN_LIFETIME_MIN / 4 {
                     self.hold_until_opened(attributes.inode, &inode, asked_at.elapsed());
                 }
+                self.loans.note_name(&inode, (parent, name.into())).await;
                 return Ok(inode.learn(attributes, asked_at));
             }
         }
@@ -188,6 +192,7 @@ impl Namespace {
         user: Option<&Identity>,
     ) -> Result<Attributes> {
         let sharing = self.inodes.get(parent)?.sharing;
+        self.loans.note_name(&*self.inodes.get(inode)?, (parent, name.clone())).await;
         self.add_name(Change::Link { inode, parent, name }, sharing, user).await
     }
 
@@ -210,14 +215,15 @@ impl Namespace {
         }
     }
 
-    pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
+    /// Gives the inode that has lost the name.
+    pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<InodeId> {
         let asked_at = Instant::now();
         let changed = self.session.change_for(Change::Unlink { parent, name }, user).await?;
         if let Ok(inode) = self.inodes.get(self.learn_change(changed, asked_at).inode) {
             // The kernel counts down from what it had, which another node's `link` may have made too low.
             inode.state.lock().kernel_copy.forget_links();
         }
-        Ok(())
+        Ok(changed.attributes.inode)
     }
 
     pub async fn remove_directory(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
@@ -226,19 +232,31 @@ impl Namespace {
 
     pub async fn rename(
         &self,
-        from: (InodeId, Name),
-        to: (InodeId, Name),
+        from: Place,
+        to: Place,
         mode: RenameMode,
         user: Option<&Identity>,
+        thread: u32,
     ) -> Result<()> {
-        let ((parent, name), (new_parent, new_name)) = (from, to);
-        let asked_at = Instant::now();
+        let ((parent, name), (new_parent, new_name)) = (from.clone(), to.clone());
+        let (asked_at, is_shared) = (Instant::now(), self.inodes.get(parent)?.is_shared());
         let outcome =
             self.session.change_for(Change::Rename { parent, name, new_parent, new_name, mode }, user).await;
         self.inodes.note_rename();
-        self.note_made_or_moved(&self.learn_change(outcome?, asked_at));
+        let moved = self.learn_change(outcome?, asked_at);
+        self.note_made_or_moved(&moved);
+        if !is_shared {
+            return Ok(());
+        }
+        self.loans.note_rename(moved.inode, &from, &to, thread);
+        // Only a delegation lets a leased inode be exchanged, and then the lease knows its new name.
+        if mode == RenameMode::Exchange
+            && let Some(other) = self.session.leased_at(&from)
+        {
+            self.loans.note_rename(other, &to, &from, thread);
+        }
         // Many programs that save by `fsync` and `rename` never sync the directory, and any node may have made the `fsync`.
-        if self.inodes.get(parent)?.is_shared() { self.session.flush().await } else { Ok(()) }
+        self.session.flush().await
     }
 
     /// Makes the file at least this long.

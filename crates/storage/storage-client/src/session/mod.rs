@@ -294,6 +294,11 @@ impl Session {
         self.ask_query(Query::Attributes(InodeId::ROOT)).await.map(drop)
     }
 
+    /// How much longer the session's leases can be trusted without asking.
+    pub fn lease_time_left(&self) -> Duration {
+        if self.has_ended() { Duration::ZERO } else { self.0.term.lock().left(boot_time()) }
+    }
+
     /// A term that is in use is renewed before it runs out.
     fn has_term(&self) -> bool {
         let left = self.0.term.lock().left(boot_time());

@@ -58,6 +58,17 @@ impl Cache {
         self.tree.inode(id).is_ok_and(Inode::is_directory)
     }
 
+    pub fn subfolders(&self, id: InodeId) -> Option<Vec<InodeId>> {
+        // A directory has two links, and one more for each subdirectory.
+        if self.attributes(id)?.links <= 2 {
+            return Some(Vec::new());
+        }
+        let entries = &self.tree.inode(id).ok()?.directory().ok()?.entries;
+        self.leases[&id]
+            .has_contents
+            .then(|| entries.values().copied().filter(|&child| self.is_directory(child)).collect())
+    }
+
     /// Gives `None` if it cannot tell, and `Some(None)` if there is no such name.
     pub fn find(&self, parent: InodeId, name: &[u8]) -> Option<Option<InodeId>> {
         match self.leases.get(&parent) {

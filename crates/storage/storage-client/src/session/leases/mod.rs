@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, FileTime,
-    Identity, InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Query, Step, Want,
+    Identity, InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Place, Query, Step, Want,
 };
 use tokio::sync::{Notify, watch};
 
@@ -125,6 +125,16 @@ impl Session {
     /// The inode's attributes, if it is leased. They are current if the session [is alive](Session::check_not_fenced).
     pub fn leased(&self, inode: InodeId) -> Option<Attributes> {
         self.leases()?.state.lock().holder.cache.attributes(inode)
+    }
+
+    /// The inode that has this name, if a lease tells.
+    pub fn leased_at(&self, (parent, name): &Place) -> Option<InodeId> {
+        self.leases()?.state.lock().holder.cache.find(*parent, name)?
+    }
+
+    /// Gives `None` unless a lease tells.
+    pub fn leased_subfolders(&self, folder: InodeId) -> Option<Vec<InodeId>> {
+        self.leases()?.state.lock().holder.cache.subfolders(folder)
     }
 
     /// Counts a request that a lease on this file would have saved. It must not be a scratch file.

@@ -1,0 +1,180 @@
+//! Lends leased names and attributes to the kernel, and recalls them.
+//!
+//! Each inode's [`LeaseState`](crate::inode::lease_state::LeaseState) has the rules. This module tells it how things stand,
+//! and makes the calls that it asks for. No job can hold up a recall, since none of those calls takes a lock.
+
+mod expirer;
+mod lender;
+mod trial;
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use sk_protocol::storage::{Attributes, FileKind, InodeId, Place};
+use sk_storage_client::Session;
+
+use self::expirer::Expirer;
+use self::trial::Trial;
+use crate::inode::lease_state::{Asker, Lifetimes, RecallStep, Standing, Ticket};
+use crate::inode::{Inode, Inodes, State};
+use crate::kernel_cache::KernelCache;
+
+const LOOK_PERIOD: Duration = Duration::from_millis(1);
+
+pub struct Loans {
+    session: Session,
+    inodes: Arc<Inodes>,
+    kernel_cache: Arc<KernelCache>,
+    /// Set once the kernel has passed the trial.
+    is_lending: AtomicBool,
+    trial: Trial,
+    lender_thread: AtomicU32,
+    orders: OnceLock<SyncSender<(InodeId, Instant)>>,
+    expirer: OnceLock<Expirer>,
+}
+
+impl Loans {
+    pub fn new(session: Session, inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>) -> Self {
+        let (is_lending, trial, lender_thread, orders, expirer) = Default::default();
+        Self { session, inodes, kernel_cache, is_lending, trial, lender_thread, orders, expirer }
+    }
+
+    /// For a compute node's shared mount, at `mount` in the calling thread's namespace.
+    pub fn start(self: &Arc<Self>, mount: &Path) -> io::Result<()> {
+        _ = self.expirer.set(Expirer::start(mount.into())?);
+        _ = self.orders.set(lender::start(self.clone(), mount.into())?);
+        Ok(())
+    }
+
+    pub fn asker(&self, thread: u32) -> Asker {
+        if thread != 0 && thread == self.lender_thread.load(Ordering::Acquire) {
+            Asker::Lender
+        } else {
+            Asker::Thread(thread)
+        }
+    }
+
+    /// Call it before an answer gives the kernel this name for the inode.
+    pub async fn note_name(&self, inode: &Inode, place: Place) {
+        if inode.is_shared() && inode.state.lock().lease.note_name(place) {
+            self.recall(inode).await;
+        }
+    }
+
+    /// Gives the answer, if it only confirms what the kernel has.
+    pub fn for_lookup(&self, id: InodeId, place: &Place, thread: u32) -> Option<(Attributes, Lifetimes)> {
+        let inode = self.inodes.get(id).ok().filter(|inode| self.may_lend(inode))?;
+        let mut state = inode.state.lock();
+        let standing = self.standing(&state);
+        let lifetimes = state.lease.answer_lookup(standing, place, self.asker(thread));
+        if state.lease.take_order()
+            && self.orders.get().is_none_or(|orders| orders.try_send((id, Instant::now())).is_err())
+        {
+            state.lease.cancel_order();
+        }
+        Some((state.attributes, lifetimes?))
+    }
+
+    /// Gives the answer and its lifetime, unless nothing is lent.
+    pub fn for_getattr(&self, inode: &Inode, thread: u32) -> Option<(Attributes, Duration)> {
+        let mut state = self.may_lend(inode).then(|| inode.state.lock())?;
+        let standing = self.standing(&state);
+        let lifetime = state.lease.answer_getattr(standing, self.asker(thread));
+        (!lifetime.is_zero()).then_some((state.attributes, lifetime))
+    }
+
+    /// The state's lock must be held until the loan is noted, so that a recall which begins meanwhile finds it.
+    fn standing(&self, state: &State) -> Standing {
+        let known = &state.attributes;
+        let is_in_place = state.kernel_parent.is_none_or(|parent| parent == known.parent);
+        Standing {
+            lease_left: if self.session.leased(known.inode) == Some(*known) {
+                self.session.lease_time_left()
+            } else {
+                Duration::ZERO
+            },
+            is_kernel_current: state.kernel_is_current()
+                && state.kernel_copy.has_links_of(known)
+                && is_in_place
+                && state.kernel_size == known.size,
+            has_writer: state.writing_handles > 0 || !state.pending.is_empty(),
+        }
+    }
+
+    fn may_lend(&self, inode: &Inode) -> bool {
+        self.is_lending.load(Ordering::Acquire) && inode.is_shared() && !self.may_have_strays(inode)
+    }
+
+    /// Whether another node may have moved a folder into this one, which the kernel still has in its old place. The kernel
+    /// is [made to follow](crate::names::moved_folders) when it asks for this one's attributes, so it must go on asking.
+    fn may_have_strays(&self, folder: &Inode) -> bool {
+        let strays = match &*folder.state.lock() {
+            state if state.attributes.kind != FileKind::Directory => return false,
+            state => state.strays.clone(),
+        };
+        let Some(mut strays) = strays.or_else(|| self.session.leased_subfolders(folder.id)) else {
+            return true;
+        };
+        let kernel_parent = |id| self.inodes.get(id).ok()?.state.lock().kernel_parent;
+        strays.retain(|&id| kernel_parent(id).is_some_and(|parent| parent != folder.id));
+        !folder.state.lock().strays.insert(strays).is_empty()
+    }
+
+    /// Call it for each inode whose entries or names `thread` has just changed, before the answer.
+    pub fn note_change(&self, id: InodeId, thread: u32) {
+        if let Ok(inode) = self.inodes.get(id) {
+            let ticket = inode.state.lock().lease.note_change(thread);
+            self.drop_attributes(&inode, ticket);
+        }
+    }
+
+    /// The same for a rename, which changes the inode and both folders.
+    pub fn note_rename(&self, id: InodeId, from: &Place, to: &Place, thread: u32) {
+        _ = self.inodes.get(id).map(|inode| inode.state.lock().lease.note_rename(from, to.clone()));
+        [id, from.0, to.0].into_iter().for_each(|id| self.note_change(id, thread));
+    }
+
+    /// The same for a new inode.
+    pub async fn note_creation(&self, id: InodeId, place: Place, thread: u32) {
+        self.note_change(place.0, thread);
+        if let Ok(inode) = self.inodes.get(id) {
+            self.note_name(&inode, place).await;
+        }
+    }
+
+    /// Call it once the file counts a new handle that can write.
+    pub fn note_writer(&self, inode: &Inode) {
+        let ticket = inode.state.lock().lease.note_writer();
+        self.drop_attributes(inode, ticket);
+    }
+
+    fn drop_attributes(&self, inode: &Inode, ticket: Option<Ticket>) {
+        if let Some(ticket) = ticket {
+            self.kernel_cache.drop_attributes(inode);
+            inode.state.lock().lease.note_attributes_dropped(ticket);
+        }
+    }
+
+    /// Returns once the kernel has nothing that it was lent of the inode before the call.
+    pub async fn recall(&self, inode: &Inode) {
+        loop {
+            let step = inode.state.lock().lease.next_recall_step();
+            match step {
+                None => return,
+                Some(RecallStep::AwaitLender) => tokio::time::sleep(LOOK_PERIOD).await,
+                Some(RecallStep::ExpireName(ticket)) => {
+                    if self.expirer.get().expect("it starts before the lender").expire(inode.id).await {
+                        inode.state.lock().lease.note_name_expired(ticket);
+                    } else {
+                        tokio::time::sleep(LOOK_PERIOD).await;
+                    }
+                }
+                Some(RecallStep::DropAttributes(ticket)) => return self.drop_attributes(inode, Some(ticket)),
+            }
+        }
+    }
+}
