@@ -167,6 +167,11 @@ impl Change {
         }
     }
 
+    /// What it takes of its holder's credit, as a step.
+    pub fn inline_weight(&self) -> u64 {
+        self.new_chunks().iter().filter_map(|chunk| chunk.inline.as_ref()).map(Blocks::inline_weight).sum()
+    }
+
     /// The inodes whose leases it conflicts with. `find` looks up a name.
     pub fn touched(&self, find: impl Fn(InodeId, &[u8]) -> Option<InodeId>) -> Vec<InodeId> {
         let with_child = |parent: &InodeId, name: &Name| [*parent].into_iter().chain(find(*parent, name));

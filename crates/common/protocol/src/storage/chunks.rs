@@ -74,6 +74,11 @@ impl Blocks {
         Self { checksums: checksums(chunk, 0, &data).collect(), data: data.into() }
     }
 
+    /// What it counts as when it is inline. A small chunk weighs 2 KiB, so that their number is bounded too.
+    pub fn inline_weight(&self) -> u64 {
+        self.data.len().max(2 << 10) as u64
+    }
+
     pub fn are_intact(&self, chunk: ChunkId, first_block: u32) -> bool {
         checksums(chunk, first_block, &self.data).eq(self.checksums.iter().copied())
     }

@@ -9,6 +9,9 @@ use super::*;
 /// A holder trusts its leases for this long after sending a request that found its session alive.
 pub const LEASE_TERM: Duration = Duration::from_millis(1500);
 
+/// The most *credit* that a holder has: room that the names group keeps for its steps' inline chunks, and cannot refuse.
+pub const CREDIT_BYTES: u64 = 4 << 20;
+
 /// A directory, and a name in it.
 pub type Place = (InodeId, Name);
 
@@ -52,6 +55,9 @@ pub struct LeaseUpdate {
     pub downgraded: Vec<InodeId>,
     pub given_back: Vec<InodeId>,
     pub wants: Vec<Want>,
+    /// The holder keeps its credit, which is topped up if there is room. Otherwise it gives that back.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub wants_credit: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +65,9 @@ pub struct Grants {
     pub grants: Vec<Grant>,
     /// A nearly full rack takes no delegated changes, so that programs get `ENOSPC` from their own calls.
     pub has_room: bool,
+    /// What the holder has after this update.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub credit_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod patch;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use sk_protocol::storage::{CommitMode, Extent, FileError, FileTime};
 use sk_storage_client::{Session, StoredChunk};
 use tokio::runtime::Handle;
@@ -23,6 +24,8 @@ const BATCHES_PER_COMMIT_MAX: usize = 16;
 /// A file that is written in larger or more scattered batches gains little from being delegated.
 const DEFERRED_BYTES_MAX: usize = 1 << 20;
 const DEFERRED_PIECES_MAX: usize = 64;
+/// A larger batch is stored before it becomes a step.
+const CREDITED_BYTES_MAX: usize = 256 << 10;
 
 /// Runs one task for each file that has sealed batches.
 pub struct Committer {
@@ -42,6 +45,9 @@ impl Committer {
         let (batch, room) = batch.freeze();
         let written_at = state.written_at.expect("a write began the batch");
         let is_part = batch.kind == BatchKind::Append && state.pending.appender.is_some();
+        if !is_part && self.commit_on_credit(inode, state, &batch, written_at) {
+            return;
+        }
         if batch.kind == BatchKind::Append {
             state.pending.has_part = is_part;
         }
@@ -60,6 +66,38 @@ impl Committer {
             })
         });
         self.enqueue(inode, state, Sealed { batch, written_at, is_part, upload, room: Some(room) });
+    }
+
+    /// Makes a small batch of a delegated file a step at once, if the session has credit for it. Says whether it has.
+    fn commit_on_credit(
+        &self,
+        inode: &Inode,
+        state: &mut State,
+        batch: &Batch,
+        written_at: FileTime,
+    ) -> bool {
+        let is_next = state.pending.sealed.is_empty() && !state.pending.has_part;
+        let is_small = batch.len() <= CREDITED_BYTES_MAX && can_be_a_step(batch);
+        let Some(mode) = batch.kind.commit_mode().filter(|_| is_next && is_small && inode.is_shared()) else {
+            return false;
+        };
+        if !self.session.is_delegated(inode.id) || self.session.is_short_of_room() {
+            return false;
+        }
+        // A copy of its exact size, since the batch's buffer is needed for other writes.
+        let (chunk, asked_at) = (self.session.keep(Bytes::copy_from_slice(&batch.data)), Instant::now());
+        let (extents, may_join) = (batch.extents(chunk.id(), 0), state.reading_handles == 0);
+        let Ok(attributes) = self.session.commit_later(inode.id, mode, &extents, chunk, written_at, may_join)
+        else {
+            return false;
+        };
+        state.learn_own_commit(attributes, asked_at);
+        // An append that has joined the last one has kept its version.
+        state.layouts.clear();
+        state.is_elf = None;
+        state.pending.sealed_count += 1;
+        inode.settled_batches.send_replace(state.pending.settled_count());
+        true
     }
 
     fn enqueue(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, sealed: Sealed) {
@@ -144,7 +182,7 @@ impl Committer {
         let written_at = inode.state.lock().pending.sealed[chunks.len() - 1].written_at;
         if chunks.len() == 1 && !is_part && can_be_a_step(&oldest) {
             let asked_at = Instant::now();
-            match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0), written_at) {
+            match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0), written_at, false) {
                 Ok(attributes) => {
                     inode.state.lock().learn_own_commit(attributes, asked_at);
                     return Ok(1);

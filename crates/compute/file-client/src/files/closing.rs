@@ -17,7 +17,10 @@ impl OpenFiles {
             Ok(())
         } else {
             self.commit_stores_of(file.job().as_ref()).await;
-            self.committer.sync(file).await
+            let saved = self.committer.sync(file).await;
+            // Each change of names looks through the unsettled files.
+            self.inodes.unmark_if_settled(&file.inode);
+            saved
         };
         self.locks.unlock_where(file, |held| held.is_record_lock_of(lock_owner)).await?;
         saved?;

@@ -39,6 +39,17 @@ impl Group {
         _ = self.names.apply(Command::DiskChecked(disk, life));
     }
 
+    /// Fills the disks, or frees them if they are full.
+    pub fn toggle_room(&mut self) {
+        let names_bytes = if self.names.has_room() { 32 << 20 } else { 1 << 40 };
+        for disk in 0..3 {
+            _ = self.names.apply(Command::DiskMeasured(
+                Disk(disk),
+                Room { capacity_bytes: 1 << 40, names_bytes, replica_waits: false },
+            ));
+        }
+    }
+
     pub fn receipts(&self) -> Vec<Receipt> {
         let disks = self.names.catalog().map().disks.iter().take(DURABLE_COPIES);
         disks.map(|(&disk, info)| Receipt { disk, life: info.life }).collect()
@@ -126,6 +137,20 @@ impl Group {
         now: FileTime,
     ) -> Result<Reply, String> {
         let reply = self.names.apply(Command::UpdateLeases(id, update.clone(), now));
+        let mut chunks = update.steps.iter().flat_map(|step| step.change.new_chunks()).peekable();
+        if chunks.peek().is_some() && chunks.all(|chunk| chunk.inline.is_some()) {
+            shared.count(if self.names.has_room() {
+                "updates on credit"
+            } else {
+                "updates on credit to a full rack"
+            });
+            if reply == Err(FileError::NotDurable) {
+                return Err(format!(
+                    "an update of session {} was refused in spite of its credit",
+                    id.session
+                ));
+            }
+        }
         if self.is_first(id) && is_an_answer(&reply) {
             reply.as_ref().map_err(|error| format!("{update:?} was refused: {error:?}"))?;
             update.steps.iter().try_for_each(|step| shared.truth.save(id.session, step))?;

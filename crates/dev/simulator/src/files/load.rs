@@ -40,6 +40,8 @@ impl Known {
         let ([parent, new_parent], file) = (directories, pick(&self.files));
         let [name, new_name] = [(); 2].map(|()| vec![random.random_range(b'a'..b'e')]);
         let (offset, length) = (random.random_range(0..50), random.random_range(1..30));
+        // A few chunks are large enough to use up a credit.
+        let length = if random.random_ratio(1, 40) { CREDIT_BYTES as u32 / 10 } else { length };
         let new =
             |kind| Change::Create { parent, name: name.clone(), inode: NewInode::new(kind, 0o755, 0, 0) };
         Call::Change(match (random.random_range(0..24), file) {
@@ -70,13 +72,20 @@ impl Known {
             (19..22, Some(inode)) => Change::Commit(Commit {
                 inode,
                 mode: if random.random() { CommitMode::Overwrite } else { CommitMode::Append },
-                extents: vec![Extent { offset, length, chunk, chunk_offset: 0 }],
+                extents: vec![Extent {
+                    offset: if random.random() { offset } else { 0 },
+                    length,
+                    chunk,
+                    chunk_offset: 0,
+                }],
                 chunks: vec![NewChunk {
                     id: chunk,
                     length,
                     receipts: Vec::new(),
                     map_version: 0,
-                    inline: None,
+                    inline: random
+                        .random_bool(0.7)
+                        .then(|| Blocks::seal(chunk, vec![0; length as usize].into())),
                 }],
                 written_at: Default::default(),
             }),

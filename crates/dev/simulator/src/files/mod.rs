@@ -135,13 +135,14 @@ impl World {
         let index = random.random_range(0..self.machines.len());
         let (machine, until) =
             (&mut self.machines[index], *now + Duration::from_millis(random.random_range(0..4000)));
-        let (kind, is_fenced) = (random.random_range(0..8), random.random_bool(0.4));
+        let (kind, is_fenced) = (random.random_range(0..10), random.random_bool(0.4));
         match kind {
             0 => machine.frozen_until = until,
             1 | 2 => machine.cut_until = until,
             3 => machine.node.has_ended = true,
             4 => self.group.elect(self.shared.now),
             5 => self.shared.skew_seconds = random.random_range(-100..100),
+            6 | 7 => self.group.toggle_room(),
             _ => self.group.restart_disk(Disk(random.random_range(0..3))),
         }
         if kind <= 2 && is_fenced {

@@ -125,7 +125,7 @@ impl Node {
         let Some(update) = self.holder.next_update(shared.random.random_bool(0.1)) else { return Ok(()) };
         // A disk has lost its copy of a chunk, and there is no room for another.
         let mut chunks = update.steps.iter().flat_map(|step| step.change.new_chunks());
-        if shared.has_faults && chunks.any(|_| shared.random.random_bool(0.03)) {
+        if shared.has_faults && chunks.any(|chunk| chunk.inline.is_none() && shared.random.random_bool(0.1)) {
             self.holder.finish_update(&update, Err(FileError::NoSpace));
             shared.count("late errors");
             if group.names.has_session(self.session) {
@@ -138,7 +138,11 @@ impl Node {
     }
 
     fn send_with_receipts(&mut self, shared: &mut Shared, group: &Group, mut update: LeaseUpdate) {
-        update.steps.iter_mut().for_each(|step| add_receipts(&mut step.change, group));
+        // Disks that are full or slow leave chunks inline, on credit.
+        let has_disks = shared.random.random();
+        for step in update.steps.iter_mut().filter(|step| has_disks || step.change.inline_weight() == 0) {
+            add_receipts(&mut step.change, group);
+        }
         self.send(shared, Caller::Updates, |id| NamesRequest::UpdateLeases(id, update));
     }
 
@@ -241,6 +245,13 @@ impl Node {
         let number =
             matches!(change, Change::Create { .. }).then(|| self.numbers.next().map(InodeId)).flatten();
         let step = Step { change: change.clone(), number, at: shared.file_time() };
+        if let Some((joined, outcome)) = self.holder.join_append(&step) {
+            shared.count("appends that joined the last");
+            if !shared.lapsed.contains(&self.session) {
+                shared.truth.replace_last(self.session, &joined, outcome)?;
+            }
+            return Ok(None);
+        }
         match self.holder.attempt(step.clone(), None) {
             Attempt::Made(outcome) => {
                 shared.count("changes under a delegation");
@@ -322,6 +333,6 @@ impl Node {
 
 fn add_receipts(change: &mut Change, group: &Group) {
     if let Change::Commit(commit) = change {
-        commit.chunks[0].receipts = group.receipts();
+        (commit.chunks[0].receipts, commit.chunks[0].inline) = (group.receipts(), None);
     }
 }

@@ -99,6 +99,19 @@ impl Truth {
         self.history
             .retain(|event| !matches!(event, Event::Step { unsaved_by, .. } if *unsaved_by == Some(session)));
         *self.settled.entry(session).or_default() += (before - self.history.len()) as u64;
+        self.replay()
+    }
+
+    /// The session's last step, which must be unsaved, has become this one.
+    pub fn replace_last(&mut self, session: SessionId, joined: &Step, outcome: Attributes) -> Check {
+        let is_unsaved = |event: &&mut Event| matches!(event, Event::Step { unsaved_by, .. } if *unsaved_by == Some(session));
+        let last =
+            self.history.iter_mut().rfind(is_unsaved).ok_or("an append joined a step that was saved")?;
+        *last = Event::Step { step: without_chunks(joined), outcome, unsaved_by: Some(session) };
+        self.replay()
+    }
+
+    fn replay(&mut self) -> Check {
         self.tree = Tree::default();
         for event in &self.history {
             match event {

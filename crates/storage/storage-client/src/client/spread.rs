@@ -81,7 +81,7 @@ impl StorageClient {
         copies.receipts()
     }
 
-    /// For the names group's leader, which has the chunk's bytes. May give too few receipts.
+    /// For a chunk that is inline, or can be. May give too few receipts.
     pub async fn store_committed(&self, chunk: ChunkId, blocks: Blocks) -> Copies {
         let copies = Copies::none(chunk, blocks.data.len());
         copies.begin_under(&self.map());

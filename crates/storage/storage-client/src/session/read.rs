@@ -27,7 +27,7 @@ impl Session {
     /// `ChunkGone` means that the layout has changed since it was read.
     pub async fn read(&self, chunk: &ChunkLocation, bytes: Range<u32>) -> Result<Bytes, FileError> {
         assert!(bytes.start < bytes.end && bytes.end <= chunk.length);
-        if let Some(whole) = self.fetched_ahead(chunk, bytes.end == chunk.length).await {
+        if let Some(whole) = self.find_here(chunk, bytes.end == chunk.length).await {
             return Ok(whole.slice(bytes.start as usize..bytes.end as usize));
         }
         let blocks = blocks_of(bytes.clone());
@@ -36,7 +36,10 @@ impl Session {
         Ok(got.data.slice(skipped..skipped + bytes.len()))
     }
 
-    async fn fetched_ahead(&self, chunk: &ChunkLocation, is_last_read: bool) -> Option<Bytes> {
+    async fn find_here(&self, chunk: &ChunkLocation, is_last_read: bool) -> Option<Bytes> {
+        if let Some(unsaved) = self.leases().and_then(|leases| leases.unsaved_chunk(chunk.id)) {
+            return Some(unsaved);
+        }
         let prefetch = self.prefetched().lock().get(chunk.id, is_last_read)?;
         prefetch.await
     }

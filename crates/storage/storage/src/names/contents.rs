@@ -9,6 +9,7 @@ use sk_protocol::storage::{
     InodeId, NewChunk, SessionId,
 };
 
+use super::credit::InlineRoom;
 use super::{Names, Outcome};
 
 /// Less waste than this is not worth a rewrite.
@@ -17,7 +18,13 @@ const EXTENTS_ALLOWED: u64 = 64;
 const BYTES_PER_FURTHER_EXTENT: u64 = 32 << 10;
 
 impl Names {
-    pub(super) fn commit(&mut self, session: SessionId, commit: Commit, now: FileTime) -> Outcome<InodeId> {
+    pub(super) fn commit(
+        &mut self,
+        session: SessionId,
+        commit: Commit,
+        room: InlineRoom,
+        now: FileTime,
+    ) -> Outcome<InodeId> {
         let Commit { inode: id, mode, mut extents, chunks, written_at } = commit;
         let inode = self.tree.inode(id)?;
         inode.file()?;
@@ -38,7 +45,7 @@ impl Names {
         if size > FILE_BYTES_MAX {
             return Err(FileError::TooLarge);
         }
-        self.put_extents(session, id, &extents, &chunks)?;
+        self.put_extents(session, id, &extents, &chunks, room)?;
         if appends {
             self.locks.note_append(id, session, mode == CommitMode::AppendPart);
         }
@@ -71,7 +78,7 @@ impl Names {
             }
             position += old.length;
         }
-        self.put_extents(session, id, &extents, &[chunk])?;
+        self.put_extents(session, id, &extents, &[chunk], InlineRoom::IfFree)?;
         Ok(id)
     }
 
@@ -113,6 +120,7 @@ impl Names {
         id: InodeId,
         extents: &[Extent],
         chunks: &[NewChunk],
+        room: InlineRoom,
     ) -> Outcome<()> {
         // For each chunk: its length, and how many bytes of the file it gives.
         let mut uses: BTreeMap<_, _> = chunks.iter().map(|chunk| (chunk.id, (chunk.length, 0u64))).collect();
@@ -136,7 +144,7 @@ impl Names {
                 return Err(FileError::ChunkGone);
             }
         }
-        self.check_durable(chunks.iter())?;
+        self.check_durable(chunks.iter(), room)?;
 
         let mut chunk_bytes = 0;
         for chunk in chunks {
@@ -160,13 +168,15 @@ impl Names {
     pub(super) fn check_durable<'a>(
         &self,
         chunks: impl Iterator<Item = &'a NewChunk> + Clone,
+        room: InlineRoom,
     ) -> Outcome<()> {
         let inline = chunks.clone().filter_map(|chunk| chunk.inline.as_ref());
         let is_durable = |chunk: &NewChunk| match chunk.inline {
-            Some(_) => self.has_room(),
+            Some(_) => room == InlineRoom::Credit || self.has_room(),
             None => self.catalog.map().is_durable(chunk),
         };
-        let holds = self.catalog.inline().can_take(inline) && chunks.into_iter().all(is_durable);
+        let fits = room == InlineRoom::Credit || self.catalog.inline().can_take(inline);
+        let holds = fits && chunks.into_iter().all(is_durable);
         if holds { Ok(()) } else { Err(FileError::NotDurable) }
     }
 

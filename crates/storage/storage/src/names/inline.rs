@@ -4,18 +4,12 @@ use imbl::OrdMap;
 use sk_protocol::storage::{Blocks, ChunkId, INLINE_BYTES_MAX};
 
 /// Every member keeps them in memory, and writes them in each snapshot.
-const TOTAL_BYTES_MAX: usize = 16 << 20;
-/// A small chunk weighs this much, so that their number is bounded too.
-const CHUNK_BYTES_MIN: usize = 2 << 10;
+const TOTAL_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(Clone, Default)]
 pub struct InlineChunks {
     chunks: OrdMap<ChunkId, Blocks>,
-    weight: usize,
-}
-
-fn weight(blocks: &Blocks) -> usize {
-    blocks.data.len().max(CHUNK_BYTES_MIN)
+    weight: u64,
 }
 
 impl InlineChunks {
@@ -35,20 +29,25 @@ impl InlineChunks {
         self.chunks.iter().map(|(&id, blocks)| (id, blocks.clone()))
     }
 
+    /// What is beyond the usual bound, as only chunks that came on credit can be.
+    pub(super) fn excess(&self) -> u64 {
+        self.weight.saturating_sub(TOTAL_BYTES_MAX)
+    }
+
     pub(super) fn can_take<'a>(&self, mut new: impl Iterator<Item = &'a Blocks>) -> bool {
         let mut total = self.weight;
         new.all(|blocks| {
-            total += weight(blocks);
+            total += blocks.inline_weight();
             blocks.data.len() <= INLINE_BYTES_MAX && total <= TOTAL_BYTES_MAX
         })
     }
 
     pub(super) fn insert(&mut self, id: ChunkId, blocks: Blocks) {
-        self.weight += weight(&blocks);
+        self.weight += blocks.inline_weight();
         self.chunks.insert(id, blocks);
     }
 
     pub(super) fn remove(&mut self, id: ChunkId) {
-        self.weight -= self.chunks.remove(&id).as_ref().map_or(0, weight);
+        self.weight -= self.chunks.remove(&id).as_ref().map_or(0, Blocks::inline_weight);
     }
 }

@@ -8,6 +8,7 @@ use sk_protocol::storage::{
     Name, SessionId, Step, Want,
 };
 
+use super::credit::InlineRoom;
 use super::{Names, Outcome};
 
 /// A larger directory, or a file in more pieces, is leased without its contents.
@@ -36,8 +37,8 @@ impl Names {
         update: LeaseUpdate,
         now: FileTime,
     ) -> Outcome {
-        self.check_durable(update.steps.iter().flat_map(|step| step.change.new_chunks()))?;
-        update.steps.into_iter().try_for_each(|step| self.take_delegated_step(session, step))?;
+        let room = self.admit_chunks(session, &update.steps)?;
+        update.steps.into_iter().try_for_each(|step| self.take_delegated_step(session, step, room))?;
         update.outdated.into_iter().for_each(|shown| self.outdate(session, shown, now));
         update.downgraded.into_iter().for_each(|inode| self.leases.downgrade(inode, session));
         update.given_back.into_iter().for_each(|inode| self.leases.give_back(inode, session));
@@ -49,16 +50,17 @@ impl Names {
             .filter(|&(inode, mode)| mode == LeaseMode::Shared || !self.locks.bars_delegation(inode, session))
             .collect();
         chosen.into_iter().for_each(|(inode, mode)| self.leases.grant(inode, session, mode));
+        self.renew_credit(session, update.wants_credit);
         Ok(self.tree.inode(InodeId::ROOT)?.attributes)
     }
 
-    fn take_delegated_step(&mut self, session: SessionId, step: Step) -> Outcome<()> {
+    fn take_delegated_step(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome<()> {
         let is_delegated = |inode| self.leases.mode_of(inode, session) == Some(LeaseMode::Exclusive);
         if !step.change.can_be_delegated() || !self.touched_by(&step.change).into_iter().all(is_delegated) {
             return Err(FileError::NotPermitted);
         }
         let number = step.number;
-        self.change(session, step)?;
+        self.change_within(session, step, room)?;
         number.into_iter().for_each(|new| self.leases.grant(new, session, LeaseMode::Exclusive));
         Ok(())
     }
@@ -85,7 +87,7 @@ impl Names {
             })
         };
         let grants = wants.iter().flat_map(|want| self.candidates(want)).filter_map(grant).collect();
-        Grants { grants, has_room: self.has_room() }
+        Grants { grants, has_room: self.has_room(), credit_bytes: self.credit_of(session) }
     }
 
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {

@@ -4,6 +4,7 @@
 mod catalog;
 mod contents;
 mod copysets;
+mod credit;
 mod feed;
 mod inline;
 mod lease_updates;
@@ -31,6 +32,7 @@ use sk_protocol::storage::{
 };
 
 pub use self::catalog::Catalog;
+use self::credit::{Credits, InlineRoom};
 use self::feed::Feed;
 use self::leases::Leases;
 pub use self::locks::Locks;
@@ -51,6 +53,7 @@ pub struct Names {
     sessions: Sessions,
     locks: Locks,
     leases: Leases,
+    credits: Credits,
     catalog: Catalog,
     /// Each group of managers that the rack has had, and how far its log has come.
     managers: BTreeMap<GroupId, LogMark>,
@@ -209,6 +212,7 @@ impl From<Names> for stored::Snapshot {
             managers: names.managers,
             high_water: names.high_water,
             announced_job: names.announced_job,
+            credits: names.credits,
         }
     }
 }
@@ -226,6 +230,7 @@ impl From<stored::Snapshot> for Names {
             managers: stored.managers,
             high_water: stored.high_water,
             announced_job: stored.announced_job,
+            credits: stored.credits,
             feed: Feed::default(),
         }
     }
@@ -299,7 +304,16 @@ impl Names {
     }
 
     /// A change that fails leaves everything as it was.
-    fn change(&mut self, session: SessionId, Step { change, number, at: now }: Step) -> Outcome {
+    fn change(&mut self, session: SessionId, step: Step) -> Outcome {
+        self.change_within(session, step, InlineRoom::IfFree)
+    }
+
+    fn change_within(
+        &mut self,
+        session: SessionId,
+        Step { change, number, at: now }: Step,
+        room: InlineRoom,
+    ) -> Outcome {
         let is_write = change.writes_data();
         let inode = match change {
             Change::Create { .. }
@@ -311,7 +325,7 @@ impl Names {
                 changes.size.map_or(Ok(()), |size| self.resize(inode, size, now))?;
                 self.tree.change(change, None, now)?
             }
-            Change::Commit(commit) => self.commit(session, commit, now)?,
+            Change::Commit(commit) => self.commit(session, commit, room, now)?,
             Change::Rewrite { inode, old, chunk } => self.rewrite(session, inode, &old, chunk)?,
             Change::Punch { inode, offset, length } => {
                 self.punch(inode, offset..offset.saturating_add(length), now)?

@@ -30,8 +30,12 @@ impl Names {
 
     /// Whether clients may show changes to programs before they are saved.
     pub fn has_room(&self) -> bool {
+        self.has_room_besides(0)
+    }
+
+    pub(super) fn has_room_besides(&self, bytes: u64) -> bool {
         self.storable_bytes() >= FREE_BYTES_MIN
-            && self.free_bytes() >= FREE_NAMES_BYTES_MIN
+            && self.free_bytes() >= FREE_NAMES_BYTES_MIN + bytes
             && self.inode_count() + FREE_INODES_MIN <= INODES_MAX
     }
 
@@ -62,6 +66,6 @@ impl Names {
             disks.filter_map(|(&disk, _)| self.catalog.record(disk)?.names_limit).collect();
         limits.sort_unstable();
         let limit = limits.get(usize::from(limits.len() >= COPIES)).copied().unwrap_or(u64::MAX);
-        limit.saturating_sub(self.bytes())
+        limit.saturating_sub(self.bytes() + self.credit_bytes())
     }
 }

@@ -170,6 +170,7 @@ impl Names {
         let Some(session) = self.sessions.live.remove(&id) else { return };
         self.locks.forget_session(id);
         self.leases.begin_lapse(id);
+        self.credits.remove(&id);
         for attempt in session.scratch {
             _ = self.remove_scratch_unless_shared(attempt, now);
         }

@@ -29,6 +29,8 @@ pub struct Snapshot {
     pub high_water: HighWater,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub announced_job: JobId,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub credits: BTreeMap<SessionId, u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use sk_protocol::storage::{
     Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall, NamesReply, NamesRequest,
     NamesResponse, PAGE_ITEMS_MAX, Receipt, SessionHeartbeat, SessionHolder, SessionId,
 };
+use sk_protocol::version::Version;
 use sk_transport::Peer;
 use tokio::sync::watch;
 
@@ -143,6 +144,10 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
         NamesRequest::UpdateLeases(id, mut update) => {
             if !update.wants.is_empty() && replica.holder_is_out_of_service(id.session) {
                 update.wants.clear();
+            }
+            if replica.group.read_local(Names::rack_version) < Version(12) {
+                // An older member could not read the entry.
+                update.wants_credit = false;
             }
             let wants = update.wants.clone();
             let outcome = replica.group.propose(&Command::UpdateLeases(id, update, now)).await?;

@@ -5,9 +5,12 @@ use std::ops::Bound;
 
 use sk_file_tree::{Body, Directory, File, Inode, Tree};
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkLocation, Contents, FileError, FileKind, FileTime, Grant, Identity,
-    InodeId, Layout, LeaseMode, Name, NamesReply, NewInode, Place, Query, Step,
+    Attributes, Change, Changed, ChunkLocation, CommitMode, Contents, FileError, FileKind, FileTime, Grant,
+    Identity, InodeId, Layout, LeaseMode, Name, NamesReply, NewInode, Place, Query, Step,
 };
+
+/// A file forgets the chunks that have been overwritten each time that it has this many more.
+const CHUNKS_BETWEEN_PRUNINGS: usize = 32;
 
 type Result<T> = std::result::Result<T, FileError>;
 
@@ -183,6 +186,19 @@ impl Cache {
                     chunks.push(ChunkLocation { id: new.id, length: new.length, holders });
                 }
                 chunks.sort_by_key(|chunk| chunk.id);
+                if commit.mode == CommitMode::Overwrite
+                    && chunks.len().is_multiple_of(CHUNKS_BETWEEN_PRUNINGS)
+                {
+                    let used: BTreeSet<_> = self
+                        .tree
+                        .inode(id)?
+                        .file()?
+                        .extents
+                        .ending_after(0)
+                        .map(|extent| extent.chunk)
+                        .collect();
+                    chunks.retain(|chunk| used.contains(&chunk.id));
+                }
             }
             _ => {}
         }
@@ -193,6 +209,29 @@ impl Cache {
             self.tree.insert(kept);
         }
         Ok((changed, orphan))
+    }
+
+    /// Takes back a delegated file's last step, which has appended its newest chunk.
+    pub fn undo_append(&mut self, before: Attributes) {
+        let inode = self.tree.inode_mut(before.inode).expect("it is delegated");
+        inode.attributes = before;
+        let Body::File(file) = &mut inode.body else { unreachable!("only files are appended to") };
+        for removed in file.extents.cut(before.size..u64::MAX) {
+            self.leases
+                .entry(before.inode)
+                .and_modify(|lease| lease.chunks.retain(|chunk| chunk.id != removed.chunk));
+        }
+    }
+
+    /// For a step that has been saved. Its chunk may have been stored only after it was taken.
+    pub fn note_holders(&mut self, change: &Change) {
+        for new in change.new_chunks() {
+            if let Some(lease) = self.leases.get_mut(&change.subject())
+                && let Ok(index) = lease.chunks.binary_search_by_key(&new.id, |chunk| chunk.id)
+            {
+                lease.chunks[index].holders = new.receipts.iter().map(|receipt| receipt.disk).collect();
+            }
+        }
     }
 
     /// After a change to this name of a delegated directory.

@@ -5,19 +5,23 @@
 //! delegation that is still used by then becomes a shared lease meanwhile, so that only changes wait for its users.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use bytes::Bytes;
 use sk_protocol::storage::{
-    Attributes, Change, Changed, FileError, Grants, Identity, InodeId, LeaseMode, LeaseUpdate, NamesReply,
-    Query, Step, Want,
+    Attributes, Blocks, Change, Changed, ChunkId, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError,
+    Grants, INLINE_BYTES_MAX, Identity, InodeId, LeaseMode, LeaseUpdate, NamesReply, NewChunk, Query, Step,
+    Want,
 };
 
 use super::cache::Cache;
+use super::credit::Credit;
 use super::journal::{Journal, STEPS_PER_UPDATE_MAX};
 
 /// Each may bring thousands of inodes.
 const WANTS_PER_UPDATE_MAX: usize = 4;
 /// A file that is written in more pieces goes back to the names group, which can tidy it.
-const CHUNKS_PER_FILE_MAX: usize = 64;
+const CHUNKS_PER_FILE_MAX: usize = 256;
 
 type Result<T> = std::result::Result<T, FileError>;
 
@@ -27,6 +31,9 @@ type Result<T> = std::result::Result<T, FileError>;
 pub struct Holder {
     pub(super) cache: Cache,
     journal: Journal,
+    credit: Credit,
+    /// If the last step is an append that has not been sent, its file's attributes from before it.
+    before_append: Option<Attributes>,
     released: BTreeMap<InodeId, Released>,
     newly_released: Vec<InodeId>,
     wants: VecDeque<Want>,
@@ -75,6 +82,19 @@ pub struct Loss {
     pub written: Vec<InodeId>,
 }
 
+/// If the step appends one whole inline chunk.
+fn appended_bytes(step: &Step) -> Option<&[u8]> {
+    let Change::Commit(Commit { mode: CommitMode::Append, extents, chunks, .. }) = &step.change else {
+        return None;
+    };
+    match (&extents[..], &chunks[..]) {
+        ([Extent { offset: 0, length, .. }], [chunk]) if *length == chunk.length => {
+            Some(&chunk.inline.as_ref()?.data)
+        }
+        _ => None,
+    }
+}
+
 impl Holder {
     pub fn route(&mut self, query: &Query) -> Route {
         if let Some(answer) = self.cache.answer(query) {
@@ -103,15 +123,58 @@ impl Holder {
         if !lacking.is_empty() {
             return Attempt::Lacks(lacking);
         }
-        if !self.has_room {
+        let owed = self.journal.inline_weight() + step.change.inline_weight();
+        if !self.has_room || (step.change.inline_weight() > 0 && owed > self.credit.limit()) {
             return Attempt::Remote;
         }
+        let before = self.cache.attributes(step.change.subject()).filter(|_| appended_bytes(&step).is_some());
         let permitted = self.cache.check_permission(&step.change, user);
         Attempt::Made(permitted.and_then(|()| self.cache.apply(&step)).map(|(changed, orphan)| {
             self.journal.push(step);
+            self.before_append = before;
+            self.credit.want();
+            if owed > self.credit.limit() / 2 {
+                // The other half is for the files that are closed meanwhile.
+                self.hurry();
+            }
             orphan.into_iter().for_each(|orphan| self.release(orphan));
             changed
         }))
+    }
+
+    /// Takes an inline append by joining it to the last step, if that is one to the same file. Gives the step that replaces both.
+    ///
+    /// The file keeps its version, though its last chunk is replaced. So nobody on this node may be reading it.
+    pub fn join_append(&mut self, step: &Step) -> Option<(Step, Attributes)> {
+        let (last, Change::Commit(commit)) = (self.journal.last()?, &step.change) else { return None };
+        let before =
+            self.before_append.filter(|it| it.inode == commit.inode && self.cache.is_delegated(it.inode))?;
+        let (old, new) = (appended_bytes(last)?, appended_bytes(step)?);
+        let (id, length) = (commit.chunks[0].id, old.len() + new.len());
+        let is_covered = self.journal.inline_weight() + new.len() as u64 <= self.credit.limit();
+        if length > INLINE_BYTES_MAX || !is_covered || before.size + length as u64 > FILE_BYTES_MAX {
+            return None;
+        }
+        let (length, inline) = (length as u32, Some(Blocks::seal(id, [old, new].concat().into())));
+        let extents = vec![Extent { offset: 0, length, chunk: id, chunk_offset: 0 }];
+        let chunks = vec![NewChunk { id, length, receipts: Vec::new(), map_version: 0, inline }];
+        // The file's change time must not go back, though the clock may.
+        let at = step.at.max(self.cache.attributes(commit.inode)?.changed);
+        let joined = Step { change: Change::Commit(Commit { extents, chunks, ..*commit }), number: None, at };
+        self.cache.undo_append(before);
+        let (changed, _) = self.cache.apply(&joined).expect("the file is delegated, and has room");
+        self.journal.remove_last();
+        self.journal.push(joined.clone());
+        Some((joined, changed.attributes))
+    }
+
+    /// The bytes of a chunk that only this node has so far.
+    pub fn unsaved_chunk(&self, id: ChunkId) -> Option<Bytes> {
+        self.journal.inline_chunk(id)
+    }
+
+    pub(super) fn note_sent(&mut self, bytes: u64, time: Duration) {
+        self.credit.note_sent(bytes, time);
     }
 
     fn can_delegate(&self, change: &Change) -> bool {
@@ -134,6 +197,9 @@ impl Holder {
 
     /// Gives the ticket for [`Holder::has_served`].
     pub fn want(&mut self, want: Want) -> u64 {
+        if want.mode == LeaseMode::Exclusive {
+            self.credit.want();
+        }
         self.wants.push_back(want);
         self.wants_served + self.wants.len() as u64
     }
@@ -146,6 +212,10 @@ impl Holder {
     pub fn hurry(&mut self) -> u64 {
         self.awaited = self.journal.end();
         self.awaited
+    }
+
+    pub(super) fn is_hurried(&self) -> bool {
+        self.awaited > self.journal.settled()
     }
 
     pub fn has_settled(&self, position: u64) -> bool {
@@ -289,14 +359,13 @@ impl Holder {
             || (is_awaited && settled + ready as u64 >= self.awaited)
             || !self.wants.is_empty()
             || due.clone().any(|(_, released)| released.after <= settled);
-        let mut downgraded = match std::mem::take(&mut self.should_downgrade) && settled == self.journal.end()
-        {
-            true => self.cache.exclusive(),
-            false => Vec::new(),
-        };
-        if !is_urgent && downgraded.is_empty() {
+        let is_idle = std::mem::take(&mut self.should_downgrade) && settled == self.journal.end();
+        let mut downgraded = if is_idle { self.cache.exclusive() } else { Vec::new() };
+        let returns_credit = is_idle && self.wants.is_empty() && self.credit.give_up();
+        if !is_urgent && downgraded.is_empty() && !returns_credit {
             return None;
         }
+        self.before_append = None;
         downgraded.iter().for_each(|&inode| self.cache.downgrade(inode));
         downgraded.extend(due.clone().filter(|(_, it)| !it.is_unused).map(|(inode, _)| *inode));
         Some(LeaseUpdate {
@@ -305,6 +374,7 @@ impl Holder {
             downgraded,
             given_back: due.filter(|(_, it)| it.is_unused).map(|(inode, _)| *inode).collect(),
             wants: self.wants.iter().take(WANTS_PER_UPDATE_MAX).cloned().collect(),
+            wants_credit: self.credit.is_wanted(),
         })
     }
 
@@ -313,12 +383,14 @@ impl Holder {
         // Even if it was refused, or they would be sent again for ever.
         self.wants.drain(..update.wants.len());
         self.wants_served += update.wants.len() as u64;
-        let Grants { grants, has_room } = match outcome {
+        self.credit.note_granted(outcome.as_ref().map_or(0, |grants| grants.credit_bytes));
+        let Grants { grants, has_room, .. } = match outcome {
             Ok(grants) => grants,
             Err(error) => return Some(self.lose_steps(error)),
         };
         self.has_room = has_room;
         self.journal.note_saved(update.steps.len());
+        update.steps.iter().for_each(|step| self.cache.note_holders(&step.change));
         update.given_back.iter().for_each(|inode| _ = self.released.remove(inode));
         for &inode in &update.downgraded {
             self.released.entry(inode).and_modify(|it| (it.blocks_queries, it.shown) = (false, None));

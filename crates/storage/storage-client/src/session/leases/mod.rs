@@ -3,6 +3,7 @@
 //! [`Holder`] has the rules. This file puts it in the way of a session's calls, and `tasks` sends what it has to say.
 
 mod cache;
+mod credit;
 mod demand;
 mod holder;
 mod journal;
@@ -13,11 +14,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkId, ChunkLocation, Commit, CommitMode, Extent, FileError, FileTime,
-    Identity, InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Place, Query, Step, Want,
+    Attributes, Change, Changed, ChunkId, ChunkKind, ChunkLocation, Commit, CommitMode, Extent, FileError,
+    FileTime, Identity, InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Place, Query, Step, Want,
 };
 use tokio::sync::{Notify, watch};
 
@@ -57,6 +59,7 @@ struct State {
     demand: Demand,
     /// The chunks of the journal's commits, whose space would be reclaimed if they were dropped.
     unsaved_chunks: HashMap<ChunkId, StoredChunk>,
+    newest_chunk: Option<ChunkId>,
     /// No unsaved step is older.
     unsaved_since: Option<Instant>,
 }
@@ -69,10 +72,13 @@ impl Leases {
         number: Option<InodeId>,
         user: Option<&Identity>,
     ) -> Attempt {
+        let was_hurried = state.holder.is_hurried();
         let attempt = state.holder.attempt(Step { change, number, at: SystemTime::now().into() }, user);
         // From then on the task that sends updates comes back by itself, until every step is saved.
         if matches!(attempt, Attempt::Made(Ok(_))) && state.unsaved_since.is_none() {
             state.unsaved_since = Some(Instant::now());
+            self.work.notify_one();
+        } else if !was_hurried && state.holder.is_hurried() {
             self.work.notify_one();
         }
         attempt
@@ -84,6 +90,10 @@ impl Leases {
             return Ok(());
         }
         Err(self.progress.borrow().1.expect("a loss is reported as it is found"))
+    }
+
+    pub fn unsaved_chunk(&self, id: ChunkId) -> Option<Bytes> {
+        self.state.lock().holder.unsaved_chunk(id)
     }
 
     pub fn next_to_read(&self, file: InodeId, window: usize, bytes_max: u32) -> Vec<ChunkLocation> {
@@ -151,8 +161,15 @@ impl Session {
         self.leases().is_some_and(|leases| leases.state.lock().holder.cache.is_delegated(inode))
     }
 
-    /// If the file is delegated, puts the chunk in it at once, and saves that step in its turn. Otherwise gives the chunk
-    /// back. It must be on disk already: a step that could still meet a full disk would take all later ones with it.
+    /// A chunk that stays in memory until it is committed, for [`Session::commit_later`].
+    pub fn keep(&self, data: Bytes) -> StoredChunk {
+        StoredChunk::inline(self.new_chunk(ChunkKind::Ordinary), data)
+    }
+
+    /// If the file is delegated, puts the chunk in it at once, and saves that step in its turn. Otherwise gives the chunk back.
+    ///
+    /// A step that met a full disk would take all later ones with it. So a chunk that is on no disk yet is taken only within the
+    /// session's credit. With `may_join`, which needs a file that nobody here reads, an append may [join the last](Holder::join_append).
     pub fn commit_later(
         &self,
         inode: InodeId,
@@ -160,20 +177,27 @@ impl Session {
         extents: &[Extent],
         chunk: StoredChunk,
         written_at: FileTime,
+        may_join: bool,
     ) -> std::result::Result<Attributes, Box<StoredChunk>> {
-        let described = chunk.describe();
-        if let Some(leases) = self.leases().filter(|_| described.inline.is_none()) {
-            let mut state = leases.state.lock();
-            let commit = Commit { inode, mode, extents: extents.into(), chunks: vec![described], written_at };
-            if state.holder.unsaved_bytes() < leases.unsaved_bytes_max
-                && let Attempt::Made(Ok(changed)) =
-                    leases.attempt(&mut state, Change::Commit(commit), None, None)
-            {
-                state.unsaved_chunks.insert(chunk.id(), chunk);
-                return Ok(changed.attributes);
-            }
-        }
-        Err(chunk.into())
+        let Some(leases) = self.leases() else { return Err(chunk.into()) };
+        let commit =
+            Commit { inode, mode, extents: extents.into(), chunks: vec![chunk.describe()], written_at };
+        let step = Step { change: Change::Commit(commit), number: None, at: SystemTime::now().into() };
+        let mut state = leases.state.lock();
+        let attributes = if may_join && let Some((_, attributes)) = state.holder.join_append(&step) {
+            let replaced = state.newest_chunk.expect("the last step has a chunk");
+            state.unsaved_chunks.remove(&replaced);
+            attributes
+        } else if state.holder.unsaved_bytes() < leases.unsaved_bytes_max
+            && let Attempt::Made(Ok(changed)) = leases.attempt(&mut state, step.change, None, None)
+        {
+            changed.attributes
+        } else {
+            return Err(chunk.into());
+        };
+        state.newest_chunk = Some(chunk.id());
+        state.unsaved_chunks.insert(chunk.id(), chunk);
+        Ok(attributes)
     }
 
     pub(crate) async fn query_leased(&self, leases: &Leases, query: Query) -> Result<NamesReply> {

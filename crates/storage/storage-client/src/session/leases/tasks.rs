@@ -1,15 +1,20 @@
 //! What a holder does in the background, for as long as its session lasts.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_protocol::storage::{Change, FileError, Grants, InodeId, LeaseUpdate, NamesReply, NamesRequest};
+use futures::{StreamExt, stream};
+use sk_protocol::storage::{
+    Change, ChunkId, FileError, Grants, INLINE_BYTES_MAX, InodeId, LeaseUpdate, NamesReply, NamesRequest,
+    NewChunk,
+};
 
 use super::{Leases, Loss, Result};
 use crate::session::expect_reply;
 use crate::{Session, StoredChunk};
 
-/// How long steps that nobody waits for wait for company. Each file that is closed meanwhile waits for a disk.
+/// How long steps that nobody waits for wait for company.
 const BATCHING_DELAY: Duration = Duration::from_millis(100);
 /// A delegation holds up even readers if its node fails, so it ends after one or two of these without a step.
 const TICK: Duration = Duration::from_millis(500);
@@ -17,6 +22,10 @@ const TICK: Duration = Duration::from_millis(500);
 const IDLE_TICKS: u32 = 120;
 /// Directories that are recalled this soon after each other are taken for parts of one tree.
 const SERIES_PAUSE_MAX: Duration = Duration::from_millis(100);
+/// A recall may be waiting, so chunks that no two disks have taken by then go inline.
+const STORING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Chunks that arrive together share a sync.
+const STORES_AT_ONCE: usize = 256;
 /// At about 1 KiB each.
 const INODES_MAX: usize = 24_000;
 
@@ -141,22 +150,57 @@ fn stop_using(leases: &Arc<Leases>, released: Vec<InodeId>) {
 async fn send(session: &Session, leases: &Leases, update: &mut LeaseUpdate) -> Result<Grants> {
     let chunks: Vec<StoredChunk> = {
         let unsaved = &mut leases.state.lock().unsaved_chunks;
-        let ids = update.steps.iter().flat_map(|step| step.change.new_chunks()).map(|chunk| chunk.id);
-        ids.map(|id| unsaved.remove(&id).expect("a step is sent once")).collect()
+        chunks_of(update).map(|chunk| unsaved.remove(&chunk.id).expect("a step is sent once")).collect()
+    };
+    let bytes =
+        chunks_of(update).filter(|chunk| chunk.inline.is_some()).map(|chunk| u64::from(chunk.length)).sum();
+    let began = Instant::now();
+    let mut stored = if bytes > INLINE_BYTES_MAX as u64 {
+        store_inline_chunks(session, update).await
+    } else {
+        HashMap::new()
     };
     loop {
-        let commits = update.steps.iter_mut().filter_map(|step| match &mut step.change {
-            Change::Commit(commit) => Some(commit),
-            _ => None,
-        });
-        commits.zip(&chunks).for_each(|(commit, chunk)| commit.chunks = vec![chunk.describe()]);
+        // If their receipts have lapsed, the second attempt has the chunks inline, which credit covers.
+        chunks_of(update)
+            .zip(&chunks)
+            .for_each(|(named, chunk)| *named = stored.remove(&named.id).unwrap_or_else(|| chunk.describe()));
         match session.ask_once_only(|id| NamesRequest::UpdateLeases(id, update.clone())).await {
-            Err(FileError::NotDurable) => session.store_again(&chunks).await?,
+            Err(FileError::NotDurable) => {
+                for chunk in chunks.iter().filter(|chunk| chunk.describe().inline.is_none()) {
+                    session.store_again(std::slice::from_ref(chunk)).await?;
+                }
+            }
             reply => {
                 let grants = expect_reply!(reply?, NamesReply::Grants(grants) => grants)?;
                 chunks.iter().for_each(|chunk| chunk.uncommitted.mark_committed());
+                leases.state.lock().holder.note_sent(bytes, began.elapsed());
                 return Ok(grants);
             }
         }
     }
+}
+
+fn chunks_of(update: &mut LeaseUpdate) -> impl Iterator<Item = &mut NewChunk> {
+    update.steps.iter_mut().flat_map(|step| match &mut step.change {
+        Change::Commit(commit) => &mut commit.chunks[..],
+        _ => &mut [],
+    })
+}
+
+/// Keeps the chunks out of the log, as far as disks take them. Gives those that are durable.
+async fn store_inline_chunks(session: &Session, update: &mut LeaseUpdate) -> HashMap<ChunkId, NewChunk> {
+    let client = session.client();
+    let stores: Vec<_> = chunks_of(update)
+        .filter_map(|chunk| Some(client.store_committed(chunk.id, chunk.inline.clone()?)))
+        .collect();
+    let in_time =
+        stream::iter(stores).buffer_unordered(STORES_AT_ONCE).take_until(tokio::time::sleep(STORING_TIMEOUT));
+    let (copies, map): (Vec<_>, _) = (in_time.collect().await, client.map());
+    copies
+        .iter()
+        .map(|copies| copies.describe())
+        .filter(|chunk| map.is_durable(chunk))
+        .map(|chunk| (chunk.id, chunk))
+        .collect()
 }
