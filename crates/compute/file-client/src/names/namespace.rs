@@ -256,7 +256,10 @@ impl Namespace {
             self.loans.note_rename(other, &to, &from, thread);
         }
         // Many programs that save by `fsync` and `rename` never sync the directory, and any node may have made the `fsync`.
-        self.session.flush().await
+        let may_be_synced = mode == RenameMode::Exchange
+            || moved.kind == FileKind::Directory
+            || !self.session.is_never_synced(moved.inode);
+        if may_be_synced { self.session.flush().await } else { Ok(()) }
     }
 
     /// Makes the file at least this long.

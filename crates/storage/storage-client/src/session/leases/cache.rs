@@ -23,6 +23,7 @@ pub struct Cache {
     /// One name of each leased inode, by directory. It stays true whatever else happens in that directory.
     names: BTreeMap<InodeId, BTreeMap<Name, InodeId>>,
     uses: u64,
+    syncs: u64,
 }
 
 struct Lease {
@@ -33,6 +34,8 @@ struct Lease {
     last_use: u64,
     /// Its data has been read or written here, or fetched ahead.
     is_visited: bool,
+    /// The count of syncs when it was made here, if it has been delegated ever since.
+    made_after_syncs: Option<u64>,
 }
 
 impl Cache {
@@ -42,6 +45,16 @@ impl Cache {
 
     pub fn is_delegated(&self, id: InodeId) -> bool {
         self.leases.get(&id).is_some_and(|lease| lease.mode == LeaseMode::Exclusive && lease.has_contents)
+    }
+
+    /// A program is about to be told that all steps so far are durable.
+    pub fn note_sync(&mut self) {
+        self.syncs += 1;
+    }
+
+    /// Whether no program on any node can have been told that the inode is durable.
+    pub fn is_never_synced(&self, id: InodeId) -> bool {
+        self.leases.get(&id).is_some_and(|lease| lease.made_after_syncs == Some(self.syncs))
     }
 
     pub fn chunk_count(&self, id: InodeId) -> usize {
@@ -169,7 +182,15 @@ impl Cache {
         match &step.change {
             Change::Create { parent, name, .. } => {
                 let lease = Lease::new(LeaseMode::Exclusive, self.uses);
-                self.leases.insert(id, Lease { has_contents: true, is_visited: true, ..lease });
+                self.leases.insert(
+                    id,
+                    Lease {
+                        has_contents: true,
+                        is_visited: true,
+                        made_after_syncs: Some(self.syncs),
+                        ..lease
+                    },
+                );
                 self.follow_name(*parent, name);
             }
             Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name } => {
@@ -287,7 +308,9 @@ impl Cache {
     }
 
     pub fn downgrade(&mut self, id: InodeId) {
-        self.leases.entry(id).and_modify(|lease| lease.mode = LeaseMode::Shared);
+        self.leases
+            .entry(id)
+            .and_modify(|lease| (lease.mode, lease.made_after_syncs) = (LeaseMode::Shared, None));
     }
 
     /// Counts uses. It orders [`Cache::by_last_use`].
@@ -355,7 +378,15 @@ impl Cache {
 
 impl Lease {
     fn new(mode: LeaseMode, last_use: u64) -> Self {
-        Self { mode, has_contents: false, place: None, chunks: Vec::new(), last_use, is_visited: false }
+        Self {
+            mode,
+            has_contents: false,
+            place: None,
+            chunks: Vec::new(),
+            last_use,
+            is_visited: false,
+            made_after_syncs: None,
+        }
     }
 }
 

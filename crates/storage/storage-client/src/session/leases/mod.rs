@@ -119,7 +119,11 @@ impl Session {
     pub async fn flush(&self) -> Result<()> {
         let Some(leases) = self.leases() else { return Ok(()) };
         let (losses, _) = *leases.progress.borrow();
-        let position = leases.state.lock().holder.hurry();
+        let position = {
+            let holder = &mut leases.state.lock().holder;
+            holder.cache.note_sync();
+            holder.hurry()
+        };
         self.wait_for(leases, |holder| holder.has_settled(position)).await?;
         leases.check_no_loss(losses)
     }
@@ -159,6 +163,11 @@ impl Session {
 
     pub fn is_delegated(&self, inode: InodeId) -> bool {
         self.leases().is_some_and(|leases| leases.state.lock().holder.cache.is_delegated(inode))
+    }
+
+    /// Whether the inode was made here since the last [`Session::flush`], and no other node has seen it.
+    pub fn is_never_synced(&self, inode: InodeId) -> bool {
+        self.leases().is_some_and(|leases| leases.state.lock().holder.cache.is_never_synced(inode))
     }
 
     /// A chunk that stays in memory until it is committed, for [`Session::commit_later`].
