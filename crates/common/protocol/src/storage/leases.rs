@@ -68,6 +68,9 @@ pub struct Grants {
     /// What the holder has after this update.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub credit_bytes: u64,
+    /// Every leader now recalls a delegation before it tests a record lock, so holders may grant exclusive ones themselves.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub allows_local_locks: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +80,8 @@ pub struct Grant {
     pub place: Option<Place>,
     /// Left out if they are large, or were not asked for.
     pub contents: Option<Contents>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub has_record_locks: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -79,18 +79,28 @@ impl Locks {
     }
 
     async fn lock_under_lease(&self, file: &OpenFile, lock: Lock) -> Result<bool> {
-        if (lock.family, lock.mode) != (LockFamily::Record, LockMode::Shared) {
+        if lock.family != LockFamily::Record
+            || (lock.mode == LockMode::Exclusive && !self.session.is_delegated(file.inode.id))
+        {
             return Ok(false);
         }
         self.session.check_not_fenced().await?;
         let (mut noted, asked_at) = (file.inode.noted_locks.lock().await, Instant::now());
+        if noted.is_crowded() {
+            self.store_noted_locks(&file.inode, &mut noted).await?;
+        }
         let Some(attributes) = self.session.leased(file.inode.id) else {
             self.session.note_demand(file.inode.id);
             return Ok(false);
         };
         file.inode.learn(attributes, asked_at);
-        if noted.is_crowded() {
-            self.store_noted_locks(&file.inode, &mut noted).await?;
+        if lock.mode == LockMode::Exclusive || noted.has_exclusive() {
+            // Only the names group knows how ranges conflict, so it decides as soon as there is a second owner.
+            let is_alone = Arc::strong_count(&noted.requests) == 1
+                && file.inode.state.lock().lock_owners.iter().all(|held| held.owns(&lock) && !held.is_stored);
+            if !is_alone || !self.session.begin_local_locks(file.inode.id) {
+                return Ok(false);
+            }
         }
         noted.is_overdrawn =
             noted.is_overdrawn && file.inode.state.lock().lock_owners.iter().any(|held| held.is_stored);
@@ -108,6 +118,10 @@ impl Locks {
         interrupt: Option<&Notify>,
     ) -> Result<LockOutcome> {
         let (inode, began, mut has_inquired) = (&file.inode, Instant::now(), false);
+        let _request = match lock.family {
+            LockFamily::Record => Some(inode.noted_locks.lock().await.requests.clone()),
+            _ => None,
+        };
         loop {
             if lock.family == LockFamily::Record {
                 // Stored later, they would undo this lock.
@@ -215,7 +229,10 @@ impl Locks {
             let state = inode.state.lock();
             // A database's readers, which lock single bytes, would otherwise lose its pages with every query.
             let is_mapped = state.store_checks.first.is_some();
-            let may_store = |held: &LockOwner| held.was_exclusive || (is_mapped && !held.has_shared_one_byte);
+            let may_store = |held: &LockOwner| {
+                (held.was_exclusive && (held.is_stored || is_mapped))
+                    || (is_mapped && !held.has_shared_one_byte)
+            };
             state.mappable_handles > 0
                 && state.lock_owners.iter().any(|held| held.owns(lock) && may_store(held))
         };
@@ -229,16 +246,19 @@ impl Locks {
     }
 
     pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {
-        let locks = noted.take();
+        let (has_exclusive, locks) = (noted.has_exclusive(), noted.take());
         for held in &mut inode.state.lock().lock_owners {
             held.is_stored |= locks.iter().any(|lock| held.owns(lock));
+        }
+        if has_exclusive {
+            return self.session.store_local_locks(inode.id, locks).await;
         }
         for lock in locks {
             match self.session.change(Change::SetLock { inode: inode.id, lock }).await {
                 // The file has too many locks, which may all be another user's. A program relies on this one.
                 Err(FileError::NoSpace) => {
                     noted.is_overdrawn = true;
-                    self.session.store_granted_lock(inode.id, lock).await?
+                    self.session.store_granted_locks(inode.id, vec![lock]).await?
                 }
                 outcome => _ = outcome?,
             }

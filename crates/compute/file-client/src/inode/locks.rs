@@ -1,10 +1,11 @@
-//! Who holds locks on a file, and which shared record locks were granted here, under a lease.
+//! Who holds locks on a file, and which record locks were granted here, under a lease.
 //!
 //! SQLite makes four `fcntl` calls around every
 //! read, and each would be a write to two disks.
 //!
 //! Nobody can take an exclusive lock, or ask whether one would be granted, without recalling the lease. The
 //! noted locks become real before it is given back, so programs get the same answers as without it.
+//! An exclusive lock is granted here only under a delegation, and only to a file's sole owner of locks.
 
 use std::sync::Arc;
 
@@ -62,6 +63,8 @@ pub struct NotedLocks {
     place: Option<OwnedSemaphorePermit>,
     /// Some were stored beyond the file's bound. None is noted until those are gone, or the bound would be none.
     pub is_overdrawn: bool,
+    /// Each request for a record lock that is under way at the names group holds a clone.
+    pub requests: Arc<()>,
 }
 
 impl NotedLocks {
@@ -91,6 +94,10 @@ impl NotedLocks {
 
     pub fn is_empty(&self) -> bool {
         self.locks.is_empty()
+    }
+
+    pub fn has_exclusive(&self) -> bool {
+        self.locks.iter().any(Lock::is_exclusive_record)
     }
 
     pub fn is_crowded(&self) -> bool {

@@ -230,10 +230,11 @@ impl Session {
         }
     }
 
-    /// Stores a lock that a program was given under a lease, even if the file has no room for it.
-    pub async fn store_granted_lock(&self, inode: InodeId, lock: Lock) -> Result<(), FileError> {
-        let change = Change::SetLock { inode, lock };
-        self.replay(vec![Step { change, number: None, at: Default::default() }]).await
+    /// Stores locks that programs were given under a lease, even if the file has no room for them.
+    pub async fn store_granted_locks(&self, inode: InodeId, locks: Vec<Lock>) -> Result<(), FileError> {
+        let step =
+            |lock| Step { change: Change::SetLock { inode, lock }, number: None, at: Default::default() };
+        self.replay(locks.into_iter().map(step).collect()).await
     }
 
     async fn replay(&self, steps: Vec<Step>) -> Result<(), FileError> {

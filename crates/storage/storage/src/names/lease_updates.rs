@@ -7,6 +7,7 @@ use sk_protocol::storage::{
     Attributes, Contents, FileError, FileTime, Grant, Grants, InodeId, LeaseMode, LeaseScope, LeaseUpdate,
     Name, SessionId, Step, Want,
 };
+use sk_protocol::version::Version;
 
 use super::credit::InlineRoom;
 use super::{Names, Outcome};
@@ -84,10 +85,16 @@ impl Names {
                 mode: self.leases.mode_of(inode.attributes.inode, session)?,
                 place: place.or_else(|| self.place_of(inode)).map(|(parent, name)| (parent, name.clone())),
                 contents: with_contents.then(|| self.contents(inode)),
+                has_record_locks: self.locks.has_records(inode.attributes.inode),
             })
         };
         let grants = wants.iter().flat_map(|want| self.candidates(want)).filter_map(grant).collect();
-        Grants { grants, has_room: self.has_room(), credit_bytes: self.credit_of(session) }
+        Grants {
+            grants,
+            has_room: self.has_room(),
+            credit_bytes: self.credit_of(session),
+            allows_local_locks: self.rack_version() >= Version(12),
+        }
     }
 
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {

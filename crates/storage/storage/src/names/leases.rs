@@ -1,13 +1,15 @@
 //! Who holds which lease, and what that keeps others from.
 //!
 //! While an inode is leased, nothing about it changes but by the steps of an exclusive holder, a directory's names
-//! included, and nobody has an exclusive record lock on it. Nobody at all is told of an inode that is leased
+//! included, and nobody else has an exclusive record lock on it. Nobody at all is told of an inode that is leased
 //! exclusively. A lease ends when it is given back, or once its session has ended and its term has then run out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::{OrdMap, OrdSet};
-use sk_protocol::storage::{Change, FileError, FileTime, InodeId, LeaseMode, LockMode, Query, SessionId};
+use sk_protocol::storage::{
+    Change, FileError, FileTime, InodeId, LeaseMode, LockFamily, LockMode, Query, SessionId,
+};
 
 use super::stored::{self, LeaseRow, Recall};
 use super::{Names, Outcome};
@@ -190,6 +192,10 @@ impl Names {
     pub(super) fn check_query(&self, query: &Query) -> Outcome<()> {
         match query {
             Query::TestLock { inode, lock } if lock.is_exclusive_record() => self.leases.check_free(*inode),
+            // The holder of a delegation may have granted an exclusive lock itself.
+            Query::TestLock { inode, lock } if lock.family == LockFamily::Record => {
+                self.leases.check_not_delegated(*inode)
+            }
             Query::TestLock { .. } => Ok(()),
             Query::Lookup { parent, name } => {
                 self.leases.check_not_delegated(*parent)?;

@@ -74,6 +74,10 @@ impl Locks {
         self.held.get(&inode).is_some_and(|locks| locks.iter().any(|(_, held)| held.is_exclusive_record()))
     }
 
+    pub fn has_records(&self, inode: InodeId) -> bool {
+        self.of_family(inode, LockFamily::Record).next().is_some()
+    }
+
     /// Whether there is a lock that the session's commits must heed or end, as delegated ones would not.
     pub fn bars_delegation(&self, inode: InodeId, to: SessionId) -> bool {
         self.of_family(inode, LockFamily::Mapping).any(|(holder, _)| *holder != to)

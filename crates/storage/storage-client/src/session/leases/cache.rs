@@ -36,6 +36,17 @@ struct Lease {
     is_visited: bool,
     /// The count of syncs when it was made here, if it has been delegated ever since.
     made_after_syncs: Option<u64>,
+    locks: RecordLocks,
+}
+
+/// Where a delegated file's record locks are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RecordLocks {
+    None,
+    /// The names group had some when it granted the lease.
+    Stored,
+    /// This node may have granted exclusive ones, of which the names group knows nothing.
+    Local,
 }
 
 impl Cache {
@@ -55,6 +66,19 @@ impl Cache {
     /// Whether no program on any node can have been told that the inode is durable.
     pub fn is_never_synced(&self, id: InodeId) -> bool {
         self.leases.get(&id).is_some_and(|lease| lease.made_after_syncs == Some(self.syncs))
+    }
+
+    /// Says whether the file is delegated, and no other node has a record lock on it.
+    pub fn begin_local_locks(&mut self, id: InodeId) -> bool {
+        let may = self.is_delegated(id) && self.leases[&id].locks != RecordLocks::Stored;
+        if may {
+            self.leases.entry(id).and_modify(|lease| lease.locks = RecordLocks::Local);
+        }
+        may
+    }
+
+    pub fn has_local_locks(&self, id: InodeId) -> bool {
+        self.leases.get(&id).is_some_and(|lease| lease.locks == RecordLocks::Local)
     }
 
     pub fn chunk_count(&self, id: InodeId) -> usize {
@@ -120,7 +144,7 @@ impl Cache {
         })
     }
 
-    pub fn install(&mut self, Grant { attributes, mode, place, contents }: Grant) {
+    pub fn install(&mut self, Grant { attributes, mode, place, contents, has_record_locks }: Grant) {
         let id = attributes.inode;
         // We may be ahead of what it says.
         if self.is_delegated(id) {
@@ -128,6 +152,7 @@ impl Cache {
         }
         let lease = self.leases.entry(id).or_insert_with(|| Lease::new(mode, self.uses));
         lease.mode = mode;
+        lease.locks = if has_record_locks { RecordLocks::Stored } else { RecordLocks::None };
         match contents {
             Some(contents) => {
                 lease.has_contents = true;
@@ -386,6 +411,7 @@ impl Lease {
             last_use,
             is_visited: false,
             made_after_syncs: None,
+            locks: RecordLocks::None,
         }
     }
 }

@@ -43,6 +43,7 @@ pub struct Holder {
     outdated: Vec<Attributes>,
     should_downgrade: bool,
     has_room: bool,
+    allows_local_locks: bool,
     losses: u64,
 }
 
@@ -52,6 +53,8 @@ struct Released {
     is_unused: bool,
     /// The names group may have it down as a delegation, and refuse questions about it.
     blocks_queries: bool,
+    /// It stays a delegation until it is unused, since other nodes would not see the locks that were granted under it.
+    has_local_locks: bool,
     /// A delegated inode's last attributes, until it is downgraded.
     shown: Option<Attributes>,
 }
@@ -173,6 +176,11 @@ impl Holder {
         self.journal.inline_chunk(id)
     }
 
+    /// Says whether this node may grant any record lock on the file. If so, it must store those that are held before the lease is unused.
+    pub fn begin_local_locks(&mut self, inode: InodeId) -> bool {
+        self.allows_local_locks && self.cache.begin_local_locks(inode)
+    }
+
     pub(super) fn note_sent(&mut self, bytes: u64, time: Duration) {
         self.credit.note_sent(bytes, time);
     }
@@ -255,9 +263,12 @@ impl Holder {
         }
         let is_exclusive = self.cache.mode(inode) == Some(LeaseMode::Exclusive);
         let shown = self.cache.attributes(inode).filter(|_| is_exclusive);
+        let has_local_locks = self.cache.has_local_locks(inode);
         let after = if is_exclusive { self.journal.end() } else { 0 };
-        self.released
-            .insert(inode, Released { after, is_unused: false, blocks_queries: is_exclusive, shown });
+        self.released.insert(
+            inode,
+            Released { after, is_unused: false, blocks_queries: is_exclusive, has_local_locks, shown },
+        );
         self.newly_released.push(inode);
         self.cache.remove(inode);
     }
@@ -312,6 +323,11 @@ impl Holder {
     /// Has all delegations become shared leases, unless more steps are waiting by the next update.
     pub fn downgrade(&mut self) {
         self.should_downgrade = true;
+        if self.has_settled(self.journal.end()) {
+            let mut locked = self.cache.exclusive();
+            locked.retain(|&inode| self.cache.has_local_locks(inode));
+            locked.into_iter().for_each(|inode| self.release(inode));
+        }
     }
 
     /// Keeps the cache within `inodes_max`, at the cost of the leases that were used longest ago.
@@ -352,8 +368,9 @@ impl Holder {
     /// Steps that nobody waits for go only with something else, in a full update, or once they are `overdue`.
     pub fn next_update(&mut self, overdue: bool) -> Option<LeaseUpdate> {
         let (settled, ready) = (self.journal.settled(), self.journal.ready().count());
-        let due = (self.released.iter())
-            .filter(|(_, it)| (it.is_unused || it.blocks_queries) && it.after <= settled + ready as u64);
+        let due = (self.released.iter()).filter(|(_, it)| {
+            (it.is_unused || (it.blocks_queries && !it.has_local_locks)) && it.after <= settled + ready as u64
+        });
         let is_awaited = self.awaited > settled;
         let is_urgent = (ready > 0 && (overdue || ready == STEPS_PER_UPDATE_MAX))
             || (is_awaited && settled + ready as u64 >= self.awaited)
@@ -361,6 +378,7 @@ impl Holder {
             || due.clone().any(|(_, released)| released.after <= settled);
         let is_idle = std::mem::take(&mut self.should_downgrade) && settled == self.journal.end();
         let mut downgraded = if is_idle { self.cache.exclusive() } else { Vec::new() };
+        downgraded.retain(|&inode| !self.cache.has_local_locks(inode));
         let returns_credit = is_idle && self.wants.is_empty() && self.credit.give_up();
         if !is_urgent && downgraded.is_empty() && !returns_credit {
             return None;
@@ -384,11 +402,11 @@ impl Holder {
         self.wants.drain(..update.wants.len());
         self.wants_served += update.wants.len() as u64;
         self.credit.note_granted(outcome.as_ref().map_or(0, |grants| grants.credit_bytes));
-        let Grants { grants, has_room, .. } = match outcome {
+        let Grants { grants, has_room, allows_local_locks, .. } = match outcome {
             Ok(grants) => grants,
             Err(error) => return Some(self.lose_steps(error)),
         };
-        self.has_room = has_room;
+        (self.has_room, self.allows_local_locks) = (has_room, allows_local_locks);
         self.journal.note_saved(update.steps.len());
         update.steps.iter().for_each(|step| self.cache.note_holders(&step.change));
         update.given_back.iter().for_each(|inode| _ = self.released.remove(inode));

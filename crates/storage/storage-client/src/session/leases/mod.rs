@@ -19,7 +19,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Change, Changed, ChunkId, ChunkKind, ChunkLocation, Commit, CommitMode, Extent, FileError,
-    FileTime, Identity, InodeId, LeaseMode, LeaseScope, NamesReply, NamesRequest, Place, Query, Step, Want,
+    FileTime, Identity, InodeId, LeaseMode, LeaseScope, Lock, NamesReply, NamesRequest, Place, Query, Step,
+    Want,
 };
 use tokio::sync::{Notify, watch};
 
@@ -163,6 +164,25 @@ impl Session {
 
     pub fn is_delegated(&self, inode: InodeId) -> bool {
         self.leases().is_some_and(|leases| leases.state.lock().holder.cache.is_delegated(inode))
+    }
+
+    /// See [`Holder::begin_local_locks`].
+    pub fn begin_local_locks(&self, inode: InodeId) -> bool {
+        self.leases().is_some_and(|leases| leases.state.lock().holder.begin_local_locks(inode))
+    }
+
+    /// Stores, in one log entry, the locks and unlocks that were granted under a delegation, which this releases.
+    pub async fn store_local_locks(&self, inode: InodeId, locks: Vec<Lock>) -> Result<()> {
+        let leases = self.leases().expect("the file was delegated");
+        let position = {
+            let holder = &mut leases.state.lock().holder;
+            holder.release_if_ours(inode);
+            holder.hurry()
+        };
+        leases.work.notify_one();
+        // The step that makes the file must come first.
+        self.wait_for(leases, |holder| holder.has_settled(position)).await?;
+        self.store_granted_locks(inode, locks).await
     }
 
     /// Whether the inode was made here since the last [`Session::flush`], and no other node has seen it.
