@@ -41,6 +41,9 @@ pub struct Want {
     pub name: Option<Name>,
     pub mode: LeaseMode,
     pub scope: LeaseScope,
+    /// With [`LeaseScope::Tree`], the subdirectories that come with their contents are wanted in `mode` too.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub covers_subdirectories: bool,
 }
 
 /// All that a holder has to say, which takes effect in this order and in one log entry. A holder has at most one

@@ -141,6 +141,9 @@ impl Names {
                 && found.len() + directory.entries.len() <= DESCENDANTS_MAX
             {
                 found[index].with_contents = true;
+                if want.covers_subdirectories {
+                    found[index].mode = mode;
+                }
                 deeper.extend((found.len()..).take(directory.entries.len()));
                 found.extend(directory.entries.iter().map(|pair| entry(inode.attributes.inode, pair)));
             }

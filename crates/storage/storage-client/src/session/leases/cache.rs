@@ -32,7 +32,7 @@ struct Lease {
     place: Option<Place>,
     chunks: Vec<ChunkLocation>,
     last_use: u64,
-    /// Its data has been read or written here, or fetched ahead.
+    /// Its data has been read or written here, or fetched ahead. A directory has been listed.
     is_visited: bool,
     /// The count of syncs when it was made here, if it has been delegated ever since.
     made_after_syncs: Option<u64>,
@@ -98,6 +98,10 @@ impl Cache {
         self.tree.inode(id).is_ok_and(Inode::is_directory)
     }
 
+    pub fn was_listed(&self, directory: InodeId) -> bool {
+        self.leases.get(&directory).is_some_and(|lease| lease.is_visited)
+    }
+
     pub fn subfolders(&self, id: InodeId) -> Option<Vec<InodeId>> {
         // A directory has two links, and one more for each subdirectory.
         if self.attributes(id)?.links <= 2 {
@@ -128,7 +132,11 @@ impl Cache {
                 None => Some(Err(FileError::NotFound)),
             },
             Query::Attributes(id) => self.attributes(*id).map(|found| Ok(NamesReply::Attributes(found))),
-            Query::List { .. } | Query::ReadLink(_) if has_contents => Some(self.tree.query(query)),
+            Query::List { directory, .. } if has_contents => {
+                self.leases.entry(*directory).and_modify(|lease| lease.is_visited = true);
+                Some(self.tree.query(query))
+            }
+            Query::ReadLink(_) if has_contents => Some(self.tree.query(query)),
             Query::Layout { inode, .. } if has_contents => Some(self.layout(*inode).map(NamesReply::Layout)),
             _ => None,
         }
@@ -211,7 +219,7 @@ impl Cache {
                     id,
                     Lease {
                         has_contents: true,
-                        is_visited: true,
+                        is_visited: changed.attributes.kind != FileKind::Directory,
                         made_after_syncs: Some(self.syncs),
                         ..lease
                     },

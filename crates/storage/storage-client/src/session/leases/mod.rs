@@ -157,7 +157,13 @@ impl Session {
         let Some(leases) = self.leases() else { return };
         let mut state = leases.state.lock();
         if state.demand.earns(inode, LeaseMode::Shared, false, Instant::now()) {
-            state.holder.want(Want { inode, name: None, mode: LeaseMode::Shared, scope: LeaseScope::Inode });
+            state.holder.want(Want {
+                inode,
+                name: None,
+                mode: LeaseMode::Shared,
+                scope: LeaseScope::Inode,
+                covers_subdirectories: false,
+            });
             leases.work.notify_one();
         }
     }
@@ -353,8 +359,9 @@ fn want_to_read(leases: &Leases, query: &Query) -> Option<u64> {
     let state = &mut *leases.state.lock();
     let name = if let Query::Lookup { name, .. } = query { Some(name.clone()) } else { None };
     let scope = if state.demand.is_walking(now) { LeaseScope::Tree } else { LeaseScope::Directory };
-    (inode != InodeId::ROOT && state.demand.earns(inode, LeaseMode::Shared, false, now))
-        .then(|| state.holder.want(Want { inode, name, mode: LeaseMode::Shared, scope }))
+    (inode != InodeId::ROOT && state.demand.earns(inode, LeaseMode::Shared, false, now)).then(|| {
+        state.holder.want(Want { inode, name, mode: LeaseMode::Shared, scope, covers_subdirectories: false })
+    })
 }
 
 /// Gives the ticket of the last want, unless the change is better left to the names group.
@@ -374,6 +381,21 @@ fn want_to_change(state: &mut State, change: &Change, lacking: Vec<InodeId>, is_
     if !is_repeat && !demand.earns(change.subject(), LeaseMode::Exclusive, is_eager, Instant::now()) {
         return None;
     }
-    let want = |inode| Want { inode, name: None, mode: LeaseMode::Exclusive, scope: LeaseScope::Directory };
+    let want = |inode| Want {
+        inode,
+        name: None,
+        mode: LeaseMode::Exclusive,
+        scope: LeaseScope::Directory,
+        covers_subdirectories: false,
+    };
+    // `rm -r` has listed the folders above, and will empty their other subfolders next.
+    let is_removal = matches!(change, Change::Unlink { .. } | Change::RemoveDirectory { .. });
+    if is_removal
+        && !is_repeat
+        && demand.is_walking(Instant::now())
+        && let Some(top) = holder.cache.parent(change.subject()).filter(|&top| holder.cache.was_listed(top))
+    {
+        holder.want(Want { scope: LeaseScope::Tree, covers_subdirectories: true, ..want(top) });
+    }
     lacking.into_iter().map(|inode| holder.want(want(inode))).max()
 }
