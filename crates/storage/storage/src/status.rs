@@ -180,6 +180,7 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
             ("archive_inodes", names.inode_count_in_logs(sk_archive::FOLDER_NAME)),
             ("leased_inodes", names.leases().count()),
             ("names_requests", replica.leadership.requests.load(Ordering::Relaxed)),
+            ("names_log_entries", replica.leadership.log_entries.load(Ordering::Relaxed)),
             ("chunks_short_of_copies", names.catalog().short_count()),
         ];
         figures.into_iter().filter(|_| group.is_leader).map(|(name, value)| (name.into(), value as u64))

@@ -5,7 +5,7 @@ use super::Puppet;
 /// Has the puppet use these paths often enough to earn every lease and cache that there is for them.
 pub fn cache_names(puppet: &mut Puppet, paths: &str) {
     puppet.run(&format!(
-        "import ctypes; libc = ctypes.CDLL(None); [stat(p) for p in {paths} for _ in range(300)]"
+        "import ctypes, time; libc = ctypes.CDLL(None); [(stat(p), n % 30 or time.sleep(0.003)) for p in {paths} for n in range(300)]"
     ));
 }
 

@@ -19,6 +19,7 @@ mod permissions;
 mod remount;
 mod scratch;
 mod sharing;
+mod small_files;
 mod streams;
 mod suites;
 mod tools;

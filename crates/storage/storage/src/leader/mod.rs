@@ -97,6 +97,8 @@ pub struct Leadership {
     pub recalls: watch::Sender<()>,
     /// Questions, changes and updates of leases, since this process started.
     pub requests: AtomicUsize,
+    /// The log entries that clients' changes, leases and locks have taken.
+    pub log_entries: AtomicUsize,
 }
 
 impl Leadership {

@@ -90,6 +90,15 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
     {
         replica.leadership.requests.fetch_add(1, Ordering::Relaxed);
     }
+    if matches!(
+        request,
+        NamesRequest::Change(..)
+            | NamesRequest::UpdateLeases(..)
+            | NamesRequest::Replay(..)
+            | NamesRequest::Recall(..)
+    ) {
+        replica.leadership.log_entries.fetch_add(1, Ordering::Relaxed);
+    }
     let command = match request {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),
