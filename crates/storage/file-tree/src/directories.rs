@@ -5,13 +5,11 @@ use std::collections::BTreeMap;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{
     FileError, FileKind, FileTime, InodeId, NAME_BYTES_MAX, Name, NewInode, RenameMode, SYMLINK_BYTES_MAX,
-    scratch_name,
+    Xattrs, scratch_name,
 };
 
-use crate::inode::{Body, Directory, Inode};
-use crate::{Outcome, Tree};
-
-const SET_GROUP_ID: u16 = 0o2000;
+use crate::inode::{Body, Directory, Inode, SET_GROUP_ID};
+use crate::{Outcome, Tree, xattrs};
 
 /// What a name takes in memory.
 fn entry_bytes(name: &[u8]) -> u64 {
@@ -70,14 +68,40 @@ impl Tree {
         if new.target.len() > SYMLINK_BYTES_MAX {
             return Err(FileError::NameTooLong);
         }
-        let folder = self.inode(parent)?.attributes;
+        let xattrs = self.inherit(parent, &mut new)?;
+        self.add_inode(parent, name, new, id, now);
+        self.replace_xattrs(id, xattrs).map(|()| id)
+    }
+
+    pub(crate) fn create_unnamed(
+        &mut self,
+        parent: InodeId,
+        mut new: NewInode,
+        id: InodeId,
+        now: FileTime,
+    ) -> Outcome<InodeId> {
+        // The folder must be one that could take a name.
+        self.find_to_change(parent, b"name")?;
+        if new.kind != FileKind::Regular {
+            return Err(FileError::Invalid);
+        }
+        let xattrs = self.inherit(parent, &mut new)?;
+        self.last_inode = self.last_inode.max(id);
+        self.insert(Inode::new(id, parent, new, now));
+        self.drop_link(id);
+        self.replace_xattrs(id, xattrs).map(|()| id)
+    }
+
+    /// Gives the new inode its group and mode, and returns its ACLs.
+    fn inherit(&self, parent: InodeId, new: &mut NewInode) -> Outcome<Xattrs> {
+        let Inode { attributes: folder, xattrs, .. } = self.inode(parent)?;
         if folder.mode & SET_GROUP_ID != 0 {
             new.gid = folder.gid;
             if new.kind == FileKind::Directory {
                 new.mode |= SET_GROUP_ID;
             }
         }
-        Ok(self.add_inode(parent, name, new, id, now))
+        xattrs::inherit(xattrs, new)
     }
 
     pub(crate) fn link(
@@ -98,6 +122,27 @@ impl Tree {
             return Err(FileError::NotFound);
         }
         inode.attributes.links += 1;
+        self.attach(parent, name, id, now);
+        Ok(id)
+    }
+
+    /// The kernel lets only a file from `O_TMPFILE` come back from having no name.
+    pub(crate) fn link_unnamed(
+        &mut self,
+        id: InodeId,
+        parent: InodeId,
+        name: Name,
+        now: FileTime,
+    ) -> Outcome<InodeId> {
+        let Some((&number, _)) = self.orphans.iter().rfind(|(_, orphan)| **orphan == id) else {
+            return self.link(id, parent, name, now);
+        };
+        if self.find_to_change(parent, &name)?.is_some() {
+            return Err(FileError::Exists);
+        }
+        self.inode(id)?.file()?;
+        self.orphans.remove(&number);
+        self.named(id).attributes.links = 1;
         self.attach(parent, name, id, now);
         Ok(id)
     }

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use sk_protocol::storage::{Attributes, DataVersion, FileError, FileKind, FileTime, InodeId, Name, NewInode};
+use sk_protocol::storage::{
+    Attributes, DataVersion, FileError, FileKind, FileTime, InodeId, Name, NewInode, Xattrs,
+};
 
 use crate::Outcome;
 use crate::extents::Extents;
 
 pub const MODE_BITS: u16 = 0o7777;
+pub const SET_GROUP_ID: u16 = 0o2000;
 const DIRECTORY_SIZE: u64 = 4096;
 const TICK: Duration = Duration::from_nanos(1);
 
@@ -16,6 +19,7 @@ const TICK: Duration = Duration::from_nanos(1);
 pub struct Inode {
     pub attributes: Attributes,
     pub body: Body,
+    pub xattrs: Xattrs,
 }
 
 #[derive(Clone)]
@@ -63,8 +67,9 @@ impl Inode {
             modified: now,
             changed: now,
             version: DataVersion(0),
+            has_xattrs: false,
         };
-        Self { attributes, body }
+        Self { attributes, body, xattrs: Xattrs::new() }
     }
 
     pub fn is_directory(&self) -> bool {

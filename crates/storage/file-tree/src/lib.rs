@@ -3,12 +3,14 @@
 //! The names group replicates one [`Tree`] for the whole rack. A compute node keeps another for each job's `/tmp`,
 //! and a part of one for its leases. The same changes, at the same times, give all the same contents.
 
+mod acl;
 mod contents;
 mod directories;
 mod extents;
 mod inode;
 mod permissions;
 mod stored;
+mod xattrs;
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
@@ -20,10 +22,12 @@ use sk_protocol::storage::{
     PAGE_ITEMS_MAX, Query, SetTime,
 };
 
+pub use crate::acl::check_access;
 pub use crate::extents::{Extents, lines_up};
 use crate::inode::MODE_BITS;
 pub use crate::inode::{Body, Directory, File, Inode};
 pub use crate::stored::StoredTree;
+pub use crate::xattrs::xattr_bytes;
 
 const INODE_BYTES: u64 = 320;
 
@@ -72,6 +76,9 @@ impl Tree {
             }
             Change::SetAttributes { inode, changes } => self.set_attributes(inode, changes, now),
             Change::MakeScratch { attempt, uid, gid } => self.make_scratch(attempt, (uid, gid), number, now),
+            Change::SetXattr { inode, change } => self.set_xattr(inode, change, now),
+            Change::CreateUnnamed { parent, inode } => self.create_unnamed(parent, inode, number, now),
+            Change::LinkUnnamed { inode, parent, name } => self.link_unnamed(inode, parent, name, now),
             Change::RemoveScratch(attempt) => self.remove_scratch(attempt, now),
             _ => Err(FileError::Invalid),
         }
@@ -88,6 +95,7 @@ impl Tree {
             Query::List { directory, after, limit } => {
                 NamesReply::Listing(self.list(*directory, after, *limit)?)
             }
+            Query::Xattrs(id) => NamesReply::Xattrs(self.xattrs(*id)?),
             Query::ReadLink(id) => match &self.inode(*id)?.body {
                 Body::Symlink(target) => NamesReply::Target(target.clone()),
                 _ => return Err(FileError::Invalid),
@@ -153,6 +161,8 @@ impl Tree {
 
     pub fn remove_orphan(&mut self, number: u64) {
         let removed = self.orphans.remove(&number).and_then(|id| self.inodes.remove(&id));
+        self.text_bytes =
+            self.text_bytes.saturating_sub(removed.as_ref().map_or(0, |inode| xattr_bytes(&inode.xattrs)));
         if let Some(Body::Symlink(target)) = removed.as_ref().map(|inode| &inode.body) {
             self.text_bytes = self.text_bytes.saturating_sub(target.len() as u64);
         }

@@ -5,7 +5,7 @@ use sk_protocol::storage::{
     SetTime,
 };
 
-use crate::{Outcome, Tree};
+use crate::{Inode, Outcome, Tree, check_access};
 
 const STICKY: u16 = 0o1000;
 const SET_ID: u16 = 0o6000;
@@ -17,14 +17,17 @@ impl Tree {
         match change {
             Change::Create { parent: InodeId::FILES, name, .. }
             | Change::Link { parent: InodeId::FILES, name, .. }
+            | Change::LinkUnnamed { parent: InodeId::FILES, name, .. }
             | Change::Rename { new_parent: InodeId::FILES, new_name: name, .. }
                 if name == HOMES_NAME.as_bytes() && self.find(InodeId::FILES, name)?.is_none() =>
             {
                 Err(FileError::NotPermitted)
             }
-            Change::Link { inode, parent, name } if self.find(*parent, name)?.is_none() => {
+            Change::Link { inode, parent, name } | Change::LinkUnnamed { inode, parent, name }
+                if self.find(*parent, name)?.is_none() =>
+            {
                 let file = &self.inode(*inode)?.attributes;
-                let may_use = || user.check_access(file, Identity::READ | Identity::WRITE).is_ok();
+                let may_use = || self.check_access(user, *inode, Identity::READ | Identity::WRITE).is_ok();
                 permit_if(!user.links_are_protected || acts_as_owner(user, file) || may_use())?;
                 self.check_entry(user, *parent, None)
             }
@@ -47,22 +50,36 @@ impl Tree {
                     let moved = &self.inode(id)?.attributes;
                     // Its `..` changes.
                     if moved.kind == FileKind::Directory {
-                        user.check_access(moved, Identity::WRITE)?;
+                        self.check_access(user, id, Identity::WRITE)?;
                     }
                 }
                 Ok(())
             }
-            Change::SetAttributes { inode, changes } => {
-                check_attributes(user, &self.inode(*inode)?.attributes, changes)
+            Change::SetAttributes { inode, changes } => check_attributes(user, self.inode(*inode)?, changes),
+            Change::CreateUnnamed { parent, .. } => self.check_entry(user, *parent, None),
+            Change::SetXattr { inode, change } => {
+                let file = &self.inode(*inode)?.attributes;
+                if !change.name.starts_with(b"user.") {
+                    return permit_if(acts_as_owner(user, file));
+                }
+                permit_if(
+                    file.kind != FileKind::Directory || file.mode & STICKY == 0 || acts_as_owner(user, file),
+                )?;
+                self.check_access(user, *inode, Identity::WRITE)
             }
             _ => Ok(()),
         }
     }
 
+    fn check_access(&self, user: &Identity, id: InodeId, wanted: u16) -> Outcome<()> {
+        let inode = self.inode(id)?;
+        check_access(user, &inode.attributes, &inode.xattrs, wanted)
+    }
+
     /// For adding a name to a directory, or taking away that of `child`.
     fn check_entry(&self, user: &Identity, directory: InodeId, child: Option<InodeId>) -> Outcome<()> {
         let directory = &self.inode(directory)?.attributes;
-        user.check_access(directory, Identity::WRITE | Identity::EXECUTE)?;
+        self.check_access(user, directory.inode, Identity::WRITE | Identity::EXECUTE)?;
         match child.filter(|_| directory.mode & STICKY != 0 && directory.uid != user.uid) {
             Some(child) => permit_if(acts_as_owner(user, &self.inode(child)?.attributes)),
             None => Ok(()),
@@ -70,7 +87,8 @@ impl Tree {
     }
 }
 
-fn check_attributes(user: &Identity, old: &Attributes, changes: &AttributeChanges) -> Outcome<()> {
+fn check_attributes(user: &Identity, inode: &Inode, changes: &AttributeChanges) -> Outcome<()> {
+    let old = &inode.attributes;
     if user.is_privileged_over(old) {
         return Ok(());
     }
@@ -88,7 +106,7 @@ fn check_attributes(user: &Identity, old: &Attributes, changes: &AttributeChange
     let times = [changes.accessed, changes.modified];
     permit_if(is_owner || !times.iter().any(|time| matches!(time, Some(SetTime::To(_)))))?;
     if changes.size.is_some() || (!is_owner && times != [None; 2]) {
-        user.check_access(old, Identity::WRITE)?;
+        check_access(user, old, &inode.xattrs, Identity::WRITE)?;
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sk_protocol::storage::{
-    Attributes, ChunkId, DataVersion, Extent, FileKind, FileTime, InodeId, Name, SessionId,
+    Attributes, ChunkId, DataVersion, Extent, FileKind, FileTime, InodeId, Name, SessionId, Xattrs,
 };
 
 use crate::{Body, Directory, File, Inode, Tree};
@@ -30,7 +30,16 @@ type Inodes = OrdMap<InodeId, Arc<Inode>>;
 
 /// The fields of [`Attributes`], of which the body gives the kind.
 #[derive(Serialize, Deserialize)]
-struct InodeRow<'a>(InodeId, Access, Place, Sizes, [Time; 3], DataVersion, StoredBody<'a>);
+struct InodeRow<'a>(
+    InodeId,
+    Access,
+    Place,
+    Sizes,
+    [Time; 3],
+    DataVersion,
+    StoredBody<'a>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")] Cow<'a, Xattrs>,
+);
 
 /// The mode, the user and the group.
 type Access = (u16, u32, u32);
@@ -98,7 +107,7 @@ fn read_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Inodes, D::Er
 }
 
 impl<'a> From<&'a Inode> for InodeRow<'a> {
-    fn from(Inode { attributes, body }: &'a Inode) -> Self {
+    fn from(Inode { attributes, body, xattrs }: &'a Inode) -> Self {
         let Attributes {
             inode,
             kind,
@@ -114,6 +123,7 @@ impl<'a> From<&'a Inode> for InodeRow<'a> {
             modified,
             changed,
             version,
+            has_xattrs: _,
         } = *attributes;
         let row = |&Extent { offset, length, chunk, chunk_offset }| {
             ExtentRow(offset, length, chunk.session, chunk.sequence, chunk_offset)
@@ -130,7 +140,16 @@ impl<'a> From<&'a Inode> for InodeRow<'a> {
             (Body::Special, _) => StoredBody::Fifo,
         };
         let times = [accessed, modified, changed].map(|time| (time.seconds, time.nanoseconds));
-        Self(inode, (mode, uid, gid), (links, parent, device), (size, stored_bytes), times, version, body)
+        Self(
+            inode,
+            (mode, uid, gid),
+            (links, parent, device),
+            (size, stored_bytes),
+            times,
+            version,
+            body,
+            Cow::Borrowed(xattrs),
+        )
     }
 }
 
@@ -144,6 +163,7 @@ impl From<InodeRow<'_>> for Inode {
             times,
             version,
             body,
+            xattrs,
         ) = row;
         let extent = |ExtentRow(offset, length, session, sequence, chunk_offset)| Extent {
             offset,
@@ -182,7 +202,8 @@ impl From<InodeRow<'_>> for Inode {
             modified,
             changed,
             version,
+            has_xattrs: !xattrs.is_empty(),
         };
-        Self { attributes, body }
+        Self { attributes, body, xattrs: xattrs.into_owned() }
     }
 }

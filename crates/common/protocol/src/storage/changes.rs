@@ -118,6 +118,21 @@ pub enum Change {
     ShareScratch(AttemptId),
     /// Removes a job's folder with all that is in it, unless another session shares it.
     RemoveScratch(AttemptId),
+    SetXattr {
+        inode: InodeId,
+        change: XattrChange,
+    },
+    /// Makes an orphan that inherits from `parent`, as `O_TMPFILE` does.
+    CreateUnnamed {
+        parent: InodeId,
+        inode: NewInode,
+    },
+    /// Gives such a file its first name.
+    LinkUnnamed {
+        inode: InodeId,
+        parent: InodeId,
+        name: Name,
+    },
 }
 
 impl Change {
@@ -135,6 +150,7 @@ impl Change {
         match self {
             Self::Create { parent, .. }
             | Self::Link { parent, .. }
+            | Self::LinkUnnamed { parent, .. }
             | Self::Unlink { parent, .. }
             | Self::RemoveDirectory { parent, .. } => Some(*parent),
             _ => None,
@@ -146,12 +162,15 @@ impl Change {
         match self {
             Self::Create { parent, .. }
             | Self::Link { parent, .. }
+            | Self::LinkUnnamed { parent, .. }
             | Self::Unlink { parent, .. }
             | Self::RemoveDirectory { parent, .. }
+            | Self::CreateUnnamed { parent, .. }
             | Self::Rename { parent, .. } => *parent,
             Self::SetAttributes { inode, .. }
             | Self::Commit(Commit { inode, .. })
             | Self::Rewrite { inode, .. }
+            | Self::SetXattr { inode, .. }
             | Self::Punch { inode, .. }
             | Self::Extend { inode, .. }
             | Self::SetLock { inode, .. } => *inode,
@@ -176,7 +195,9 @@ impl Change {
     pub fn touched(&self, find: impl Fn(InodeId, &[u8]) -> Option<InodeId>) -> Vec<InodeId> {
         let with_child = |parent: &InodeId, name: &Name| [*parent].into_iter().chain(find(*parent, name));
         match self {
-            Self::Link { inode, parent, .. } => vec![*parent, *inode],
+            Self::Link { inode, parent, .. } | Self::LinkUnnamed { inode, parent, .. } => {
+                vec![*parent, *inode]
+            }
             Self::Unlink { parent, name } | Self::RemoveDirectory { parent, name } => {
                 with_child(parent, name).collect()
             }
@@ -194,6 +215,8 @@ impl Change {
             Self::Commit(commit) => matches!(commit.mode, CommitMode::Overwrite | CommitMode::Append),
             Self::Rewrite { .. }
             | Self::SetLock { .. }
+            | Self::CreateUnnamed { .. }
+            | Self::LinkUnnamed { .. }
             | Self::MakeScratch { .. }
             | Self::ShareScratch(_)
             | Self::RemoveScratch(_) => false,

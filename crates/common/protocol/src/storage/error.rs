@@ -52,6 +52,10 @@ pub enum FileError {
     Mapped,
     #[error("the file has changed while a program on this machine runs it")]
     Running,
+    #[error("no such extended attribute")]
+    NoXattr,
+    #[error("the rack's files do not have this feature, or not until every node has been upgraded")]
+    Unsupported,
 }
 
 impl FileError {
@@ -66,6 +70,8 @@ impl FileError {
             Self::Deadlock => libc::EDEADLK,
             Self::Mapped => libc::EBUSY,
             Self::Running => libc::ETXTBSY,
+            Self::NoXattr => libc::ENODATA,
+            Self::Unsupported => libc::EOPNOTSUPP,
             Self::Exists => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,

@@ -1,5 +1,6 @@
 //! Inodes and their contents.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{ChunkId, ChunkLocation};
 use crate::ids::AttemptId;
 use crate::typed_number;
+use crate::version::Version;
 
 pub const NAME_BYTES_MAX: usize = 255;
 pub const SYMLINK_BYTES_MAX: usize = 4095;
@@ -16,6 +18,12 @@ pub const HOMES_NAME: &str = ".home";
 
 /// One component of a path.
 pub type Name = Vec<u8>;
+
+/// An inode's extended attributes, by name: xattr(7).
+pub type Xattrs = BTreeMap<Name, Vec<u8>>;
+
+pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+pub const DEFAULT_ACL: &[u8] = b"system.posix_acl_default";
 
 typed_number! {
     /// An inode's number. It is never used twice.
@@ -105,6 +113,8 @@ pub struct Attributes {
     pub modified: FileTime,
     pub changed: FileTime,
     pub version: DataVersion,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub has_xattrs: bool,
 }
 
 impl Attributes {
@@ -130,11 +140,14 @@ pub struct NewInode {
     pub device: u32,
     /// For symbolic links.
     pub target: Vec<u8>,
+    /// The bits that the umask has taken from `mode`. A default ACL overrules the umask.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub masked_bits: u16,
 }
 
 impl NewInode {
     pub fn new(kind: FileKind, mode: u16, uid: u32, gid: u32) -> Self {
-        Self { kind, mode, uid, gid, device: 0, target: Vec::new() }
+        Self { kind, mode, uid, gid, device: 0, target: Vec::new(), masked_bits: 0 }
     }
 }
 
@@ -163,6 +176,23 @@ pub enum RenameMode {
     Replace,
     NoReplace,
     Exchange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum XattrMode {
+    CreateOrReplace,
+    Create,
+    Replace,
+}
+
+/// Sets an extended attribute, or with no value removes it. An access ACL also sets the permission bits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct XattrChange {
+    pub name: Name,
+    pub value: Option<Vec<u8>>,
+    pub mode: XattrMode,
+    /// The caller is not in the file's group.
+    pub clears_set_group_id: bool,
 }
 
 /// The file's `length` bytes from `offset` on are the chunk's from `chunk_offset` on.
@@ -221,4 +251,7 @@ pub struct Space {
     pub total_bytes: u64,
     pub free_bytes: u64,
     pub inodes: u64,
+    /// Tells which features the files have.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub rack_version: Option<Version>,
 }

@@ -12,6 +12,9 @@ pub const LEASE_TERM: Duration = Duration::from_millis(1500);
 /// The most *credit* that a holder has: room that the names group keeps for its steps' inline chunks, and cannot refuse.
 pub const CREDIT_BYTES: u64 = 4 << 20;
 
+/// An inode whose extended attributes take more memory is not leased, since they come with each grant.
+pub const LEASED_XATTR_BYTES_MAX: u64 = 1024;
+
 /// A directory, and a name in it.
 pub type Place = (InodeId, Name);
 
@@ -83,6 +86,8 @@ pub struct Grant {
     pub place: Option<Place>,
     /// Left out if they are large, or were not asked for.
     pub contents: Option<Contents>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub xattrs: Xattrs,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub has_record_locks: bool,
 }

@@ -177,6 +177,7 @@ pub enum NamesReply {
     Changed(Changed),
     Layout(Layout),
     Listing(Listing),
+    Xattrs(Xattrs),
     Target(Vec<u8>),
     Conflict(Option<Lock>),
     Recalled(Vec<InodeId>),

@@ -25,6 +25,7 @@ pub enum Query {
         limit: u32,
     },
     ReadLink(InodeId),
+    Xattrs(InodeId),
     /// Finds a lock that is in the way of this one.
     TestLock {
         inode: InodeId,
@@ -43,6 +44,7 @@ impl Query {
             | Self::Layout { inode, .. }
             | Self::List { directory: inode, .. }
             | Self::ReadLink(inode)
+            | Self::Xattrs(inode)
             | Self::TestLock { inode, .. } => *inode,
             Self::Locate(_) | Self::Space => InodeId::ROOT,
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use fuser::{OpenAccMode, OpenFlags};
-use sk_protocol::storage::{Attributes, Identity};
+use sk_protocol::storage::{Attributes, Identity, Xattrs};
 
 use crate::Result;
 
@@ -40,7 +40,13 @@ pub fn is_for_running(flags: OpenFlags) -> bool {
 }
 
 /// The kernel has checked the `open` too, but one by way of `/proc/self/fd` against attributes that may be a second old.
-pub fn check_open(file: &Attributes, flags: OpenFlags, thread: u32, (uid, gid): (u32, u32)) -> Result<()> {
+pub fn check_open(
+    file: &Attributes,
+    xattrs: &Xattrs,
+    flags: OpenFlags,
+    thread: u32,
+    (uid, gid): (u32, u32),
+) -> Result<()> {
     let wanted = match flags.acc_mode() {
         OpenAccMode::O_RDONLY if is_for_running(flags) => Identity::EXECUTE,
         OpenAccMode::O_RDONLY => Identity::READ,
@@ -50,10 +56,10 @@ pub fn check_open(file: &Attributes, flags: OpenFlags, thread: u32, (uid, gid): 
     // Mostly the caller's other groups make no difference.
     let may_as_member_of =
         |gid| Identity { uid, groups: vec![gid], ..Identity::default() }.check_access(file, wanted).is_ok();
-    if may_as_member_of(gid) && may_as_member_of(file.gid) {
+    if xattrs.is_empty() && may_as_member_of(gid) && may_as_member_of(file.gid) {
         return Ok(());
     }
-    of_thread(thread, uid, gid).map_or(Ok(()), |user| user.check_access(file, wanted))
+    of_thread(thread, uid, gid).map_or(Ok(()), |user| sk_file_tree::check_access(&user, file, xattrs, wanted))
 }
 
 /// Empty if the thread is gone.

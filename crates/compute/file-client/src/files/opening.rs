@@ -5,8 +5,10 @@ use std::time::Instant;
 
 use fuser::{OpenAccMode, OpenFlags};
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, FileError, FileKind, Identity, InodeId, Layout, Name, NewInode,
+    AttributeChanges, Attributes, Changed, FileError, FileKind, Identity, InodeId, Layout, Name, NewInode,
+    Xattrs,
 };
+use sk_storage_client::Hold;
 
 use super::OpenFiles;
 use crate::Result;
@@ -14,7 +16,7 @@ use crate::callers::identity::is_for_running;
 use crate::coherence::revalidator::Answer;
 use crate::inode::handles::{ORPHAN_LIFETIME_MIN, OpenFile};
 use crate::inode::range_reader::RangeReader;
-use crate::inode::{Inode, Layouts};
+use crate::inode::{Inode, Layouts, Sharing};
 
 const ELF_MAGIC: &[u8] = b"\x7fELF";
 
@@ -26,14 +28,16 @@ impl OpenFiles {
         &self,
         id: InodeId,
         flags: OpenFlags,
-        check: impl FnOnce(&Attributes) -> Result<()>,
+        check: impl FnOnce(&Attributes, &Xattrs) -> Result<()>,
     ) -> Result<Arc<OpenFile>> {
         let inode = self.inodes.get(id)?;
         let hold = self.session.hold(id);
         let was_held = inode.state.lock().lookups_hold.strong_count() > 0;
         let asked_at = Instant::now();
         let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
-        check(&layout.attributes)?;
+        let xattrs =
+            if layout.attributes.has_xattrs { self.session.xattrs(id).await? } else { Xattrs::new() };
+        check(&layout.attributes, &xattrs)?;
         {
             let mut state = inode.state.lock();
             let held_in_time =
@@ -122,15 +126,7 @@ impl OpenFiles {
         loop {
             let asked_at = Instant::now();
             match self.session.create(parent, name.clone(), new.clone(), user).await {
-                Ok((changed, hold)) => {
-                    let attributes = self.namespace.learn_change(changed, asked_at);
-                    let inode = self.inodes.remember(attributes, sharing, asked_at);
-                    inode.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
-                    let file = self.add_handle(inode, flags.acc_mode(), hold);
-                    let guarded = self.guard_size(&file, flags).await;
-                    guarded.inspect_err(|_| self.kernel_cache.forget(attributes.inode, 1))?;
-                    return Ok(((attributes, None), file));
-                }
+                Ok(made) => return self.open_new(made, sharing, flags, asked_at).await,
                 Err(FileError::Exists) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
             }
@@ -144,6 +140,37 @@ impl OpenFiles {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// `open` with `O_TMPFILE`.
+    pub async fn create_unnamed(
+        &self,
+        parent: InodeId,
+        new: NewInode,
+        flags: OpenFlags,
+        user: Option<&Identity>,
+    ) -> Result<Opened> {
+        let (sharing, asked_at) = (self.inodes.get(parent)?.sharing, Instant::now());
+        let made = self.session.create_unnamed(parent, new, user).await?;
+        self.open_new(made, sharing, flags, asked_at)
+            .await
+            .inspect(|(_, file)| file.inode.state.lock().is_unnamed = true)
+    }
+
+    async fn open_new(
+        &self,
+        (changed, hold): (Changed, Hold),
+        sharing: Sharing,
+        flags: OpenFlags,
+        asked_at: Instant,
+    ) -> Result<Opened> {
+        let attributes = self.namespace.learn_change(changed, asked_at);
+        let inode = self.inodes.remember(attributes, sharing, asked_at);
+        inode.state.lock().learn_layout(0, Layout::empty(attributes), asked_at);
+        let file = self.add_handle(inode, flags.acc_mode(), hold);
+        let guarded = self.guard_size(&file, flags).await;
+        guarded.inspect_err(|_| self.kernel_cache.forget(attributes.inode, 1))?;
+        Ok(((attributes, None), file))
     }
 
     /// The kernel takes the file for a new one, so it neither checks permissions nor truncates.
@@ -171,7 +198,7 @@ impl OpenFiles {
                 .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
                 .await?;
         }
-        let file = self.open(found.inode, flags, |_| Ok(())).await?;
+        let file = self.open(found.inode, flags, |_, _| Ok(())).await?;
         Ok((self.revalidator.for_change(found, false, thread).await?, file))
     }
 }
@@ -191,7 +218,7 @@ fn surely_permitted(folder: &Attributes, file: &Attributes, caller: &NewInode, f
     let is_set_id = file.mode & 0o6000 != 0;
     // The kernel refuses this if `fs.protected_regular` is set: see proc_sys_fs(5).
     let may_be_planted = folder.mode & 0o1000 != 0 && ![caller.uid, folder.uid].contains(&file.uid);
-    file.mode & wanted == wanted && !is_set_id && !may_be_planted
+    file.mode & wanted == wanted && !is_set_id && !may_be_planted && !file.has_xattrs
 }
 
 #[cfg(test)]

@@ -124,6 +124,8 @@ pub struct State {
     pub was_mapped_since_sign: bool,
     /// It has had more than one name.
     pub was_linked: bool,
+    /// It was made with `O_TMPFILE`, and has never had a name.
+    pub is_unnamed: bool,
     /// The kernel may have pages of which there is no twin.
     pub lacks_twins: bool,
     /// The job that opened it last, whose cache its pages may use.
@@ -204,6 +206,7 @@ impl Inode {
             lease: LeaseState::new(attributes.kind == FileKind::Directory),
             kernel_copy: KernelCopy::accepted(&attributes),
             was_linked: attributes.links > 1,
+            is_unnamed: false,
             lacks_twins: false,
             owner: Owner::default(),
             listing: CachedListing::default(),
@@ -468,5 +471,6 @@ pub fn directory(inode: InodeId, mode: u16) -> Attributes {
         modified: FileTime::default(),
         changed: FileTime::default(),
         version: DataVersion::default(),
+        has_xattrs: false,
     }
 }

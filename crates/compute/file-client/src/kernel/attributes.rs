@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use fuser::{FileHandle, INodeNo, OpenAccMode, ReplyAttr, Request, SetAttr};
-use sk_protocol::storage::InodeId;
+use fuser::{FileHandle, OpenAccMode, ReplyAttr, Request};
+use sk_protocol::storage::{AttributeChanges, InodeId};
 
-use super::{Volume, convert};
+use super::Volume;
 use crate::client::Client;
 use crate::inode::{Inode, directory};
 use crate::kernel::placement;
@@ -56,12 +56,11 @@ impl Volume {
     pub(super) fn serve_setattr(
         &self,
         request: &Request,
-        ino: INodeNo,
-        changes: SetAttr,
+        inode: InodeId,
+        changes: AttributeChanges,
         handle: Option<FileHandle>,
         reply: ReplyAttr,
     ) {
-        let (inode, changes) = (self.root.inode(ino), convert::attribute_changes(changes));
         if self.client.kernel_cache.prober().is_probing(request.pid()) {
             return self.serve_touch(request, inode, reply);
         }

@@ -2,9 +2,9 @@
 
 use std::ffi::OsStr;
 
-use fuser::{FileAttr, FileType, INodeNo, LockType, Mode, Owner, RenameFlags, SetAttr, TimeOrNow};
+use fuser::{FileAttr, FileType, INodeNo, LockType, RenameFlags, SetAttr, TimeOrNow, XattrFlags};
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, FileKind, LockMode, Name, NewInode, RenameMode, SetTime,
+    AttributeChanges, Attributes, FileKind, LockMode, Name, RenameMode, SetTime, XattrMode,
 };
 
 /// Programs that size their buffers from `st_blksize` then cross into the file system less often.
@@ -56,11 +56,6 @@ pub fn file_attr(ino: INodeNo, attributes: &Attributes) -> FileAttr {
     }
 }
 
-/// The kernel has applied the umask.
-pub fn new_inode(kind: FileKind, mode: Mode, owner: Owner) -> NewInode {
-    NewInode::new(kind, mode.bits(), owner.uid, owner.gid)
-}
-
 pub fn attribute_changes(changes: SetAttr) -> AttributeChanges {
     let time = |time| match time {
         TimeOrNow::Now => SetTime::Now,
@@ -85,6 +80,14 @@ pub fn rename_mode(flags: RenameFlags) -> Option<RenameMode> {
         RenameFlags::RENAME_NOREPLACE => Some(RenameMode::NoReplace),
         RenameFlags::RENAME_EXCHANGE => Some(RenameMode::Exchange),
         _ => flags.is_empty().then_some(RenameMode::Replace),
+    }
+}
+
+pub fn xattr_mode(flags: XattrFlags) -> XattrMode {
+    match flags {
+        XattrFlags::XATTR_CREATE => XattrMode::Create,
+        XattrFlags::XATTR_REPLACE => XattrMode::Replace,
+        _ => XattrMode::CreateOrReplace,
     }
 }
 

@@ -27,7 +27,9 @@ impl Volume {
         let open_flags = if is_probe { open_flags | FopenFlags::FOPEN_NOFLUSH } else { open_flags };
         let (thread, ids) =
             (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
-        let check = move |file: &_| ids.map_or(Ok(()), |ids| check_open(file, flags, thread, ids));
+        let check = move |file: &_, xattrs: &_| {
+            ids.map_or(Ok(()), |ids| check_open(file, xattrs, flags, thread, ids))
+        };
         let is_unsupervised = self.root.is_unsupervised();
         let work = async move |client: Arc<Client>| {
             if is_probe {
@@ -48,25 +50,29 @@ impl Volume {
         self.serve(caller, reply, work, move |reply, file| reply.opened(handle_for(&file, job), open_flags));
     }
 
+    /// With no name, it is for `O_TMPFILE`.
     pub(super) fn serve_create(
         &self,
         request: &Request,
         parent: INodeNo,
-        name: &OsStr,
+        name: Option<&OsStr>,
         inode: NewInode,
         flags: OpenFlags,
         reply: ReplyCreate,
     ) {
-        let (root, name, open_flags) = (self.root, convert::name(name), self.open_flags(flags));
+        let (root, name, open_flags) = (self.root, name.map(convert::name), self.open_flags(flags));
         let user = self.user(request);
         let thread = request.pid();
         let work = async move |client: Arc<Client>| {
             client.databases.claim_joined(thread).await?;
-            let (answer, file) = client
-                .files
-                .create(root.inode(parent), name.clone(), inode, flags, user.as_ref(), thread)
-                .await?;
-            client.loans.note_creation(file.inode.id, (root.inode(parent), name), thread).await;
+            let parent = root.inode(parent);
+            let (answer, file) = match name.clone() {
+                Some(name) => client.files.create(parent, name, inode, flags, user.as_ref(), thread).await?,
+                None => client.files.create_unnamed(parent, inode, flags, user.as_ref()).await?,
+            };
+            if let Some(name) = name {
+                client.loans.note_creation(file.inode.id, (parent, name), thread).await;
+            }
             note_opener(&client, &file, thread);
             if root.is_unsupervised() {
                 client.mappings.claim_for(&file).await.inspect_err(|_| {

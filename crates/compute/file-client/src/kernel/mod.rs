@@ -12,6 +12,7 @@ mod locks;
 mod placement;
 mod replies;
 mod requests;
+mod xattrs;
 
 use std::collections::HashMap;
 use std::io;
@@ -148,11 +149,15 @@ impl Volume {
         // The write-back cache makes small writes cheap, but the kernel then ignores other machines' changes
         // to a file's size, and hides which bytes of a page were written.
         let wanted = match self.root.is_scratch() {
-            true => InitFlags::FUSE_WRITEBACK_CACHE,
+            // Without the second, the kernel would ask about capabilities before each `write`.
+            true => InitFlags::FUSE_WRITEBACK_CACHE | InitFlags::FUSE_HANDLE_KILLPRIV_V2,
             false => InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS,
         };
+        let acls = InitFlags::FUSE_POSIX_ACL | InitFlags::FUSE_DONT_MASK;
         config
-            .add_capabilities(wanted | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS)
+            .add_capabilities(
+                wanted | acls | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS,
+            )
             .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
         let kernel_tells_of_syncs = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS).is_ok()
             || (self.has_block_device && config.kernel_abi() >= SYNC_OF_BLOCK_DEVICES);

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
-use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode};
+use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode, XattrMode};
 use sk_sys::rack_files;
 
 use super::contents::IncomingWrite;
@@ -46,20 +46,48 @@ impl Filesystem for Volume {
         ino: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
-        _: bool,
+        clears_set_id: bool,
         reply: ReplyAttr,
     ) {
-        self.serve_setattr(request, ino, changes, handle, reply);
+        let mut changes = convert::attribute_changes(changes);
+        changes.clears_set_id |= clears_set_id;
+        self.serve_setattr(request, self.root.inode(ino), changes, handle, reply);
     }
 
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
-        match size {
-            _ if self.root.is_scratch() => reply.error(Errno::ENOSYS),
-            0 if name == "security.capability" => {
-                self.serve_capabilities(request, self.root.inode(ino), reply)
-            }
-            _ => reply.error(Errno::EOPNOTSUPP),
+        if size == 0 && name == "security.capability" && !self.root.is_scratch() {
+            return self.serve_capabilities(request, self.root.inode(ino), reply);
         }
+        self.serve_getxattr(request, ino, Some(convert::name(name)), size, reply);
+    }
+
+    fn listxattr(&self, request: &Request, ino: INodeNo, size: u32, reply: ReplyXattr) {
+        self.serve_getxattr(request, ino, None, size, reply);
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.serve_setxattr(
+            request,
+            ino,
+            convert::name(name),
+            Some(value.into()),
+            convert::xattr_mode(flags),
+            reply,
+        );
+    }
+
+    fn removexattr(&self, request: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.serve_setxattr(request, ino, convert::name(name), None, XattrMode::Replace, reply);
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
@@ -75,13 +103,14 @@ impl Filesystem for Volume {
         name: &OsStr,
         kind: FileType,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         device: u32,
         owner: Owner,
         _: &Contexts,
         reply: ReplyEntry,
     ) {
-        let inode = NewInode { device, ..convert::new_inode(convert::file_kind(kind), mode, owner) };
+        let inode =
+            NewInode { device, ..self.new_inode(parent, convert::file_kind(kind), (mode, umask), owner) };
         self.serve_make(request, parent, name, inode, reply);
     }
 
@@ -91,12 +120,18 @@ impl Filesystem for Volume {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         owner: Owner,
         _: &Contexts,
         reply: ReplyEntry,
     ) {
-        self.serve_make(request, parent, name, convert::new_inode(FileKind::Directory, mode, owner), reply);
+        self.serve_make(
+            request,
+            parent,
+            name,
+            self.new_inode(parent, FileKind::Directory, (mode, umask), owner),
+            reply,
+        );
     }
 
     fn symlink(
@@ -171,15 +206,31 @@ impl Filesystem for Volume {
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
-        _: Mode,
+        umask: Mode,
         flags: OpenFlags,
         _: bool,
         owner: Owner,
         _: &Contexts,
         reply: ReplyCreate,
     ) {
-        let inode = convert::new_inode(FileKind::Regular, mode, owner);
-        self.serve_create(request, parent, name, inode, flags, reply);
+        let inode = self.new_inode(parent, FileKind::Regular, (mode, umask), owner);
+        self.serve_create(request, parent, Some(name), inode, flags, reply);
+    }
+
+    fn tmpfile(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        mode: Mode,
+        umask: Mode,
+        flags: OpenFlags,
+        _: bool,
+        owner: Owner,
+        _: &Contexts,
+        reply: ReplyCreate,
+    ) {
+        let inode = self.new_inode(parent, FileKind::Regular, (mode, umask), owner);
+        self.serve_create(request, parent, None, inode, flags, reply);
     }
 
     fn read(

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{
     AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
-    NewInode, Place, RenameMode, SetTime,
+    NewInode, Place, RenameMode, SetTime, Xattrs,
 };
 use sk_storage_client::Session;
 
@@ -111,6 +111,19 @@ impl Namespace {
         Ok(())
     }
 
+    /// The kernel has just asked for the inode's attributes, unless the call names an open file.
+    pub async fn xattrs(&self, id: InodeId) -> Result<Xattrs> {
+        let Ok(inode) = self.inodes.get(id) else { return Ok(Xattrs::new()) };
+        if inode.state.lock().asked_at.elapsed() >= ATTRIBUTE_LIFETIME {
+            self.refresh_attributes(&inode).await?;
+        }
+        if inode.state.lock().attributes.has_xattrs {
+            self.session.xattrs(id).await
+        } else {
+            Ok(Xattrs::new())
+        }
+    }
+
     pub async fn set_attributes(
         &self,
         id: InodeId,
@@ -193,7 +206,13 @@ impl Namespace {
     ) -> Result<Attributes> {
         let sharing = self.inodes.get(parent)?.sharing;
         self.loans.note_name(&*self.inodes.get(inode)?, (parent, name.clone())).await;
-        self.add_name(Change::Link { inode, parent, name }, sharing, user).await
+        let file = self.inodes.get(inode)?;
+        let change = if file.state.lock().is_unnamed {
+            Change::LinkUnnamed { inode, parent, name }
+        } else {
+            Change::Link { inode, parent, name }
+        };
+        self.add_name(change, sharing, user).await.inspect(|_| file.state.lock().is_unnamed = false)
     }
 
     async fn add_name(
@@ -283,7 +302,7 @@ impl Namespace {
         self.change_for(change, None).await
     }
 
-    async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<()> {
+    pub async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<()> {
         let asked_at = Instant::now();
         self.learn_change(self.session.change_for(change, user).await?, asked_at);
         Ok(())

@@ -25,6 +25,7 @@ mod suites;
 mod tools;
 mod truncations;
 mod watching;
+mod xattrs;
 
 use std::path::PathBuf;
 use std::process::Command;

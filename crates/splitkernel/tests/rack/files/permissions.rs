@@ -10,7 +10,7 @@ use super::{PUPPET, Puppet};
 const USER: u32 = 61001;
 const OTHER: u32 = 61002;
 
-fn puppet_of(account: &Account, node: &str) -> Puppet {
+pub fn puppet_of(account: &Account, node: &str) -> Puppet {
     let mut puppet = Puppet(start(
         account.command(&format!("run -w {node} -D /rack --")).arg("/usr/bin/python3").args(&PUPPET[1..]),
     ));

@@ -16,9 +16,10 @@ use sk_protocol::storage::{
     Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChangeId, Changed, ChunkKind, Commit, CommitMode, Extent,
     FeedNews, FeedPoll, FileError, FileTime, INLINE_BYTES_MAX, Identity, InodeId, Inquiry, LEASE_TERM,
     Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space,
-    Step,
+    Step, Xattrs,
 };
 use tokio::sync::{Notify, Semaphore, watch};
+use sk_protocol::version::Version;
 
 use self::drafts::Drafts;
 pub use self::leases::{Attempt, Holder, LeaseUser, Loss, Route, Term};
@@ -62,6 +63,8 @@ struct Shared {
     is_renewing: AtomicBool,
     /// As the names group last said.
     has_room: AtomicBool,
+    /// The rack has been seen to have extended attributes and unnamed files.
+    has_version_12: AtomicBool,
     last_heard: Mutex<Instant>,
     heartbeat_wanted: Arc<Notify>,
     prefetched: Mutex<Prefetched>,
@@ -87,6 +90,7 @@ impl Session {
             term: Mutex::default(),
             is_renewing: AtomicBool::new(false),
             has_room: AtomicBool::new(false),
+            has_version_12: AtomicBool::new(false),
             last_heard: Mutex::new(Instant::now()),
             heartbeat_wanted: Arc::default(),
             prefetched: Mutex::default(),
@@ -180,11 +184,41 @@ impl Session {
         inode: NewInode,
         user: Option<&Identity>,
     ) -> Result<(Changed, Hold), FileError> {
-        if self.drafts().enter(parent).await.is_some() {
+        self.make_and_hold(Change::Create { parent, name, inode }, user).await
+    }
+
+    /// The same for a file that has no name, and lives only as long as it is held.
+    pub async fn create_unnamed(
+        &self,
+        parent: InodeId,
+        inode: NewInode,
+        user: Option<&Identity>,
+    ) -> Result<(Changed, Hold), FileError> {
+        self.make_and_hold(Change::CreateUnnamed { parent, inode }, user).await
+    }
+
+    async fn make_and_hold(
+        &self,
+        change: Change,
+        user: Option<&Identity>,
+    ) -> Result<(Changed, Hold), FileError> {
+        if self.drafts().enter(change.subject()).await.is_some() {
             self.check_not_fenced().await?;
         }
         let hold = |changed: Changed| (changed, self.hold(changed.attributes.inode));
-        self.change_then(Change::Create { parent, name, inode }, user, hold).await
+        self.change_then(change, user, hold).await
+    }
+
+    /// An older member of the names group could not read these changes.
+    async fn check_supported(&self, change: &Change) -> Result<(), FileError> {
+        let is_new = matches!(change, Change::SetXattr { .. } | Change::CreateUnnamed { .. });
+        if is_new && !self.0.has_version_12.load(Ordering::Relaxed) {
+            if self.space().await?.rack_version < Some(Version(12)) {
+                return Err(FileError::Unsupported);
+            }
+            self.0.has_version_12.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Calls `finish` while the change still counts as under way.
@@ -197,6 +231,7 @@ impl Session {
         if self.0.is_sealed.get().is_some_and(|is_sealed| is_sealed(change.subject())) {
             return Err(FileError::NotPermitted);
         }
+        self.check_supported(&change).await?;
         if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
             self.0.client.expect_room();
         }
@@ -336,6 +371,11 @@ impl Session {
 
     pub async fn read_link(&self, inode: InodeId) -> Result<Vec<u8>, FileError> {
         expect_reply!(self.query(Query::ReadLink(inode)).await?, NamesReply::Target(target) => target)
+    }
+
+    /// Ask only about an inode that [has some](Attributes::has_xattrs), since an older leader does not know the question.
+    pub async fn xattrs(&self, inode: InodeId) -> Result<Xattrs, FileError> {
+        expect_reply!(self.query(Query::Xattrs(inode)).await?, NamesReply::Xattrs(found) => found)
     }
 
     pub async fn space(&self) -> Result<Space, FileError> {

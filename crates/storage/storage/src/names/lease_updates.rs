@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use sk_file_tree::{Body, Inode};
+use sk_file_tree::{Body, Inode, xattr_bytes};
 use sk_protocol::storage::{
-    Attributes, Contents, FileError, FileTime, Grant, Grants, InodeId, LeaseMode, LeaseScope, LeaseUpdate,
-    Name, SessionId, Step, Want,
+    Attributes, Contents, FileError, FileTime, Grant, Grants, InodeId, LEASED_XATTR_BYTES_MAX, LeaseMode,
+    LeaseScope, LeaseUpdate, Name, SessionId, Step, Want,
 };
 use sk_protocol::version::Version;
 
@@ -85,6 +85,7 @@ impl Names {
                 mode: self.leases.mode_of(inode.attributes.inode, session)?,
                 place: place.or_else(|| self.place_of(inode)).map(|(parent, name)| (parent, name.clone())),
                 contents: with_contents.then(|| self.contents(inode)),
+                xattrs: inode.xattrs.clone(),
                 has_record_locks: self.locks.has_records(inode.attributes.inode),
             })
         };
@@ -99,6 +100,7 @@ impl Names {
 
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {
         let (mut found, mut bytes) = (self.covered_by(want), 0);
+        found.retain(|candidate| xattr_bytes(&candidate.inode.xattrs) <= LEASED_XATTR_BYTES_MAX);
         let fitting = found.iter().skip(1).take_while(|candidate| {
             bytes += candidate.grant_bytes();
             bytes <= COMPANY_BYTES_MAX
@@ -192,7 +194,10 @@ impl<'a> Candidate<'a> {
             Body::Symlink(target) => target.len(),
             Body::Special => 0,
         };
-        2 * ITEM_BYTES + self.place.map_or(0, |(_, name)| name.len()) + contents
+        2 * ITEM_BYTES
+            + self.place.map_or(0, |(_, name)| name.len())
+            + contents
+            + xattr_bytes(&self.inode.xattrs) as usize
     }
 
     /// With its contents if they are small. Only then can a holder change it.

@@ -318,6 +318,9 @@ impl Names {
         let inode = match change {
             Change::Create { .. }
             | Change::Link { .. }
+            | Change::CreateUnnamed { .. }
+            | Change::LinkUnnamed { .. }
+            | Change::SetXattr { .. }
             | Change::Unlink { .. }
             | Change::RemoveDirectory { .. }
             | Change::Rename { .. } => self.tree.change(change, number, now)?,

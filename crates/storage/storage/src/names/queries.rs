@@ -14,9 +14,11 @@ impl Names {
         self.sessions.get(session)?;
         self.check_query(&query)?;
         Ok(match query {
-            Query::Lookup { .. } | Query::Attributes(_) | Query::List { .. } | Query::ReadLink(_) => {
-                self.tree.query(&query)?
-            }
+            Query::Lookup { .. }
+            | Query::Attributes(_)
+            | Query::List { .. }
+            | Query::ReadLink(_)
+            | Query::Xattrs(_) => self.tree.query(&query)?,
             Query::Layout { inode, offset, limit } => NamesReply::Layout(self.layout(inode, offset, limit)?),
             Query::TestLock { inode, lock } => {
                 NamesReply::Conflict(self.locks.conflict(inode, session, &lock))
@@ -58,7 +60,11 @@ impl Names {
 
     pub(super) fn space(&self) -> Space {
         let map = self.catalog.map();
-        let mut space = Space { inodes: self.inode_count() as u64, ..Space::default() };
+        let mut space = Space {
+            inodes: self.inode_count() as u64,
+            rack_version: Some(self.rack_version()),
+            ..Space::default()
+        };
         for record in self.catalog.records_of_those_up() {
             space.total_bytes = space.total_bytes.saturating_add(record.capacity_bytes / map.copies() as u64);
             space.free_bytes = space.free_bytes.saturating_add(record.free_bytes() / map.copies() as u64);

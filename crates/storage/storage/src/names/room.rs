@@ -52,6 +52,8 @@ impl Names {
             Change::Create { parent, .. } | Change::Link { parent, .. } => {
                 self.takes_new_names() || (self.free_bytes() > 0 && is_among_logs(*parent))
             }
+            Change::CreateUnnamed { .. } | Change::LinkUnnamed { .. } => self.takes_new_names(),
+            Change::SetXattr { change, .. } => change.value.is_none() || self.takes_new_names(),
             Change::Rename { name, new_name, .. } if new_name.len() <= name.len() => true,
             Change::Rename { .. } | Change::Commit(_) | Change::Punch { .. } => self.free_bytes() > 0,
             _ => true,

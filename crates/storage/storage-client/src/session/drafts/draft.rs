@@ -1,6 +1,6 @@
 //! One scratch folder's names, and the steps that the names group has yet to hear of.
 
-use sk_file_tree::{Body, Inode, Tree};
+use sk_file_tree::{Body, Inode, Tree, xattr_bytes};
 use sk_protocol::storage::{Attributes, Change, Changed, FileError, InodeId, Name, Step};
 
 /// What an inode, a name and a step take in memory, roughly, besides their text.
@@ -48,13 +48,21 @@ impl Draft {
         let changed = self.tree.changed(attributes, step.change.directory());
         let text = match &step.change {
             Change::Create { name, inode, .. } => name.len() + inode.target.len(),
+            Change::SetXattr { change, .. } => change.name.len() + change.value.as_ref().map_or(0, Vec::len),
             Change::Link { name, .. }
+            | Change::LinkUnnamed { name, .. }
             | Change::Unlink { name, .. }
             | Change::RemoveDirectory { name, .. } => name.len(),
             Change::Rename { name, new_name, .. } => name.len() + new_name.len(),
             _ => 0,
         };
-        self.tree_bytes += text + NAME_BYTES + number.map_or(0, |_| INODE_BYTES);
+        self.tree_bytes += text
+            + NAME_BYTES
+            + if number.is_some() {
+                INODE_BYTES + xattr_bytes(&self.tree.inode(inode)?.xattrs) as usize
+            } else {
+                0
+            };
         self.unsent_bytes += text + STEP_BYTES;
         self.unsent.push(step);
         Ok(changed)
@@ -76,7 +84,9 @@ impl Draft {
             Body::Symlink(target) => INODE_BYTES + target.len(),
             Body::File(_) | Body::Special => INODE_BYTES,
         };
-        self.tree_bytes = self.tree_bytes.min(self.tree.inodes().map(bytes).sum());
+        self.tree_bytes = self
+            .tree_bytes
+            .min(self.tree.inodes().map(|inode| bytes(inode) + xattr_bytes(&inode.xattrs) as usize).sum());
     }
 
     /// The names group knows best about a file's contents, and the draft about the rest. Gives both together.

@@ -145,6 +145,9 @@ impl Session {
             }
             Change::Create { .. }
             | Change::Link { .. }
+            | Change::CreateUnnamed { .. }
+            | Change::LinkUnnamed { .. }
+            | Change::SetXattr { .. }
             | Change::Unlink { .. }
             | Change::RemoveDirectory { .. }
             | Change::Rename { .. }
@@ -198,7 +201,10 @@ impl Session {
 
     async fn take_step(&self, folder: &Arc<Folder>, change: Change) -> Result<Changed> {
         self.check_usable(folder)?;
-        let makes_inode = matches!(change, Change::Create { .. } | Change::MakeScratch { .. });
+        let makes_inode = matches!(
+            change,
+            Change::CreateUnnamed { .. } | Change::Create { .. } | Change::MakeScratch { .. }
+        );
         let number = if makes_inode { Some(self.next_number().await?) } else { None };
         self.drafts().edit(folder, |draft| {
             let changed = draft.change(change, number)?;

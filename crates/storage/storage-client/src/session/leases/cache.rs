@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use sk_file_tree::{Body, Directory, File, Inode, Tree};
+use sk_file_tree::{Body, Directory, File, Inode, Tree, xattr_bytes};
 use sk_protocol::storage::{
     Attributes, Change, Changed, ChunkLocation, CommitMode, Contents, FileError, FileKind, FileTime, Grant,
     Identity, InodeId, Layout, LeaseMode, Name, NamesReply, NewInode, Place, Query, Step,
@@ -85,6 +85,10 @@ impl Cache {
         self.leases.get(&id).map_or(0, |lease| lease.chunks.len())
     }
 
+    pub fn xattr_bytes(&self, id: InodeId) -> u64 {
+        self.tree.inode(id).map_or(0, |inode| xattr_bytes(&inode.xattrs))
+    }
+
     /// Stand-ins included.
     pub fn inode_count(&self) -> usize {
         self.tree.inodes().len()
@@ -137,6 +141,7 @@ impl Cache {
                 Some(self.tree.query(query))
             }
             Query::ReadLink(_) if has_contents => Some(self.tree.query(query)),
+            Query::Xattrs(id) if self.leases.contains_key(id) => Some(self.tree.query(query)),
             Query::Layout { inode, .. } if has_contents => Some(self.layout(*inode).map(NamesReply::Layout)),
             _ => None,
         }
@@ -152,7 +157,7 @@ impl Cache {
         })
     }
 
-    pub fn install(&mut self, Grant { attributes, mode, place, contents, has_record_locks }: Grant) {
+    pub fn install(&mut self, Grant { attributes, mode, place, contents, xattrs, has_record_locks }: Grant) {
         let id = attributes.inode;
         // We may be ahead of what it says.
         if self.is_delegated(id) {
@@ -165,10 +170,10 @@ impl Cache {
             Some(contents) => {
                 lease.has_contents = true;
                 let body = self.unpack(id, contents);
-                self.tree.insert(Inode { attributes, body });
+                self.tree.insert(Inode { attributes, body, xattrs });
             }
             None if lease.has_contents => {}
-            None => self.tree.insert(Inode { attributes, ..stand_in(id, attributes.kind) }),
+            None => self.tree.insert(Inode { attributes, xattrs, ..stand_in(id, attributes.kind) }),
         }
         if place.is_some() {
             self.set_place(id, place);

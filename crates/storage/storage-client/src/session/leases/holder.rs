@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use sk_protocol::storage::{
     Attributes, Blocks, Change, Changed, ChunkId, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError,
-    Grants, INLINE_BYTES_MAX, Identity, InodeId, LeaseMode, LeaseUpdate, NamesReply, NewChunk, Query, Step,
-    Want,
+    Grants, INLINE_BYTES_MAX, Identity, InodeId, LEASED_XATTR_BYTES_MAX, LeaseMode, LeaseUpdate, NamesReply,
+    NewChunk, Query, Step, Want,
 };
 
 use super::cache::Cache;
@@ -195,6 +195,10 @@ impl Holder {
                 !is_directory(*parent, name) && !is_directory(*new_parent, new_name)
             }
             Change::Commit(commit) if self.cache.chunk_count(commit.inode) >= CHUNKS_PER_FILE_MAX => false,
+            Change::SetXattr { inode, change } => {
+                self.cache.xattr_bytes(*inode) + change.value.as_ref().map_or(0, Vec::len) as u64
+                    <= LEASED_XATTR_BYTES_MAX
+            }
             _ => change.can_be_delegated(),
         }
     }

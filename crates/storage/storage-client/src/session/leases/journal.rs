@@ -25,6 +25,7 @@ fn weight(step: &Step) -> usize {
     match &step.change {
         Change::Commit(commit) => 1024 + size_of_val(&commit.extents[..]),
         Change::Create { inode, .. } => 512 + inode.target.len(),
+        Change::SetXattr { change, .. } => 512 + change.value.as_ref().map_or(0, Vec::len),
         _ => 512,
     }
 }
