@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use sk_protocol::storage::{
-    AttributeChanges, Attributes, Change, Changed, FileError, FileTime, InodeId, Listing, NamesReply,
-    PAGE_ITEMS_MAX, Query, SetTime,
+    AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, InodeId, Listing,
+    NamesReply, PAGE_ITEMS_MAX, Query, SetTime,
 };
 
 pub use crate::acl::check_access;
@@ -124,7 +124,7 @@ impl Tree {
         self.inodes.get_mut(&id).map(Arc::make_mut).ok_or(FileError::InodeGone)
     }
 
-    /// For a copy of part of a tree. The caller sees to it that every name leads to an inode.
+    /// For a copy of part of a tree. The caller may leave out regular files, but must not change their names.
     pub fn insert(&mut self, inode: Inode) {
         self.inodes.insert(inode.attributes.inode, Arc::new(inode));
     }
@@ -192,7 +192,13 @@ impl Tree {
         let directory = inode.directory()?;
         let mut rest = directory.entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));
         let entries = (rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize))
-            .map(|(name, child)| (name.clone(), *child, self.inodes[child].attributes.kind))
+            .map(|(name, child)| {
+                (
+                    name.clone(),
+                    *child,
+                    self.inodes.get(child).map_or(FileKind::Regular, |it| it.attributes.kind),
+                )
+            })
             .collect();
         Ok(Listing { directory: inode.attributes, entries, more: rest.next().is_some() })
     }

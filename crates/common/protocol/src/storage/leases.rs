@@ -47,6 +47,15 @@ pub struct Want {
     /// With [`LeaseScope::Tree`], the subdirectories that come with their contents are wanted in `mode` too.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub covers_subdirectories: bool,
+    /// The holder knows the directory's entries. They are not sent again, and it is delegated however many it has.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub has_entries: bool,
+}
+
+impl Want {
+    pub fn new(inode: InodeId, mode: LeaseMode, scope: LeaseScope) -> Self {
+        Self { inode, name: None, mode, scope, covers_subdirectories: false, has_entries: false }
+    }
 }
 
 /// All that a holder has to say, which takes effect in this order and in one log entry. A holder has at most one

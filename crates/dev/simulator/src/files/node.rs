@@ -234,7 +234,7 @@ impl Node {
         let scope =
             [LeaseScope::Inode, LeaseScope::Directory, LeaseScope::Tree][shared.random.random_range(0..3)];
         let name = shared.random.random_bool(0.5).then(|| vec![shared.random.random_range(b'a'..b'e')]);
-        self.holder.want(Want { inode, name, mode, scope, covers_subdirectories: false })
+        self.holder.want(Want { name, ..Want::new(inode, mode, scope) })
     }
 
     fn change(&mut self, shared: &mut Shared, index: usize, change: &Change) -> Result<Option<Wait>, String> {

@@ -170,3 +170,15 @@ fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
     assert!(entries < 150, "{entries} log entries for 211 folders");
     assert!(!rack.files().join("top").exists());
 }
+
+#[test]
+fn a_folder_that_is_too_large_for_a_grant_is_changed_in_few_log_entries() {
+    let (rack, mut maker, mut changer) = Puppet::pair();
+    maker.run("mkdir('large'); [mknod(f'large/{n:05}') for n in range(17000)]");
+    drop(maker.0.finish());
+    let work = "[mknod(f'large/new-{n}') for n in range(2000)]; [unlink(f'large/{n:05}') for n in range(9000, 15000)]";
+    let entries = log_entries_for(&rack, &mut changer, work);
+    assert!(entries < 2000, "{entries} log entries for 8,000 changes");
+    assert_eq!(changer.ask("mknod('large/16999')"), "EEXIST");
+    assert_eq!(std::fs::read_dir(rack.files().join("large")).unwrap().count(), 13_000);
+}

@@ -115,7 +115,10 @@ impl Names {
             return Vec::new();
         };
         let mode = if self.has_room() { want.mode } else { LeaseMode::Shared };
-        let mut found = vec![Candidate::whole(top, None, mode)];
+        let mut found = match want.has_entries {
+            true => vec![Candidate { inode: top, place: None, mode, with_contents: false }],
+            false => vec![Candidate::whole(top, None, mode)],
+        };
         let Ok(directory) = top.directory() else { return found };
         let entry = |parent, (name, child): (&'a Name, &InodeId)| {
             let inode = self.tree.inode(*child).expect("every name leads to an inode");

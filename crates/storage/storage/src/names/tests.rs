@@ -71,8 +71,7 @@ impl Rack {
 
     /// Gives the lease that the session then has.
     fn lease(&mut self, session: SessionId, inode: InodeId, mode: LeaseMode) -> Option<LeaseMode> {
-        let wants =
-            vec![Want { inode, name: None, mode, scope: LeaseScope::Inode, covers_subdirectories: false }];
+        let wants = vec![Want::new(inode, mode, LeaseScope::Inode)];
         self.names.update_leases(session, LeaseUpdate { wants, ..Default::default() }, NOW).unwrap();
         self.names.leases().mode_of(inode, session)
     }

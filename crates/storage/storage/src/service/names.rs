@@ -157,7 +157,10 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
             if replica.group.read_local(Names::rack_version) < Version(12) {
                 // An older member could not read the entry.
                 update.wants_credit = false;
-                update.wants.iter_mut().for_each(|want| want.covers_subdirectories = false);
+                update
+                    .wants
+                    .iter_mut()
+                    .for_each(|want| (want.covers_subdirectories, want.has_entries) = (false, false));
             }
             let wants = update.wants.clone();
             let outcome = replica.group.propose(&Command::UpdateLeases(id, update, now)).await?;

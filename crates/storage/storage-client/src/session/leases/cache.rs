@@ -15,7 +15,7 @@ const CHUNKS_BETWEEN_PRUNINGS: usize = 32;
 type Result<T> = std::result::Result<T, FileError>;
 
 /// The tree also has a stand-in for every other entry of a directory whose contents are known, of which only the
-/// kind is true.
+/// kind is true. Regular files need none.
 #[derive(Default)]
 pub struct Cache {
     tree: Tree,
@@ -24,6 +24,8 @@ pub struct Cache {
     names: BTreeMap<InodeId, BTreeMap<Name, InodeId>>,
     uses: u64,
     syncs: u64,
+    /// What the entries of the directories with contents take in memory, roughly.
+    entry_bytes: usize,
 }
 
 struct Lease {
@@ -92,6 +94,31 @@ impl Cache {
     /// Stand-ins included.
     pub fn inode_count(&self) -> usize {
         self.tree.inodes().len()
+    }
+
+    pub fn entry_bytes(&self) -> usize {
+        self.entry_bytes
+    }
+
+    pub fn has_entries(&self, id: InodeId) -> bool {
+        self.is_directory(id) && self.leases.get(&id).is_some_and(|lease| lease.has_contents)
+    }
+
+    /// For a directory that was leased without its entries, which have been listed since. `attributes` are the listing's.
+    pub fn add_entries(&mut self, attributes: Attributes, entries: Vec<(Name, InodeId, FileKind)>) {
+        if let Some(mode) =
+            self.mode(attributes.inode).filter(|_| self.attributes(attributes.inode) == Some(attributes))
+        {
+            let xattrs = self.tree.inode(attributes.inode).expect("it is leased").xattrs.clone();
+            self.install(Grant {
+                attributes,
+                mode,
+                place: None,
+                contents: Some(Contents::Directory { entries }),
+                xattrs,
+                has_record_locks: false,
+            });
+        }
     }
 
     pub fn attributes(&self, id: InodeId) -> Option<Attributes> {
@@ -167,12 +194,13 @@ impl Cache {
         lease.mode = mode;
         lease.locks = if has_record_locks { RecordLocks::Stored } else { RecordLocks::None };
         match contents {
+            _ if lease.has_contents => {}
             Some(contents) => {
                 lease.has_contents = true;
                 let body = self.unpack(id, contents);
                 self.tree.insert(Inode { attributes, body, xattrs });
             }
-            None if lease.has_contents => {}
+
             None => self.tree.insert(Inode { attributes, xattrs, ..stand_in(id, attributes.kind) }),
         }
         if place.is_some() {
@@ -190,10 +218,11 @@ impl Cache {
             }
             Contents::Directory { entries } => {
                 for &(_, child, kind) in &entries {
-                    if self.tree.inode(child).is_err() {
+                    if kind != FileKind::Regular && self.tree.inode(child).is_err() {
                         self.tree.insert(stand_in(child, kind));
                     }
                 }
+                self.entry_bytes += entries.iter().map(|(name, ..)| entry_bytes(name)).sum::<usize>();
                 let entries = entries.into_iter().map(|(name, child, _)| (name, child)).collect();
                 Body::Directory(Directory { entries })
             }
@@ -211,7 +240,9 @@ impl Cache {
     pub fn apply(&mut self, step: &Step) -> Result<(Changed, Option<InodeId>)> {
         let touched = step.change.touched(|parent, name| self.find(parent, name).flatten());
         let orphans = self.tree.orphans_ever();
+        let bytes_before = self.bytes_of_names_in(&step.change);
         let id = self.tree.change_with_contents(step.change.clone(), step.number, step.at)?;
+        self.entry_bytes = self.entry_bytes + self.bytes_of_names_in(&step.change) - bytes_before;
         let changed = self.tree.changed(self.tree.inode(id)?.attributes, step.change.directory());
         self.uses += 1;
         for inode in touched {
@@ -293,6 +324,22 @@ impl Cache {
         }
     }
 
+    fn bytes_of_names_in(&self, change: &Change) -> usize {
+        let bytes = |parent: &InodeId, name: &Name| {
+            self.tree.find(*parent, name).ok().flatten().map_or(0, |_| entry_bytes(name))
+        };
+        match change {
+            Change::Create { parent, name, .. }
+            | Change::Link { parent, name, .. }
+            | Change::Unlink { parent, name }
+            | Change::RemoveDirectory { parent, name } => bytes(parent, name),
+            Change::Rename { parent, name, new_parent, new_name, .. } => {
+                bytes(parent, name) + bytes(new_parent, new_name)
+            }
+            _ => 0,
+        }
+    }
+
     /// After a change to this name of a delegated directory.
     fn follow_name(&mut self, parent: InodeId, name: &Name) {
         if let Some(&before) = self.names.get(&parent).and_then(|names| names.get(name)) {
@@ -323,17 +370,23 @@ impl Cache {
         self.set_place(id, None);
         if let Some(attributes) = self.attributes(id) {
             self.leases.remove(&id);
-            self.tree.insert(stand_in(id, attributes.kind));
+            let names =
+                self.tree.inode(id).and_then(Inode::directory).into_iter().flat_map(|it| it.entries.keys());
+            self.entry_bytes -= names.map(entry_bytes).sum::<usize>();
+            if attributes.kind == FileKind::Regular {
+                self.tree.remove(id);
+            } else {
+                self.tree.insert(stand_in(id, attributes.kind));
+            }
         }
     }
 
     /// Drops the stand-ins that no directory needs.
     pub fn sweep(&mut self) {
-        let directories = self.leases.keys().filter_map(|&id| self.tree.inode(id).ok()?.directory().ok());
-        let named: BTreeSet<_> =
-            directories.flat_map(|directory| directory.entries.values().copied()).collect();
         let all = self.tree.inodes().map(|inode| inode.attributes.inode);
-        let unused: Vec<_> = all.filter(|id| !named.contains(id) && !self.leases.contains_key(id)).collect();
+        let mut unused: BTreeSet<_> = all.filter(|id| !self.leases.contains_key(id)).collect();
+        let directories = self.tree.inodes().filter_map(|inode| inode.directory().ok());
+        directories.flat_map(|directory| directory.entries.values()).for_each(|id| _ = unused.remove(id));
         unused.into_iter().for_each(|id| self.tree.remove(id));
     }
 
@@ -427,6 +480,10 @@ impl Lease {
             locks: RecordLocks::None,
         }
     }
+}
+
+pub fn entry_bytes(name: &Name) -> usize {
+    80 + name.len()
 }
 
 fn stand_in(id: InodeId, kind: FileKind) -> Inode {

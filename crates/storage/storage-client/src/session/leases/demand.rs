@@ -16,11 +16,22 @@ const BACKOFF_MEMORY: Duration = Duration::from_secs(2);
 const WALK_LENGTH: u32 = 3;
 const WALK_PAUSE_MAX: Duration = Duration::from_millis(250);
 const RECORDS_MAX: usize = 4096;
+/// With the backoff, a directory has been wanted this often after some twenty requests.
+const WANTS_TO_EARN_LISTING: u32 = 3;
+/// Listing large directories takes at most one part in this many of the time, however often their leases are lost.
+const LISTING_TIME_SHARE: u32 = 10;
+/// Thousands of neighbours come with a name, and are wasted on a program that goes through a directory in no order.
+const USES_TO_EARN_NEIGHBOURS: u64 = 2048;
 
 #[derive(Default)]
 pub struct Demand {
     records: HashMap<(InodeId, bool), Record>,
     walk: Option<(u32, Instant)>,
+    /// The last directory that was leased without its entries, and how often in a row.
+    too_large: Option<(InodeId, u32)>,
+    next_listing_at: Option<Instant>,
+    /// The count of uses from which a file's neighbours may be wanted again, shared and exclusively.
+    next_neighbours_at: [u64; 2],
 }
 
 #[derive(Default)]
@@ -38,6 +49,28 @@ impl Demand {
     /// A delegation has served a change, so the next need not wait out a backoff.
     pub fn forgive(&mut self, inode: InodeId) {
         self.records.remove(&(inode, true));
+    }
+
+    /// Counts a lease that has come without the directory's entries, and says whether to list those now.
+    pub fn earns_listing(&mut self, directory: InodeId, now: Instant) -> bool {
+        let count = 1 + self.too_large.filter(|&(last, _)| last == directory).map_or(0, |(_, count)| count);
+        let is_earned = count >= WANTS_TO_EARN_LISTING && self.next_listing_at.is_none_or(|at| at <= now);
+        self.too_large = (!is_earned).then_some((directory, count));
+        is_earned
+    }
+
+    pub fn note_listing(&mut self, began: Instant, now: Instant) {
+        self.next_listing_at = Some(began + (now - began) * LISTING_TIME_SHARE);
+    }
+
+    /// For a file that is not leased, in a directory that is. `uses` counts all uses of the node's leases.
+    pub fn earns_neighbours(&mut self, mode: LeaseMode, uses: u64) -> bool {
+        let next = &mut self.next_neighbours_at[usize::from(mode == LeaseMode::Exclusive)];
+        let is_earned = uses >= *next;
+        if is_earned {
+            *next = uses + USES_TO_EARN_NEIGHBOURS;
+        }
+        is_earned
     }
 
     /// Counts a request that a lease would have saved, and says whether to ask for one now.

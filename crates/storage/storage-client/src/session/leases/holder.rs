@@ -23,6 +23,9 @@ const WANTS_PER_UPDATE_MAX: usize = 4;
 /// A file that is written in more pieces goes back to the names group, which can tidy it.
 const CHUNKS_PER_FILE_MAX: usize = 256;
 
+/// For the entries of all leased directories together: some 250,000 short names.
+pub const ENTRY_BYTES_MAX: usize = 24 << 20;
+
 type Result<T> = std::result::Result<T, FileError>;
 
 /// Call [`Holder::next_update`], send it, and call [`Holder::finish_update`] before asking for the next.
@@ -212,7 +215,7 @@ impl Holder {
         if want.mode == LeaseMode::Exclusive {
             self.credit.want();
         }
-        self.wants.push_back(want);
+        self.wants.push_back(Want { has_entries: self.cache.has_entries(want.inode), ..want });
         self.wants_served + self.wants.len() as u64
     }
 
@@ -336,6 +339,13 @@ impl Holder {
 
     /// Keeps the cache within `inodes_max`, at the cost of the leases that were used longest ago.
     pub fn trim(&mut self, inodes_max: usize) {
+        if self.cache.entry_bytes() > ENTRY_BYTES_MAX {
+            for (_, inode) in self.cache.by_last_use() {
+                if self.cache.entry_bytes() > ENTRY_BYTES_MAX / 8 * 7 && self.cache.has_entries(inode) {
+                    self.release(inode);
+                }
+            }
+        }
         if self.cache.inode_count() <= inodes_max {
             return;
         }

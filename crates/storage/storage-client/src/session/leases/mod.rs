@@ -7,6 +7,7 @@ mod credit;
 mod demand;
 mod holder;
 mod journal;
+mod large_directories;
 mod tasks;
 mod term;
 
@@ -157,13 +158,7 @@ impl Session {
         let Some(leases) = self.leases() else { return };
         let mut state = leases.state.lock();
         if state.demand.earns(inode, LeaseMode::Shared, false, Instant::now()) {
-            state.holder.want(Want {
-                inode,
-                name: None,
-                mode: LeaseMode::Shared,
-                scope: LeaseScope::Inode,
-                covers_subdirectories: false,
-            });
+            state.holder.want(Want::new(inode, LeaseMode::Shared, LeaseScope::Inode));
             leases.work.notify_one();
         }
     }
@@ -259,6 +254,7 @@ impl Session {
                 && let Some(ticket) = want_to_read(leases, &query)
             {
                 self.wait_for(leases, |holder| holder.has_served(ticket)).await?;
+                self.complete_lease(leases, query.subject()).await;
                 continue;
             }
             match self.ask_query(instead.clone().unwrap_or_else(|| query.clone())).await {
@@ -307,7 +303,12 @@ impl Session {
             };
             let Some(ticket) = ticket else { break };
             self.wait_for(leases, |holder| holder.has_served(ticket)).await?;
-            rounds += 1;
+            if self.complete_lease(leases, change.subject()).await {
+                // Now it can be delegated.
+                leases.state.lock().demand.forgive(change.subject());
+            } else {
+                rounds += 1;
+            }
         }
         let (position, ours) = leases.state.lock().holder.clear_way_for(change);
         let is_clear =
@@ -359,9 +360,11 @@ fn want_to_read(leases: &Leases, query: &Query) -> Option<u64> {
     let state = &mut *leases.state.lock();
     let name = if let Query::Lookup { name, .. } = query { Some(name.clone()) } else { None };
     let scope = if state.demand.is_walking(now) { LeaseScope::Tree } else { LeaseScope::Directory };
-    (inode != InodeId::ROOT && state.demand.earns(inode, LeaseMode::Shared, false, now)).then(|| {
-        state.holder.want(Want { inode, name, mode: LeaseMode::Shared, scope, covers_subdirectories: false })
-    })
+    let cache = &state.holder.cache;
+    let wants_neighbours =
+        cache.has_entries(inode) && state.demand.earns_neighbours(LeaseMode::Shared, cache.uses());
+    (wants_neighbours || (inode != InodeId::ROOT && state.demand.earns(inode, LeaseMode::Shared, false, now)))
+        .then(|| state.holder.want(Want { name, ..Want::new(inode, LeaseMode::Shared, scope) }))
 }
 
 /// Gives the ticket of the last want, unless the change is better left to the names group.
@@ -381,13 +384,7 @@ fn want_to_change(state: &mut State, change: &Change, lacking: Vec<InodeId>, is_
     if !is_repeat && !demand.earns(change.subject(), LeaseMode::Exclusive, is_eager, Instant::now()) {
         return None;
     }
-    let want = |inode| Want {
-        inode,
-        name: None,
-        mode: LeaseMode::Exclusive,
-        scope: LeaseScope::Directory,
-        covers_subdirectories: false,
-    };
+    let want = |inode| Want::new(inode, LeaseMode::Exclusive, LeaseScope::Directory);
     // `rm -r` has listed the folders above, and will empty their other subfolders next.
     let is_removal = matches!(change, Change::Unlink { .. } | Change::RemoveDirectory { .. });
     if is_removal
@@ -396,6 +393,12 @@ fn want_to_change(state: &mut State, change: &Change, lacking: Vec<InodeId>, is_
         && let Some(top) = holder.cache.parent(change.subject()).filter(|&top| holder.cache.was_listed(top))
     {
         holder.want(Want { scope: LeaseScope::Tree, covers_subdirectories: true, ..want(top) });
+    }
+    if let Change::Unlink { parent, name } | Change::Rename { parent, name, .. } = change
+        && holder.cache.is_delegated(*parent)
+        && demand.earns_neighbours(LeaseMode::Exclusive, holder.cache.uses())
+    {
+        holder.want(Want { name: Some(name.clone()), ..want(*parent) });
     }
     lacking.into_iter().map(|inode| holder.want(want(inode))).max()
 }

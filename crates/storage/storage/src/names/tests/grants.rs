@@ -14,13 +14,7 @@ fn the_grants_for_a_folder_of_long_links_fit_in_a_small_message() {
         rack.change(session, Change::Create { parent, name: format!("{number:0255}").into(), inode })
             .unwrap();
     }
-    let wants = vec![Want {
-        inode: parent,
-        name: None,
-        mode: LeaseMode::Shared,
-        scope: LeaseScope::Tree,
-        covers_subdirectories: false,
-    }];
+    let wants = vec![Want::new(parent, LeaseMode::Shared, LeaseScope::Tree)];
     rack.names
         .update_leases(session, LeaseUpdate { wants: wants.clone(), ..Default::default() }, NOW)
         .unwrap();

@@ -37,13 +37,7 @@ fn commands_do_what_they_have_always_done() {
     let sizes = [(4097, 1), (4096, 255), (16_384, 1), (16_385, 1)];
     let folders = sizes.map(|(files, name_bytes)| rack.folder_of(session, InodeId::FILES, files, name_bytes));
     for inode in folders.into_iter().chain([tree]) {
-        let wants = vec![Want {
-            inode,
-            name: None,
-            mode: LeaseMode::Exclusive,
-            scope: LeaseScope::Tree,
-            covers_subdirectories: false,
-        }];
+        let wants = vec![Want::new(inode, LeaseMode::Exclusive, LeaseScope::Tree)];
         rack.names.update_leases(session, LeaseUpdate { wants, ..Default::default() }, NOW).unwrap();
     }
     digests.push(("the choice of leases", rack.digest()));
