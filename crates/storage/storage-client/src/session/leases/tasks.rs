@@ -152,9 +152,10 @@ async fn send(session: &Session, leases: &Leases, update: &mut LeaseUpdate) -> R
         let unsaved = &mut leases.state.lock().unsaved_chunks;
         chunks_of(update).map(|chunk| unsaved.remove(&chunk.id).expect("a step is sent once")).collect()
     };
-    let bytes =
-        chunks_of(update).filter(|chunk| chunk.inline.is_some()).map(|chunk| u64::from(chunk.length)).sum();
-    let began = Instant::now();
+    // The steps have these, and not `chunks`, which lack the bytes of the appends that they have joined.
+    let inline: HashMap<_, _> =
+        chunks_of(update).filter(|it| it.inline.is_some()).map(|it| (it.id, it.clone())).collect();
+    let (bytes, began) = (inline.values().map(|chunk| u64::from(chunk.length)).sum(), Instant::now());
     let mut stored = if bytes > INLINE_BYTES_MAX as u64 {
         store_inline_chunks(session, update).await
     } else {
@@ -162,12 +163,15 @@ async fn send(session: &Session, leases: &Leases, update: &mut LeaseUpdate) -> R
     };
     loop {
         // If their receipts have lapsed, the second attempt has the chunks inline, which credit covers.
-        chunks_of(update)
-            .zip(&chunks)
-            .for_each(|(named, chunk)| *named = stored.remove(&named.id).unwrap_or_else(|| chunk.describe()));
+        chunks_of(update).zip(&chunks).for_each(|(named, chunk)| {
+            *named = stored
+                .remove(&named.id)
+                .or_else(|| inline.get(&named.id).cloned())
+                .unwrap_or_else(|| chunk.describe())
+        });
         match session.ask_once_only(|id| NamesRequest::UpdateLeases(id, update.clone())).await {
             Err(FileError::NotDurable) => {
-                for chunk in chunks.iter().filter(|chunk| chunk.describe().inline.is_none()) {
+                for chunk in chunks.iter().filter(|chunk| !inline.contains_key(&chunk.id())) {
                     session.store_again(std::slice::from_ref(chunk)).await?;
                 }
             }
