@@ -117,6 +117,10 @@ impl Loans {
             state => state.strays.clone(),
         };
         let Some(mut strays) = strays.or_else(|| self.session.leased_subfolders(folder.id)) else {
+            if self.session.leased(folder.id).is_some() {
+                // Its lease has come without its entries.
+                self.session.note_demand(folder.id);
+            }
             return true;
         };
         let kernel_parent = |id| self.inodes.get(id).ok()?.state.lock().kernel_parent;

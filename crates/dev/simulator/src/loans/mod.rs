@@ -69,6 +69,10 @@ pub struct World {
     /// The names that a thread is looking up for the first time, with its folder's lock shared.
     in_lookup: BTreeSet<Place>,
     orders: Vec<InodeId>,
+    /// The change for which another node is recalling leases: two names, and its kind.
+    waiting_change: Option<(Place, Place, u32)>,
+    /// A thread loses its CPU for long at one step in so many.
+    steps_between_stalls: u32,
     leases_end: Duration,
     /// The node answers no request, and renews no lease.
     is_frozen: bool,
@@ -91,6 +95,8 @@ impl World {
             is_locked: false,
             in_lookup: BTreeSet::new(),
             orders: Vec::new(),
+            waiting_change: None,
+            steps_between_stalls: if seed.is_multiple_of(2) { 25 } else { 6 },
             leases_end: LEASE_TERM,
             is_frozen: false,
             stale_until: Duration::ZERO,
@@ -103,7 +109,7 @@ impl World {
     }
 
     pub fn run(mut self) -> Check<Tally> {
-        let calm = [10, 50, 300][self.random.random_range(0..3)];
+        let calm = [20, 100, 400][self.random.random_range(0..3)];
         let freezes_at = self.random.random_range(TICKS / 2..TICKS * 3 / 2);
         let world = RefCell::new(self);
         let mut threads: Vec<Pin<Box<dyn Future<Output = Check>>>> =
@@ -130,7 +136,7 @@ impl World {
             self.is_frozen = true;
             self.count(FENCES);
         }
-        if self.random.random_ratio(1, calm) {
+        if (self.waiting_change.is_some() && !self.is_frozen) || self.random.random_ratio(1, calm) {
             self.change_elsewhere();
         }
         if self.is_frozen {
@@ -143,7 +149,9 @@ impl World {
         let id = self.find(&place).filter(|_| self.random.random_bool(0.8)).unwrap_or(place.0);
         let lease = self.inode(id).lease;
         match lease {
-            Lease::None if self.random.random_ratio(5, calm) => self.inode(id).lease = Lease::Held,
+            Lease::None if self.waiting_change.is_none() && self.random.random_ratio(10, calm) => {
+                self.inode(id).lease = Lease::Held
+            }
             Lease::Recalled if self.step_recall(id) => self.inode(id).lease = Lease::None,
             _ => {}
         }
@@ -169,7 +177,10 @@ impl World {
     }
 
     fn change_elsewhere(&mut self) {
-        let (from, to, kind) = (self.choose_place(), self.choose_place(), self.random.random_range(0..5));
+        let (from, to, kind) = self
+            .waiting_change
+            .take()
+            .unwrap_or_else(|| (self.choose_place(), self.choose_place(), self.random.random_range(0..5)));
         let file = self.find(&from);
         let touched: Vec<_> = match file {
             Some(file) if kind == 0 => vec![file],
@@ -182,6 +193,7 @@ impl World {
             }
         }
         if !is_free {
+            self.waiting_change = Some((from, to, kind));
             return;
         }
         self.trace(format_args!("another node makes change {kind} of {from:?} and {to:?}"));

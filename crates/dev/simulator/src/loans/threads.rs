@@ -121,9 +121,9 @@ impl<'a> Thread<'a> {
             self.lose_cpu().await;
             let (place, call) = self.now(|world| (world.choose_place(), world.random.random_range(0..30)));
             match call {
-                0 | 1 => self.change_names(&place).await?,
-                2 | 3 => self.open(&place, call == 2).await?,
-                4..10 => self.stat(&place, true).await?,
+                0..5 => self.change_names(&place).await?,
+                5 | 6 => self.open(&place, call == 5).await?,
+                7..12 => self.stat(&place, true).await?,
                 _ => self.stat(&place, false).await?,
             }
         }
