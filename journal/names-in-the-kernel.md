@@ -1,6 +1,6 @@
 # Names in the kernel's cache, without a guess at when it heard
 
-**Names and attributes are no longer lent to the kernel:** [why](bugs/kernel-keeps-old-attributes.md). This is how it was done.
+**This design was removed:** [why](bugs/kernel-keeps-old-attributes.md). [Another](lending-to-the-kernel.md) has taken its place.
 
 ## The problem
 
