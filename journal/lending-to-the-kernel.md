@@ -23,6 +23,9 @@ The model leaves out the kernel's forgetting of inodes, folders that move, and a
 
 ## What failed
 
+The simulator found a race that the eight rules missed. A thread renames a lent file under a delegation, and stalls before the kernel has moved the name. Another node then makes a new file with the old name, for which it recalls only the folder.
+The old name still led to the old file. A folder's recall now includes the inodes that last lost a name in it. The last change is enough, since its thread holds the folder's lock until the name has moved.
+
 A test waited in vain for a path to be lent. A folder whose lease had come without its entries could not be shown to have no such subfolder, and once its own names were lent, no lookup came to earn the entries. Such a folder now asks for them.
 
 ## The cost

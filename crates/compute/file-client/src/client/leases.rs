@@ -42,6 +42,13 @@ impl LeaseUser for Dependents {
         Some(stopping.boxed())
     }
 
+    fn recall_name(&self, id: InodeId) -> Option<BoxFuture<'static, ()>> {
+        let client = self.0.upgrade()?;
+        let inode = client.inodes.get(id).ok()?;
+        inode.state.lock().lease.next_recall_step()?;
+        Some(async move { client.loans.recall(&inode).await }.boxed())
+    }
+
     fn lose(&self, loss: &Loss, since: Instant) {
         let Some(client) = self.0.upgrade() else { return };
         client.jobs.fail_those_that_changed_files(since, loss.error);

@@ -10,6 +10,7 @@
 //! 3. Nothing voids a name's lifetime, so only our own thread, the *lender*, is given one. It pins the name first, so that
 //!    its second lookup needs no lock. That call's return proves that the answer has been applied.
 //! 4. A recall waits for that one call, expires the name by the inode's file handle, and drops the attributes.
+//!    A folder's recall includes the inodes that last lost a name in it on this node.
 //! 5. A file handle reaches only one name. So a file's name is recalled before the kernel learns a second, and is not lent again.
 //! 6. A change made on this node drops the attributes, if another thread may have yet to apply an older answer.
 //! 7. Absent names are never lent, since no file handle reaches them.

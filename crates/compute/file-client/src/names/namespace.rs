@@ -17,8 +17,8 @@ use crate::commit::Committer;
 use crate::inode::handles::ORPHAN_LIFETIME_MIN;
 use crate::inode::range_reader::RangeReader;
 use crate::inode::{Inode, Inodes, Sharing};
-use crate::names::scratch::{ORPHAN_PREFIX, ScratchFolders};
 use crate::lending::Loans;
+use crate::names::scratch::{ORPHAN_PREFIX, ScratchFolders};
 
 /// How old the attributes of an open file may be. A path always gives current ones.
 const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);

@@ -51,6 +51,8 @@ struct Inode {
     state: LeaseState,
     /// The size in the first answer or the last forced `setattr`.
     kernel_size: Option<u64>,
+    /// The file that last lost a name in this folder, by a change on this node.
+    departed: Option<InodeId>,
 }
 
 pub struct World {
@@ -159,6 +161,12 @@ impl World {
 
     /// Says whether the recall is over.
     fn step_recall(&mut self, id: InodeId) -> bool {
+        if let Some(file) = self.inode(id).departed {
+            if self.step_recall(file) {
+                self.inode(id).departed = None;
+            }
+            return false;
+        }
         let Some(step) = self.inode(id).state.next_recall_step() else { return true };
         self.trace(format_args!("the recall of {id} takes the step {step:?}"));
         match step {
@@ -232,7 +240,15 @@ impl World {
         let (attributes, state) = (Attributes::default(), LeaseState::new(FOLDERS.contains(&id)));
         self.inodes.insert(
             id,
-            Inode { attributes, returned_stamp: 0, writers: 0, lease: Lease::None, state, kernel_size: None },
+            Inode {
+                attributes,
+                returned_stamp: 0,
+                writers: 0,
+                lease: Lease::None,
+                state,
+                kernel_size: None,
+                departed: None,
+            },
         );
         id
     }

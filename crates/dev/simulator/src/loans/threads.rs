@@ -86,7 +86,7 @@ impl<'a> Thread<'a> {
 
     async fn lose_cpu(&self) {
         let until = self.now(|world| {
-            let most = if world.random.random_ratio(1, 25) { 500 } else { 3 };
+            let most = if world.random.random_ratio(1, world.steps_between_stalls) { 500 } else { 3 };
             world.now + TICK * world.random.random_range(1..most)
         });
         self.wait_until(|world| world.now >= until).await;
@@ -292,6 +292,7 @@ impl<'a> Thread<'a> {
         let touched: Vec<_> = places.iter().map(|place| place.0).chain([file]).collect();
         let asked_at = self.now(|world| world.kernel.attribute_version);
         let stamps: Vec<_> = self.now(|world| {
+            from.inspect(|(place, _)| world.inode(place.0).departed = Some(file));
             for &place in &places {
                 world.set_name(place, (Some(place) == to).then_some(file));
                 world.changing.insert(place.clone());

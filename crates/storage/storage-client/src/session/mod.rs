@@ -18,8 +18,8 @@ use sk_protocol::storage::{
     Layout, Listing, Lock, Name, NamesReply, NamesRequest, NewInode, Query, SessionHolder, SessionId, Space,
     Step, Xattrs,
 };
-use tokio::sync::{Notify, Semaphore, watch};
 use sk_protocol::version::Version;
+use tokio::sync::{Notify, Semaphore, watch};
 
 use self::drafts::Drafts;
 pub use self::leases::{Attempt, Holder, LeaseUser, Loss, Route, Term};

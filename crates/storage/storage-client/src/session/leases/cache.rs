@@ -39,6 +39,8 @@ struct Lease {
     /// The count of syncs when it was made here, if it has been delegated ever since.
     made_after_syncs: Option<u64>,
     locks: RecordLocks,
+    /// The inodes from which the last removal or rename in this directory took a name.
+    departed: Vec<InodeId>,
 }
 
 /// Where a delegated file's record locks are.
@@ -85,6 +87,10 @@ impl Cache {
 
     pub fn chunk_count(&self, id: InodeId) -> usize {
         self.leases.get(&id).map_or(0, |lease| lease.chunks.len())
+    }
+
+    pub fn departed_from(&self, directory: InodeId) -> Vec<InodeId> {
+        self.leases.get(&directory).map(|lease| lease.departed.clone()).unwrap_or_default()
     }
 
     pub fn xattr_bytes(&self, id: InodeId) -> u64 {
@@ -245,6 +251,15 @@ impl Cache {
         self.entry_bytes = self.entry_bytes + self.bytes_of_names_in(&step.change) - bytes_before;
         let changed = self.tree.changed(self.tree.inode(id)?.attributes, step.change.directory());
         self.uses += 1;
+        let directories = match step.change {
+            Change::Unlink { parent, .. } | Change::RemoveDirectory { parent, .. } => vec![parent],
+            Change::Rename { parent, new_parent, .. } => vec![parent, new_parent],
+            _ => Vec::new(),
+        };
+        for &directory in &directories {
+            let departed = touched.iter().copied().filter(|inode| !directories.contains(inode)).collect();
+            self.leases.entry(directory).and_modify(|lease| lease.departed = departed);
+        }
         for inode in touched {
             self.leases.entry(inode).and_modify(|lease| lease.last_use = self.uses);
         }
@@ -478,6 +493,7 @@ impl Lease {
             is_visited: false,
             made_after_syncs: None,
             locks: RecordLocks::None,
+            departed: Vec::new(),
         }
     }
 }

@@ -58,6 +58,7 @@ struct Released {
     blocks_queries: bool,
     /// It stays a delegation until it is unused, since other nodes would not see the locks that were granted under it.
     has_local_locks: bool,
+    departed: Vec<InodeId>,
     /// A delegated inode's last attributes, until it is downgraded.
     shown: Option<Attributes>,
 }
@@ -274,7 +275,14 @@ impl Holder {
         let after = if is_exclusive { self.journal.end() } else { 0 };
         self.released.insert(
             inode,
-            Released { after, is_unused: false, blocks_queries: is_exclusive, has_local_locks, shown },
+            Released {
+                after,
+                is_unused: false,
+                blocks_queries: is_exclusive,
+                departed: self.cache.departed_from(inode),
+                has_local_locks,
+                shown,
+            },
         );
         self.newly_released.push(inode);
         self.cache.remove(inode);
@@ -320,6 +328,12 @@ impl Holder {
 
     pub fn take_released(&mut self) -> Vec<InodeId> {
         std::mem::take(&mut self.newly_released)
+    }
+
+    /// The inodes that last lost a name in this released directory. The kernel keeps such a name until the thread that
+    /// changed it runs again, so the directory is not unused until their names have been recalled too.
+    pub(super) fn departed_from(&self, directory: InodeId) -> Vec<InodeId> {
+        self.released.get(&directory).map(|released| released.departed.clone()).unwrap_or_default()
     }
 
     /// Nothing on this node relies on this released lease any longer.

@@ -134,13 +134,16 @@ impl super::State {
 
 fn stop_using(leases: &Arc<Leases>, released: Vec<InodeId>) {
     for inode in released {
-        let Some(stopping) = leases.user.stop_using(inode) else {
+        let departed = leases.state.lock().holder.departed_from(inode);
+        let recalls = departed.into_iter().filter_map(|file| leases.user.recall_name(file));
+        let stopping: Vec<_> = recalls.chain(leases.user.stop_using(inode)).collect();
+        if stopping.is_empty() {
             leases.state.lock().holder.unused(inode);
             continue;
-        };
+        }
         let leases = leases.clone();
         tokio::spawn(async move {
-            stopping.await;
+            futures::future::join_all(stopping).await;
             leases.state.lock().holder.unused(inode);
             leases.work.notify_one();
         });
