@@ -42,7 +42,9 @@ pub trait LeaseUser: Send + Sync {
     fn stop_using(&self, inode: InodeId) -> Option<BoxFuture<'static, ()>>;
 
     /// Once the future, if any, is done, nothing answers for the inode's name without asking the session.
-    fn recall_name(&self, inode: InodeId) -> Option<BoxFuture<'static, ()>>;
+    fn recall_name(&self, _inode: InodeId) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
 
     /// Steps taken from `since` on are lost. It is told before anybody who waits for them.
     fn lose(&self, loss: &Loss, since: Instant);
