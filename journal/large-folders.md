@@ -13,3 +13,6 @@ Regular files now have no stand-in, so a name takes about 100 bytes, and entries
 
 Each file still needs its own lease. A miss asks for the next 4,096 names too, but only once in 2,048 uses of leases. So a program that goes through the folder in the order of its listing seldom misses,
 and one that goes in no order still pays a round trip for most files.
+
+**The goal is not met.** In two runs on an overloaded host, a node that was new to a folder of 20,000 names added 3,000 at 540 and 820 a second. In a folder of 1,000 it added 2,620 and 4,660, about five times as many.
+We have not profiled it. Each of the first wants brings 4,096 neighbours, which is the likeliest cause.

@@ -24,3 +24,28 @@ The simulator has its own sender, so only the test on a rack showed it.
 
 ## What each change gains
 
+These are seconds for steps of `workloads/files/step`, with 2,000 files, from one build with temporary switches. Each is a single run as root, with the whole rack on two CPUs of an overloaded host,
+and its storage nodes lightly optimised. The first and last runs had everything on, so a difference of under 2x means nothing. `sk-bench file-work` has not been run.
+
+| Switched off | `tar x` | `ls -lR`, five times | `rm -r` | 1,000 `echo >>` | 500 renames | 200 SQLite commits |
+|---|---|---|---|---|---|---|
+| Everything | 13.7 | 10.5 | 2.12 | 7.49 | 4.60 | 17.0 |
+| Nothing: first, last | 1.63, 1.27 | 1.45, 0.78 | 0.48, 0.13 | 0.29, 0.18 | 0.32, 0.19 | 5.16, 2.69 |
+| Our own `setattr` | **3.47** | **3.28** | 0.38 | 0.19 | 0.18 | 3.19 |
+| Lending | 2.07 | **5.83** | 0.87 | 0.39 | 0.43 | 8.61 |
+| Credit | **4.31** | 0.68 | 0.11 | **4.37** | **1.12** | 4.23 |
+| Renames, local locks and delegated trees, together | 1.02 | 0.79 | 0.13 | 0.22 | **2.49** | **8.32** |
+
+The maker of the files removed them, so this shows no gain from delegated trees.
+
+The tests in `files/small_files.rs` hold them to these counts:
+
+| Work | Costs |
+|---|---|
+| A `stat` of a path that is used often | No request |
+| 1,000 files that are written, closed and renamed | Under 300 log entries, where each rename took one |
+| 2,000 times `echo >> log` | Under 300 log entries |
+| 300 exclusive locks and unlocks | Under 300 log entries, where they took 600 |
+| `rm -r` of 211 folders | Under 150 log entries |
+
+One thing got slower. In one run each, another node's `ls` waited 3.1 s for a holder on a link of 5 Mbit/s, and 0.3 s before, since a recall now waits for closed files' bytes.
