@@ -114,6 +114,8 @@ async fn save(
     tracing::info!(job = %checkpoint.job, ?flushed, ?saved, settled = ?began.elapsed(), "a job is ready to move");
     running.shim.refresh().await?;
     running.check_holds_no_locks()?;
+    let has_unnamed = held.in_rack.iter().chain(&held.in_tmp).any(|&inode| files.awaits_first_name(inode));
+    ensure!(!has_unnamed, "it has made a file with O_TMPFILE, and may still give that a name");
     let (in_rack, in_tmp) = tokio::join!(files.orphans_among(held.in_rack), files.orphans_among(held.in_tmp));
     ensure!(in_rack.len() + in_tmp.len() <= ORPHANS_MAX, "it has over {ORPHANS_MAX} removed files open");
     Ok(Orphans { in_rack, in_tmp })

@@ -60,8 +60,7 @@ fn removed_and_mapped_files_move_with_their_job_and_outlast_its_old_node() {
     let rack = Rack::up("--compute 2");
     let script = r#"exec python3 -c '
 import mmap, os, tempfile, time
-files = [tempfile.NamedTemporaryFile(dir=it, buffering=0, delete=False) for it in ("/tmp", "/rack", "/tmp")]
-for it in files: os.unlink(it.name)
+files = [tempfile.TemporaryFile(dir=folder, buffering=0) for folder in ("/tmp", "/rack", "/tmp")]
 files[2].truncate(3); mapped = mmap.mmap(files[2].fileno(), 3)
 for step in range(3):
     for it in (files[0], files[1], mapped): it.write(b"%d" % step)
@@ -81,6 +80,14 @@ print(*(os.pread(it.fileno(), 9, 0).decode() for it in files))'"#;
     }
     rack.cli(&format!("wait {id}")).succeeded();
     assert_eq!(log(&rack, &id), "0\n1\n2\n012 012 012\n");
+
+    let script =
+        r#"python3 -uc 'import os, time; print(os.open("/tmp", os.O_TMPFILE | os.O_RDWR)); time.sleep(999)'"#;
+    let id = submit(&rack, "-w compute-1", script);
+    rack.start("compute-0");
+    rack.wait_for_state("compute-0", "up");
+    wait_until("it has a file that it could link", || !log(&rack, &id).is_empty());
+    assert!(rack.cli(&format!("move {id} --to compute-0")).refusal().contains("O_TMPFILE"));
 }
 
 #[test]

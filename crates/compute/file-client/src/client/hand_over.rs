@@ -54,6 +54,11 @@ impl FileClient {
         files.filter(|it| it.links == 0).map(|it| it.inode.0).collect()
     }
 
+    /// Whether it was made with `O_TMPFILE`, and may still be linked. Only the kernel that has made it allows that.
+    pub fn awaits_first_name(&self, inode: u64) -> bool {
+        self.0.inodes.get(InodeId(inode)).is_ok_and(|inode| inode.state.lock().is_unnamed)
+    }
+
     /// For orphans that another node holds, in this job's scratch folder or else in `/rack`. It may let go afterwards.
     pub async fn show_orphans(
         &self,

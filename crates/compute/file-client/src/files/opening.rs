@@ -154,7 +154,7 @@ impl OpenFiles {
         let made = self.session.create_unnamed(parent, new, user).await?;
         self.open_new(made, sharing, flags, asked_at)
             .await
-            .inspect(|(_, file)| file.inode.state.lock().is_unnamed = true)
+            .inspect(|(_, file)| file.inode.state.lock().is_unnamed = flags.0 & libc::O_EXCL == 0)
     }
 
     async fn open_new(

@@ -124,7 +124,7 @@ pub struct State {
     pub was_mapped_since_sign: bool,
     /// It has had more than one name.
     pub was_linked: bool,
-    /// It was made with `O_TMPFILE`, and has never had a name.
+    /// It was made with `O_TMPFILE` and without `O_EXCL`, and has yet to be given its first name.
     pub is_unnamed: bool,
     /// The kernel may have pages of which there is no twin.
     pub lacks_twins: bool,
