@@ -72,6 +72,16 @@ fn a_move_gives_no_process_a_right_that_it_had_given_up() {
 }
 
 #[test]
+fn proc_shows_all_of_a_moved_command_line() {
+    let script = r#"exec sh -c 'here=$(uname -n); while [ "$(uname -n)" = "$here" ]; do sleep 0.01; done
+        tail -c 6 /proc/$$/cmdline' $(seq 20000)"#;
+    assert_eq!(
+        run_while_moving(&Rack::up("--compute 2"), "", script, Duration::from_millis(100)).0,
+        "20000\0"
+    );
+}
+
+#[test]
 fn what_cannot_be_rebuilt_is_refused_by_name_and_the_job_runs_on() {
     let rack = Rack::up("--compute 2");
     let obstacles = [

@@ -25,7 +25,7 @@ use crate::procfs;
 use crate::sizes::Meter;
 
 /// What `execve` allows with the usual stack limit.
-const MOST_ARGUMENT_BYTES: u64 = 2 << 20;
+pub const MOST_ARGUMENT_BYTES: u64 = 2 << 20;
 
 /// What a forked child gets from a paged parent. The pager serves its faults already, but it has no agent.
 pub struct ForkedSpace {

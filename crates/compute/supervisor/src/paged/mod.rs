@@ -21,7 +21,7 @@ use std::sync::Arc;
 use sk_pager::{Change, Inheritance, Pin, Space};
 use sk_sys::agent::{Agent, Area, Syscall};
 
-pub use self::adopt::ForkedSpace;
+pub use self::adopt::{ForkedSpace, MOST_ARGUMENT_BYTES};
 use self::attachments::Attachments;
 pub use self::backing::{LARGE_FILE_MAPPING, count_if_shared, is_ordinary, must_be_paged};
 pub use self::calls::{Effect, Plan};

@@ -12,10 +12,11 @@ use sk_manifest::{Backing, Descriptor, FileIndex, FileKind, Live, Lock, LockKind
 use super::family::Family;
 use super::stash::Stash;
 use super::{memory, thread};
+use crate::addresses::pages_touched;
 use crate::batch::{Batch, Caller};
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
-use crate::paged::{Paged, is_ordinary};
+use crate::paged::{MOST_ARGUMENT_BYTES, Paged, is_ordinary};
 use crate::stops::Stops;
 use crate::tracer::adoption;
 use crate::tracer::tracees::{Memory, Tracees};
@@ -151,7 +152,13 @@ impl Rebuilt<'_> {
             // Where a page cannot be touched, this call locks the mapping and then fails, as the program's own did.
             batch.try_call(SYS_mlock2, &[range.start, range.end - range.start, flags.into()]);
         }
-        for pages in &live.space.locked {
+        // The command line and the environment are pinned too, since `/proc` shows them as empty while they are not cached.
+        let [.., arguments, arguments_end, environment, environment_end] = live.space.landmarks;
+        let strings = [(arguments, arguments_end), (environment, environment_end)].into_iter();
+        let strings = strings.filter_map(|(start, end)| {
+            pages_touched(start, end.saturating_sub(start).min(MOST_ARGUMENT_BYTES))
+        });
+        for pages in live.space.locked.iter().cloned().chain(strings) {
             batch.try_call(SYS_madvise, &[pages.start, pages.end - pages.start, MADV_POPULATE_READ as u64]);
         }
         for command in (0..u32::BITS).map(|bit| 1 << bit).filter(|command| live.barriers & command != 0) {
