@@ -91,6 +91,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [admitting-by-use](admitting-by-use.md): betting that jobs use less than they reserve
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [an-archive-of-jobs](an-archive-of-jobs.md): where records of ended jobs are kept, each once, and how they expire whatever the date
+- [fair-share](fair-share.md): whose job is next, backfill without starving large jobs, and whom to suspend for an urgent one
 - [deciding-on-the-leader](deciding-on-the-leader.md): a log of decisions, so that heuristics can change, and a queue that is indexed by what it waits for
 - [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs
 - [stored-formats](stored-formats.md): disks that later releases can read, and converting the last that could not be

@@ -4,16 +4,17 @@ use std::ffi::{OsStr, OsString};
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AttemptId, JobId, NodeId, NodeName};
-use crate::miss_curve::{MissPoint, TOLERABLE_DELAY};
+pub use crate::job_report::JobReport;
 pub use crate::reason::shortened;
+use crate::sharing::{HeldBy, Limited, Queueing};
 use crate::size::ByteSize;
-use crate::typed_number;
+pub use crate::timestamp::Timestamp;
 
 /// A timer panics if its deadline is just short of the end of time.
 const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -23,17 +24,6 @@ pub const OVER_ITS_TIME: &str = "it reached its time limit; ask for more with --
 pub const BEING_SUSPENDED: &str = "it is being suspended";
 /// The reason of a running job that may yet move, or stay where it is.
 pub const BEING_MOVED: &str = "it is being moved";
-
-typed_number! {
-    /// Milliseconds since 1970, by the clock of the manager that led at the time.
-    Timestamp(u64)
-}
-
-impl Timestamp {
-    pub fn now() -> Self {
-        Self(SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64))
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
@@ -114,6 +104,8 @@ pub struct JobSpec {
     pub is_step: bool,
     /// An attached job has none: its `run` command gives the program to the compute node itself.
     pub batch: Option<Batch>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub queueing: Queueing,
 }
 
 impl JobSpec {
@@ -133,11 +125,12 @@ impl JobSpec {
             parent,
             is_step,
             batch,
+            queueing: Queueing::default(),
         }
     }
 
     pub fn time_limit(&self) -> Option<Duration> {
-        self.time_limit_seconds.map(Duration::from_secs).filter(|&limit| limit <= TIME_LIMIT_MAX)
+        time_limit(self.time_limit_seconds)
     }
 
     pub fn nodes(&self) -> u32 {
@@ -148,6 +141,11 @@ impl JobSpec {
     pub fn reservation(&self) -> ByteSize {
         ByteSize(self.resources.memory.0.saturating_mul(self.nodes().into()))
     }
+}
+
+/// A limit that no job can reach counts as none.
+pub fn time_limit(seconds: Option<u64>) -> Option<Duration> {
+    seconds.map(Duration::from_secs).filter(|&limit| limit <= TIME_LIMIT_MAX)
 }
 
 /// A signal that tells a job that its time limit is near.
@@ -227,7 +225,7 @@ pub const DEFAULT_PARTITION: &str = "rack";
 /// The name that Slurm's commands and variables give the rack.
 pub const CLUSTER_NAME: &str = "splitkernel";
 
-/// Words that are kept and shown, and that decide nothing.
+/// Words that are kept and shown. Only an account that the operator has set up decides anything.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Labels {
     pub partition: Option<String>,
@@ -402,6 +400,8 @@ pub struct JobInfo {
     /// The stay that its latest move has begun, or was to begin.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub last_move: u16,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub queueing: Queueing,
 }
 
 impl JobInfo {
@@ -436,6 +436,12 @@ impl TimeSuspended {
 pub enum Hold {
     Dependency,
     ArrayLimit,
+    Held(HeldBy),
+    BeginTime,
+    UserLimit(Limited),
+    AccountLimit(Limited),
+    /// The room is kept for a job that comes first.
+    Priority,
 }
 
 /// A [`Batch`]'s patterns, and the directory that they are relative to.
@@ -478,6 +484,8 @@ pub enum Order {
         array_task: Option<ArrayTask>,
         progress: Box<Progress>,
     },
+    /// Replaces the time limit that the attempt was started with.
+    LimitTime { attempt: AttemptId, seconds: Option<u64> },
 }
 
 /// The slice of the rack that the manager assembled for one attempt.
@@ -519,75 +527,4 @@ pub struct Progress {
 pub struct Orphans {
     pub in_rack: Vec<u64>,
     pub in_tmp: Vec<u64>,
-}
-
-/// What a job's memory cost. These names are the `--report` file's.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct JobReport {
-    pub wall_seconds: f64,
-    pub peak_memory_bytes: u64,
-    /// Over time, from samples.
-    pub mean_memory_bytes: u64,
-    pub peak_cache_bytes: u64,
-    /// The most that could not be paged: small file mappings, and pinned or locked pages.
-    pub peak_unpaged_bytes: u64,
-    pub faults: u64,
-    /// The faults that waited for a memory node.
-    pub misses: u64,
-    pub fetched_bytes: u64,
-    pub written_back_bytes: u64,
-    pub fault_p50_us: u64,
-    pub fault_p99_us: u64,
-    pub fault_max_us: u64,
-    pub stall_seconds: f64,
-    /// How much sooner it would have ended with a cache that fits.
-    pub delay_seconds: f64,
-    /// What that would have been with other caches, from the largest that it had upwards. Empty if it lost nothing.
-    pub miss_curve: Vec<MissPoint>,
-    /// The time during which one or more of its requests to `/rack` or `/tmp` were unanswered.
-    pub file_wait_seconds: f64,
-}
-
-impl JobReport {
-    /// Adds what the job did on earlier nodes. The fault latencies, but for the longest, are those of the last node.
-    pub fn after(self, earlier: &Self) -> Self {
-        let seconds_before = earlier.wall_seconds.min(self.wall_seconds);
-        let byte_seconds = earlier.mean_memory_bytes as f64 * seconds_before
-            + self.mean_memory_bytes as f64 * (self.wall_seconds - seconds_before);
-        Self {
-            peak_memory_bytes: self.peak_memory_bytes.max(earlier.peak_memory_bytes),
-            mean_memory_bytes: (byte_seconds / self.wall_seconds) as u64,
-            peak_cache_bytes: self.peak_cache_bytes.max(earlier.peak_cache_bytes),
-            peak_unpaged_bytes: self.peak_unpaged_bytes.max(earlier.peak_unpaged_bytes),
-            faults: self.faults + earlier.faults,
-            misses: self.misses + earlier.misses,
-            fetched_bytes: self.fetched_bytes + earlier.fetched_bytes,
-            written_back_bytes: self.written_back_bytes + earlier.written_back_bytes,
-            fault_max_us: self.fault_max_us.max(earlier.fault_max_us),
-            stall_seconds: self.stall_seconds + earlier.stall_seconds,
-            delay_seconds: self.delay_seconds + earlier.delay_seconds,
-            file_wait_seconds: self.file_wait_seconds + earlier.file_wait_seconds,
-            ..self
-        }
-    }
-
-    /// Whether paging cost this run under a fifth.
-    pub fn had_enough_cache(&self) -> bool {
-        self.delay_seconds <= self.tolerable_seconds()
-    }
-
-    /// The smallest cache that this run shows to cost under a fifth. It says nothing about less than it had.
-    pub fn needed_cache_bytes(&self) -> u64 {
-        let enough = self.miss_curve.iter().find(|point| point.delay_seconds <= self.tolerable_seconds());
-        // Eviction begins a little before a cache is full.
-        enough.map_or(self.peak_cache_bytes.saturating_add(self.peak_cache_bytes / 16), |point| {
-            point.cache_bytes
-        })
-    }
-
-    fn tolerable_seconds(&self) -> f64 {
-        // Stalls and background work overlap, so in a job that does little else they add up to more than its time.
-        TOLERABLE_DELAY * (self.wall_seconds - self.delay_seconds).max(0.0)
-    }
 }

@@ -153,10 +153,8 @@ impl Attempt {
         let (manager, node, attempt) =
             (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
         self.job.clock.set_running(true);
-        if let Some(limit) = self.spec.time_limit() {
-            let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
-            self.job.limit_time(limit, kill_wait, async move { manager.overdue(node, attempt).await });
-        }
+        let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
+        self.job.limit_time(kill_wait, async move { manager.overdue(node, attempt).await });
     }
 
     async fn stop_if_isolated(&self, shim: &Shim) -> Infallible {
@@ -169,10 +167,13 @@ impl Attempt {
     }
 
     async fn warn_of_time_limit(&self) -> Infallible {
-        if let Some((warning, limit)) = self.spec.warning.zip(self.spec.time_limit()) {
+        if let Some(warning) = self.spec.warning {
             // Sent at the very start, it would come before the program could catch it.
-            let delay = limit.saturating_sub(Duration::from_secs(warning.seconds_before));
-            self.job.clock.reaches(if delay.is_zero() { limit / 2 } else { delay }).await;
+            let moment = |limit: Duration| {
+                let delay = limit.saturating_sub(Duration::from_secs(warning.seconds_before));
+                if delay.is_zero() { limit / 2 } else { delay }
+            };
+            self.job.clock.reaches_moment_of(&self.job.time_limit, moment).await;
             let mut presence = self.job.presence.lock().await;
             if !std::mem::replace(&mut presence.is_warned, true) {
                 self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));

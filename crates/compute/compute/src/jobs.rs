@@ -37,6 +37,8 @@ pub struct Job {
     pub presence: tokio::sync::Mutex<Presence>,
     /// What it did before it was moved here.
     pub earlier: Option<Box<Progress>>,
+    /// `scontrol update` can change it while the job runs.
+    pub time_limit: watch::Sender<Option<Duration>>,
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
     pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
     to_init: mpsc::Sender<ToInit>,
@@ -128,6 +130,7 @@ impl Job {
             .into(),
             earlier,
             wanted: watch::Sender::default(),
+            time_limit: watch::Sender::default(),
             fate: watch::Sender::default(),
         }
     }
@@ -136,22 +139,22 @@ impl Job {
     /// `tell_manager` runs once the limit is reached.
     pub fn limit_time(
         self: &Arc<Self>,
-        limit: Duration,
         kill_wait: Duration,
         tell_manager: impl Future<Output = ()> + Send + 'static,
     ) {
         let (job, mut fate, clock) = (Arc::downgrade(self), self.fate.subscribe(), self.clock.clone());
+        let limit = self.time_limit.clone();
         tokio::spawn(async move {
             // Each wait fails early once the job is gone.
-            let mut outlasts = async |time| {
+            let mut outlasts = async |grace| {
                 tokio::select! {
-                    () = clock.reaches(time) => true,
+                    () = clock.reaches_moment_of(&limit, move |limit| limit + grace) => true,
                     _ = fate.wait_for(|_| false) => false,
                 }
             };
             let has_exited = || job.upgrade().is_some_and(|job| job.fate.borrow().has_exited);
             // A job whose first process has exited in time is only ending. But it can make even that hang.
-            let is_overdue = outlasts(limit).await && (!has_exited() || outlasts(limit + kill_wait).await);
+            let is_overdue = outlasts(Duration::ZERO).await && (!has_exited() || outlasts(kill_wait).await);
             if let Some(job) = job.upgrade().filter(|_| is_overdue) {
                 job.terminate(Stop { state: JobState::Timeout, reason: OVER_ITS_TIME.into() }, kill_wait);
                 tokio::spawn(tell_manager);
@@ -310,7 +313,8 @@ pub mod tests {
     #[tokio::test]
     async fn a_job_that_hangs_as_it_ends_still_meets_its_time_limit() {
         let job = Arc::new(Job::new(virtual_node(), None, oneshot::channel().0));
-        job.limit_time(Duration::from_millis(1), Duration::from_millis(1), async {});
+        job.time_limit.send_replace(Some(Duration::from_millis(1)));
+        job.limit_time(Duration::from_millis(1), async {});
         job.note_exit();
         job.clock.set_running(true);
         let stop = tokio::time::timeout(Duration::from_secs(60), job.stopped()).await;

@@ -36,6 +36,23 @@ impl RunClock {
         });
     }
 
+    /// Waits for a moment that depends on the job's time limit, which may be set, changed or removed meanwhile.
+    pub async fn reaches_moment_of(
+        &self,
+        limit: &watch::Sender<Option<Duration>>,
+        moment: impl Fn(Duration) -> Duration,
+    ) {
+        let mut limits = limit.subscribe();
+        loop {
+            let time = limits.borrow_and_update().map(&moment);
+            tokio::select! {
+                biased;
+                _ = limits.changed() => {}
+                () = self.reaches(time.unwrap_or_default()), if time.is_some() => return,
+            }
+        }
+    }
+
     pub async fn reaches(&self, time: Duration) {
         let mut readings = self.0.subscribe();
         loop {

@@ -11,7 +11,7 @@ use sk_membership::Membership;
 use sk_memory_client::MemoryClient;
 use sk_protocol::compute::ComputeRpc;
 use sk_protocol::config::RackConfig;
-use sk_protocol::job::Order;
+use sk_protocol::job::{Order, time_limit};
 use sk_protocol::size::GIB;
 use sk_protocol::storage::{FileError, SessionHolder};
 use sk_storage_client::StorageClient;
@@ -157,6 +157,7 @@ impl Monitor {
                 Order::Start { virtual_node, spec, array_task, may_have_run } => {
                     let (attach, attached) = oneshot::channel();
                     let job = Arc::new(Job::new(virtual_node, None, attach));
+                    job.time_limit.send_replace(spec.time_limit());
                     if self.jobs.add(job.clone()) {
                         tokio::spawn(
                             Attempt { monitor: self.clone(), job, spec, array_task, may_have_run }
@@ -176,8 +177,14 @@ impl Monitor {
                 Order::Save { attempt, stay } => self.jobs.want(attempt, Wanted::Moved { stay }),
                 Order::Rehearse { virtual_node, spec, array_task, progress } => {
                     let job = Arc::new(Job::new(virtual_node, Some(progress), oneshot::channel().0));
+                    job.time_limit.send_replace(spec.time_limit());
                     let monitor = self.clone();
                     tokio::spawn(Attempt { monitor, job, spec, array_task, may_have_run: false }.receive());
+                }
+                Order::LimitTime { attempt, seconds } => {
+                    self.jobs
+                        .get(attempt)
+                        .inspect(|job| _ = job.time_limit.send_replace(time_limit(seconds)));
                 }
                 Order::Resume { attempt } => self.jobs.want(attempt, Wanted::Running),
             }

@@ -11,9 +11,9 @@ use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobSpec, JobState, Order, Outpu
 use sk_protocol::manager::{JobFilter, OrderNumber};
 
 use crate::leader::explain::Outlook;
-use crate::state::queue::{Job, Queue, ROOT, Submission};
+use crate::state::RackState;
+use crate::state::queue::{Job, Queue, ROOT};
 use crate::state::stored::{EarlierAttempt, Move, MovePhase};
-use crate::state::{RackState, environments};
 
 const PAGE_JOBS: usize = 500;
 const PAGE_ORDERS: usize = 32;
@@ -90,6 +90,13 @@ impl Queue {
             orders.extend(
                 start.suspension.iter().filter(|it| it.order > after).map(|it| it.order_for(attempt)),
             );
+            if let Some(terms) = job.terms.as_ref().filter(|it| it.time_limit_order > after.max(start.order))
+            {
+                orders.push((
+                    terms.time_limit_order,
+                    Order::LimitTime { attempt, seconds: terms.time_limit_seconds },
+                ));
+            }
             if let Some(stop) = job.stop.as_ref().filter(|stop| stop.order > after) {
                 orders.push((
                     stop.order,
@@ -115,8 +122,7 @@ impl Queue {
     fn grant(&self, attempt: AttemptId, node: NodeId, stay: u16) -> (VirtualNode, Arc<JobSpec>) {
         let job = &self.jobs[&attempt.job];
         let start = job.start.as_ref().expect("it was started");
-        let Submission { spec, environment, .. } = &self.submissions[&job.submission];
-        let spec = environments::put_back(spec, environment.as_deref());
+        let spec = self.whole_spec_of(job);
         let (user, resources) = (spec.user.clone(), spec.resources.clone());
         let is_need_known = start.expected.known_cache_bytes > 0;
         let virtual_node = VirtualNode {
@@ -171,8 +177,11 @@ impl RackState {
         let submission = &self.queue.submissions[&job.submission];
         let spec = &submission.spec;
         let end = job.end.as_deref().filter(|_| job.state.has_ended());
+        let why_waiting = || outlook.get_or_init(|| Outlook::of(self)).why_waiting(id, job);
+        let (hold, waits_for) = (job.state == JobState::Pending).then(why_waiting).unzip();
+        let terms = self.queue.terms_of(job);
         let reason = match job.state {
-            JobState::Pending => Some(outlook.get_or_init(|| Outlook::of(self)).why_waiting(id, job)),
+            JobState::Pending => waits_for,
             JobState::Completing => Some(match &job.stop {
                 Some(stop) => stop.reason.clone(),
                 None => "the jobs that it started have yet to stop".into(),
@@ -186,7 +195,7 @@ impl RackState {
             name: spec.name.clone(),
             uid: spec.user.uid,
             resources: spec.resources.clone(),
-            time_limit_seconds: spec.time_limit_seconds,
+            time_limit_seconds: terms.time_limit_seconds,
             tasks: spec.tasks,
             labels: spec.labels.clone(),
             array_task: job.array_task(),
@@ -198,7 +207,8 @@ impl RackState {
             }),
             state: job.shown_state(),
             reason,
-            hold: submission.hold_of(id).filter(|_| job.state == JobState::Pending),
+            hold: hold.flatten(),
+            queueing: terms.queueing,
             compute: job.start.as_ref().map(|start| (start.node, address(start.node))),
             other_nodes: job.other_nodes(),
             exit: end.map(|(_, outcome)| outcome.exit),

@@ -8,15 +8,16 @@ use sk_consensus::{Group, GroupError};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::Timestamp;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::leader::{Ask, Leader};
 use crate::replicated::Replicated;
-use crate::state::Reply;
+use crate::state::{Command, Reply};
 
 const WAITING_MAX: usize = 1024;
 /// An entry ends with the request that takes it over this, so that a narrow link carries it in time.
 const ENTRY_BYTES: usize = 64 << 10;
+const CLOCK_INTERVAL: Duration = Duration::from_millis(200);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 struct Request {
@@ -61,15 +62,18 @@ async fn serve(
     mut waiting: mpsc::Receiver<Request>,
     whole_after: watch::Receiver<Option<u64>>,
 ) {
-    let (mut status, mut leader) = (group.watch(), None);
+    let (mut status, mut leader, mut deadline) = (group.watch(), None, None);
     loop {
         let request = tokio::select! {
             biased;
-            _ = status.wait_for(|status| !status.is_leader), if leader.is_some() => {
-                leader = None;
+            _ = status.wait_for(|status| !status.is_leader), if leader.is_some() || deadline.is_some() => {
+                (leader, deadline) = (None, None);
                 continue;
             }
             request = waiting.recv() => request,
+            () = reach(deadline.unwrap_or_default()), if deadline.is_some() => {
+                Some(Request { by: None, ask: Command::Members(Vec::new()).into(), answer: oneshot::channel().0 })
+            }
         };
         let Some(request) = request else { return };
         let current = match leader.take() {
@@ -79,10 +83,23 @@ async fn serve(
         match current {
             Ok(mut current) => {
                 current.hold_starts(*whole_after.borrow() != Some(*group.censuses().borrow()));
+                let is_applied = commit(&group, &mut current, request, &mut waiting).await;
+                deadline =
+                    if is_applied { current.next_deadline() } else { deadline.or(current.next_deadline()) };
                 // After a failure, nobody knows whether the leader's copy of the state is what the replicas have.
-                leader = commit(&group, &mut current, request, &mut waiting).await.then_some(current);
+                leader = is_applied.then_some(current);
             }
             Err(error) => _ = request.answer.send(Err(error)),
+        }
+    }
+}
+
+/// It reads the clock again and again, since that may be set meanwhile.
+async fn reach(deadline: Timestamp) {
+    loop {
+        sleep(CLOCK_INTERVAL).await;
+        if Timestamp::now() >= deadline {
+            return;
         }
     }
 }

@@ -8,6 +8,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName};
 use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Since, Token};
+use sk_protocol::sharing::{self, Holder, JobChange, Queueing, Setting, ShareInfo};
 use sk_protocol::view::RackView;
 use sk_transport::Endpoint;
 
@@ -62,6 +63,9 @@ impl ManagerClient {
 
     /// For an array, gives the task that has the array's id.
     pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo, ManagerError> {
+        if spec.queueing != Queueing::default() {
+            self.require_sharing("a job with --hold, --begin, --nice or --qos").await?;
+        }
         let (token, mut since, spec) = (Token(rand::random()), Since::NotYet, Box::new(spec));
         let began = Instant::now();
         loop {
@@ -106,6 +110,32 @@ impl ManagerClient {
     /// Spares the rest of the array, also if this is its first task.
     pub async fn cancel_task(&self, job: JobId) -> Result<(), ManagerError> {
         ask!(self, Request::CancelTask { job, uid: self.uid }, Response::Done => ())
+    }
+
+    /// See [`Request::Update`].
+    pub async fn update(
+        &self,
+        job: JobId,
+        task_only: bool,
+        changes: Vec<JobChange>,
+    ) -> Result<(), ManagerError> {
+        self.require_sharing("changing a job").await?;
+        ask!(self, Request::Update { job, task_only, changes, uid: self.uid }, Response::Done => ())
+    }
+
+    /// See [`Request::Allow`].
+    pub async fn allow(&self, holder: Holder, settings: Option<Vec<Setting>>) -> Result<(), ManagerError> {
+        self.require_sharing("setting shares").await?;
+        ask!(self, Request::Allow { holder, settings }, Response::Done => ())
+    }
+
+    pub async fn shares(&self) -> Result<Vec<ShareInfo>, ManagerError> {
+        self.require_sharing("showing shares").await?;
+        ask!(self, Request::Shares { uid: self.uid }, Response::Shares(shares) => shares)
+    }
+
+    async fn require_sharing(&self, feature: &str) -> Result<(), ManagerError> {
+        self.view().await?.version.require(sharing::SINCE, feature).map_err(ManagerError::Refused)
     }
 
     pub async fn requeue(&self, attempt: AttemptId) -> Result<(), ManagerError> {

@@ -18,6 +18,7 @@ mod node;
 mod nodes;
 mod recover;
 mod run;
+mod shares;
 mod slurm;
 mod start;
 mod status;
@@ -75,6 +76,8 @@ pub enum Command {
     Nodes(nodes::Arguments),
     /// Show the leader, and whether everything has all its copies
     Status(status::Arguments),
+    /// Show how users and accounts share the rack, or set their shares and limits
+    Shares(shares::Arguments),
     /// Serve a read-only web page, and Prometheus metrics at /metrics
     Dashboard(dashboard::Arguments),
 
@@ -124,6 +127,7 @@ impl Command {
             // State.
             Self::Nodes(arguments) => block_on(nodes::execute(rack, arguments))?,
             Self::Status(arguments) => block_on(status::execute(rack, arguments))?,
+            Self::Shares(arguments) => block_on(shares::execute(rack, arguments))?,
             Self::Dashboard(arguments) => block_on(dashboard::execute(rack, arguments))?,
 
             // A real rack.

@@ -22,7 +22,7 @@ pub const SBATCH: OptionVariables = OptionVariables(
      SBATCH_MEM_PER_GPU:mem-per-gpu= SBATCH_MEM_PER_NODE:mem= SBATCH_OPEN_MODE:open-mode= SBATCH_OUTPUT:output= \
      SBATCH_OVERCOMMIT:overcommit SBATCH_PARTITION:partition= SBATCH_REQUEUE:requeue SBATCH_NO_REQUEUE:no-requeue \
      SBATCH_RUNTIME:runtime= SBATCH_SIGNAL:signal= SBATCH_THREADS_PER_CORE:threads-per-core= SBATCH_TIMELIMIT:time= \
-     SBATCH_TRES_PER_TASK:tres-per-task= SBATCH_WAIT:wait",
+     SBATCH_TRES_PER_TASK:tres-per-task= SBATCH_QOS:qos= SBATCH_WAIT:wait",
 );
 
 /// For every `srun`, inside a job or not.
@@ -41,7 +41,8 @@ pub const SRUN_FOR_A_NEW_JOB: OptionVariables = OptionVariables(
      SLURM_DEPENDENCY:dependency= SLURM_EXCLUSIVE:exclusive SLURM_GPUS:gpus= SLURM_GPUS_PER_NODE:gpus-per-node= \
      SLURM_GPUS_PER_TASK:gpus-per-task= SLURM_GRES:gres= SLURM_JOB_NAME:job-name= SLURM_MEM_PER_CPU:mem-per-cpu= \
      SLURM_MEM_PER_NODE:mem= SLURM_NNODES:nodes= SLURM_JOB_NUM_NODES:nodes= SLURM_NPROCS:ntasks= \
-     SLURM_NTASKS:ntasks= SLURM_NTASKS_PER_NODE:ntasks-per-node= SLURM_PARTITION:partition= SLURM_SIGNAL:signal=",
+     SLURM_NTASKS:ntasks= SLURM_NTASKS_PER_NODE:ntasks-per-node= SLURM_PARTITION:partition= \
+     SLURM_QOS:qos= SLURM_SIGNAL:signal=",
 );
 
 pub const SCANCEL: OptionVariables = OptionVariables(

@@ -6,14 +6,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use sk_protocol::ids::{NodeName, Role};
-use sk_protocol::job::{DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Resources, Tasks, Warning};
+use sk_protocol::job::{
+    DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Resources, Tasks, Timestamp, Warning,
+};
 use sk_protocol::manager::NodeInfo;
+use sk_protocol::sharing::{HeldBy, Qos, Queueing};
 use sk_protocol::size::{ByteSize, GIB};
 
-use super::Queue;
 use super::dependency::Dependencies;
 use super::paths::{FILES_VARIABLE, Paths};
 use super::syntax::{self, NodeList};
+use super::{Queue, moments};
 use crate::output;
 
 const DEFAULT_TASK_MEMORY: u64 = GIB;
@@ -59,8 +62,21 @@ pub struct JobOptions {
     pub report: Option<PathBuf>,
     #[arg(short, long, hide = true)]
     partition: Option<String>,
-    #[arg(short = 'A', long, hide = true)]
+    /// Charge the job to this account [default: your first, if the operator has given you any]
+    #[arg(short = 'A', long, value_name = "NAME")]
     account: Option<String>,
+    /// low, normal or urgent; other jobs are suspended for an urgent one, which takes a privileged user
+    #[arg(short, long)]
+    qos: Option<String>,
+    /// Start after those of your jobs that have a lower number [default: 0, or 100 if no number follows]
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "100", value_name = "N")]
+    nice: Option<i32>,
+    /// Keep the job in the queue until `scontrol release`
+    #[arg(short = 'H', long)]
+    hold: bool,
+    /// Start no sooner than this, such as 16:00, now+2hours or 2027-01-31T08:00
+    #[arg(short, long, value_name = "TIME", value_parser = moments::future)]
+    begin: Option<Timestamp>,
     /// Words to keep with the job
     #[arg(long, value_name = "TEXT")]
     comment: Option<String>,
@@ -109,6 +125,13 @@ impl JobOptions {
         self.time.filter(|&seconds| seconds > 0)
     }
 
+    /// Scripts from other sites name classes such as `long`, which change no result.
+    fn qos(&self) -> Qos {
+        let Some(name) = &self.qos else { return Qos::default() };
+        let warn = |advice: &&str| output::notice(format_args!("warning: --qos={name} is ignored: {advice}"));
+        name.parse().inspect_err(warn).unwrap_or_default()
+    }
+
     pub fn listed_nodes(&self) -> &[NodeName] {
         self.nodelist.as_ref().map_or(&[], |list| &list.0)
     }
@@ -140,6 +163,12 @@ impl JobOptions {
             dependency,
             tasks: Some(tasks),
             labels: Labels { partition, account, comment },
+            queueing: Queueing {
+                qos: self.qos(),
+                nice: self.nice.unwrap_or(0),
+                held_by: self.hold.then_some(HeldBy::Owner),
+                begin: self.begin.filter(|&at| at > Timestamp::now()),
+            },
             ..JobSpec::new(self.job_name.clone().unwrap_or_else(name), crate::users::caller()?, resources)
         })
     }

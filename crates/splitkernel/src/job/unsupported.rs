@@ -36,8 +36,8 @@ const TASK_FACTORS: [&str; 3] = ["sockets-per-node", "cores-per-socket", "thread
 const OF_BOTH_COMMANDS: Table = &[
     (Warn("the rack sends no mail"), "mail-user= mail-type="),
     (
-        Warn("jobs start in the order of their submission"),
-        "qos/q= nice? priority= reservation= time-min= oversubscribe/s switches= wait-all-nodes=",
+        Warn("jobs start by fair share, --qos and --nice"),
+        "priority= reservation= time-min= oversubscribe/s switches= wait-all-nodes=",
     ),
     (
         Warn("the rack chooses where tasks run"),
@@ -60,8 +60,7 @@ const OF_BOTH_COMMANDS: Table = &[
         RefuseUnless(&["", "0", "none"], "nodes have no features, and the rack counts no licences"),
         "constraint/C= cluster-constraint= licenses/L=",
     ),
-    (RefuseUnless(&["now"], "a job can wait only for room and for other jobs"), "begin/b= hold/H"),
-    (Refuse("a job can wait only for room and for other jobs"), "deadline="),
+    (Refuse("the rack cancels no job for being late"), "deadline="),
     (RefuseUnless(&["none"], "the rack offers MPI no way to find its peers"), "mpi="),
     (RefuseUnless(&["1"], "ask for CPUs with -c and -n"), "mincpus="),
     (Refuse("ask for CPUs with -c and -n"), "extra-node-info/B= core-spec/S= thread-spec="),

@@ -52,6 +52,7 @@ mod saved_racks;
 mod security;
 mod semantics;
 mod shared_memory;
+mod sharing;
 mod sizes;
 mod slurm;
 mod small_cache;

@@ -12,6 +12,7 @@ pub use status::*;
 use crate::ids::{AttemptId, Incarnation, JobId, LogMark, NodeId, NodeName};
 use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome, Progress};
 use crate::rpc::Rpc;
+use crate::sharing::{Holder, JobChange, Setting, ShareInfo};
 use crate::typed_number;
 use crate::view::RackView;
 
@@ -128,6 +129,22 @@ pub enum Request {
     /// Only this job, even if its id is also its array's.
     CancelTask {
         job: JobId,
+        uid: u32,
+    },
+    /// Makes all the changes or none. Unless `task_only`, an array's id stands for all its tasks that have not ended.
+    Update {
+        job: JobId,
+        task_only: bool,
+        changes: Vec<JobChange>,
+        uid: u32,
+    },
+    /// From the administrator. With `None`, the holder's settings are removed.
+    Allow {
+        holder: Holder,
+        settings: Option<Vec<Setting>>,
+    },
+    /// Only root is told of other users, and of accounts that are closed to the asker.
+    Shares {
         uid: u32,
     },
     /// Stops this attempt of a batch job, and queues the next.
@@ -277,6 +294,7 @@ pub enum Response {
         jobs: Vec<JobInfo>,
         more: bool,
     },
+    Shares(Vec<ShareInfo>),
     Status(RackStatus),
     /// Why it cannot be said that the chunks committed so far have all their copies.
     Shortfall(Option<String>),

@@ -47,6 +47,11 @@ pub fn admit(
     // A batch job's parent does not wait for it, and so has nothing to lend.
     spec.parent = spec.parent.filter(|&parent| spec.batch.is_none() && queue.is_running(parent));
     spec.is_step &= spec.parent.is_some();
+    if let Some(parent) = spec.parent.filter(|_| spec.labels.account.is_none()) {
+        let account = &queue.spec_of(&queue.jobs[&parent]).labels.account;
+        spec.labels.account = account.clone().filter(|name| state.allowances.admits(name, spec.user.uid));
+    }
+    super::limits::check_submission(state, &mut spec)?;
     check_queue_has_room(queue, &spec)?;
     if spec.parent.is_none() {
         super::forgetting::check_archive_keeps_up(queue)?;

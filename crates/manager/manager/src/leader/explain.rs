@@ -1,11 +1,18 @@
 //! Tells a user why the scheduler has not started a job.
 
-use sk_protocol::ids::JobId;
-use sk_protocol::job::Condition;
+use std::cell::OnceCell;
 
+use sk_protocol::ids::JobId;
+use sk_protocol::job::{Condition, Hold};
+use sk_protocol::sharing::{self, HeldBy, Holder};
+
+use super::ledger::{Holding, Ledger};
 use super::rooms::{Room, has_enough_nodes};
 use crate::state::RackState;
 use crate::state::queue::{Job, Priority};
+
+const BEHIND_ANOTHER: &str =
+    "the free resources are kept for an earlier job, or for one with a higher priority";
 
 /// What the rack has to offer to any job.
 pub(crate) struct Outlook<'a> {
@@ -14,6 +21,8 @@ pub(crate) struct Outlook<'a> {
     rooms: Vec<Room<'a>>,
     reservable_bytes: u64,
     free_dram: u64,
+    /// Only a job that is under a limit needs it.
+    ledger: OnceCell<Ledger>,
 }
 
 impl<'a> Outlook<'a> {
@@ -25,20 +34,50 @@ impl<'a> Outlook<'a> {
             rooms: queue.rooms(members),
             reservable_bytes: members.reservable_bytes(),
             free_dram: queue.unexpected_dram(members),
+            ledger: OnceCell::new(),
         }
     }
 
     /// The words change only when the cause does, since every change wakes whoever watches the job.
-    pub fn why_waiting(&self, id: JobId, job: &Job) -> String {
+    pub fn why_waiting(&self, id: JobId, job: &Job) -> (Option<Hold>, String) {
+        if let Some((hold, words)) = self.hold_of(id, job) {
+            return (Some(hold), words);
+        }
+        let words = self.lack_of(job);
+        let is_behind = words == BEHIND_ANOTHER && self.state.members.view.version >= sharing::SINCE;
+        (is_behind.then_some(Hold::Priority), words)
+    }
+
+    fn hold_of(&self, id: JobId, job: &Job) -> Option<(Hold, String)> {
+        let RackState { queue, allowances, recent_use, .. } = self.state;
+        let (submission, queueing) = (&queue.submissions[&job.submission], queue.terms_of(job).queueing);
+        if let Some(by) = queueing.held_by {
+            let who = if by == HeldBy::Root { "root" } else { "its owner" };
+            return Some((Hold::Held(by), format!("it is held until {who} runs `scontrol release`")));
+        }
+        if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
+            return Some((Hold::Dependency, format!("it waits for job {job} to {must}")));
+        }
+        // The leader notes the use whenever a job's time has come, so that date can stand in for its clock.
+        if queueing.begin > Some(recent_use.as_of.max(submission.submitted)) {
+            return Some((Hold::BeginTime, "it waits for the time that --begin names".into()));
+        }
+        if submission.held.contains(&id) {
+            return Some((Hold::ArrayLimit, "its array already runs as many tasks as it may".into()));
+        }
+        let (association, wanted) =
+            (allowances.association_of(&submission.spec), Holding::wanted(&submission.spec));
+        let held = |holder: &Holder| {
+            self.ledger.get_or_init(|| Ledger::new(self.state)).held_by(holder).plus(wanted)
+        };
+        let excess = submission.spec.parent.is_none().then(|| allowances.excess(&association, held))??;
+        Some((excess.hold(), format!("it waits because {excess}")))
+    }
+
+    fn lack_of(&self, job: &Job) -> String {
         let RackState { members, queue, .. } = self.state;
         let submission = &queue.submissions[&job.submission];
         let resources = &submission.spec.resources;
-        if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
-            return format!("it waits for job {job} to {must}");
-        }
-        if submission.held.contains(&id) {
-            return "its array already runs as many tasks as it may".into();
-        }
         if let Some(hold) = self.hold {
             return hold.into();
         }
@@ -57,7 +96,7 @@ impl<'a> Outlook<'a> {
         let has_its_cpus =
             rooms.iter().filter(|room| room.has_cpus_for_steps(&submission.spec, priority)).count()
                 >= submission.spec.nodes() as usize;
-        let rooms: Vec<_> = rooms.iter().filter(|room| queue.suits(room, job)).collect();
+        let rooms: Vec<_> = rooms.iter().filter(|room| queue.suits(room, &submission.spec)).collect();
         let (reservable, expected) = (self.reservable_bytes, queue.expectation(job));
         let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
         let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
@@ -73,7 +112,7 @@ impl<'a> Outlook<'a> {
         } else if submission.spec.nodes() > 1 && !has_its_cpus {
             format!("it waits for other jobs to free enough CPUs on {} nodes", submission.spec.nodes())
         } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {
-            "the free resources are kept for an earlier job".into()
+            BEHIND_ANOTHER.into()
         } else if fitting().next().is_some() {
             format!(
                 "it waits{place} for as much cache as its earlier runs needed; --cache starts it with less"

@@ -7,13 +7,19 @@
 //! Whatever else it keeps can be rebuilt from the state, so whoever leads next carries on.
 
 pub(crate) mod admission;
+mod backfill;
 mod capacity;
 mod draft;
 mod expectation;
 pub(crate) mod explain;
+mod fair_share;
 pub(crate) mod forgetting;
 mod job_ids;
+mod ledger;
+mod limits;
 pub(crate) mod moving;
+mod pass;
+mod preemption;
 mod resuming;
 mod retries;
 mod rooms;
@@ -102,12 +108,13 @@ impl Default for Leader {
 
 impl Leader {
     pub fn new(state: RackState) -> Self {
-        Self { scheduler: Scheduler::new(&state.queue), draft: Draft::new(state), holds_starts: false }
+        Self { scheduler: Scheduler::new(&state), draft: Draft::new(state), holds_starts: false }
     }
 
     /// `era` rises when an operator's override may have lost the end of the log.
     pub fn begin_entry(&mut self, now: Timestamp, era: u64) {
         self.draft.begin(now);
+        self.scheduler.advance(now);
         if era > self.draft.state().era {
             self.draft.decide(Command::BeginEra(era));
             self.place_pages();
@@ -128,6 +135,11 @@ impl Leader {
     /// The size of the requests so far.
     pub fn entry_bytes(&self) -> usize {
         self.draft.bytes()
+    }
+
+    /// When there must be an entry even if nobody asks for anything.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.scheduler.next_begin()
     }
 
     /// While this is set, no job is given a node.
@@ -180,6 +192,13 @@ impl Leader {
         match &mut command {
             Command::Join(application) => admission::check_application(application)?,
             Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
+            Command::Update { job, task_only, changes, uid } => {
+                let spec = limits::check_update(self.draft.state(), (*job, *task_only), changes, *uid)?;
+                admission::check_spec(&spec)?;
+            }
+            Command::Allow { holder, settings } => {
+                limits::check_settings(self.draft.state(), holder, settings.as_deref())?
+            }
             Command::Requeue { .. } => forgetting::check_archive_keeps_up(&self.draft.state().queue)?,
             Command::Suspend { .. } | Command::Suspended { .. } | Command::Resume { .. } => {
                 self.draft.state().members.view.version.require(Version(12), "suspending a job")?;
@@ -195,7 +214,11 @@ impl Leader {
             _ => {}
         }
         let confirms_a_fence = matches!(command, Command::FenceHolds(_));
+        let changes_settings = matches!(command, Command::Allow { .. });
         let reply = self.draft.record(Change { by, command });
+        if changes_settings {
+            self.scheduler.reconsider_all(self.draft.state());
+        }
         if confirms_a_fence {
             stuck::fail_stranded_steps(&mut self.draft);
         }
@@ -242,7 +265,10 @@ impl Leader {
         queue.node_to_begin_on(attempt, uid).is_some_and(|node| {
             let job = &queue.jobs[&attempt.job];
             let is_untried = |other| other != node.name && !job.out_of_reach.contains(&other);
-            !queue.rooms(members).iter().any(|room| is_untried(room.node.name) && queue.suits(room, job))
+            !queue
+                .rooms(members)
+                .iter()
+                .any(|room| is_untried(room.node.name) && queue.suits(room, queue.spec_of(job)))
         })
     }
 

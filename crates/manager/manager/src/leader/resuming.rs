@@ -14,8 +14,7 @@ pub(super) fn claim_room(rooms: &mut [Room], queue: &Queue, head: JobId) -> bool
     let mut has_room = true;
     for member in queue.family_of(head) {
         let start = queue.jobs[&member].start.as_ref().expect("a family's members have nodes");
-        let others = start.other_nodes.iter().map(|other| (other.name, other.share));
-        for (name, share) in others.chain([(start.node.name, start.share)]) {
+        for (name, share) in start.shares() {
             let Some(room) = rooms.iter_mut().find(|room| room.node.name == name) else { continue };
             // As at its start, a child may overfill a node's CPUs.
             has_room &= room.free.covers(if member == head { share } else { Share { cpus: 0, ..share } });

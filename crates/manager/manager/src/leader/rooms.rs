@@ -1,7 +1,7 @@
 //! What the compute nodes have to offer, and which of them suit a job.
 
 use sk_protocol::ids::{NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, Resources};
+use sk_protocol::job::{JobSpec, Resources, Timestamp};
 use sk_protocol::view::{Member, MemberState};
 
 use super::capacity::{suits, suits_steps};
@@ -16,12 +16,44 @@ const FIRST_COPIES_PERCENT: u64 = 75;
 pub(super) struct Room<'a> {
     pub node: NodeId,
     pub member: &'a Member,
+    /// What no job holds or has claimed.
     pub free: Share,
+    pub kept: Kept,
     pub jobs: usize,
     pub expected: Expectation,
 }
 
+/// What the jobs that have had to wait in this pass claim of one node.
+#[derive(Default)]
+pub(super) struct Kept {
+    /// What running jobs have yet to free for them.
+    pub owed: Share,
+    idle_cpus: u32,
+    /// The idle CPUs may be lent until then. It is zero if nobody knows when they will be needed.
+    needed_at: Option<Timestamp>,
+}
+
 impl Room<'_> {
+    pub fn keep(&mut self, share: Share, needed_at: Option<Timestamp>) {
+        let (kept, needed_at) = (&mut self.kept, needed_at.unwrap_or_default());
+        if self.free.cpus > 0 {
+            kept.idle_cpus += share.cpus.min(self.free.cpus);
+            kept.needed_at = Some(kept.needed_at.map_or(needed_at, |earlier| earlier.min(needed_at)));
+        }
+        (kept.owed, self.free) = (kept.owed.plus(share.minus(self.free)), self.free.minus(share));
+    }
+
+    pub fn take(&mut self, share: Share) {
+        self.kept.idle_cpus = self.kept.idle_cpus.saturating_sub(share.minus(self.free).cpus);
+        self.free = self.free.minus(share);
+    }
+
+    /// What a job may take that must have ended by then.
+    pub fn free_until(&self, end: Option<Timestamp>) -> Share {
+        let is_in_time = end.is_some() && end <= self.kept.needed_at;
+        self.free.plus(Share { cpus: if is_in_time { self.kept.idle_cpus } else { 0 }, cache_bytes: 0 })
+    }
+
     pub fn is_up(&self) -> bool {
         self.member.state == MemberState::Up
     }
@@ -78,22 +110,42 @@ pub(super) fn has_enough_nodes(rooms: &[Room], spec: &JobSpec) -> bool {
     spec.nodes() == 1 || rooms.iter().filter(|room| room.suits_steps(spec)).count() >= spec.nodes() as usize
 }
 
+impl Members {
+    fn dram_bytes(&self) -> u64 {
+        let capacity = |role| self.usable(role).map(|(_, node)| node.capacity_bytes).sum::<u64>();
+        capacity(Role::Memory) / 100 * FIRST_COPIES_PERCENT + capacity(Role::Compute)
+    }
+
+    /// The sum of `--mem` that fills the rack, if jobs use half of what they reserve.
+    pub(super) fn memory_to_share(&self) -> u64 {
+        self.reservable_bytes().min(self.dram_bytes().saturating_mul(2))
+    }
+}
+
 impl Queue {
     pub(super) fn rooms<'a>(&self, members: &'a Members) -> Vec<Room<'a>> {
         let room = |(node, member): (NodeId, &'a Member)| {
             let load = self.loads.get(&node.name).map(|load| (load.taken, load.jobs.len(), load.expected));
             let (taken, jobs, expected) = load.unwrap_or_default();
-            Room { node, member, free: Share::whole(member).minus(taken), jobs, expected }
+            Room {
+                node,
+                member,
+                free: Share::whole(member).minus(taken),
+                kept: Kept::default(),
+                jobs,
+                expected,
+            }
         };
         members.serving(Role::Compute).map(room).collect()
     }
 
     /// A draining node still takes the children of the jobs that it waits for, which might never finish otherwise.
-    pub(super) fn suits(&self, room: &Room, job: &Job) -> bool {
+    pub(super) fn suits(&self, room: &Room, spec: &JobSpec) -> bool {
         let is_awaited =
             |parent: &Start| parent.node == room.node || parent.claimed.contains(&room.node.name);
-        (room.is_up() || self.parents_start(job).is_some_and(is_awaited))
-            && suits(&self.spec_of(job).resources, room.node.name, room.member)
+        (room.is_up()
+            || spec.parent.and_then(|parent| self.jobs[&parent].start.as_deref()).is_some_and(is_awaited))
+            && suits(&spec.resources, room.node.name, room.member)
     }
 
     pub(super) fn expectation(&self, job: &Job) -> Expectation {
@@ -103,11 +155,9 @@ impl Queue {
 
     /// The DRAM that running jobs are not expected to use.
     pub(super) fn unexpected_dram(&self, members: &Members) -> u64 {
-        let capacity = |role| members.usable(role).map(|(_, node)| node.capacity_bytes).sum::<u64>();
         let set_aside: u64 =
             self.loads.values().map(|load| load.taken.cache_bytes + load.expected.memory_bytes).sum();
-        let dram = capacity(Role::Memory) / 100 * FIRST_COPIES_PERCENT + capacity(Role::Compute);
-        dram.saturating_sub(set_aside)
+        members.dram_bytes().saturating_sub(set_aside)
     }
 
     /// A fenced node that may still run what must end before this job starts: its last attempt, a job that it depends

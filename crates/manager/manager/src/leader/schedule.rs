@@ -1,36 +1,52 @@
 //! Gives queued jobs their virtual nodes.
 //!
-//! Jobs are taken in order. One that does not fit yet still claims what it will need, and later jobs get only what
-//! is left. So small jobs fill gaps, but cannot keep a large one waiting for ever.
+//! Jobs are taken class by class, and within a class by fair share. One that does not fit yet still claims what it will
+//! need, and later jobs get only what is left, or borrow it for a time. So small jobs fill gaps, but cannot keep a large
+//! one waiting for ever.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName};
-use sk_protocol::job::JobSpec;
+use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::job::Timestamp;
+use sk_protocol::sharing::{self, Association};
 use sk_protocol::view::MemberState;
 
+use super::backfill::Deadlines;
 use super::draft::Draft;
-use super::rooms::{Room, has_enough_nodes};
-use super::waiting::{Obstacle, Shape, Waiting};
+use super::fair_share::{FairOrder, Standings};
+use super::ledger::{Holding, Ledger};
+use super::pass::{Pass, Patience, Verdict};
+use super::waiting::{Class, Line, Obstacle, Waiting};
 use super::{resuming, stuck};
-use crate::state::queue::{Job, Priority, Queue};
-use crate::state::stored::{OtherNode, Share};
-use crate::state::{Command, Grant, RackState};
+use crate::state::stored::Cause;
+use crate::state::{Command, RackState};
 
-/// A pass ends after this many jobs have had to wait for room, which bounds the cost of a long queue. Those that name
-/// their node are counted apart for each node, so that they cannot keep others from idle ones.
+/// So many waiting jobs claim room in one pass. Those that name their node are not counted, so that they cannot keep
+/// others from claiming.
 const CLAIMS_MAX: usize = 64;
+/// A pass leaves a lane after so many of its jobs have had to wait, and ends after so many in all. That bounds the cost
+/// of a long queue.
+const LANE_WAITS_MAX: usize = 64;
+const WAITS_MAX: usize = 128;
 /// A job that waits only to run better claims nothing until so many times the running jobs have overtaken it.
 const OVERTAKING_ROUNDS: usize = 2;
+/// So long after a job was first at the front of the queue, it stays there. Shares change as others' jobs end, and
+/// would otherwise take what it has gathered from it again and again.
+const SENIORITY_MS: u64 = 300_000;
+/// A new leader's figures of recent use are at most this much older than the last entry.
+const NOTING_INTERVAL_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     waiting: Waiting,
+    ledger: Ledger,
+    deadlines: Deadlines,
     /// The rack as it was when the parked jobs were last judged.
     offer: Offer,
     /// How many later jobs have started while a job waited only to run better. A new leader counts from 0.
     overtaken: BTreeMap<JobId, usize>,
+    /// For each line, a job that has gathered room at the front of the queue, and since when. A new leader knows none.
+    fronts: BTreeMap<(Class, Association), (Timestamp, JobId)>,
 }
 
 /// What the obstacles of parked jobs depend on.
@@ -41,59 +57,80 @@ struct Offer {
     lingering: BTreeMap<NodeName, Incarnation>,
 }
 
-/// One walk along the queue, and what is still free at its present place.
-struct Pass<'a> {
-    state: &'a RackState,
-    rooms: Vec<Room<'a>>,
-    reservable_bytes: u64,
-    free_memory: u64,
-    free_dram: u64,
-    is_idle: bool,
-    /// What each parent has lent to the steps that this pass starts.
-    lent: BTreeMap<Option<JobId>, u64>,
-}
-
-enum Verdict {
-    Starts(Grant),
-    /// It waits for cache or DRAM, and claims none yet.
-    Deferred,
-    Claims,
-    Blocked(Obstacle),
-}
-
 impl Scheduler {
-    pub fn new(queue: &Queue) -> Self {
-        let mut scheduler = Self::default();
-        scheduler.enter(queue, queue.runnable.iter().map(|&(_, id)| id));
+    pub fn new(state: &RackState) -> Self {
+        let mut scheduler = Self { ledger: Ledger::new(state), ..Self::default() };
+        scheduler.reconsider_all(state);
         scheduler
     }
 
-    pub fn schedule(&mut self, draft: &mut Draft) {
-        wake_those_that_fit(draft);
-        self.follow(draft);
-        if draft.state().queue.runnable.is_empty() || draft.state().members.admission_hold().is_some() {
-            return;
+    /// Call it when the operator's settings have changed.
+    pub fn reconsider_all(&mut self, state: &RackState) {
+        self.fronts.clear();
+        state.queue.running().for_each(|(_, id)| self.follow_job(state, id));
+        state.queue.runnable.iter().for_each(|&(_, id)| self.enter(state, id));
+    }
+
+    /// When a job's `--begin` next calls for a pass.
+    pub fn next_begin(&self) -> Option<Timestamp> {
+        match self.waiting.obstacles().next()? {
+            (&Obstacle::Begin(at), _) => Some(at),
+            _ => None,
         }
-        // Each round but the last starts or fails a job.
+    }
+
+    /// Call it before an entry changes anything.
+    pub fn advance(&mut self, now: Timestamp) {
+        self.ledger.advance(now);
+    }
+
+    pub fn schedule(&mut self, draft: &mut Draft) {
+        let mut has_begun_any = false;
+        // Each round but the last starts, resumes or fails a job.
         loop {
-            self.choose(draft.state()).into_iter().for_each(|grant| draft.decide(Command::Start(grant)));
+            while let Some(at) = self.next_begin().filter(|&at| at <= draft.now()) {
+                let jobs = self.waiting.parked_at(&Obstacle::Begin(at));
+                jobs.into_iter().for_each(|id| self.waiting.enter(draft.state(), id));
+                has_begun_any = true;
+            }
+            let RackState { members, queue, .. } = draft.state();
+            let may_start = !queue.runnable.is_empty() && members.admission_hold().is_none();
+            if !may_start && queue.resuming.is_empty() {
+                break;
+            }
+            self.choose(draft.state(), draft.now(), may_start).into_iter().for_each(|it| draft.decide(it));
             // A job's start may be what another waited for.
             if !self.follow(draft) {
-                if !stuck::break_deadlock(draft) {
-                    return;
+                if !may_start || !stuck::break_deadlock(draft) {
+                    break;
                 }
                 self.follow(draft);
             }
         }
+        self.note_use(draft, has_begun_any);
     }
 
-    /// Brings the index up to date with the state. Returns whether any job has become runnable.
+    fn note_use(&self, draft: &mut Draft, at_once: bool) {
+        let RackState { members, queue, recent_use, .. } = draft.state();
+        let age = draft.now().0.abs_diff(recent_use.as_of.0);
+        // No entry may follow for a long time once the last job has ended.
+        let is_due = age >= NOTING_INTERVAL_MS || (age > 0 && queue.running_jobs() == 0);
+        if members.view.version >= sharing::SINCE
+            && (at_once || (is_due && !self.ledger.balances().is_empty()))
+        {
+            draft.decide(Command::NoteUse(self.ledger.to_stored()));
+        }
+    }
+
+    /// Brings the indexes up to date with the state. Returns whether any job has become runnable.
     pub fn follow(&mut self, draft: &mut Draft) -> bool {
         let (touched, mut has_new) = (draft.take_touched(), false);
-        let queue = &draft.state().queue;
+        let state = draft.state();
+        touched.jobs.into_iter().for_each(|id| self.follow_job(state, id));
+        self.fronts.retain(|_, (_, id)| !touched.runnable.contains(id));
         for id in touched.runnable {
-            if queue.is_runnable(id) {
-                self.enter(queue, [id]);
+            if state.queue.is_runnable(id) {
+                self.enter(state, id);
                 has_new = true;
             } else {
                 self.waiting.remove(id);
@@ -101,221 +138,223 @@ impl Scheduler {
             }
         }
         for parent in touched.parents {
-            self.enter(queue, self.waiting.parked_at(&Obstacle::Parent(parent)).collect::<Vec<_>>());
+            for id in self.waiting.parked_at(&Obstacle::Parent(parent)) {
+                self.waiting.enter(state, id);
+                has_new = true;
+            }
         }
         has_new
     }
 
-    fn enter(&mut self, queue: &Queue, jobs: impl IntoIterator<Item = JobId>) {
-        jobs.into_iter().for_each(|id| self.waiting.enter(id, queue.spec_of(&queue.jobs[&id])));
+    fn follow_job(&mut self, state: &RackState, id: JobId) {
+        self.ledger.follow(state, id);
+        self.deadlines.follow(&state.queue, id);
     }
 
-    /// Returns jobs to their lanes if the rack has changed in a way that may have removed their obstacle.
-    fn unpark(&mut self, pass: &Pass) {
-        let RackState { members, queue, .. } = pass.state;
-        let offer = Offer {
-            nodes: pass.rooms.iter().map(|room| (room.node, room.member.state)).collect(),
-            reservable_bytes: pass.reservable_bytes,
-            lingering: members.lingering.clone(),
-        };
-        if offer == self.offer {
-            return;
+    fn enter(&mut self, state @ RackState { queue, allowances, .. }: &RackState, id: JobId) {
+        let job = &queue.jobs[&id];
+        let (spec, queueing) = (queue.spec_of(job), queue.terms_of(job).queueing);
+        let excess = allowances.excess(&allowances.association_of(spec), |_| Holding::wanted(spec));
+        if queueing.held_by.is_some() || (excess.is_some() && spec.parent.is_none()) {
+            self.waiting.park(id, Obstacle::Rule);
+        } else if let Some(at) = queueing.begin {
+            self.waiting.park(id, Obstacle::Begin(at));
+        } else {
+            self.waiting.enter(state, id);
         }
-        let may_be_gone = |&(obstacle, sample): &(&Obstacle, JobId)| match obstacle {
-            Obstacle::Parent(_) => true,
-            Obstacle::Fence => offer.lingering != self.offer.lingering,
-            Obstacle::Node(name) => pass.takes_jobs(*name),
-            Obstacle::Nodes(_) => offer.nodes != self.offer.nodes && pass.has_nodes_for(&queue.jobs[&sample]),
-            Obstacle::Memory(bytes) => *bytes <= pass.reservable_bytes,
-        };
-        let gone = self.waiting.obstacles().filter(may_be_gone);
-        let jobs: Vec<_> = gone.flat_map(|(obstacle, _)| self.waiting.parked_at(obstacle)).collect();
-        self.enter(queue, jobs);
-        self.offer = offer;
     }
 
-    fn choose(&mut self, state: &RackState) -> Vec<Grant> {
-        let mut pass = Pass::new(state);
-        self.unpark(&pass);
-        let overtakes_max = state.queue.running_jobs().max(4) * OVERTAKING_ROUNDS;
-        let (mut grants, mut deferred, mut blocked) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut in_turn, mut claims) = (self.waiting.in_turn(), 0);
-        while let Some((id, open)) = in_turn.next_job() {
-            let is_child = open.lane.priority == Priority::Child;
-            // Only steps, which come first, can do without free memory.
-            if claims == CLAIMS_MAX || (pass.free_memory == 0 && !is_child) {
-                break;
+    fn choose(&mut self, state: &RackState, now: Timestamp, may_start: bool) -> Vec<Command> {
+        let pass = Pass::new(state, &self.deadlines, now);
+        unpark(&mut self.waiting, &mut self.offer, &pass);
+        let cpus = pass.rooms.iter().map(|room| u64::from(room.member.cpus)).sum();
+        let standings =
+            Standings::new(&state.allowances, &self.ledger, cpus, state.members.memory_to_share());
+        let mut walk = Walk { scheduler: self, now, pass, standings, waits: 0, outcome: Outcome::default() };
+        let lines = if may_start { self.waiting.lines() } else { Vec::new() };
+        let (first, rest) = lines.split_at(lines.partition_point(|&(class, ..)| !needs_free_cpus(class)));
+        walk.serve(first);
+        walk.resume_those_that_fit();
+        walk.serve(rest);
+
+        let Outcome { decisions, deferred, blocked, front } = walk.outcome;
+        blocked.into_iter().for_each(|(id, obstacle)| self.waiting.park(id, obstacle));
+        for (id, earlier_decisions) in deferred {
+            *self.overtaken.entry(id).or_default() += decisions.len() - earlier_decisions;
+        }
+        if let Some((line, id)) = front.flatten() {
+            self.fronts.entry(line).or_insert((now, id));
+        }
+        decisions
+    }
+}
+
+/// Returns jobs to their lanes if the rack has changed in a way that may have removed their obstacle.
+fn unpark(waiting: &mut Waiting, last: &mut Offer, pass: &Pass) {
+    let RackState { members, queue, .. } = pass.state;
+    let offer = Offer {
+        nodes: pass.rooms.iter().map(|room| (room.node, room.member.state)).collect(),
+        reservable_bytes: pass.reservable_bytes,
+        lingering: members.lingering.clone(),
+    };
+    if offer == *last {
+        return;
+    }
+    let may_be_gone = |&(obstacle, sample): &(&Obstacle, JobId)| match obstacle {
+        Obstacle::Begin(_) | Obstacle::Rule => false,
+        Obstacle::Parent(_) => true,
+        Obstacle::Fence => offer.lingering != last.lingering,
+        Obstacle::Node(name) => pass.takes_jobs(*name),
+        Obstacle::Nodes(_) => offer.nodes != last.nodes && pass.has_nodes_for(&queue.jobs[&sample]),
+        Obstacle::Memory(bytes) => *bytes <= pass.reservable_bytes,
+    };
+    let gone = waiting.obstacles().filter(may_be_gone);
+    let jobs: Vec<_> = gone.flat_map(|(obstacle, _)| waiting.parked_at(obstacle)).collect();
+    jobs.into_iter().for_each(|id| waiting.enter(pass.state, id));
+    *last = offer;
+}
+
+/// Hands the jobs to a pass in their order.
+struct Walk<'a> {
+    scheduler: &'a Scheduler,
+    now: Timestamp,
+    pass: Pass<'a>,
+    standings: Standings<'a>,
+    /// The jobs that have had to wait for room, and name no node.
+    waits: usize,
+    outcome: Outcome,
+}
+
+#[derive(Default)]
+struct Outcome {
+    decisions: Vec<Command>,
+    /// Each with the number of decisions before it.
+    deferred: Vec<(JobId, usize)>,
+    blocked: Vec<(JobId, Obstacle)>,
+    /// Set by the first job that has had to wait in its fair turn: to that job and its line, if it gathers room.
+    front: Option<Option<((Class, Association), JobId)>>,
+}
+
+enum Served {
+    GoOn,
+    Waits { gathers: bool },
+    IsLimited,
+}
+
+impl Walk<'_> {
+    fn serve(&mut self, lines: &[(Class, &Association, &Line)]) {
+        for lines in lines.chunk_by(|a, b| a.0 == b.0) {
+            let class = lines[0].0;
+            if self.is_exhausted_for(class) {
+                return;
             }
-            let overtaken = self.overtaken.get(&id).copied().unwrap_or(0);
-            match pass.consider(id, overtaken < overtakes_max && deferred.len() < CLAIMS_MAX) {
-                Verdict::Starts(grant) => grants.push(grant),
-                Verdict::Deferred => deferred.push(id),
-                Verdict::Blocked(obstacle) => blocked.push((id, obstacle)),
-                Verdict::Claims => {
-                    claims += usize::from(open.lane.node.is_none());
-                    open.claims += 1;
-                    let has_cpus = |room: &Room| {
-                        room.is_up() && room.free.cpus > 0 && open.lane.includes(room.node.name)
-                    };
-                    open.is_closed =
-                        open.claims == CLAIMS_MAX || !(is_child || pass.rooms.iter().any(has_cpus));
+            let seniors = self.serve_seniors(class);
+            let mut order = FairOrder::new(
+                lines.iter().map(|&(_, association, line)| (association, line)),
+                &self.standings,
+            );
+            while !self.is_exhausted_for(class)
+                && let Some((id, association, open)) = order.next_job(&self.standings)
+            {
+                match if seniors.contains(&id) {
+                    Served::GoOn
+                } else {
+                    self.serve_job(id, class, association)
+                } {
+                    Served::GoOn => {}
+                    Served::IsLimited => open.is_closed = true,
+                    Served::Waits { gathers } => {
+                        // A job that waits for one busy node is not at the front of the other nodes' queue.
+                        if gathers || open.lane.node.is_none() {
+                            self.outcome
+                                .front
+                                .get_or_insert_with(|| gathers.then(|| ((class, association.clone()), id)));
+                        }
+                        open.waits += 1;
+                        let has_hope =
+                            !needs_free_cpus(class) || self.pass.has_cpus_on(|node| open.lane.includes(node));
+                        open.is_closed = open.waits == LANE_WAITS_MAX || !has_hope;
+                    }
                 }
             }
         }
-        blocked.into_iter().for_each(|(id, obstacle)| self.waiting.park(id, obstacle));
-        for id in deferred {
-            *self.overtaken.entry(id).or_default() +=
-                grants.iter().filter(|grant| grant.attempt.job > id).count();
+    }
+
+    fn is_exhausted_for(&self, class: Class) -> bool {
+        // Only steps can do without free memory.
+        self.waits >= WAITS_MAX
+            || (class != Class::Child && self.pass.free_memory == 0)
+            || (needs_free_cpus(class) && !self.pass.has_cpus_on(|_| true))
+    }
+
+    fn serve_seniors(&mut self, class: Class) -> Vec<JobId> {
+        let fronts = self.scheduler.fronts.iter();
+        let is_senior = |since: Timestamp| since.0.abs_diff(self.now.0) >= SENIORITY_MS;
+        let mut seniors: Vec<_> =
+            fronts.filter(|&(&(own, _), &(since, _))| own == class && is_senior(since)).collect();
+        seniors.sort_by_key(|&(_, front)| front);
+        for &((_, association), &(_, id)) in &seniors {
+            self.serve_job(id, class, association);
         }
-        grants
-    }
-}
-
-/// Suspended jobs go before all that have yet to start.
-fn wake_those_that_fit(draft: &mut Draft) {
-    let RackState { members, queue, .. } = draft.state();
-    if queue.resuming.is_empty() {
-        return;
-    }
-    let mut rooms = queue.rooms(members);
-    let fitting = queue.resuming.iter().copied().filter(|&id| resuming::claim_room(&mut rooms, queue, id));
-    fitting.collect::<Vec<_>>().into_iter().for_each(|id| draft.decide(Command::Wake(id)));
-}
-
-impl<'a> Pass<'a> {
-    fn new(state: &'a RackState) -> Self {
-        let RackState { members, queue, .. } = state;
-        let reservable_bytes = members.reservable_bytes();
-        let mut rooms = queue.rooms(members);
-        queue.resuming.iter().for_each(|&id| _ = resuming::claim_room(&mut rooms, queue, id));
-        Self {
-            state,
-            rooms,
-            reservable_bytes,
-            free_memory: reservable_bytes.saturating_sub(queue.reserved_bytes),
-            free_dram: queue.unexpected_dram(members),
-            is_idle: queue.running_jobs() == 0,
-            lent: BTreeMap::new(),
-        }
+        seniors.into_iter().map(|(_, &(_, id))| id).collect()
     }
 
-    fn takes_jobs(&self, name: NodeName) -> bool {
-        self.rooms
-            .binary_search_by_key(&name, |room| room.node.name)
-            .is_ok_and(|place| self.rooms[place].is_up())
-    }
-
-    fn has_nodes_for(&self, job: &Job) -> bool {
-        let queue = &self.state.queue;
-        self.rooms.iter().any(|room| queue.suits(room, job))
-            && has_enough_nodes(&self.rooms, queue.spec_of(job))
-    }
-
-    /// A job that needs nodes which are down claims nothing: no amount of waiting by others would help it.
-    fn obstacle(&self, job: &Job) -> Option<Obstacle> {
-        let RackState { members, queue, .. } = self.state;
-        let spec = queue.spec_of(job);
-        let lacks_memory = spec.reservation().0 > self.reservable_bytes.max(queue.borrowable_bytes(job));
-        if queue.awaited_fence(job, members).is_some() {
-            Some(Obstacle::Fence)
-        } else if let Some(parent) = spec.parent {
-            (lacks_memory || !self.has_nodes_for(job) || queue.has_frozen_parent(job))
-                .then_some(Obstacle::Parent(parent))
-        } else if let Some(name) = spec.resources.node.filter(|&name| !self.takes_jobs(name)) {
-            Some(Obstacle::Node(name))
-        } else if !self.has_nodes_for(job) {
-            Some(Obstacle::Nodes(Shape::of(spec)))
-        } else {
-            lacks_memory.then(|| Obstacle::Memory(spec.reservation().0))
-        }
-    }
-
-    /// Unless the job is deferred or blocked, what it needs is no longer free for later ones.
-    fn consider(&mut self, id: JobId, may_defer: bool) -> Verdict {
-        let queue = &self.state.queue;
+    fn serve_job(&mut self, id: JobId, class: Class, association: &Association) -> Served {
+        let (queue, Outcome { decisions, deferred, blocked, .. }) =
+            (&self.pass.state.queue, &mut self.outcome);
         let job = &queue.jobs[&id];
-        if let Some(obstacle) = self.obstacle(job) {
-            return Verdict::Blocked(obstacle);
+        if let Some(obstacle) = self.pass.obstacle(job) {
+            blocked.push((id, obstacle));
+            return Served::GoOn;
         }
-        let (spec, expected) = (queue.spec_of(job), queue.expectation(job));
-        let (resources, reservation, priority) = (&spec.resources, spec.reservation().0, Priority::of(spec));
-        let suitable = self.rooms.iter().enumerate().filter(|(_, room)| queue.suits(room, job));
-        let best = suitable.max_by_key(|(_, room)| {
-            (
-                !job.out_of_reach.contains(&room.node.name),
-                room.fits(resources, priority),
-                room.is_up(),
-                room.fits(resources, priority).then(|| {
-                    (room.has_cache_for(resources, expected, priority), Reverse(room.shortfall(expected)))
-                }),
-                room.free.cpus,
-                Reverse(room.jobs),
-                Reverse(room.node),
-            )
-        });
-        let (first, room) = best.expect("a job that no node suits has an obstacle");
-        let others = self.other_rooms(first, spec);
-        let lent = self.lent.entry(spec.parent).or_default();
-        let is_borrowed = reservation <= queue.borrowable_bytes(job).saturating_sub(*lent);
-        let memory = if is_borrowed { 0 } else { reservation };
-        let has_room = room.fits(resources, priority)
-            && memory <= self.free_memory
-            && others.iter().all(|&other| self.rooms[other].has_cpus_for_steps(spec, priority));
-        let has_dram = self.is_idle || priority == Priority::Child || expected.memory_bytes <= self.free_dram;
-        let starts = has_room && has_dram && room.has_cache_for(resources, expected, priority);
-        if has_room && !starts && may_defer {
-            return Verdict::Deferred;
+        let spec = queue.spec_of(job);
+        let wanted = Holding::wanted(spec);
+        // A parent would never end if its child had to wait for it to.
+        if class != Class::Child && !self.standings.is_within_limits(association, wanted) {
+            return Served::IsLimited;
         }
-
-        let mut share = Share::needed(resources, room.member);
-        let parent = queue.parents_start(job).filter(|_| spec.is_step);
-        if parent.is_some_and(|parent| parent.other_nodes.iter().any(|other| other.name == room.node.name)) {
-            // A step uses the CPUs that its job holds there.
-            share.cpus = 0;
-        }
-        let held = |&other: &usize| OtherNode {
-            name: self.rooms[other].node.name,
-            share: Share { cpus: self.rooms[other].cpus_for_steps(spec), cache_bytes: 0 },
+        let is_patient = |&overtaken: &usize| overtaken < queue.running_jobs().max(4) * OVERTAKING_ROUNDS;
+        let patience = Patience {
+            may_defer: self.scheduler.overtaken.get(&id).is_none_or(is_patient)
+                && deferred.len() < CLAIMS_MAX,
+            may_claim: self.waits < CLAIMS_MAX || spec.resources.node.is_some() || !needs_free_cpus(class),
         };
-        let grant = Grant {
-            attempt: AttemptId { job: id, attempt: job.attempt },
-            node: room.node,
-            share,
-            other_nodes: others.iter().map(held).collect(),
-            expected: room.share_of(expected),
-            is_borrowed,
-        };
-        if starts {
-            *lent += reservation - memory;
-        }
-        // One that waits only to run better leaves its CPUs to jobs that need little memory.
-        if starts || !has_room {
-            let held = grant.other_nodes.iter().map(|other| other.share);
-            for (place, share) in others.into_iter().zip(held).chain([(first, share)]) {
-                self.rooms[place].free = self.rooms[place].free.minus(share);
+        let served = match self.pass.consider(id, class, patience) {
+            Verdict::Deferred => {
+                deferred.push((id, decisions.len()));
+                return Served::GoOn;
             }
-            self.rooms[first].jobs += 1;
-            self.free_memory = self.free_memory.saturating_sub(memory);
+            Verdict::Starts(grant) => {
+                decisions.push(Command::Start(grant));
+                Served::GoOn
+            }
+            Verdict::Waits { victims, gathers } => {
+                decisions.extend(
+                    victims.into_iter().map(|job| Command::Suspend { job, cause: Cause::Preemption(id) }),
+                );
+                self.waits += usize::from(spec.resources.node.is_none());
+                Served::Waits { gathers }
+            }
+        };
+        if (patience.may_claim || matches!(served, Served::GoOn)) && !spec.is_step {
+            self.standings.add(association, wanted);
         }
-        self.rooms[first].expected = self.rooms[first].expected.plus(grant.expected);
-        (self.free_dram, self.is_idle) = (self.free_dram.saturating_sub(expected.memory_bytes), false);
-        if starts { Verdict::Starts(grant) } else { Verdict::Claims }
+        served
     }
 
-    /// The places in `rooms` of the other nodes for a job that asks for several: those with the most CPUs to spare.
-    fn other_rooms(&self, first: usize, spec: &JobSpec) -> Vec<usize> {
-        let wanted = spec.nodes() as usize - 1;
-        if wanted == 0 {
-            return Vec::new();
-        }
-        let suits = |&place: &usize| place != first && self.rooms[place].suits_steps(spec);
-        let mut places: Vec<_> = (0..self.rooms.len()).filter(suits).collect();
-        places.sort_by_key(|&place| {
-            let room = &self.rooms[place];
-            (room.free.cpus < room.cpus_for_steps(spec), Reverse(room.free.cpus), room.jobs)
-        });
-        places.truncate(wanted);
-        places.sort_unstable();
-        places
+    /// Suspended jobs hold memory, so they go before all but urgent jobs.
+    fn resume_those_that_fit(&mut self) {
+        let queue = &self.pass.state.queue;
+        let fitting = queue
+            .resuming
+            .iter()
+            .copied()
+            .filter(|&id| resuming::claim_room(&mut self.pass.rooms, queue, id));
+        self.outcome.decisions.extend(fitting.map(Command::Wake));
     }
+}
+
+/// A child may overfill a node, and an urgent job has others suspended.
+fn needs_free_cpus(class: Class) -> bool {
+    class != Class::Child && !class.is_urgent()
 }

@@ -65,7 +65,7 @@ fn cannot_fit(RackState { members, queue, .. }: &RackState, id: JobId) -> bool {
     let free_memory =
         reservable_bytes(members, members.expected(Role::Memory)).saturating_sub(queue.reserved_bytes);
     let has_memory = spec.reservation().0 <= free_memory.max(queue.borrowable_bytes(job));
-    let mut suitable = rooms.iter().filter(|room| queue.suits(room, job));
+    let mut suitable = rooms.iter().filter(|room| queue.suits(room, spec));
     let mut down = members.expected(Role::Compute).filter(|(_, member)| member.state == MemberState::Fenced);
     let has_cache = suitable.clone().any(|room| room.fits(&spec.resources, Priority::Child))
         || down.any(|(node, member)| suits(&spec.resources, node.name, member));

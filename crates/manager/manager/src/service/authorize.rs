@@ -27,6 +27,9 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
         ) if !is(node.name) => {
             return Err("only a compute node itself may speak for its jobs");
         }
+        (Request::Allow { .. }, Peer::User(_) | Peer::Node(_)) => {
+            return Err("only the rack's administrator may set shares and limits");
+        }
         (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
             return Err("only the rack's administrator may drain a node");
         }
@@ -35,6 +38,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Cancel { .. }
             | Request::CancelTask { .. }
             | Request::Requeue { .. }
+            | Request::Update { .. }
             | Request::Suspend { .. }
             | Request::Resume { .. }
             | Request::MoveRunning { .. }
@@ -49,6 +53,8 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Cancel { uid, .. }
             | Request::CancelTask { uid, .. }
             | Request::Requeue { uid, .. }
+            | Request::Update { uid, .. }
+            | Request::Shares { uid }
             | Request::Suspend { uid, .. }
             | Request::Resume { uid, .. }
             | Request::MoveRunning { uid, .. }

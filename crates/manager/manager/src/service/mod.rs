@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use sk_consensus::GroupError;
 use sk_protocol::archive::ArchiveError;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName, Role};
-use sk_protocol::job::{JobInfo, JobState, shortened};
+use sk_protocol::job::{JobInfo, JobState, Timestamp, shortened};
 use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen, Since};
 use sk_transport::Peer;
 use tokio::sync::Notify;
@@ -163,6 +163,13 @@ impl Monitor {
             Request::Rehearsed { node, attempt, stay, refusal } => {
                 command(Command::Rehearsed { node, attempt, stay, refusal: refusal.map(shortened) }, ROOT)
                     .await
+            }
+            Request::Update { job, task_only, changes, uid } => {
+                command(Command::Update { job, task_only, changes, uid }, uid).await
+            }
+            Request::Allow { holder, settings } => command(Command::Allow { holder, settings }, ROOT).await,
+            Request::Shares { uid } => {
+                self.group.read(|it| Response::Shares(it.state.shares(Timestamp::now(), uid))).await
             }
             Request::Claim { nodes } => {
                 let Some(attempt) = by else {

@@ -4,6 +4,7 @@
 //! from it, so no heuristic and no bound belongs here: those are in [`crate::leader`]. What an existing command does
 //! may not change. Add a command or a field instead.
 
+mod allowances;
 mod claims;
 pub(crate) mod ending;
 pub(crate) mod environments;
@@ -20,6 +21,7 @@ mod stopping;
 pub mod stored;
 mod suspension;
 mod unarchived;
+mod updating;
 
 use std::collections::BTreeSet;
 
@@ -28,6 +30,7 @@ use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
 use sk_protocol::job::{Outcome, Progress, Timestamp};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::placement::{Group, GroupId};
+use sk_protocol::sharing::{Holder, JobChange, Setting};
 use sk_protocol::storage::HighWater;
 use sk_protocol::version::Version;
 
@@ -35,7 +38,7 @@ pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
 pub use queue::{Admitted, Queue, ROOT};
 pub use starting::Grant;
 pub use stored::Past;
-use stored::{Cause, Kind, Target, Use};
+use stored::{Allowances, Cause, Kind, RecentUse, Target, Use};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -159,6 +162,18 @@ pub enum Command {
         kind: Kind,
         used: Use,
     },
+    /// See [`sk_protocol::manager::Request::Update`]. The leader has checked that the user may make these changes.
+    Update {
+        job: JobId,
+        task_only: bool,
+        changes: Vec<JobChange>,
+        uid: u32,
+    },
+    Allow {
+        holder: Holder,
+        settings: Option<Vec<Setting>>,
+    },
+    NoteUse(RecentUse),
     /// The oldest so many of the ended submissions, of the runs of forgotten jobs, and of the kinds of job.
     Forget {
         submissions: usize,
@@ -213,6 +228,8 @@ pub struct RackState {
     pub queue: Queue,
     pub era: u64,
     pub past: Past,
+    pub allowances: Allowances,
+    pub recent_use: RecentUse,
 }
 
 /// A number above all that a lost part of the log can have given out after `last`.
@@ -261,7 +278,7 @@ impl RackState {
 
     fn change(&mut self, now: Timestamp, command: Command) -> Result<Reply, String> {
         let known = self.high_water();
-        let Self { members, queue, past, era, .. } = self;
+        let Self { members, queue, past, era, allowances, recent_use, .. } = self;
         match command {
             Command::Join(application) => return members.join(now, application).map(Reply::Joined),
             Command::Introduced { had_others, high_water } => {
@@ -328,6 +345,11 @@ impl RackState {
             Command::Fail { jobs, outcome } => queue.fail_queued(now, jobs, &outcome),
             Command::Place { epoch, groups } => members.place(epoch, groups)?,
             Command::Learn { kind, used } => queue.experience.learn(kind, used),
+            Command::Update { job, task_only, changes, uid } => {
+                queue.update(job, task_only, &changes, uid)?
+            }
+            Command::Allow { holder, settings } => allowances.change(holder, settings),
+            Command::NoteUse(noted) => *recent_use = noted,
             Command::Forget { submissions, runs, kinds } => {
                 queue.forget_oldest(submissions);
                 queue.history.forget_oldest_runs(runs);

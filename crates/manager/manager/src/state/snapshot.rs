@@ -14,7 +14,7 @@ use super::{Members, RackState, stored};
 
 impl RackState {
     pub fn to_stored(&self) -> stored::State {
-        let Self { entries, era, past, members, queue } = self;
+        let Self { entries, era, past, members, queue, allowances, recent_use } = self;
         let (mut environments, mut places) = (Vec::new(), HashMap::new());
         let mut place_of = |environment: &Arc<Environment>| {
             *places.entry(Arc::as_ptr(environment)).or_insert_with(|| {
@@ -39,6 +39,8 @@ impl RackState {
             history: queue.history.to_stored(),
             unarchived: Some(queue.unarchived.clone()),
             experience: queue.experience.oldest_first().collect(),
+            allowances: allowances.clone(),
+            recent_use: recent_use.clone(),
         }
     }
 
@@ -66,6 +68,8 @@ impl RackState {
             past: state.past,
             members: state.members.into(),
             queue,
+            allowances: state.allowances,
+            recent_use: state.recent_use,
         })
     }
 }
@@ -89,6 +93,7 @@ impl Queue {
             end: job.end.clone(),
             lost_on: job.lost_on.clone(),
             out_of_reach: job.out_of_reach.clone(),
+            terms: job.terms.clone(),
         };
         stored::Submission {
             id,
@@ -160,6 +165,7 @@ impl Queue {
                 children: Default::default(),
                 lost_on: job.lost_on,
                 out_of_reach: job.out_of_reach,
+                terms: job.terms,
             };
             ensure!(self.jobs.insert(task, job).is_none(), "job {task} is stored twice");
         }

@@ -1,7 +1,7 @@
 //! Records the leader's decision to start a job, and keeps account of what running jobs hold.
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{AttemptId, JobId, NodeId};
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{JobState, Timestamp};
 
 use super::Members;
@@ -134,6 +134,13 @@ impl Queue {
 
     fn spare_bytes_of(&mut self, parent: JobId) -> &mut u64 {
         &mut self.job_mut(parent).start.as_mut().expect("an attempt outlasts its children").spare_bytes
+    }
+}
+
+impl Start {
+    /// What the job holds of each of its nodes, unless it is suspended.
+    pub fn shares(&self) -> impl Iterator<Item = (NodeName, Share)> {
+        self.other_nodes.iter().map(|other| (other.name, other.share)).chain([(self.node.name, self.share)])
     }
 }
 

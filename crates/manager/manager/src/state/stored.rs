@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, Progress, TimeSuspended, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
+use sk_protocol::sharing::{Allowance, Association, Queueing};
 use sk_protocol::view::RackView;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,6 +39,42 @@ pub struct State {
     pub unarchived: Option<Unarchived>,
     /// What each kind of job has used, in the order in which the kinds were first seen.
     pub experience: Vec<(Kind, Use)>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub allowances: Allowances,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub recent_use: RecentUse,
+}
+
+/// The operator's shares and limits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Allowances {
+    pub users: BTreeMap<u32, Allowance>,
+    pub accounts: BTreeMap<Arc<str>, Allowance>,
+}
+
+/// The leader's figures for fair share, kept so that the next leader knows them too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecentUse {
+    pub as_of: Timestamp,
+    pub means: Vec<MeanUse>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeanUse {
+    pub association: Association,
+    pub nano_cpus: u64,
+    pub memory_bytes: u64,
+}
+
+/// What can be changed of a single job after its submission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub queueing: Queueing,
+    pub time_limit_seconds: Option<u64>,
+    /// The order that tells its node of the latest change to its time limit.
+    pub time_limit_order: OrderNumber,
+    /// Of one user's jobs, the one with the highest number here starts first.
+    pub topped: u64,
 }
 
 /// What is known of the numbers that were given out before this log began.
@@ -110,6 +147,9 @@ pub struct Job {
     pub lost_on: LostOn,
     /// The nodes that its `run` command could not reach.
     pub out_of_reach: BTreeSet<NodeName>,
+    /// These take the place of the spec's, once any has been changed.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub terms: Option<Box<Terms>>,
 }
 
 /// An attempt's start. It is kept after the job has ended.

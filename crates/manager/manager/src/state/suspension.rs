@@ -190,7 +190,7 @@ impl Queue {
         }
     }
 
-    fn head_of(&self, id: JobId) -> JobId {
+    pub(crate) fn head_of(&self, id: JobId) -> JobId {
         let ancestors = std::iter::successors(Some(id), |id| self.spec_of(&self.jobs[id]).parent);
         ancestors.last().unwrap_or(id)
     }

@@ -2,12 +2,13 @@
 
 use sk_protocol::job::JobState::{Completed, Pending, Running};
 use sk_protocol::job::Tasks;
+use sk_protocol::sharing::{HeldBy, Holder, Queueing, Setting};
 
 use super::*;
 
 const WAITING_JOBS: u64 = 100_000;
 
-fn cpu_time() -> Duration {
+pub fn cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
@@ -96,5 +97,25 @@ fn jobs_that_wait_for_a_fenced_node_to_stop_do_not_slow_others() {
     let dependent = JobSpec { dependency: after(Milestone::End, [lost]), ..batch(|_| ()) };
     let first = rack.assert_others_are_not_slowed_by(dependent);
     rack.apply(Command::JobsGone(node));
+    assert_eq!(rack.state_of(first), Running);
+}
+
+#[test]
+fn jobs_that_are_held_or_wait_for_their_time_do_not_slow_others() {
+    let usual = Queueing::default();
+    for queueing in
+        [Queueing { held_by: Some(HeldBy::Owner), ..usual }, Queueing { begin: Some(Timestamp(1)), ..usual }]
+    {
+        Rack::new(3, &[16, 16, 16]).assert_others_are_not_slowed_by(JobSpec { queueing, ..batch(|_| ()) });
+    }
+}
+
+#[test]
+fn jobs_that_wait_for_their_users_limit_do_not_slow_others() {
+    let mut rack = Rack::new(3, &[16, 16, 16]);
+    rack.allow(Holder::User(7), Setting::JobsMax(Some(1)));
+    let running = rack.submit(sharing::job_of(7, 1));
+    let first = rack.assert_others_are_not_slowed_by(sharing::job_of(7, 1));
+    rack.end(running, Completed);
     assert_eq!(rack.state_of(first), Running);
 }

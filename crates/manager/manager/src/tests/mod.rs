@@ -12,6 +12,8 @@ mod histories;
 mod long_queues;
 mod moving;
 mod queue;
+mod shared_day;
+mod sharing;
 mod sickness;
 mod suspension;
 mod watched;
@@ -106,6 +108,9 @@ impl Rack {
             (state, reply)
         });
         let reply = self.leader.commit_to(&mut self.state, time, by, ask);
+        // The last seconds of use are lost with a leader.
+        let twin = twin
+            .map(|(state, reply)| (RackState { recent_use: self.state.recent_use.clone(), ..state }, reply));
         assert!(
             twin.is_none_or(|twin| twin.0 == self.state && twin.1 == reply),
             "a new leader decides otherwise"

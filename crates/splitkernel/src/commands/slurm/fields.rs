@@ -7,6 +7,7 @@ use chrono::format::StrftimeItems;
 use chrono::{DateTime, Local};
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp};
+use sk_protocol::sharing::{HeldBy, Limited, Qos, Queueing};
 use sk_protocol::size::ByteSize;
 
 use super::columns::{Field, field};
@@ -55,8 +56,9 @@ pub const FIELDS: &[Field<Row>] = &[
     field('P', &["Partition"], "PARTITION", |row| partition_of(&row.job).into()),
     field('a', &["Account"], "ACCOUNT", |row| row.or_null(row.job.labels.account.clone())),
     field('k', &["Comment"], "COMMENT", |row| row.or_null(row.job.labels.comment.clone())),
-    field('q', &["QOS"], "QOS", |_| "normal".into()),
-    field('Q', &["Priority"], "PRIORITY", |_| "1".into()),
+    field('q', &["QOS"], "QOS", |row| row.job.queueing.qos.to_string()),
+    field('y', &["Nice"], "NICE", |row| row.job.queueing.nice.to_string()),
+    field('Q', &["Priority", "PriorityLong"], "PRIORITY", |row| priority(row.job.queueing).to_string()),
     field(' ', &["Cluster"], "CLUSTER", |_| sk_protocol::job::CLUSTER_NAME.into()),
     field('b', &["Gres", "tres-per-node"], "TRES_PER_NODE", |_| "N/A".into()),
     field('T', &["State"], "STATE", |row| row.job.state.to_string()),
@@ -114,7 +116,13 @@ pub const FIELDS: &[Field<Row>] = &[
         row.duration(row.job.time_limit_seconds.map(|limit| limit.saturating_sub(row.elapsed())))
     }),
     field('V', &["Submit", "SubmitTime"], "SUBMIT_TIME", |row| row.moment(Some(row.job.submitted))),
-    field('S', &["Start", "StartTime"], "START_TIME", |row| row.moment(row.job.started)),
+    field('S', &["Start", "StartTime"], "START_TIME", |row| {
+        row.moment(row.job.started.or(row.job.queueing.begin.filter(|_| !row.is_for_accounting)))
+    }),
+    field(' ', &["Eligible", "EligibleTime"], "ELIGIBLE_TIME", |row| {
+        let Queueing { begin, held_by, .. } = row.job.queueing;
+        row.moment(begin.max(Some(row.job.submitted)).filter(|_| held_by.is_none()))
+    }),
     field('e', &["End", "EndTime"], "END_TIME", |row| {
         let limit = row.job.started.zip(row.job.time_limit_seconds).filter(|_| !row.is_for_accounting);
         let deadline = limit.map(|(start, limit)| {
@@ -240,10 +248,30 @@ pub fn partition_of(job: &JobInfo) -> &str {
     job.labels.partition.as_deref().unwrap_or(DEFAULT_PARTITION)
 }
 
+/// As under Slurm, it is 0 for a held job. It leaves out fair share, which changes with every job that starts.
+fn priority(Queueing { qos, nice, held_by, .. }: Queueing) -> i32 {
+    let of_qos = match qos {
+        Qos::Urgent => 50_000,
+        Qos::Normal => 30_000,
+        Qos::Low => 10_000,
+    };
+    if held_by.is_some() { 0 } else { of_qos - nice.clamp(-9999, 9999) }
+}
+
 fn reason(job: &JobInfo) -> &'static str {
     match (job.state, job.hold) {
         (_, Some(Hold::Dependency)) => "Dependency",
         (_, Some(Hold::ArrayLimit)) => "JobArrayTaskLimit",
+        (_, Some(Hold::Held(HeldBy::Owner))) => "JobHeldUser",
+        (_, Some(Hold::Held(HeldBy::Root))) => "JobHeldAdmin",
+        (_, Some(Hold::BeginTime)) => "BeginTime",
+        (_, Some(Hold::UserLimit(Limited::Cpus))) => "QOSMaxCpuPerUserLimit",
+        (_, Some(Hold::UserLimit(Limited::Memory))) => "QOSMaxMemoryPerUser",
+        (_, Some(Hold::UserLimit(Limited::Jobs))) => "QOSMaxJobsPerUserLimit",
+        (_, Some(Hold::AccountLimit(Limited::Cpus))) => "AssocGrpCpuLimit",
+        (_, Some(Hold::AccountLimit(Limited::Memory))) => "AssocGrpMemLimit",
+        (_, Some(Hold::AccountLimit(Limited::Jobs))) => "AssocGrpJobsLimit",
+        (_, Some(Hold::Priority)) => "Priority",
         (JobState::Pending, None) => "Resources",
         (JobState::Failed, _) => "NonZeroExitCode",
         (JobState::Timeout, _) => "TimeLimit",

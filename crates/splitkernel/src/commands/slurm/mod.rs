@@ -11,6 +11,7 @@ mod selection;
 mod sinfo;
 mod squeue;
 mod srun;
+mod updating;
 
 use std::process::ExitCode;
 
@@ -43,7 +44,7 @@ pub enum Command {
     /// As Slurm's: show the compute nodes
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sinfo(sinfo::Arguments),
-    /// As Slurm's: requeue a job, show jobs, nodes or settings, or spell out a list of names
+    /// As Slurm's: hold, change or requeue jobs, show jobs, nodes or settings, or spell out a list of names
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Scontrol(scontrol::Arguments),
 }

@@ -5,13 +5,14 @@ use std::cmp::Reverse;
 use anyhow::{Result, anyhow, bail};
 use sk_protocol::archive::RecordFilter;
 use sk_protocol::job::{JobInfo, Timestamp};
+use sk_protocol::sharing::Qos;
 
 use super::columns::{self, Column};
 use super::fields::{FIELDS, Row, check_time_format, local_time};
-use super::period::{Period, moment};
+use super::period::Period;
 use super::selection::{Selection, states_among};
-use crate::job::Queue;
 use crate::job::syntax::NodeList;
+use crate::job::{Queue, moments};
 use crate::output;
 use crate::rack::Rack;
 
@@ -41,14 +42,17 @@ pub struct Arguments {
     /// Only those that named these accounts
     #[arg(short = 'A', long, value_delimiter = ',')]
     accounts: Vec<String>,
+    /// Only those of these classes: low, normal or urgent
+    #[arg(short, long, value_delimiter = ',')]
+    qos: Vec<Qos>,
     /// Only those on these nodes
     #[arg(short = 'N', long, value_name = "NODES")]
     nodelist: Option<NodeList>,
     /// Leave out those that had ended by then, such as 2027-01-31T08:00 or now-2days [default: today, unless -j]
-    #[arg(short = 'S', long, value_name = "TIME", value_parser = moment)]
+    #[arg(short = 'S', long, value_name = "TIME", value_parser = moments::past)]
     starttime: Option<Timestamp>,
     /// Leave out those that were submitted later
-    #[arg(short = 'E', long, value_name = "TIME", value_parser = moment)]
+    #[arg(short = 'E', long, value_name = "TIME", value_parser = moments::past)]
     endtime: Option<Timestamp>,
     /// Leave out the part of each run that is outside the period
     #[arg(short = 'T', long)]
@@ -91,7 +95,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     if arguments.helpformat {
         return FIELDS.iter().flat_map(|field| field.names).try_for_each(output::print);
     }
-    let Arguments { mut jobs, users, names, states, partitions, accounts, nodelist: nodes, .. } = arguments;
+    let Arguments { mut jobs, users, names, states, partitions, accounts, qos, nodelist: nodes, .. } =
+        arguments;
     let format = match (&arguments.format[..], arguments.brief, arguments.long) {
         (_, true, _) => BRIEF_FORMAT.into(),
         (_, _, true) => LONG_FORMAT.into(),
@@ -105,7 +110,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     jobs.iter_mut().for_each(|id| *id = id.trim_end_matches(".batch").into());
     let only_steps = jobs.extract_if(.., |id| id.contains('.')).count() > 0 && jobs.is_empty();
     let (wanted_states, names_jobs) = (states_among(&states)?, !jobs.is_empty());
-    let selection = Selection { jobs, users, names, partitions, accounts, nodes, ..Selection::default() };
+    let selection =
+        Selection { jobs, users, names, partitions, accounts, qos, nodes, ..Selection::default() };
 
     let queue = Queue::connect(rack)?.with_timeout();
     let remembered = selection.find(&queue).await?;

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{CLUSTER_NAME, JobInfo, JobState, Recipients};
+use sk_protocol::sharing::Qos;
 
-use super::selection::Selection;
+use super::selection::{Selection, split_ids};
 use crate::job::syntax::{self, JobName, NodeList};
 use crate::job::{Queue, option_variables, turn_to_be_cancelled};
 use crate::rack::Rack;
@@ -40,6 +41,9 @@ pub struct Arguments {
     /// Only those that named this account
     #[arg(short = 'A', long, group = "which")]
     account: Option<String>,
+    /// Only those of this class: low, normal or urgent
+    #[arg(short, long, group = "which")]
+    qos: Option<Qos>,
     /// Only those on these nodes
     #[arg(short = 'w', long, value_name = "NODES", group = "which")]
     nodelist: Option<NodeList>,
@@ -70,15 +74,23 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
     let Arguments { user, name, state, partition, account, nodelist: nodes, .. } = arguments;
     let [users, names, states, partitions, accounts] =
         [user, name, state, partition, account].map(Vec::from_iter);
-    // Commas part ids, but not inside brackets.
-    let split =
-        |ids: &String| ids.split(|it| it == ',' && !ids.contains('[')).map(String::from).collect::<Vec<_>>();
-    let ids: Vec<_> = arguments.jobs.iter().flat_map(split).collect();
-    let is_filtered =
-        nodes.is_some() || [&users, &names, &states, &partitions, &accounts].iter().any(|it| !it.is_empty());
+    let ids = split_ids(&arguments.jobs);
+    let is_filtered = nodes.is_some()
+        || arguments.qos.is_some()
+        || [&users, &names, &states, &partitions, &accounts].iter().any(|it| !it.is_empty());
     let (takes_whole_arrays, jobs) =
         (arguments.signal.is_none() && !is_filtered && !arguments.me, ids.clone());
-    let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only: true };
+    let selection = Selection {
+        jobs,
+        users,
+        names,
+        states,
+        partitions,
+        accounts,
+        qos: Vec::from_iter(arguments.qos),
+        nodes,
+        active_only: true,
+    };
     let queue = Queue::connect(rack)?.with_timeout();
     let found = selection.and_me(arguments.me).find(&queue).await?;
     let recipients = match (arguments.full, arguments.batch) {

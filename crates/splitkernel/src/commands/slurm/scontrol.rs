@@ -3,13 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use sk_protocol::ids::Role;
 use sk_protocol::job::{CLUSTER_NAME, DEFAULT_PARTITION, JobInfo};
+use sk_protocol::sharing::HeldBy;
 
 use super::fields::{FIELDS, Row, check_time_format};
 use super::selection::Selection;
 use super::sinfo::states_of;
+use super::updating::{self, JobList, own_hold};
 use super::{SLURM_VERSION, columns, hostlist};
 use crate::commands::suspend;
-use crate::interruptions::Interruptions;
 use crate::job::Queue;
 use crate::job::paths::output_paths;
 use crate::job::syntax::{JobName, NodeList};
@@ -19,7 +20,7 @@ use crate::rack::{Rack, observer};
 const ARRAY_FORMAT: &str = "JobId=%A ArrayJobId=%F ArrayTaskId=%K JobName=%j";
 const SINGLE_FORMAT: &str = "JobId=%A JobName=%j";
 const JOB_FORMAT: [&str; 7] = [
-    "UserId=%u(%U) Account=%a Partition=%P",
+    "UserId=%u(%U) Account=%a Partition=%P Priority=%Q Nice=%y QOS=%q",
     "JobState=%T Reason=%r",
     "RunTime=%M TimeLimit=%l",
     "SubmitTime=%V StartTime=%S EndTime=%e",
@@ -43,7 +44,24 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Stop a running batch job, and queue it again
-    Requeue { job: JobName },
+    Requeue(JobList),
+    /// The same, and hold it there
+    Requeuehold(JobList),
+    /// Keep jobs from starting; only root can release a hold of root's
+    Hold(JobList),
+    /// The same, so that their owners can release them
+    Uhold(JobList),
+    /// Let held jobs start
+    Release(JobList),
+    /// Put jobs before the others of their owners', in this order
+    Top(JobList),
+    /// Change jobs, as in JobId=40 TimeLimit+=30
+    ///
+    /// The settings are TimeLimit, StartTime, QOS, Nice, ArrayTaskThrottle, JobName and Comment.
+    Update {
+        #[arg(required = true, value_name = "NAME=VALUE")]
+        settings: Vec<String>,
+    },
     /// Pause running jobs, and free their CPUs and cache
     Suspend(suspend::Arguments),
     /// Let suspended jobs go on, as soon as there is room for them
@@ -74,7 +92,13 @@ enum Show {
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let records = match arguments.command {
-        Command::Requeue { job } => return requeue(rack, job).await,
+        Command::Requeue(jobs) => return updating::requeue(rack, &jobs, None).await,
+        Command::Requeuehold(jobs) => return updating::requeue(rack, &jobs, Some(own_hold())).await,
+        Command::Hold(jobs) => return updating::hold(rack, &jobs, Some(own_hold())).await,
+        Command::Uhold(jobs) => return updating::hold(rack, &jobs, Some(HeldBy::Owner)).await,
+        Command::Release(jobs) => return updating::hold(rack, &jobs, None).await,
+        Command::Top(jobs) => return updating::top(rack, &jobs).await,
+        Command::Update { settings } => return updating::update(rack, &settings).await,
         Command::Suspend(jobs) => return suspend::suspend(rack, jobs).await,
         Command::Resume(jobs) => return suspend::resume(rack, jobs).await,
         Command::Show(Show::Hostnames { list }) => return output::print_lines(hostlist::expand(&list)?),
@@ -85,20 +109,6 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let join =
         |lines: Vec<String>| if arguments.oneliner { lines.join(" ") } else { lines.join("\n   ") + "\n" };
     output::print_lines(records.into_iter().map(join))
-}
-
-async fn requeue(rack: &Rack, job: JobName) -> Result<()> {
-    // A job that requeues itself gets `SIGTERM`, perhaps before we hear that all went well.
-    let _survived = rack.is_seen_from_a_job().then(Interruptions::catch).transpose()?;
-    let queue = Queue::connect(rack)?.with_timeout();
-    // The first task has its array's id, and to a script that id is its own.
-    let own = std::env::var("SLURM_JOB_ID").is_ok_and(|id| id == job.to_string());
-    let mut result = Ok(());
-    for task in queue.find(job).await?.iter().filter(|task| !own || task.attempt.job == job.id) {
-        let requeued = queue.manager.requeue(task.attempt).await;
-        result = result.and(requeued.with_context(|| format!("job {}", JobName::of(task))));
-    }
-    result
 }
 
 /// The lines of each.

@@ -7,6 +7,7 @@ use sk_membership::ManagerError;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobInfo, JobState, Timestamp};
 use sk_protocol::manager::JobFilter;
+use sk_protocol::sharing::Qos;
 
 use super::fields::{STATE_CODES, nodes_of, partition_of};
 use crate::job::Queue;
@@ -23,6 +24,7 @@ pub struct Selection {
     pub states: Vec<String>,
     pub partitions: Vec<String>,
     pub accounts: Vec<String>,
+    pub qos: Vec<Qos>,
     pub nodes: Option<NodeList>,
     pub active_only: bool,
 }
@@ -100,12 +102,26 @@ impl Selection {
                 && (uids.is_empty() || uids.contains(&job.uid))
                 && (self.states.is_empty() || states.contains(&job.state))
                 && !(self.active_only && job.state.has_ended())
+                && (self.qos.is_empty() || self.qos.contains(&job.queueing.qos))
                 && is_among(&self.names, &job.name)
                 && is_among(&self.partitions, partition_of(job))
                 && is_among(&self.accounts, job.labels.account.as_deref().unwrap_or_default())
                 && self.nodes.as_ref().is_none_or(|nodes| nodes_of(job).any(|node| nodes.0.contains(&node)))
         })
     }
+}
+
+/// Commas part ids, but not inside brackets.
+pub fn split_ids(words: &[String]) -> Vec<String> {
+    let split = |word: &String| {
+        let mut is_inside = false;
+        let is_separator = move |letter| {
+            is_inside = letter == '[' || (is_inside && letter != ']');
+            letter == ',' && !is_inside
+        };
+        word.split(is_separator).map(String::from).collect::<Vec<_>>()
+    };
+    words.iter().flat_map(split).collect()
 }
 
 /// `None` allows every job.

@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use clap::ArgAction;
 use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::sharing::Qos;
 
 use super::columns;
 use super::fields::{FIELDS, Row, check_time_format};
@@ -38,6 +39,9 @@ pub struct Arguments {
     /// Only those that named these accounts
     #[arg(short = 'A', long = "account", env = "SQUEUE_ACCOUNT", value_delimiter = ',')]
     accounts: Vec<String>,
+    /// Only those of these classes: low, normal or urgent
+    #[arg(short, long, env = "SQUEUE_QOS", value_delimiter = ',')]
+    qos: Vec<Qos>,
     /// Only those on these nodes
     #[arg(short = 'w', long, value_name = "NODES")]
     nodelist: Option<NodeList>,
@@ -76,7 +80,7 @@ pub struct Arguments {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let Arguments { jobs, users, names, states, partitions, accounts, nodelist: nodes, .. } = arguments;
+    let Arguments { jobs, users, names, states, partitions, accounts, qos, nodelist: nodes, .. } = arguments;
     let (letters, fields) = match (arguments.format, arguments.fields) {
         (None, None) if arguments.long => (Some(LONG_FORMAT.into()), None),
         (None, None) => (std::env::var("SQUEUE_FORMAT").ok(), std::env::var("SQUEUE_FORMAT2").ok()),
@@ -89,7 +93,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     check_time_format()?;
     let lists_tasks = arguments.array || std::env::var_os("SQUEUE_ARRAY").is_some();
     let (active_only, named) = (states.is_empty(), jobs.len());
-    let selection = Selection { jobs, users, names, states, partitions, accounts, nodes, active_only };
+    let selection = Selection { jobs, users, names, states, partitions, accounts, qos, nodes, active_only };
     let mut found = selection.and_me(arguments.me).find_recent(&Queue::connect(rack)?.with_timeout()).await?;
     ensure!(named != 1 || found.unknown.is_empty(), "Invalid job id specified");
 
@@ -97,7 +101,10 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let shares_line = |a: &JobInfo, b: &JobInfo| {
         let waiting_array =
             |job: &JobInfo| job.array_task.filter(|_| job.state == JobState::Pending).map(|it| it.array);
-        !lists_tasks && waiting_array(a).is_some() && waiting_array(a) == waiting_array(b)
+        !lists_tasks
+            && waiting_array(a).is_some()
+            && waiting_array(a) == waiting_array(b)
+            && (a.queueing, a.time_limit_seconds) == (b.queueing, b.time_limit_seconds)
     };
     let mut rows: Vec<_> = found.jobs.chunk_by(shares_line).map(row_of).collect();
     for key in arguments.sort.iter().rev() {

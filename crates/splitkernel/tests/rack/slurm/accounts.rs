@@ -34,7 +34,7 @@ fn sacct_selects_by_the_state_that_a_job_had_in_the_period_and_can_cut_it_to_tha
         login.shell(&format!("SLURM_TIME_FORMAT=%s sacct -nPT -S {first} -o Start")),
         login.shell(&format!("date -d {first} +%s"))
     );
-    for wrong in ["sacct -E 2020-01-01", "sacct -o Eligible", "SLURM_TIME_FORMAT=relative sacct"] {
+    for wrong in ["sacct -E 2020-01-01", "sacct -o ConsumedEnergy", "SLURM_TIME_FORMAT=relative sacct"] {
         login.try_shell(wrong).refusal();
     }
 }

@@ -45,7 +45,7 @@ fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
     );
     assert_eq!(login.shell("sacct -n -j 999; sacct -n -E 2020-01-01 -S 2019-01-01"), "");
     for wrong in
-        ["squeue -j 999", "scancel 999", "scancel", "squeue -o %y", "sacct -o Colour", "squeue -t LOST"]
+        ["squeue -j 999", "scancel 999", "scancel", "squeue -o %z", "sacct -o Colour", "squeue -t LOST"]
     {
         login.try_shell(wrong).refusal();
     }

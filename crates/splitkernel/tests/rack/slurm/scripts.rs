@@ -29,14 +29,23 @@ fn the_sbatch_lines_of_a_script_are_honoured_and_the_command_line_overrides_them
 #[test]
 fn what_cannot_be_honoured_is_refused_unless_it_cannot_matter() {
     let login = Login::up("");
-    for refused in ["--gres=gpu:1", "--begin=now+1hour", "--hold", "--made-up", "-c two", "-N 2", "stray"] {
+    for refused in [
+        "--gres=gpu:1",
+        "--begin=soon",
+        "--nice=very",
+        "--deadline=noon",
+        "--made-up",
+        "-c two",
+        "-N 2",
+        "stray",
+    ] {
         login.script(&format!("#SBATCH {refused}\ntrue"));
         login.try_shell("sbatch job.sh").refusal();
     }
     assert_eq!(login.shell("sacct -n"), "");
-    login.script("#SBATCH --mail-user=me@example.com -p short --nice\ntrue\n#SBATCH -c 2");
+    login.script("#SBATCH --mail-user=me@example.com -p short --priority=5 --qos=gold\ntrue\n#SBATCH -c 2");
     let accepted = login.try_shell("sbatch --wait job.sh");
-    for word in ["--mail-user", "--partition", "--nice", "-c 2"] {
+    for word in ["--mail-user", "--partition", "--priority", "--qos=gold", "-c 2"] {
         assert!(
             accepted.stderr.lines().any(|line| line.contains("warning") && line.contains(word)),
             "{accepted:?}"

@@ -30,7 +30,7 @@ fn what_would_be_taken_for_something_else_is_refused_by_name() {
         ("SBATCH_GPUS_PER_NODE=1 sbatch --wrap true", "--gpus-per-node"),
         ("sbatch job.sh", "#PBS"),
         ("scancel -M another ID", "another"),
-        ("SCANCEL_QOS=low scancel ID", "--qos"),
+        ("SCANCEL_QOS=gold scancel ID", "--qos"),
         ("sinfo -t idle+drain", "idle+drain"),
         ("sinfo -o %all", "%all"),
     ];

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{Condition, Dependency, Hold, JobState, Milestone, Outcome};
+use sk_protocol::job::{Condition, Dependency, JobState, Milestone, Outcome};
 
 use super::{Queue, Submission};
 
@@ -36,11 +36,6 @@ impl Submission {
         let namesake = self.awaited.namesake.map(end_of);
         let followed = self.following.get(&task).copied();
         self.awaited.undecided.first().copied().or(namesake).or(followed)
-    }
-
-    pub fn hold_of(&self, task: JobId) -> Option<Hold> {
-        let by_limit = self.held.contains(&task).then_some(Hold::ArrayLimit);
-        self.first_awaited_by(task).map(|_| Hold::Dependency).or(by_limit)
     }
 }
 

@@ -17,7 +17,7 @@ use super::experience::Experience;
 use super::history::History;
 use super::leap;
 use super::sizes::charged_bytes;
-use super::stored::{Environment, Expectation, Kind, LostOn, Share, Start, Stop, Unarchived};
+use super::stored::{Environment, Expectation, Kind, LostOn, Share, Start, Stop, Terms, Unarchived};
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -36,7 +36,7 @@ pub struct Queue {
     pub(crate) jobs: BTreeMap<JobId, Job>,
     /// Under their own ids. An array has the id of one of its tasks.
     pub(crate) submissions: BTreeMap<JobId, Submission>,
-    /// The pending jobs that lack only room, in the order in which they get it.
+    /// The pending jobs that wait for no other job. When they start is for the leader to say.
     pub(crate) runnable: BTreeSet<(Priority, JobId)>,
     /// Those among them that a `run` command waits for.
     pub(crate) runnable_attached: BTreeSet<JobId>,
@@ -74,7 +74,7 @@ pub struct Queue {
 pub struct Touched {
     pub jobs: Vec<JobId>,
     pub nodes: Vec<NodeName>,
-    /// The jobs that have become runnable, or have ceased to be.
+    /// The jobs that have become runnable or have ceased to be, and the runnable ones that were changed.
     pub runnable: Vec<JobId>,
     /// The jobs that can now give their children more memory or more nodes.
     pub parents: Vec<JobId>,
@@ -132,6 +132,8 @@ pub(crate) struct Job {
     pub lost_on: LostOn,
     /// The nodes that its `run` command could not reach.
     pub out_of_reach: BTreeSet<NodeName>,
+    /// Read these with [`Queue::terms_of`].
+    pub terms: Option<Box<Terms>>,
 }
 
 /// What runs on one compute node. `taken` includes the CPUs that other nodes' jobs hold here.
@@ -233,6 +235,7 @@ impl Queue {
             children: BTreeSet::new(),
             lost_on: LostOn::default(),
             out_of_reach: BTreeSet::new(),
+            terms: None,
         };
         self.last_job.0 += 1;
         self.jobs.insert(self.last_job, job);

@@ -1,0 +1,249 @@
+//! One walk along the queue: what is still free at its present place, and whether the next job fits into that.
+
+use std::cell::OnceCell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use sk_protocol::ids::{AttemptId, JobId, NodeName};
+use sk_protocol::job::{JobSpec, Timestamp};
+
+use super::backfill::{Deadlines, deadline};
+use super::preemption::Victims;
+use super::rooms::{Room, has_enough_nodes};
+use super::waiting::{Class, Obstacle, Shape};
+use crate::state::queue::{Job, Priority};
+use crate::state::stored::{OtherNode, Share};
+use crate::state::{Grant, RackState};
+
+/// So many of the first waiting jobs claim the node that must be free first. The rest claim the one with the most free
+/// CPUs, which would otherwise all go to the smallest jobs, whatever their users' shares.
+const CLAIMS_BY_DEADLINE: usize = 4;
+
+pub(super) struct Pass<'a> {
+    pub state: &'a RackState,
+    pub rooms: Vec<Room<'a>>,
+    pub reservable_bytes: u64,
+    pub free_memory: u64,
+    now: Timestamp,
+    deadlines: &'a Deadlines,
+    /// Only an urgent job that does not fit needs these.
+    victims: OnceCell<Victims>,
+    free_dram: u64,
+    is_idle: bool,
+    claims: usize,
+    /// What each parent has lent to the steps that this pass starts.
+    lent: BTreeMap<Option<JobId>, u64>,
+}
+
+pub(super) enum Verdict {
+    Starts(Grant),
+    /// It waits for cache or DRAM, and claims none yet.
+    Deferred,
+    /// It waits for room, which these jobs are to make. `gathers` says that it has claimed something that was free.
+    Waits {
+        victims: Vec<JobId>,
+        gathers: bool,
+    },
+}
+
+/// What a job may do if it cannot start.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    pub may_defer: bool,
+    pub may_claim: bool,
+}
+
+impl<'a> Pass<'a> {
+    pub fn new(state: &'a RackState, deadlines: &'a Deadlines, now: Timestamp) -> Self {
+        let RackState { members, queue, .. } = state;
+        let reservable_bytes = members.reservable_bytes();
+        Self {
+            state,
+            rooms: queue.rooms(members),
+            reservable_bytes,
+            free_memory: reservable_bytes.saturating_sub(queue.reserved_bytes),
+            now,
+            deadlines,
+            victims: OnceCell::new(),
+            free_dram: queue.unexpected_dram(members),
+            is_idle: queue.running_jobs() == 0,
+            claims: 0,
+            lent: BTreeMap::new(),
+        }
+    }
+
+    pub fn takes_jobs(&self, name: NodeName) -> bool {
+        self.rooms
+            .binary_search_by_key(&name, |room| room.node.name)
+            .is_ok_and(|place| self.rooms[place].is_up())
+    }
+
+    pub fn has_nodes_for(&self, job: &Job) -> bool {
+        let (queue, spec) = (&self.state.queue, self.state.queue.spec_of(job));
+        self.rooms.iter().any(|room| queue.suits(room, spec)) && has_enough_nodes(&self.rooms, spec)
+    }
+
+    /// Whether a short enough job could have a CPU on one of these nodes.
+    pub fn has_cpus_on(&self, is_wanted: impl Fn(NodeName) -> bool) -> bool {
+        let soon = Some(Timestamp(self.now.0.saturating_add(1)));
+        self.rooms
+            .iter()
+            .any(|room| room.is_up() && room.free_until(soon).cpus > 0 && is_wanted(room.node.name))
+    }
+
+    /// A job that needs nodes which are down claims nothing: no amount of waiting by others would help it.
+    pub fn obstacle(&self, job: &Job) -> Option<Obstacle> {
+        let RackState { members, queue, .. } = self.state;
+        let spec = queue.spec_of(job);
+        let lacks_memory = spec.reservation().0 > self.reservable_bytes.max(queue.borrowable_bytes(job));
+        if queue.awaited_fence(job, members).is_some() {
+            Some(Obstacle::Fence)
+        } else if let Some(parent) = spec.parent {
+            (lacks_memory || !self.has_nodes_for(job) || queue.has_frozen_parent(job))
+                .then_some(Obstacle::Parent(parent))
+        } else if let Some(name) = spec.resources.node.filter(|&name| !self.takes_jobs(name)) {
+            Some(Obstacle::Node(name))
+        } else if !self.has_nodes_for(job) {
+            Some(Obstacle::Nodes(Shape::of(spec)))
+        } else {
+            lacks_memory.then(|| Obstacle::Memory(spec.reservation().0))
+        }
+    }
+
+    /// For a job that has no obstacle. If it starts or claims, what it needs is no longer free for later ones.
+    pub fn consider(&mut self, id: JobId, class: Class, patience: Patience) -> Verdict {
+        let queue = &self.state.queue;
+        let job = &queue.jobs[&id];
+        let (spec, expected) = (queue.spec_of(job), queue.expectation(job));
+        let (resources, reservation, priority) = (&spec.resources, spec.reservation().0, Priority::of(spec));
+        // A job on several nodes borrows no CPUs, since those that it would find on one might be gone before it had the rest.
+        let end = deadline(self.now, queue.terms_of(job).time_limit_seconds).filter(|_| spec.nodes() == 1);
+        let fits = |room: &Room| {
+            room.fits(resources, priority)
+                || room.free_until(end).covers(Share::needed(resources, room.member))
+        };
+        let suitable = || self.rooms.iter().enumerate().filter(|(_, room)| queue.suits(room, spec));
+        let is_in_reach = |room: &Room| !job.out_of_reach.contains(&room.node.name);
+        let any_is_in_reach = job.out_of_reach.is_empty() || suitable().any(|(_, room)| is_in_reach(room));
+        let suitable = || suitable().filter(|(_, room)| is_in_reach(room) || !any_is_in_reach);
+        let roominess = |room: &Room| (room.free.cpus, Reverse(room.jobs), Reverse(room.node));
+        let fitting = suitable().filter(|(_, room)| fits(room)).max_by_key(|(_, room)| {
+            let has_cache = room.has_cache_for(resources, expected, priority);
+            (room.is_up(), has_cache, Reverse(room.shortfall(expected)), roominess(room))
+        });
+        let awaited = || {
+            suitable().filter(|_| patience.may_claim).max_by_key(|(_, room)| {
+                (
+                    room.is_up(),
+                    self.prospect(room, Share::needed(resources, room.member), class),
+                    roominess(room),
+                )
+            })
+        };
+        let Some((first, room)) = fitting.or_else(awaited) else { return Verdict::PASSED_OVER };
+        let others = self.other_rooms(first, spec, class);
+        let lent = self.lent.get(&spec.parent).copied().unwrap_or(0);
+        let is_borrowed = reservation <= queue.borrowable_bytes(job).saturating_sub(lent);
+        let memory = if is_borrowed { 0 } else { reservation };
+        let has_memory = memory <= self.free_memory;
+        let has_room = fits(room)
+            && has_memory
+            && others.iter().all(|&other| self.rooms[other].has_cpus_for_steps(spec, priority));
+        let has_dram = self.is_idle || priority == Priority::Child || expected.memory_bytes <= self.free_dram;
+        let starts = has_room
+            && (class.is_urgent() || (has_dram && room.has_cache_for(resources, expected, priority)));
+        if has_room && !starts && patience.may_defer {
+            return Verdict::Deferred;
+        }
+        if !starts && !patience.may_claim {
+            return Verdict::PASSED_OVER;
+        }
+
+        let mut share = Share::needed(resources, room.member);
+        let parent = queue.parents_start(job).filter(|_| spec.is_step);
+        if parent.is_some_and(|parent| parent.other_nodes.iter().any(|other| other.name == room.node.name)) {
+            // A step uses the CPUs that its job holds there.
+            share.cpus = 0;
+        }
+        let held = |&other: &usize| OtherNode {
+            name: self.rooms[other].node.name,
+            share: Share { cpus: self.rooms[other].cpus_for_steps(spec), cache_bytes: 0 },
+        };
+        let grant = Grant {
+            attempt: AttemptId { job: id, attempt: job.attempt },
+            node: room.node,
+            share,
+            other_nodes: others.iter().map(held).collect(),
+            expected: room.share_of(expected),
+            is_borrowed,
+        };
+        let held = grant.other_nodes.iter().map(|other| other.share);
+        let shares: Vec<_> = others.into_iter().zip(held).chain([(first, share)]).collect();
+        self.rooms[first].expected = self.rooms[first].expected.plus(grant.expected);
+        (self.free_dram, self.is_idle) = (self.free_dram.saturating_sub(expected.memory_bytes), false);
+        // One that waits only to run better leaves its CPUs to jobs that need little memory.
+        if has_room && !starts {
+            return Verdict::Waits { victims: Vec::new(), gathers: true };
+        }
+        self.rooms[first].jobs += 1;
+        self.free_memory = self.free_memory.saturating_sub(memory);
+        if !starts {
+            return self.claim(&shares, class, has_memory);
+        }
+        self.lent.insert(spec.parent, lent + reservation - memory);
+        shares.into_iter().for_each(|(place, share)| self.rooms[place].take(share));
+        Verdict::Starts(grant)
+    }
+
+    fn claim(&mut self, shares: &[(usize, Share)], class: Class, has_memory: bool) -> Verdict {
+        // Suspended jobs may hold the memory that it waits for, and need these CPUs in order to end.
+        if !has_memory && !self.state.queue.resuming.is_empty() {
+            return Verdict::PASSED_OVER;
+        }
+        self.claims += 1;
+        let mut victims = Vec::new();
+        // Nobody is suspended for a job that could not start even then.
+        if let Some(candidates) = self.victims.get_mut().filter(|_| class.is_urgent() && has_memory) {
+            let plans: Option<Vec<_>> =
+                shares.iter().map(|&(place, share)| candidates.plan(&self.rooms[place], share)).collect();
+            victims.extend(plans.into_iter().flatten().flat_map(|plan| candidates.carry_out(plan)));
+        }
+        let gathers = shares.iter().any(|&(place, _)| self.rooms[place].free.cpus > 0) || !has_memory;
+        for &(place, share) in shares {
+            let needed_at = self.deadlines.when_free(&self.rooms[place], share.cpus);
+            self.rooms[place].keep(share, needed_at.filter(|_| !class.is_urgent()));
+        }
+        Verdict::Waits { victims, gathers }
+    }
+
+    /// How good a node is to wait for. The one that must be free first stays the best while short jobs borrow its CPUs,
+    /// which the one with the most free CPUs would not.
+    fn prospect(&self, room: &Room, need: Share, class: Class) -> impl Ord + use<> {
+        let victims = class.is_urgent().then(|| self.victims.get_or_init(|| Victims::new(&self.state.queue)));
+        let plan = victims.and_then(|victims| victims.plan(room, need));
+        let free_at = (self.claims < CLAIMS_BY_DEADLINE).then(|| self.deadlines.when_free(room, need.cpus));
+        (plan.map(Reverse), free_at.flatten().map(Reverse))
+    }
+
+    /// The places in `rooms` of the other nodes for a job that asks for several.
+    fn other_rooms(&self, first: usize, spec: &JobSpec, class: Class) -> Vec<usize> {
+        let wanted = spec.nodes() as usize - 1;
+        if wanted == 0 {
+            return Vec::new();
+        }
+        let suits = |&place: &usize| place != first && self.rooms[place].suits_steps(spec);
+        let mut places: Vec<_> = (0..self.rooms.len()).filter(suits).collect();
+        places.sort_by_cached_key(|&place| {
+            let room = &self.rooms[place];
+            let need = Share { cpus: room.cpus_for_steps(spec), cache_bytes: 0 };
+            (Reverse((self.prospect(room, need, class), room.free.cpus)), room.jobs)
+        });
+        places.truncate(wanted);
+        places.sort_unstable();
+        places
+    }
+}
+
+impl Verdict {
+    const PASSED_OVER: Self = Self::Waits { victims: Vec::new(), gathers: false };
+}

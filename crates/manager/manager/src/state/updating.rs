@@ -1,0 +1,104 @@
+//! Changes jobs after their submission, as `scontrol hold`, `release`, `top` and `update` ask.
+
+use std::sync::Arc;
+
+use sk_protocol::ids::JobId;
+use sk_protocol::job::JobSpec;
+use sk_protocol::sharing::JobChange;
+
+use super::environments;
+use super::queue::{Job, Queue, Submission};
+use super::sizes::charged_bytes;
+use super::stored::Terms;
+
+impl Queue {
+    pub(crate) fn terms_of(&self, job: &Job) -> Terms {
+        job.terms.as_deref().copied().unwrap_or_else(|| {
+            let JobSpec { queueing, time_limit_seconds, .. } = **self.spec_of(job);
+            Terms { queueing, time_limit_seconds, ..Terms::default() }
+        })
+    }
+
+    /// What a compute node is given: the spec with its variables, and with the job's present terms.
+    pub(crate) fn whole_spec_of(&self, job: &Job) -> Arc<JobSpec> {
+        let Submission { spec, environment, .. } = &self.submissions[&job.submission];
+        let mut spec = environments::put_back(spec, environment.as_deref());
+        if let Some(terms) = &job.terms {
+            let spec = Arc::make_mut(&mut spec);
+            (spec.queueing, spec.time_limit_seconds) = (terms.queueing, terms.time_limit_seconds);
+        }
+        spec
+    }
+
+    /// The jobs that an update is about. There is at least one.
+    pub(crate) fn to_update(&self, id: JobId, task_only: bool, uid: u32) -> Result<Vec<JobId>, String> {
+        self.find(id, uid)?;
+        let mut tasks = if task_only { vec![id] } else { self.tasks_of(id).collect() };
+        tasks.retain(|task| !self.jobs[task].state.has_ended());
+        if tasks.is_empty() { Err(format!("job {id} has ended")) } else { Ok(tasks) }
+    }
+
+    pub(super) fn update(
+        &mut self,
+        id: JobId,
+        task_only: bool,
+        changes: &[JobChange],
+        uid: u32,
+    ) -> Result<(), String> {
+        let (tasks, order) = (self.to_update(id, task_only, uid)?, self.next_order());
+        for task in tasks {
+            let before = self.terms_of(&self.jobs[&task]);
+            let mut terms = before;
+            for change in changes {
+                match *change {
+                    JobChange::Hold(held_by) => terms.queueing.held_by = held_by,
+                    JobChange::Begin(begin) => terms.queueing.begin = begin,
+                    JobChange::Qos(qos) => terms.queueing.qos = qos,
+                    JobChange::Nice(nice) => terms.queueing.nice = nice,
+                    JobChange::Top => terms.topped = order.0,
+                    JobChange::TimeLimitSeconds(seconds) => {
+                        // A node fetches orders a page at a time, so no two may share a number.
+                        (terms.time_limit_seconds, terms.time_limit_order) = (seconds, self.next_order());
+                    }
+                    JobChange::ArrayLimit(_) | JobChange::Name(_) | JobChange::Comment(_) => {}
+                }
+            }
+            if terms != before {
+                self.job_mut(task).terms = Some(terms.into());
+                self.touched.jobs.push(task);
+                self.touched.runnable.push(task);
+                self.touched.nodes.extend(self.jobs[&task].start.as_ref().map(|start| start.node.name));
+            }
+        }
+        if changes.iter().any(JobChange::is_for_whole_array) {
+            self.update_spec(self.jobs[&id].submission, changes);
+        }
+        Ok(())
+    }
+
+    fn update_spec(&mut self, id: JobId, changes: &[JobChange]) {
+        // A lower limit takes back the tasks that the old one had released.
+        let mut released: Vec<_> = self.tasks_of(id).filter(|&task| self.is_runnable(task)).collect();
+        released.retain(|_| changes.iter().any(|change| matches!(change, JobChange::ArrayLimit(_))));
+        released.iter().for_each(|&task| self.leave_runnable(task));
+
+        let submission = self.submissions.get_mut(&id).expect("it has not ended");
+        submission.held.extend(released);
+        let (priority, uid) = (submission.priority(), submission.spec.user.uid);
+        let spec = Arc::make_mut(&mut submission.spec);
+        self.names.remove(&(uid, spec.name.clone(), id));
+        for change in changes {
+            match (change, spec.batch.as_mut().and_then(|batch| batch.array.as_mut())) {
+                (JobChange::ArrayLimit(most), Some(array)) => array.running_max = *most,
+                (JobChange::Name(name), _) => spec.name.clone_from(name),
+                (JobChange::Comment(comment), _) => spec.labels.comment.clone_from(comment),
+                _ => {}
+            }
+        }
+        self.names.insert((uid, spec.name.clone(), id));
+        let (usage, bytes) =
+            (self.usage.get_mut(&(priority, uid)).expect("it was charged"), charged_bytes(spec));
+        usage.bytes = usage.bytes + bytes - std::mem::replace(&mut submission.charged_bytes, bytes);
+        self.release(id);
+    }
+}

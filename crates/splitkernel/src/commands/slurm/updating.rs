@@ -1,0 +1,178 @@
+//! The commands of `scontrol` that change jobs.
+
+use anyhow::{Context, Result, bail, ensure};
+use sk_protocol::job::{JobInfo, Timestamp};
+use sk_protocol::sharing::{HeldBy, JobChange};
+
+use super::selection::{Selection, split_ids};
+use crate::interruptions::Interruptions;
+use crate::job::syntax::{self, JobName};
+use crate::job::{Queue, moments};
+use crate::rack::Rack;
+
+#[derive(clap::Args)]
+pub struct JobList {
+    /// An array's id stands for all its tasks, 40_3 or 40_[1-5] for some, and JobName=NAME for the jobs of that name
+    #[arg(required = true, value_name = "ID")]
+    jobs: Vec<String>,
+}
+
+pub fn own_hold() -> HeldBy {
+    if rustix::process::getuid().is_root() { HeldBy::Root } else { HeldBy::Owner }
+}
+
+pub async fn hold(rack: &Rack, list: &JobList, by: Option<HeldBy>) -> Result<()> {
+    change_each(rack, split_ids(&list.jobs), |_| Ok(vec![JobChange::Hold(by)])).await
+}
+
+pub async fn top(rack: &Rack, list: &JobList) -> Result<()> {
+    change_each(rack, split_ids(&list.jobs).into_iter().rev().collect(), |_| Ok(vec![JobChange::Top])).await
+}
+
+pub async fn requeue(rack: &Rack, list: &JobList, hold: Option<HeldBy>) -> Result<()> {
+    // A job that requeues itself gets `SIGTERM`, perhaps before we hear that all went well.
+    let _survived = rack.is_seen_from_a_job().then(Interruptions::catch).transpose()?;
+    let queue = Queue::connect(rack)?.with_timeout();
+    let (mut tasks, mut result) = (Vec::new(), Ok(()));
+    for id in split_ids(&list.jobs) {
+        result = result.and(find(&queue, &id).await.map(|found| tasks.extend(found)));
+    }
+    for task in tasks {
+        let requeued = async {
+            if hold.is_some() {
+                queue.manager.update(task.attempt.job, true, vec![JobChange::Hold(hold)]).await?;
+            }
+            queue.manager.requeue(task.attempt).await
+        };
+        result = result.and(requeued.await.with_context(|| format!("job {}", JobName::of(&task))));
+    }
+    result
+}
+
+pub async fn update(rack: &Rack, words: &[String]) -> Result<()> {
+    let mut update = Update::default();
+    // Slurm also takes `update job 40`.
+    let words = match words {
+        [kind, id, rest @ ..] if ["job", "jobid"].contains(&&*kind.to_lowercase()) => {
+            update.jobs.push(id.clone());
+            rest
+        }
+        all => all,
+    };
+    for word in words {
+        update.read(word).with_context(|| format!("cannot set `{word}`"))?;
+    }
+    let Update { jobs, changes, extension_seconds } = update;
+    ensure!(!jobs.is_empty(), "name the job, as in JobId=40");
+    ensure!(
+        !changes.is_empty() || extension_seconds.is_some(),
+        "name something to change, as in TimeLimit=30"
+    );
+    let changes_for = |job: &JobInfo| {
+        let extended = extension_seconds.map(|seconds| {
+            let limit = job.time_limit_seconds.context("the job has no time limit to add to or take from")?;
+            limit.checked_add_signed(seconds).filter(|&it| it > 0).context("that would leave the job no time")
+        });
+        let extended = extended.transpose()?.map(|limit| JobChange::TimeLimitSeconds(Some(limit)));
+        Ok(changes.iter().cloned().chain(extended).collect())
+    };
+    change_each(rack, split_ids(&jobs), changes_for).await
+}
+
+#[derive(Default)]
+struct Update {
+    jobs: Vec<String>,
+    changes: Vec<JobChange>,
+    extension_seconds: Option<i64>,
+}
+
+impl Update {
+    fn read(&mut self, word: &str) -> Result<()> {
+        let (name, value) = word.split_once('=').context("write NAME=VALUE")?;
+        let change = match &*name.to_lowercase() {
+            "jobid" | "job" => {
+                self.jobs.push(value.into());
+                return Ok(());
+            }
+            "timelimit+" | "timelimit-" => return self.extend(name.ends_with('+'), value),
+            "timelimit" if value.starts_with(['+', '-']) => {
+                return self.extend(value.starts_with('+'), &value[1..]);
+            }
+            "timelimit" => JobChange::TimeLimitSeconds(Some(syntax::seconds(value)?).filter(|&it| it > 0)),
+            "starttime" | "eligibletime" => {
+                JobChange::Begin(Some(moments::future(value)?).filter(|&at| at > Timestamp::now()))
+            }
+            "qos" => JobChange::Qos(value.parse().map_err(anyhow::Error::msg)?),
+            "nice" => JobChange::Nice(value.parse().ok().context("write a whole number")?),
+            "arraytaskthrottle" => {
+                let most = value.parse().ok().context("write a number of tasks, or 0 for no limit")?;
+                JobChange::ArrayLimit(Some(most).filter(|&most| most > 0))
+            }
+            "jobname" | "name" => JobChange::Name(value.into()),
+            "comment" => JobChange::Comment(Some(value.to_owned()).filter(|it| !it.is_empty())),
+            "nodename" => bail!("nodes are changed with `splitkernel drain`"),
+            _ => bail!(
+                "only a job's TimeLimit, StartTime, QOS, Nice, ArrayTaskThrottle, JobName and Comment can be changed"
+            ),
+        };
+        self.changes.push(change);
+        Ok(())
+    }
+
+    fn extend(&mut self, adds: bool, time: &str) -> Result<()> {
+        self.extension_seconds = Some(syntax::seconds(time)? as i64 * if adds { 1 } else { -1 });
+        Ok(())
+    }
+}
+
+/// One bad id does not spare the other jobs.
+async fn change_each(
+    rack: &Rack,
+    ids: Vec<String>,
+    changes_for: impl Fn(&JobInfo) -> Result<Vec<JobChange>>,
+) -> Result<()> {
+    let queue = Queue::connect(rack)?.with_timeout();
+    let change = async |id: &str| {
+        let mut tasks = find(&queue, id).await?;
+        tasks.retain(|task| !task.state.has_ended());
+        let changes = tasks.iter().map(&changes_for).collect::<Result<Vec<_>>>()?;
+        let first = changes.first().with_context(|| format!("job {id} has ended"))?;
+        // One request an array, so that no task starts unchanged meanwhile.
+        if let Ok(JobName { id: whole, array_index: None }) = id.parse()
+            && !is_own(id)
+            && changes.iter().all(|it| it == first)
+        {
+            return Ok(queue.manager.update(whole, false, first.clone()).await?);
+        }
+        for (task, changes) in tasks.iter().zip(changes) {
+            queue.manager.update(task.attempt.job, true, changes).await?;
+        }
+        anyhow::Ok(())
+    };
+    let mut result = Ok(());
+    for id in ids {
+        result = result.and(change(&id).await);
+    }
+    result
+}
+
+/// One task has its array's id, and to its script that id is its own.
+fn is_own(id: &str) -> bool {
+    std::env::var("SLURM_JOB_ID").is_ok_and(|own| own == id)
+}
+
+/// At least one job.
+async fn find(queue: &Queue, id: &str) -> Result<Vec<JobInfo>> {
+    let selection = match id.split_once('=') {
+        Some((key, name)) if ["jobname", "name"].contains(&&*key.to_lowercase()) => {
+            Selection { names: vec![name.into()], active_only: true, ..Selection::default() }
+        }
+        _ => Selection { jobs: vec![id.into()], ..Selection::default() },
+    };
+    let mut jobs = selection.find(queue).await?.jobs;
+    if is_own(id) {
+        jobs.retain(|task| task.attempt.job.to_string() == id);
+    }
+    ensure!(!jobs.is_empty(), "you have no job {id}; `splitkernel jobs` lists yours");
+    Ok(jobs)
+}
