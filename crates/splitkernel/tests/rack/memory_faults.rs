@@ -63,6 +63,15 @@ pub fn start_keeper(rack: &Rack) -> Running {
     job
 }
 
+/// Eviction may keep any page in the cache. A suspension leaves none there, so each is then read from a memory node.
+fn start_evicted_keeper(rack: &Rack) -> Running {
+    let job = start_keeper(rack);
+    let id = rack.json("jobs")[0]["id"].to_string().replace('"', "");
+    rack.cli(&format!("suspend {id}")).succeeded();
+    rack.cli(&format!("resume {id}")).succeeded();
+    job
+}
+
 #[track_caller]
 pub fn assert_right(job: &mut Running) {
     job.write_line("");
@@ -186,7 +195,7 @@ fn a_woken_memory_node_revives_no_stale_page() {
 #[test]
 fn one_corrupt_copy_is_repaired_and_the_job_never_knows() {
     let rack = Rack::up("--memory 2");
-    let mut job = start_keeper(&rack);
+    let mut job = start_evicted_keeper(&rack);
     assert!(corrupt(&rack, "memory-0", 0..4096) >= 4096);
     assert_right(&mut job);
     wait_until("a page is repaired", || detail(&rack, "memory-0", "repaired_bytes") > 0);
@@ -197,7 +206,7 @@ fn one_corrupt_copy_is_repaired_and_the_job_never_knows() {
 #[test]
 fn a_corrupt_copy_that_nobody_reads_is_repaired_before_the_other_is_lost() {
     let rack = Rack::up("--memory 2");
-    let mut job = start_keeper(&rack);
+    let mut job = start_evicted_keeper(&rack);
     assert!(corrupt(&rack, "memory-0", 700..701) > 0);
     wait_until("the page is repaired", || detail(&rack, "memory-0", "repaired_bytes") > 0);
     rack.wait_until_replicated();
@@ -208,7 +217,7 @@ fn a_corrupt_copy_that_nobody_reads_is_repaired_before_the_other_is_lost() {
 #[test]
 fn two_corrupt_copies_kill_the_job_and_are_named() {
     let rack = Rack::up("--memory 2");
-    let job = start_keeper(&rack);
+    let job = start_evicted_keeper(&rack);
     assert!(corrupt(&rack, "memory-0", 700..701) > 0 && corrupt(&rack, "memory-1", 700..701) > 0);
     assert_killed_for(job, &["memory-0", "memory-1", "corrupt"]);
 }
