@@ -114,6 +114,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [a-days-work](a-days-work.md): why a day of short jobs ran at half speed, and what `/tmp` does without consensus
 - [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU
 - [checking-the-new-formats](checking-the-new-formats.md): what independent reading, and clients' records under faults, found in the conversion, the archive and the new leader
+- [checking-moves-and-lent-names](checking-moves-and-lent-names.md): the same for moves, preemption, held frames and the faster file client
 - [ten-times-the-size](ten-times-the-size.md): what would break first
 
 ## Bugs
