@@ -63,7 +63,7 @@ pub fn start_keeper(rack: &Rack) -> Running {
     job
 }
 
-/// Eviction may keep any page in the cache. A suspension leaves none there, so each is then read from a memory node.
+/// Eviction may keep any page in the cache. A suspension saves them all, and evicts all but 1 MiB at most.
 fn start_evicted_keeper(rack: &Rack) -> Running {
     let job = start_keeper(rack);
     let id = rack.json("jobs")[0]["id"].to_string().replace('"', "");
