@@ -93,15 +93,21 @@ impl Scheduler {
                 jobs.into_iter().for_each(|id| self.waiting.enter(draft.state(), id));
                 has_begun_any = true;
             }
-            let RackState { members, queue, .. } = draft.state();
-            let may_start = !queue.runnable.is_empty() && members.admission_hold().is_none();
-            if !may_start && queue.resuming.is_empty() {
+            let queue = &draft.state().queue;
+            if queue.runnable.is_empty() && queue.resuming.is_empty() {
                 break;
             }
-            self.choose(draft.state(), draft.now(), may_start).into_iter().for_each(|it| draft.decide(it));
+            let (state, now) = (draft.state(), draft.now());
+            let mut decisions = self.choose(state, now, false);
+            // Looking for a hold walks every placement group, which an entry that starts nothing need not pay for.
+            if !decisions.is_empty() && state.members.admission_hold().is_some() {
+                decisions = self.choose(state, now, true);
+                self.overtaken.clear();
+            }
+            decisions.into_iter().for_each(|it| draft.decide(it));
             // A job's start may be what another waited for.
             if !self.follow(draft) {
-                if !may_start || !stuck::break_deadlock(draft) {
+                if !stuck::break_deadlock(draft) {
                     break;
                 }
                 self.follow(draft);
@@ -164,14 +170,14 @@ impl Scheduler {
         }
     }
 
-    fn choose(&mut self, state: &RackState, now: Timestamp, may_start: bool) -> Vec<Command> {
+    fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool) -> Vec<Command> {
         let pass = Pass::new(state, &self.deadlines, now);
         unpark(&mut self.waiting, &mut self.offer, &pass);
         let cpus = pass.rooms.iter().map(|room| u64::from(room.member.cpus)).sum();
         let standings =
             Standings::new(&state.allowances, &self.ledger, cpus, state.members.memory_to_share());
         let mut walk = Walk { scheduler: self, now, pass, standings, waits: 0, outcome: Outcome::default() };
-        let lines = if may_start { self.waiting.lines() } else { Vec::new() };
+        let lines = if is_held { Vec::new() } else { self.waiting.lines() };
         let (first, rest) = lines.split_at(lines.partition_point(|&(class, ..)| !needs_free_cpus(class)));
         walk.serve(first);
         walk.resume_those_that_fit();

@@ -38,6 +38,7 @@ pub(super) fn break_deadlock(draft: &mut Draft) -> bool {
     if queued_children(queue).next().is_none()
         || !queue.running().all(|(_, id)| waits_for_a_child(queue, id))
         || members.of_role(Role::Compute).chain(members.of_role(Role::Memory)).any(is_returning)
+        || members.admission_hold().is_some()
     {
         return false;
     }

@@ -38,6 +38,7 @@ impl Rack {
             })
             .collect();
         let beside = self.time_to_run_jobs();
+        println!("{beside:?} beside them, and {alone:?} alone");
         assert!(beside < 3 * alone, "{beside:?} beside them, and {alone:?} alone");
         assert_eq!(self.state.queue.pending_jobs() as u64, WAITING_JOBS);
         assert_eq!(self.state_of(jobs[0]), Pending);
