@@ -16,7 +16,7 @@ use crate::{output, users};
 /// Of those who have jobs waiting, whoever uses least for their shares goes next. Accounts, and users who have none,
 /// share the rack, and each account's users share its part. Everybody has 1 share and no limit unless that is set here.
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true, flatten_help = true)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
     /// Print JSON
     #[arg(long)]
