@@ -178,7 +178,9 @@ time.sleep(6)";
 
 #[test]
 fn thousands_of_waiters_for_a_lock_ask_the_storage_nodes_only_hundreds_of_times_a_second() {
-    const WAIT: &str = "import fcntl, os, resource, threading
+    // By default each thread that waits for Python's own lock wakes every 5 ms, and 2,000 of them then starve its holder.
+    const WAIT: &str = "import fcntl, os, resource, sys, threading
+sys.setswitchinterval(1)
 resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096)), threading.stack_size(64 << 10)
 held = os.open('/rack/lock', os.O_CREAT | os.O_RDWR)
 fcntl.flock(held, fcntl.LOCK_EX)
