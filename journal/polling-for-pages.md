@@ -75,3 +75,23 @@ which polls in the idle class. With no spinning the test takes 17 to 19 s. Nodes
 | Letting forwarded pages wait a turn too | 212,000 against 240,000 |
 | [Hedged reads](polling-for-pages-hedged-reads.patch): after three usual waits, and at least 50 µs, a small read asks the other copy | About 1% of reads were hedged. SQLite took 29.8 and 30.6 s, against 30.1 and 26.0 without, and the JVM 40.9 against 35.4. The long waits that we had blamed on the nodes are mostly the reader's own: its poller evicts while the answer lies in the socket |
 | Lending the pages that a head forwards | Not built. The copy is 0.35 µs a page, lending costs half of that, and the head would have to hold frames until they are acknowledged |
+
+## The nine jobs
+
+`sk-bench slowdown --caches 25 --pairs 1` ran three times for each build, alternately, on a quiet machine with 32 cores, with one set of data and links in the clear. Every output was right.
+The later build also has [held frames](holding-frames.md), [the spin](spinning-in-a-fault.md) and learnt eviction.
+
+| Job | `ee1418c` | `609e3405` |
+|---|---|---|
+| sort | 6.18, 6.18, 6.70 | 5.17, 7.51, 5.76 |
+| polars | 2.25, 1.96, 2.42 | 2.21, 2.16, 1.97 |
+| matmul | 6.44, 6.08, 5.85 | 4.66, 4.51, 4.90 |
+| xz | 3.85, 3.43, 4.15 | 3.45, 3.64, 3.41 |
+| duckdb | 6.78, 5.26, 6.51 | 4.97, 5.20, 5.46 |
+| sqlite | 8.13, 6.93, 8.88 | 4.89, 5.64, 5.15 |
+| pagerank | 8.73, 9.04, 8.93 | 8.69, 7.95, 10.03 |
+| jvm | 10.38, 9.39, 6.62 | 6.40, 6.28, 6.07 |
+| pool | 9.94, 15.18, 14.76 | 13.62, 13.08, 15.29 |
+| Geometric mean | 6.36, 6.11, 6.47 | 5.32, 5.56, 5.55 |
+
+Sort, PageRank and the pool did not gain.
