@@ -145,8 +145,15 @@ fn every_command_and_option_that_a_document_shows_exists() {
         let Some(line) = code.trim_start().strip_prefix("splitkernel ") else { return false };
         let mut words = line.split_whitespace().take_while(|word| !["--", "#", "&&", "|"].contains(word));
         let Some(command) = words.next() else { return false };
-        let help =
-            Command::new(env!("CARGO_BIN_EXE_splitkernel")).args([command, "--help"]).output().unwrap();
+        let help_of = |path: &[&str]| {
+            Command::new(env!("CARGO_BIN_EXE_splitkernel")).args(path).arg("--help").output().unwrap()
+        };
+        let mut help = help_of(&[command]);
+        if String::from_utf8_lossy(&help.stdout).contains("\nCommands:")
+            && let Some(subcommand) = words.clone().next().filter(|word| word.starts_with(char::is_lowercase))
+        {
+            help = help_of(&[command, subcommand]);
+        }
         let text = String::from_utf8_lossy(&help.stdout);
         !help.status.success() || words.any(|word| is_option(word) && !text.contains(word))
     });
