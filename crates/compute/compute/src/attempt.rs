@@ -278,6 +278,8 @@ impl Attempt {
                 script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
                 rack_dir: monitor.context.rack_dir.clone(),
                 resumes,
+                output_mark: None,
+                has_standbys: false,
             };
             self.launch(&launch, streams, init_socket, &shim).await
         };
@@ -409,6 +411,10 @@ impl Attempt {
         let (job, membership) = (Arc::downgrade(&self.job), self.monitor.membership.clone());
         move |notice| match notice {
             Notice::Stop(Stop { state, reason }) => _ = job.upgrade().inspect(|job| job.stop(state, reason)),
+            Notice::MustVoid { number, .. } => {
+                let shim = job.upgrade().and_then(|job| job.shim.get().cloned());
+                _ = shim.map(|shim| tokio::spawn(async move { shim.voided(number).await }));
+            }
             Notice::Unreachable(peer, error) => membership.unreachable(peer, &error),
         }
     }

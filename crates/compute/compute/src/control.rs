@@ -62,6 +62,10 @@ pub struct Launch {
     pub script: Option<Bytes>,
     /// The job goes on from a checkpoint. Its shim tells pid 1 the rest.
     pub resumes: bool,
+    /// How far its output had got at that checkpoint. A node of protocol version 12 saves no mark.
+    pub output_mark: Option<OutputMark>,
+    /// It may get checkpoints that are kept while it runs on, so the supervisor must watch its peers.
+    pub has_standbys: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,6 +84,26 @@ pub struct BatchOutput {
     pub append: bool,
 }
 
+/// Where all that a job had printed at a checkpoint is to be found. It is stored with the checkpoint.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OutputMark {
+    /// As in [`BatchOutput`].
+    pub log: PathBuf,
+    /// For standard output, and then for standard error if that has a file of its own. A device or a FIFO has none.
+    pub spans: Vec<Option<OutputSpan>>,
+}
+
+/// The part of a log or an output file that has been added since the program began.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OutputSpan {
+    /// Zero if the file has been renamed or removed.
+    pub inode: u64,
+    pub start: u64,
+    pub end: u64,
+    /// How much the job has written. The rest is from others.
+    pub own_bytes: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToInit {
     Go,
@@ -88,7 +112,12 @@ pub enum ToInit {
     SignalTo(Recipients, i32),
     Resize(WindowSize),
     /// The job is frozen. Save all that it has printed, and answer `Drained`.
-    Drain,
+    Drain {
+        /// By inode, how much the job has written to its output files on this node.
+        printed_bytes: BTreeMap<u64, u64>,
+    },
+    /// If the job's checkpoint is from an earlier attempt, print again what it had printed then. Answer `Replayed`.
+    Replay,
     /// Send every process `SIGTERM`, and wait for all of them. The reason is as for `Kill`.
     Terminate(String),
     /// Kill every process, and give a batch job's standard error the reason.
@@ -98,7 +127,8 @@ pub enum ToInit {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromInit {
     Forked,
-    Drained,
+    Drained(OutputMark),
+    Replayed,
     /// The first process has ended by itself, and the others are about to be killed.
     Exiting,
     /// The first process was killed, perhaps by the shim. The answer is `Kill` if there is a reason, or else `Go`.

@@ -1,6 +1,6 @@
 //! The attempts that this node holds, as the rest of the monitor sees them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use sk_protocol::manager::OrderNumber;
 use sk_transport::{AsyncLink, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use crate::control::ToInit;
+use crate::control::{OutputMark, ToInit};
 use crate::run_clock::RunClock;
 use crate::sandbox::pid_namespace_of;
 use crate::shim::{Shim, Status};
@@ -42,8 +42,8 @@ pub struct Job {
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
     pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
     to_init: mpsc::Sender<ToInit>,
-    /// Hears of each `FromInit::Drained`.
-    pub drained: Notify,
+    /// One for each `ToInit::Drain` that pid 1 has yet to answer, in order.
+    drainers: Mutex<VecDeque<oneshot::Sender<OutputMark>>>,
     fate: watch::Sender<Fate>,
 }
 
@@ -118,7 +118,7 @@ impl Job {
             node,
             for_init: for_init.into(),
             to_init,
-            drained: Notify::new(),
+            drainers: Mutex::default(),
             attach: Mutex::new(Some(attach)),
             shim: OnceLock::new(),
             running: OnceLock::new(),
@@ -163,10 +163,20 @@ impl Job {
     }
 
     /// For a frozen job. Returns once all that it has printed is in its log.
-    pub async fn drain_output(&self) {
-        let drained = self.drained.notified();
-        _ = self.to_init.send(ToInit::Drain).await;
-        drained.await;
+    pub async fn drain_output(&self) -> OutputMark {
+        let place = self.to_init.reserve().await.expect("the receiver is this job's own");
+        let printed_bytes = self.running.get().map(|it| it.files.printed_bytes()).unwrap_or_default();
+        let (reply, mark) = oneshot::channel();
+        {
+            let mut drainers = self.drainers.lock();
+            drainers.push_back(reply);
+            place.send(ToInit::Drain { printed_bytes });
+        }
+        mark.await.expect("the sender is this job's own")
+    }
+
+    pub fn note_drained(&self, mark: OutputMark) {
+        _ = self.drainers.lock().pop_front().map(|drainer| drainer.send(mark));
     }
 
     /// The kernel too merges signals that come faster than they are taken.

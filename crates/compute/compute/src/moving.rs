@@ -155,6 +155,7 @@ pub async fn take_over(
     presence.is_here = monitor.membership.manager().rehearsed(&job.node, None).await;
     ensure!(presence.is_here, "its move was called off");
     monitor.files.unseal_scratch(job.node.attempt);
+    init.replay_output().await?;
     shim.order(FreezerOrder::Release).await?;
     tracing::info!(job = %job.node.attempt.job, ?rebuilt, released = ?began.elapsed(), "a job has moved here");
     Ok(())

@@ -35,9 +35,7 @@ impl InitProcess {
         match control::receive_async(&mut self.control).await.context("its pid 1 died")? {
             FromInit::Forked => Ok(control::send_descriptors(&self.control, &[logs])?),
             FromInit::Failed(reason) => bail!(reason),
-            FromInit::Drained | FromInit::Exiting | FromInit::Killed | FromInit::Ended(_) => {
-                bail!("it ended before it began")
-            }
+            _ => bail!("it ended before it began"),
         }
     }
 
@@ -45,6 +43,16 @@ impl InitProcess {
     pub async fn rebuild(&mut self, shim: &Shim) -> anyhow::Result<()> {
         _ = self.control.write_all(&control::encode(&ToInit::Go)).await;
         shim.order(FreezerOrder::AwaitRebuilding).await
+    }
+
+    /// Call it between the claim of a checkpoint and the job's release. After a failure the job cannot go on from there.
+    pub async fn replay_output(&mut self) -> anyhow::Result<()> {
+        _ = self.control.write_all(&control::encode(&ToInit::Replay)).await;
+        match control::receive_async(&mut self.control).await.context("its pid 1 died")? {
+            FromInit::Replayed => Ok(()),
+            FromInit::Failed(reason) => bail!(reason),
+            _ => bail!("it ended before it went on"),
+        }
     }
 
     /// Lets the program go, and passes on signals and the job's stop until it has ended.
@@ -74,24 +82,27 @@ impl InitProcess {
                 job.stopped().await;
                 tokio::time::sleep(KILL_TIMEOUT).await;
             };
-            tokio::select! {
-                            message = control::receive_async(&mut from_init) => match message {
-            Ok(FromInit::Drained) => job.drained.notify_waiters(),
-                                Ok(FromInit::Exiting) => job.note_exit(),
-                                Ok(FromInit::Killed) => {
-                                    // The shim tells its reason before it kills, and so before it answers this.
-                                    shim.refresh().await?;
-                                    if job.stop_reason().is_none() {
-                                        has_no_reason.notify_one();
-                                    }
-                                }
-                                Ok(FromInit::Ended(exit)) => return Ok(exit),
-                                Ok(FromInit::Failed(reason)) => bail!(reason),
-                                Ok(FromInit::Forked) | Err(_) => bail!("its pid 1 was killed on the compute node"),
-                            },
-                            () = timed_out => bail!("its pid 1 did not answer"),
-                            never = &mut forward => return never,
-                        }
+            let message = tokio::select! {
+                message = control::receive_async(&mut from_init) => message,
+                () = timed_out => bail!("its pid 1 did not answer"),
+                never = &mut forward => return never,
+            };
+            match message {
+                Ok(FromInit::Drained(mark)) => job.note_drained(mark),
+                Ok(FromInit::Exiting) => job.note_exit(),
+                Ok(FromInit::Killed) => {
+                    // The shim tells its reason before it kills, and so before it answers this.
+                    shim.refresh().await?;
+                    if job.stop_reason().is_none() {
+                        has_no_reason.notify_one();
+                    }
+                }
+                Ok(FromInit::Ended(exit)) => return Ok(exit),
+                Ok(FromInit::Failed(reason)) => bail!(reason),
+                Ok(FromInit::Forked | FromInit::Replayed) | Err(_) => {
+                    bail!("its pid 1 was killed on the compute node")
+                }
+            }
         }
     }
 }

@@ -99,6 +99,12 @@ impl Manifest {
         self.processes.iter().filter_map(Process::live)
     }
 
+    /// Such a socket can send to anybody, with no call that the supervisor sees.
+    pub fn has_datagram_socket(&self) -> bool {
+        const SOCK_DGRAM: i32 = 2;
+        self.files.iter().any(|file| matches!(file.kind, FileKind::Socket(Socket { kind: SOCK_DGRAM, .. })))
+    }
+
     /// The inodes of `volume` that the job has open or mapped, or works in. Some may have no name left.
     pub fn held_inodes(&self, volume: Volume) -> impl Iterator<Item = u64> {
         self.inodes.iter().filter_map(move |inode| match inode {

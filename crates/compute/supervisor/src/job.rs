@@ -3,6 +3,7 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 
 use rustix::thread::CpuSet;
 use sk_pager::{JobMemory, KillReason};
@@ -14,6 +15,7 @@ use crate::pids::Pids;
 use crate::resumed::Resumed;
 use crate::segments::Segments;
 use crate::sizes::Sizes;
+use crate::standby::Standby;
 use crate::subreapers::Subreapers;
 
 pub struct Job {
@@ -30,6 +32,7 @@ pub struct Job {
     /// The first feature that it has used whose state no checkpoint can hold, and that leaves no trace to look for.
     pub unsaved_feature: Cell<Option<&'static str>>,
     pub resumed: RefCell<Resumed>,
+    pub standby: Arc<Standby>,
     /// The device and inode of each standard stream that its first process began with.
     pub streams: OnceCell<[(u64, u64); 3]>,
     pub machine: Machine,
@@ -46,6 +49,7 @@ impl Job {
         machine: Machine,
         pids: Pids,
         sizes: Sizes,
+        standby: Standby,
         agent_filter: Vec<Instruction>,
     ) -> io::Result<Self> {
         let userfaultfd_device = File::open("/dev/userfaultfd").map_err(|error| {
@@ -65,6 +69,7 @@ impl Job {
             has_added_filters: Cell::new(false),
             unsaved_feature: Cell::new(None),
             resumed: RefCell::default(),
+            standby: standby.into(),
             streams: OnceCell::new(),
             machine,
             userfaultfd_device,

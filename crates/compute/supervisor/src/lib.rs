@@ -25,6 +25,7 @@ mod job;
 mod opens;
 mod output_files;
 mod paged;
+mod peers;
 mod pids;
 mod procfs;
 mod punch;
@@ -36,6 +37,7 @@ mod resumed;
 mod segments;
 mod shared_futex;
 mod sizes;
+mod standby;
 mod stops;
 mod subreapers;
 mod thread_memory;
@@ -55,6 +57,7 @@ use sk_sys::alarm::Waker;
 use sk_sys::ptrace::Tracee;
 
 pub use crate::description::{Checkpoint, Description};
+pub use crate::filter::Extras;
 use crate::job::Job;
 use crate::pids::Pids;
 pub use crate::pids::{PidRange, PidRequest};
@@ -62,6 +65,8 @@ pub use crate::requests::Hold;
 use crate::requests::{Purpose, Requests};
 pub use crate::sizes::ProcFolders;
 use crate::sizes::Sizes;
+use crate::standby::Standby;
+pub use crate::standby::Void;
 use crate::tracer::Tracer;
 
 /// The virtual node, as its programs see it.
@@ -74,8 +79,8 @@ pub struct Machine {
 }
 
 /// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
-pub fn enter(is_resumed: bool) -> io::Result<()> {
-    let _notifications = sk_sys::seccomp::install(&filter::program(is_resumed))?;
+pub fn enter(extras: Extras) -> io::Result<()> {
+    let _notifications = sk_sys::seccomp::install(&filter::program(extras))?;
     // At this first trapped call the tracer takes its copy of the notification descriptor, by which it passes files to agents.
     rustix::system::sysinfo();
     Ok(())
@@ -99,10 +104,12 @@ impl Supervisor {
         machine: Machine,
         pid_requests: UnixStream,
         checkpoint: Option<Checkpoint>,
+        void: Void,
     ) -> io::Result<Self> {
         let pids = Pids::new(Tracee(host_pid), pid_requests)?;
         let sizes = Sizes::new(Tracee(host_pid), machine.proc_folders.clone())?;
-        let job = Job::new(memory, shared_files, machine, pids, sizes, filter::for_agent())?;
+        let job =
+            Job::new(memory, shared_files, machine, pids, sizes, Standby::new(void), filter::for_agent())?;
         paged::allow_growing_stacks()?;
         let (paging_requests, to_page) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);

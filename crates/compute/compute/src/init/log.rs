@@ -41,6 +41,10 @@ impl Log {
         &self.file
     }
 
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
     /// Keeps what fits within the limit, and fails if that is not all.
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.limit.is_none() && self.length + bytes.len() as u64 > DEFAULT_LIMIT_MIN {

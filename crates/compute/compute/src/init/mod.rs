@@ -13,6 +13,7 @@ mod parent;
 mod pids;
 mod privileges;
 mod program;
+mod replay;
 mod root;
 mod signals;
 mod terminal;
@@ -20,7 +21,7 @@ mod terminal;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use nix::sys::signal::{SIGCHLD, SigSet};
@@ -38,11 +39,12 @@ pub use self::output::check_outlasts_job;
 use self::parent::Parent;
 pub use self::pids::PidTable;
 use self::pids::{PidAllocator, PidFiles};
+use self::replay::Replay;
 pub use self::signals::is_job_terminating;
 use self::terminal::Terminal;
 use crate::announcements::Announcer;
 use crate::bounds::cgroup;
-use crate::control::{self, FromInit, Launch, ToInit};
+use crate::control::{self, FromInit, Launch, OutputMark, ToInit};
 
 /// Must be called before any thread is started.
 pub fn job_init(
@@ -67,6 +69,10 @@ struct Init {
     deaths: SignalFd,
     /// Until it is made, we keep the privileges that this takes.
     log: Option<PlannedLog>,
+    /// The log's place below the folder of logs.
+    log_path: PathBuf,
+    /// It is there until it has been made, if the job's checkpoint is from an earlier attempt.
+    replay: Option<Replay>,
     outputs: Outputs,
     terminal: Option<Terminal>,
 }
@@ -88,6 +94,8 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     // The user's paths can reach our descriptors, as `/dev/stderr` does, and this one is the node's log.
     rustix::stdio::dup2_stderr(io::stdout())?;
     let seed: Option<Seed> = launch.resumes.then(|| control::receive(&pid_requests)).transpose()?;
+    let log_path = launch.batch.as_ref().map(|batch| batch.log.clone()).unwrap_or_default();
+    let mut replay = Replay::plan(&launch);
     if let Some(seed) = &seed {
         clocks::continue_from(seed.clocks).context("cannot set its clocks")?;
         launch.batch.as_mut().context("only a batch job can resume")?.append = true;
@@ -109,7 +117,13 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         program::link_files_alias(&launch.program);
         warnings.extend(program::enter_directory(&launch.program)?);
         if let Some(batch) = &launch.batch {
-            return Outputs::open(batch, &launch.user).map(|(streams, outputs)| (streams, outputs, None));
+            let (streams, mut outputs) = Outputs::open(batch, &launch.user)?;
+            match &mut replay {
+                Some(replay) => replay.open_files(&mut outputs)?,
+                None if launch.resumes => outputs.continue_spans(launch.output_mark.as_ref()),
+                None => {}
+            }
+            return Ok((streams, outputs, None));
         }
         let streams = attached_streams.context("no streams were sent")?;
         let Some(size) = launch.terminal else { return Ok((streams, Outputs::default(), None)) };
@@ -138,7 +152,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         logs,
         path: batch.log,
         limit: batch.log_limit,
-        is_continued: launch.resumes,
+        is_continued: launch.resumes && replay.is_none(),
         user: launch.user,
     });
     if log.is_none() {
@@ -151,6 +165,8 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         go,
         deaths,
         log,
+        log_path,
+        replay,
         outputs,
         terminal,
     })
@@ -187,9 +203,14 @@ impl Init {
                             .as_ref()
                             .inspect(|it| shim.announce(libc::SIGWINCH, || it.resize(size)))
                     }
-                    ToInit::Drain => {
+                    ToInit::Drain { printed_bytes } => {
                         self.outputs.drain()?;
-                        control::send(monitor, &FromInit::Drained)?;
+                        let (log, spans) = (self.log_path.clone(), self.outputs.spans(&printed_bytes));
+                        control::send(monitor, &FromInit::Drained(OutputMark { log, spans }))?;
+                    }
+                    ToInit::Replay => {
+                        self.replay.take().map(|replay| replay.make(&mut self.outputs)).transpose()?;
+                        control::send(monitor, &FromInit::Replayed)?;
                     }
                     ToInit::Terminate(reason) => {
                         kill_reason = Some(reason);
@@ -230,6 +251,7 @@ impl Init {
 
     fn create_log(&mut self) -> anyhow::Result<()> {
         let Some(log) = self.log.take() else { return Ok(()) };
+        self.replay.iter_mut().for_each(|replay| replay.open_log(&log.logs));
         self.outputs.give_log(log.create()?);
         // The kernel has forgotten both, since the user changed.
         die_with_shim()?;

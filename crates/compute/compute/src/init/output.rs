@@ -4,6 +4,7 @@
 //! keeps a descriptor of the file, by which it hears of any write that failed. For the log, which has a bound, and for a
 //! device or a FIFO, which tells only the writer of a failure, the job gets a pipe that pid 1 copies.
 
+use std::collections::BTreeMap;
 use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind, PipeReader, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -17,7 +18,7 @@ use sk_protocol::job::User;
 use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
 
 use super::log::Log;
-use crate::control::BatchOutput;
+use crate::control::{BatchOutput, OutputMark, OutputSpan};
 use crate::lines::ready_bytes;
 
 /// How far `logs --follow` may lag.
@@ -48,6 +49,8 @@ struct Sink {
     pipe: Option<PipeReader>,
     /// The log comes only just before the program starts.
     target: Option<Target>,
+    /// Set if the job has the file itself. Its end and its count of bytes are those from before the job ran on this node.
+    span: Option<OutputSpan>,
     /// The start of a line. Written at once, it could be followed by what another job appends.
     held: Vec<u8>,
     held_until: Option<Instant>,
@@ -103,8 +106,11 @@ impl Outputs {
     }
 
     fn add(&mut self, file: Option<File>, user: &User) -> io::Result<OwnedFd> {
+        let found = file.as_ref().map(File::metadata).transpose()?.filter(|found| found.is_file());
+        let span =
+            found.map(|it| OutputSpan { inode: it.ino(), start: it.len(), end: it.len(), own_bytes: 0 });
         let (pipe, stream) = match &file {
-            Some(file) if file.metadata()?.is_file() => {
+            Some(file) if span.is_some() => {
                 self.check_at = Some(Instant::now() + CHECK_INTERVAL);
                 (None, file.try_clone()?.into())
             }
@@ -114,8 +120,48 @@ impl Outputs {
                 (Some(reader), writer.into())
             }
         };
-        self.sinks.push(Sink { pipe, target: file.map(Target::File), held: Vec::new(), held_until: None });
+        self.sinks.push(Sink {
+            pipe,
+            target: file.map(Target::File),
+            span,
+            held: Vec::new(),
+            held_until: None,
+        });
         Ok(stream)
+    }
+
+    /// For each sink, its file and span if the job writes to that itself.
+    pub fn files(&mut self) -> impl Iterator<Item = Option<(&File, &mut OutputSpan)>> {
+        self.sinks.iter_mut().map(|sink| sink.target.as_ref().map(Target::file).zip(sink.span.as_mut()))
+    }
+
+    /// The log, if standard output goes there.
+    pub fn log(&mut self) -> Option<&mut Log> {
+        if let Some(Target::Log(log)) = &mut self.sinks.first_mut()?.target { Some(log) } else { None }
+    }
+
+    /// For a job that has been moved, with the `mark` from its last node.
+    pub fn continue_spans(&mut self, mark: Option<&OutputMark>) {
+        for (place, file) in self.files().enumerate() {
+            let Some((_, span)) = file else { continue };
+            let earlier = mark.and_then(|mark| *mark.spans.get(place)?);
+            *span = earlier.filter(|earlier| earlier.inode == span.inode).unwrap_or_default();
+        }
+    }
+
+    /// Call it after [`Self::drain`]. `printed_bytes` is as in [`ToInit::Drain`](crate::control::ToInit::Drain).
+    pub fn spans(&self, printed_bytes: &BTreeMap<u64, u64>) -> Vec<Option<OutputSpan>> {
+        let span_of = |sink: &Sink| match sink.target.as_ref()? {
+            Target::Log(log) => {
+                Some(OutputSpan { end: log.length(), own_bytes: log.length(), ..Default::default() })
+            }
+            Target::File(file) => {
+                let span = sink.span?;
+                let own_bytes = span.own_bytes + printed_bytes.get(&span.inode).unwrap_or(&0);
+                Some(OutputSpan { end: file.metadata().ok()?.len(), own_bytes, ..span })
+            }
+        };
+        self.sinks.iter().map(span_of).collect()
     }
 
     pub fn pipes(&self) -> impl Iterator<Item = BorrowedFd<'_>> {

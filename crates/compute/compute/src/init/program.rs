@@ -88,7 +88,8 @@ fn prepare(launch: &Launch, [input, output, error]: [OwnedFd; 3], mut go: PipeRe
     go.read_exact(&mut [0])?;
     // Before the user changes, since a user's quota of keys is small.
     sk_sys::launch::join_new_session_keyring().context("cannot leave the node's keyring")?;
-    sk_supervisor::enter(launch.resumes).context("cannot put the job under supervision")?;
+    let extras = sk_supervisor::Extras { is_resumed: launch.resumes, has_standbys: launch.has_standbys };
+    sk_supervisor::enter(extras).context("cannot put the job under supervision")?;
     privileges::become_user(&launch.user).context("cannot become the job's user")?;
     Ok(set_soft_limits(&launch.program)?)
 }

@@ -132,6 +132,11 @@ impl Shim {
         _ = self.outbox.send(Outgoing::Tell(ToShim::RunFor(time))).await;
     }
 
+    /// Answers a [`Notice::MustVoid`].
+    pub async fn voided(&self, number: u64) {
+        _ = self.outbox.send(Outgoing::Tell(ToShim::Voided(number))).await;
+    }
+
     async fn ask(&self, question: Question) -> anyhow::Result<Answer> {
         let (reply, answer) = oneshot::channel();
         _ = self.outbox.send(Outgoing::Ask(question, reply)).await;

@@ -36,6 +36,8 @@ pub enum ToShim {
     CacheBytes(u64),
     /// The shim kills its job after this long, unless it hears this again.
     RunFor(std::time::Duration),
+    /// The answer to the [`Notice::MustVoid`] with this number.
+    Voided(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,6 +113,11 @@ pub enum Notice {
     /// The job cannot go on.
     Stop(Stop),
     Unreachable(NodeId, CallError),
+    /// A thread is about to do what others could see. It waits until no checkpoint that the job has had can be used.
+    MustVoid {
+        number: u64,
+        reason: String,
+    },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -135,4 +142,6 @@ pub struct Status {
 pub struct Saved {
     pub in_rack: Vec<u64>,
     pub in_tmp: Vec<u64>,
+    /// Why this checkpoint must not be kept once the job runs on, if there is a reason.
+    pub standby_obstacle: Option<String>,
 }

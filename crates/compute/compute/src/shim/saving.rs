@@ -68,7 +68,9 @@ pub fn write(
     work().map_err(|error| Refusal::NotNow(format!("it could not be saved: {error:#}")))?;
     let [in_rack, in_tmp] =
         [Volume::Rack, Volume::Tmp].map(|it| description.manifest.held_inodes(it).collect());
-    Ok(Saved { in_rack, in_tmp })
+    let standby_obstacle =
+        description.manifest.has_datagram_socket().then(|| "it has a datagram socket".into());
+    Ok(Saved { in_rack, in_tmp, standby_obstacle })
 }
 
 /// Asks the memory nodes for the pages of the job that was saved at `path`.

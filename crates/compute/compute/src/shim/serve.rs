@@ -17,7 +17,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::view::RackView;
 use sk_shared_memory::{JobFolder, SharedMemory};
-use sk_supervisor::{Checkpoint, Machine, ProcFolders, Supervisor};
+use sk_supervisor::{Checkpoint, Machine, ProcFolders, Supervisor, Void};
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 use tokio::io::AsyncWriteExt;
@@ -64,6 +64,8 @@ struct Tenant {
     /// Until the supervisor takes it.
     checkpoint: Option<Checkpoint>,
     views: watch::Sender<Arc<RackView>>,
+    /// The number of the last [`Notice::MustVoid`] that has been answered.
+    voided: watch::Sender<u64>,
     supervisor: Option<Arc<Supervisor>>,
     freezer: Option<Freezer>,
     sampler: Arc<Sampler>,
@@ -123,6 +125,10 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
             }
             ToShim::RunFor(time) => {
                 *tenant.deadline.lock() = Instant::now() + time;
+                continue;
+            }
+            ToShim::Voided(number) => {
+                tenant.voided.send_replace(number);
                 continue;
             }
             ToShim::CacheBytes(bytes) => {
@@ -214,6 +220,7 @@ impl Tenant {
             checkpoint,
             memory,
             views,
+            voided: watch::Sender::default(),
             supervisor: None,
             freezer: None,
             sampler,
@@ -239,6 +246,7 @@ impl Tenant {
             self.machine.clone(),
             prepared.pid_requests.try_clone()?,
             self.checkpoint.take(),
+            voider(outbox.clone(), self.voided.clone()),
         );
         let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
         tokio::spawn(prepared.announcements.serve(supervisor.clone())?);
@@ -288,6 +296,18 @@ impl Tenant {
 fn stopper(outbox: &Outbox) -> anyhow::Result<impl Fn(Stop) + Send + Sync + use<>> {
     let place = Mutex::new(Some(outbox.clone().try_reserve_owned().ok().context("the outbox is full")?));
     Ok(move |stop| _ = place.lock().take().map(|place| place.send(FromShim::Notice(Notice::Stop(stop)))))
+}
+
+/// Has the monitor void the job's checkpoint, for a thread outside the runtime.
+fn voider(outbox: Outbox, voided: watch::Sender<u64>) -> Void {
+    let runtime = tokio::runtime::Handle::current();
+    Box::new(move |reason| {
+        let number = *voided.borrow() + 1;
+        runtime.block_on(async {
+            _ = outbox.send(FromShim::Notice(Notice::MustVoid { number, reason })).await;
+            _ = voided.subscribe().wait_for(|&answered| answered >= number).await;
+        })
+    })
 }
 
 async fn kill_job_at(deadline: Arc<Mutex<Instant>>, stop: Arc<impl Fn(Stop)>) {

@@ -1,6 +1,6 @@
 //! Which job a request comes from, how long each has waited, and which are hit when unsaved changes are lost.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -17,6 +17,8 @@ use crate::callers::quota::Quota;
 const UNHEARD_LOSS_AGE_MAX: Duration = Duration::from_secs(30);
 /// A request that stayed unanswered would keep its thread from dying.
 const KILL_WAIT_MAX: Duration = Duration::from_secs(10);
+/// A job has two, but it can open any file with their flags.
+const OUTPUT_FILES_MAX: usize = 1024;
 const KILL_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// One job's dealings with files.
@@ -32,6 +34,8 @@ pub struct JobRecord {
     pub parked_writes: Arc<Quota>,
     /// The shared files that it may have mapped for writing.
     pub mappable_files: Mutex<BTreeSet<InodeId>>,
+    /// By inode, how much it has written through the descriptors of its output files.
+    pub printed_bytes: Mutex<BTreeMap<u64, u64>>,
 }
 
 #[derive(Default)]
@@ -54,6 +58,13 @@ struct UnheardLosses {
 }
 
 impl JobRecord {
+    pub fn note_printed(&self, file: InodeId, bytes: u64) {
+        let mut printed = self.printed_bytes.lock();
+        if printed.len() < OUTPUT_FILES_MAX || printed.contains_key(&file.0) {
+            *printed.entry(file.0).or_default() += bytes;
+        }
+    }
+
     pub fn add_unheard_loss(&self, error: FileError) {
         self.activity
             .lock()
@@ -119,6 +130,7 @@ impl Jobs {
             record_bytes: 0.into(),
             parked_writes: Arc::default(),
             mappable_files: Mutex::default(),
+            printed_bytes: Mutex::default(),
         });
         let mut admitted = self.admitted.lock();
         admitted.retain(|job| job.strong_count() > 0);

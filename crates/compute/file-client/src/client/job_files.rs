@@ -46,6 +46,11 @@ impl JobFiles {
         })
     }
 
+    /// By inode, how much it has written to its output files.
+    pub fn printed_bytes(&self) -> std::collections::BTreeMap<u64, u64> {
+        self.record.printed_bytes.lock().clone()
+    }
+
     /// The time during which at least one of its requests was unanswered.
     pub fn waited(&self) -> Duration {
         self.record.waited()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use fuser::*;
 use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode, XattrMode};
-use sk_sys::rack_files;
+use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
@@ -268,7 +268,11 @@ impl Filesystem for Volume {
         reply: ReplyWrite,
     ) {
         let incoming = IncomingWrite::new(request, offset, write_flags, flags, owner);
-        self.serve_write(self.saving(request), self.file(handle), incoming, data, reply);
+        let (caller, file) = (self.saving(request), self.file(handle));
+        if let Some(job) = caller.job().filter(|_| flags.0 & OUTPUT_FILE_FLAGS == OUTPUT_FILE_FLAGS) {
+            job.note_printed(file.inode.id, data.len() as u64);
+        }
+        self.serve_write(caller, file, incoming, data, reply);
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {

@@ -134,6 +134,10 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_open => Call::Open { flags: b as i32 },
         libc::SYS_openat => Call::Open { flags: c as i32 },
         libc::SYS_openat2 => Call::OpenHow(c),
+        libc::SYS_connect => Call::Connect { address: b, bytes: c as u32 as usize },
+        libc::SYS_accept | libc::SYS_accept4 => Call::Accept,
+        libc::SYS_socket | libc::SYS_socketpair => Call::UnwatchedSocket { family: a as i32 },
+        libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => Call::FastOpen,
         _ => Call::Other,
     }
 }

@@ -138,6 +138,18 @@ pub enum Call {
         count: u64,
         pointers: u64,
     },
+    /// This and the next three stop only in a job that may get standby checkpoints.
+    Connect {
+        address: u64,
+        bytes: usize,
+    },
+    Accept,
+    /// Makes a socket that can reach a peer with no `connect` or `accept`.
+    UnwatchedSocket {
+        family: i32,
+    },
+    /// Sends with `MSG_FASTOPEN`, which connects too.
+    FastOpen,
     /// One that the kernel will reject or that changes nothing.
     Other,
 }

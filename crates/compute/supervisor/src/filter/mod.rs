@@ -9,7 +9,7 @@ use sk_sys::agent::{Area, PIPE, SOCKET, USERFAULTFD};
 use sk_sys::seccomp::{Instruction, NotificationFd};
 
 use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
-use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, argument, argument_high};
+use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, Word, argument, argument_high};
 use crate::call::{CHANGING_FIRST_FUTEX, CHANGING_SECOND_FUTEX, COPYING_ADVICE};
 use crate::paged::LARGE_FILE_MAPPING;
 use crate::procfs::IGNORED_BY_DEFAULT;
@@ -29,7 +29,14 @@ const TRACKED_ADVICE: [i32; 7] = [
     MADV_KEEPONFORK,
 ];
 
-pub fn program(is_resumed: bool) -> Vec<Instruction> {
+/// What the filter watches only in some jobs, since each stop costs time.
+#[derive(Clone, Copy)]
+pub struct Extras {
+    pub is_resumed: bool,
+    pub has_standbys: bool,
+}
+
+pub fn program(Extras { is_resumed, has_standbys }: Extras) -> Vec<Instruction> {
     let mut rules = layout_rules();
     for (_, clauses) in &mut rules {
         clauses.splice(0..0, Area::CANDIDATES.map(|area| (made_by_agent(area), Allow)));
@@ -45,6 +52,7 @@ pub fn program(is_resumed: bool) -> Vec<Instruction> {
     rules.extend(file_rules());
     rules.extend(unsaved_rules());
     rules.extend(if is_resumed { continuity_rules() } else { Vec::new() });
+    rules.extend(if has_standbys { peer_rules() } else { vec![(SYS_socket, refused_families())] });
     rules.extend(refusals());
     bpf::compile(&rules, Allow)
 }
@@ -179,10 +187,9 @@ fn process_rules() -> Rules {
 
 /// The commands that store, and those that look up a page. Ordinary mutexes and condition variables use none of them.
 fn futex_clauses() -> Vec<Clause> {
-    let has_bit =
-        |command, bit| if command & bit != 0 { argument(1).has_any(bit) } else { !argument(1).has_any(bit) };
     let commands = CHANGING_FIRST_FUTEX.into_iter().chain(CHANGING_SECOND_FUTEX);
-    let storing = commands.map(|command| ([8, 4, 2, 1].map(|bit| has_bit(command, bit)).into(), Trap));
+    let storing =
+        commands.map(|command| ([8, 4, 2, 1].map(|bit| bit_as_in(argument(1), command, bit)).into(), Trap));
     trap_unless_private(1).into_iter().chain(storing).collect()
 }
 
@@ -273,6 +280,39 @@ fn continuity_rules() -> Rules {
         .collect()
 }
 
+/// The calls by which a job can reach another. See [`crate::peers`].
+fn peer_rules() -> Rules {
+    let is_of = |family, kind: i32| {
+        let bits = [8, 4, 2, 1].map(|bit| bit_as_in(argument(1), kind, bit));
+        [&[argument(0).is(family)][..], &bits].concat()
+    };
+    let mut socket = refused_families();
+    socket.extend([SOCK_STREAM, SOCK_SEQPACKET].map(|kind| (is_of(AF_UNIX, kind), Allow)));
+    for family in [AF_INET, AF_INET6] {
+        let with = |protocol| [is_of(family, SOCK_STREAM), vec![argument(2).is(protocol)]].concat();
+        socket.extend([0, IPPROTO_TCP].map(|protocol| (with(protocol), Allow)));
+    }
+    // Programs list the machine's addresses with this, and a job can change nothing by it.
+    socket.push((vec![argument(0).is(AF_NETLINK), argument(2).is(NETLINK_ROUTE)], Allow));
+    socket.extend(always(Trap));
+    let fast_open = |flags| any_of([argument(flags).has_any(MSG_FASTOPEN)], Trap);
+    vec![
+        (SYS_socket, socket.clone()),
+        (SYS_socketpair, socket),
+        (SYS_connect, always(Trap)),
+        (SYS_accept, always(Trap)),
+        (SYS_accept4, always(Trap)),
+        (SYS_sendto, fast_open(3)),
+        (SYS_sendmsg, fast_open(2)),
+        (SYS_sendmmsg, fast_open(3)),
+    ]
+}
+
+/// Sockets of these families can write their results to pinned pages.
+fn refused_families() -> Vec<Clause> {
+    any_of([AF_ALG, AF_RDS].map(|family| argument(0).is(family)), Refuse(EAFNOSUPPORT))
+}
+
 /// Calls that would change memory unseen. Each fails as on an older or hardened kernel.
 fn refusals() -> Rules {
     vec![
@@ -282,9 +322,7 @@ fn refusals() -> Rules {
         (SYS_io_uring_setup, always(Refuse(EPERM))),
         (SYS_io_uring_register, always(Refuse(EPERM))),
         (SYS_userfaultfd, always(Refuse(EPERM))),
-        // These families can write their results to pinned pages.
-        (SYS_socket, any_of([AF_ALG, AF_RDS].map(|family| argument(0).is(family)), Refuse(EAFNOSUPPORT))),
-        // So can the kernel's TLS, as it decrypts. Libraries then do that themselves.
+        // The kernel's TLS can write to pinned pages as it decrypts. Libraries then do that themselves.
         (SYS_setsockopt, vec![(vec![argument(1).is(SOL_TLS), argument(2).is(TLS_RX)], Refuse(ENOPROTOOPT))]),
         (SYS_mseal, always(Refuse(ENOSYS))),
         (SYS_memfd_secret, always(Refuse(ENOSYS))),
@@ -294,6 +332,11 @@ fn refusals() -> Rules {
 fn made_by_agent(area: Area) -> Vec<Test> {
     let (high, low) = ((area.entry() >> 32) as i32, area.entry() as u32);
     vec![CALLER_HIGH.is(high), CALLER_LOW.is_at_least(low), !CALLER_LOW.is_at_least(low + 4096)]
+}
+
+/// Whether this `bit` of the word is the same as in `value`.
+fn bit_as_in(word: Word, value: i32, bit: i32) -> Test {
+    if value & bit != 0 { word.has_any(bit) } else { !word.has_any(bit) }
 }
 
 fn always(verdict: Verdict) -> Vec<Clause> {

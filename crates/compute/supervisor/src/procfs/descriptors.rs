@@ -50,6 +50,13 @@ pub fn writable_descriptors(pid: i32) -> Vec<i32> {
     writable.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
 }
 
+pub fn sockets(pid: i32) -> impl Iterator<Item = i32> {
+    let is_socket = |name: PathBuf| name.as_os_str().as_encoded_bytes().starts_with(b"socket:");
+    let entries = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let sockets = entries.filter(move |entry| std::fs::read_link(entry.path()).is_ok_and(is_socket));
+    sockets.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
 /// Whether the descriptor can neither read nor write, as after an open with `O_PATH`.
 pub fn is_path_only(pid: i32, descriptor: i32) -> bool {
     std::fs::symlink_metadata(descriptor_path(pid, descriptor)).is_ok_and(|link| link.mode() & 0o600 == 0)

@@ -23,6 +23,9 @@ impl Tracer {
             .try_for_each(|thread| self.unpark(thread))?;
         self.handle_ready_stops()?;
         let description = describe::describe(&self.job, &mut self.stops, &mut self.tracees, self.first);
+        if description.is_ok() {
+            self.job.standby.note_checkpoint();
+        }
         self.handle_ready_stops().map(|()| description)
     }
 
@@ -33,6 +36,7 @@ impl Tracer {
         report: &SyncSender<Result<(), String>>,
     ) -> io::Result<()> {
         (self.freeze, self.has_begun) = (Freeze::Rebuilt, true);
+        self.job.standby.note_checkpoint();
         let rebuilt = rebuild::rebuild(&self.job, &mut self.stops, &mut self.tracees, self.first, checkpoint);
         let rebuilt =
             rebuilt.and_then(|()| Ok(self.handle_ready_stops()?)).map_err(|error| format!("{error:#}"));

@@ -1,29 +1,27 @@
 //! Calls on the rack's files of which FUSE hears too little, so that we must tell the file client, or refuse them.
 //!
-//! Telling it may take as long as the storage nodes do. So another thread waits for that, and the caller stays stopped
+//! Telling it may take as long as the storage nodes do. So that is an [errand](super::errands), and the caller stays stopped
 //! at the entry to its call, or at its exit.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, TryRecvError};
-use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, fstatfs, open, openat, statx};
 use sk_sys::maps::Maps;
 use sk_sys::ptrace::{Stop, Tracee};
 use sk_sys::rack_files;
 
+use super::errands::{Errands, Verdict};
 use super::tracees::Tracees;
 use crate::call::{Call, LayoutCall};
 use crate::procfs;
 use crate::thread_memory::ThreadMemory;
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const WHOLE_SPACE: Range<u64> = 0..u64::MAX;
 
 pub struct FileCalls {
@@ -32,20 +30,6 @@ pub struct FileCalls {
     device: (u32, u32),
     /// The files that the job has ever mapped in a way that lets it store to them.
     mapped_files: HashSet<u64>,
-    /// Each with the stop in which its thread waits.
-    under_way: HashMap<Tracee, (Stop, Receiver<io::Result<()>>)>,
-    /// Kept while the stop is handled afresh, which may be several times.
-    outcomes: HashMap<Tracee, (Stop, Verdict)>,
-}
-
-#[derive(Clone, Copy)]
-pub enum Verdict {
-    Allow,
-    /// The call returns 0 without being made.
-    Done,
-    Refuse(i32),
-    /// The thread stays stopped until [`FileCalls::take_ended`] gives it.
-    Wait,
 }
 
 enum Request {
@@ -76,31 +60,36 @@ impl FileCalls {
             Mode::empty(),
         )?);
         let found = identify(&procfs::own_path(&top))?;
-        let (mapped_files, under_way, outcomes) = Default::default();
         Ok(Self {
             top: Arc::new(top.into()),
             device: (found.stx_dev_major, found.stx_dev_minor),
-            mapped_files,
-            under_way,
-            outcomes,
+            mapped_files: HashSet::new(),
         })
     }
 
-    pub fn next_look(&self) -> Option<Instant> {
-        (!self.under_way.is_empty()).then(|| Instant::now() + LOOK_INTERVAL)
-    }
-
     /// For every trapped call.
-    pub fn judge(&mut self, tracees: &Tracees, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
-        Ok(match self.consult(tracees, tracee, call)? {
+    pub fn judge(
+        &mut self,
+        errands: &mut Errands,
+        tracees: &Tracees,
+        tracee: Tracee,
+        call: &Call,
+    ) -> io::Result<Verdict> {
+        Ok(match self.consult(errands, tracees, tracee, call)? {
             // The kernel's would wait for every file system of the node, and the job can write to none of the others.
             Verdict::Allow if matches!(call, Call::Sync(None)) => Verdict::Done,
             verdict => verdict,
         })
     }
 
-    fn consult(&mut self, tracees: &Tracees, tracee: Tracee, call: &Call) -> io::Result<Verdict> {
-        if let Some(&(_, verdict)) = self.outcomes.get(&tracee) {
+    fn consult(
+        &mut self,
+        errands: &mut Errands,
+        tracees: &Tracees,
+        tracee: Tracee,
+        call: &Call,
+    ) -> io::Result<Verdict> {
+        if let Some(verdict) = errands.outcome(tracee, Stop::Trapped) {
             return Ok(verdict);
         }
         let request = match call {
@@ -126,18 +115,18 @@ impl FileCalls {
             self.mapped_files.insert(inode);
         }
         requests.extend(request);
-        Ok(self.begin(tracee, Stop::Trapped, requests))
+        Ok(self.begin(errands, tracee, Stop::Trapped, requests))
     }
 
     /// Returns true if the thread is to stay at its exit for now, since that will end its process's mappings.
-    pub fn delays_exit(&mut self, tracees: &Tracees, tracee: Tracee) -> bool {
-        if self.outcomes.get(&tracee).is_some_and(|&(stop, _)| stop == Stop::Exiting) {
+    pub fn delays_exit(&self, errands: &mut Errands, tracees: &Tracees, tracee: Tracee) -> bool {
+        if errands.outcome(tracee, Stop::Exiting).is_some() {
             return false;
         }
         let mut others = tracees.space_of(tracee).users.iter().filter(|&&user| user != tracee);
         let is_last = !self.mapped_files.is_empty() && others.all(|&user| tracees.task(user).is_exiting());
         let requests = self.saves_within(tracee, is_last.then_some(WHOLE_SPACE));
-        matches!(self.begin(tracee, Stop::Exiting, requests), Verdict::Wait)
+        matches!(self.begin(errands, tracee, Stop::Exiting, requests), Verdict::Wait)
     }
 
     fn saves_within(&self, tracee: Tracee, ranges: impl IntoIterator<Item = Range<u64>>) -> Vec<Request> {
@@ -156,44 +145,12 @@ impl FileCalls {
         inodes.into_iter().map(|inode| Request::SaveStores { inode }).collect()
     }
 
-    fn begin(&mut self, tracee: Tracee, stop: Stop, requests: Vec<Request>) -> Verdict {
+    fn begin(&self, errands: &mut Errands, tracee: Tracee, stop: Stop, requests: Vec<Request>) -> Verdict {
         if requests.is_empty() {
             return Verdict::Allow;
         }
-        let ((tell, outcome), top) = (mpsc::channel(), self.top.clone());
-        let work = move || tell.send(requests.into_iter().try_for_each(|request| request.make(&top)));
-        if std::thread::Builder::new().name("file-call".into()).spawn(work).is_err() {
-            return Verdict::Refuse(libc::ENOMEM);
-        }
-        let Ok(outcome) = outcome.recv_timeout(LOOK_INTERVAL) else {
-            self.under_way.insert(tracee, (stop, outcome));
-            return Verdict::Wait;
-        };
-        let verdict = Verdict::of(outcome);
-        self.outcomes.insert(tracee, (stop, verdict));
-        verdict
-    }
-
-    /// The threads whose stops are to be handled afresh.
-    pub fn take_ended(&mut self) -> Vec<Tracee> {
-        let mut ended = Vec::new();
-        self.under_way.retain(|&tracee, (stop, outcome)| {
-            let verdict = match outcome.try_recv() {
-                Err(TryRecvError::Empty) => return true,
-                Err(TryRecvError::Disconnected) => Verdict::Refuse(libc::EIO),
-                Ok(outcome) => Verdict::of(outcome),
-            };
-            self.outcomes.insert(tracee, (*stop, verdict));
-            ended.push(tracee);
-            false
-        });
-        ended
-    }
-
-    /// The thread has left the entry to its call, or is gone.
-    pub fn forget(&mut self, tracee: Tracee) {
-        self.under_way.remove(&tracee);
-        self.outcomes.remove(&tracee);
+        let top = self.top.clone();
+        errands.begin(tracee, stop, move || requests.into_iter().try_for_each(|request| request.make(&top)))
     }
 
     /// FUSE tells an append from another write only by its descriptor's `O_APPEND`. So a write whose own flags say the
@@ -256,12 +213,6 @@ fn unmapped_by(tracees: &Tracees, tracee: Tracee, call: &Call) -> impl Iterator<
         _ => [None, None],
     };
     ranges.into_iter().flatten()
-}
-
-impl Verdict {
-    fn of(outcome: io::Result<()>) -> Self {
-        outcome.map_or_else(|error| Self::Refuse(error.raw_os_error().unwrap_or(libc::EIO)), |()| Self::Allow)
-    }
 }
 
 impl Request {

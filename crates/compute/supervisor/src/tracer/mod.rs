@@ -5,7 +5,8 @@
 //! | `tracees` | The table of threads and address spaces, and which threads are parked |
 //! | `unclaimed` | New threads whose parents have yet to report them |
 //! | `charges` | The account for memory that is not paged |
-//! | `remote_writes`, `kills`, `seals`, `file_calls` | The calls that others must wait for |
+//! | `remote_writes`, `kills`, `seals` | The calls that others must wait for |
+//! | `errands` | What other threads do for a parked one, such as the requests of `file_calls` and `effects` |
 //! | `freeze` | Whether the whole job is held still |
 //! | `crashes` | Core files that are being written |
 //! | `scan` | When to look next at what no stop announces |
@@ -18,6 +19,8 @@ mod checkpoints;
 mod crashes;
 mod describe;
 mod direct_io;
+mod effects;
+mod errands;
 mod file_calls;
 mod file_mappings;
 mod freeze;
@@ -50,6 +53,7 @@ use sk_sys::ptrace::{self, Registers, Resume, Stop, Tracee};
 
 use self::charges::Charges;
 use self::crashes::Crashes;
+use self::errands::Errands;
 use self::file_calls::FileCalls;
 use self::freeze::Freeze;
 use self::kills::Kills;
@@ -87,6 +91,7 @@ pub struct Tracer {
     freeze: Freeze,
     sealing: Sealing,
     file_calls: FileCalls,
+    errands: Errands,
     crashes: Crashes,
     charges: Charges,
     scan: Scan,
@@ -115,6 +120,7 @@ impl Tracer {
             freeze: Freeze::default(),
             sealing: Sealing::default(),
             file_calls: FileCalls::new(pid)?,
+            errands: Errands::default(),
             crashes: Crashes::new(job.clone()),
             charges: Charges::new(job.clone()),
             scan: Scan::new(job.clone(), paging_requests),
@@ -138,7 +144,7 @@ impl Tracer {
         let mut handled = 0;
         loop {
             let looks = self.kills.next_look().into_iter().chain(self.sealing.next_look());
-            let looks = looks.chain(self.file_calls.next_look()).chain(self.freeze.next_look());
+            let looks = looks.chain(self.errands.next_look()).chain(self.freeze.next_look());
             let due = looks.fold(self.scan.due(), Instant::min);
             let has_more =
                 self.crashes.write_core_files(&mut self.tracees, self.remote_writes.is_under_way());
@@ -158,7 +164,7 @@ impl Tracer {
             self.take_requests()?;
             self.freeze.advance(&mut self.tracees, !self.kills.is_idle());
             self.advance_kills()?;
-            for tracee in self.file_calls.take_ended() {
+            for tracee in self.errands.take_ended() {
                 self.unpark(tracee)?;
             }
             self.advance_sealing()?;
@@ -339,6 +345,7 @@ impl Tracer {
             remote_writes,
             sealing,
             file_calls,
+            errands,
             crashes,
             charges,
             colocation,
@@ -354,6 +361,7 @@ impl Tracer {
             remote_writes,
             sealing,
             file_calls,
+            errands,
             crashes,
             charges,
             colocation,
@@ -363,6 +371,9 @@ impl Tracer {
 
     /// A thread that we follow call by call is entering or leaving one.
     fn on_syscall(&mut self, tracee: Tracee) -> io::Result<()> {
+        if !effects::admit_exit(&self.job, &mut self.errands, &mut self.tracees, tracee)? {
+            return Ok(());
+        }
         if self.tracees.is_in_layout_call(tracee) {
             layout_calls::on_exit(&self.job, &mut self.tracees, &mut self.remote_writes, tracee)?;
             return self.tracees.resume(tracee, 0);
@@ -450,11 +461,13 @@ impl Tracer {
     fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
-        if !self.job.memory.is_killed() && self.file_calls.delays_exit(&self.tracees, tracee) {
+        if !self.job.memory.is_killed()
+            && self.file_calls.delays_exit(&mut self.errands, &self.tracees, tracee)
+        {
             self.tracees.parking.park(tracee, Stop::Exiting, Reason::OwnCall);
             return Ok(());
         }
-        self.file_calls.forget(tracee);
+        self.errands.forget(tracee);
         self.tracees.task_mut(tracee).exit_action = None;
         // A thread that is killed skips the stops that would have told us how its last call went.
         let registers = tracee.registers()?;
@@ -476,7 +489,7 @@ impl Tracer {
         let ended = layout_calls::abandon(&self.job, &mut self.tracees, &mut self.remote_writes, tracee);
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
-        self.file_calls.forget(tracee);
+        self.errands.forget(tracee);
         self.tracees.remove(tracee);
         ended
     }

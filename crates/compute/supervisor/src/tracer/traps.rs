@@ -9,12 +9,14 @@ use sk_sys::seccomp::NotificationFd;
 
 use super::charges::Charges;
 use super::crashes::Crashes;
-use super::file_calls::{FileCalls, Verdict};
+use super::errands::{Errands, Verdict};
+use super::file_calls::FileCalls;
 use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Reason, Tracees};
 use super::{
-    adoption, direct_io, file_mappings, ignored_signals, layout_calls, seals, signals, usage, virtual_node,
+    adoption, direct_io, effects, file_mappings, ignored_signals, layout_calls, seals, signals, usage,
+    virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -40,6 +42,7 @@ pub struct Trap<'a> {
     pub remote_writes: &'a mut RemoteWrites,
     pub sealing: &'a mut Sealing,
     pub file_calls: &'a mut FileCalls,
+    pub errands: &'a mut Errands,
     pub crashes: &'a mut Crashes,
     pub charges: &'a Charges,
     pub colocation: &'a Colocation,
@@ -82,7 +85,11 @@ impl Trap<'_> {
     pub fn handle(mut self) -> io::Result<()> {
         let (tracee, call) = (self.tracee, Call::decode(&self.entry));
         self.colocate(&call);
-        let answer = match self.file_calls.judge(self.tracees, tracee, &call)? {
+        let verdict = match self.file_calls.judge(self.errands, self.tracees, tracee, &call)? {
+            Verdict::Allow => effects::judge_entry(self.job, self.errands, self.tracees, tracee, &call),
+            verdict => verdict,
+        };
+        let answer = match verdict {
             Verdict::Allow => None,
             Verdict::Wait => {
                 self.tracees.parking.park(tracee, Stop::Trapped, Reason::OwnCall);
@@ -92,7 +99,7 @@ impl Trap<'_> {
             Verdict::Refuse(errno) => Some(failure(errno)),
         };
         if let Some(answer) = answer {
-            self.file_calls.forget(tracee);
+            self.errands.forget(tracee);
             tracee.set_registers(&answered(&self.entry, answer))?;
             return self.tracees.resume(tracee, 0);
         }
@@ -117,7 +124,7 @@ impl Trap<'_> {
             // It is parked, and comes here again when the call that it waits for has ended.
             return Ok(());
         }
-        self.file_calls.forget(tracee);
+        self.errands.forget(tracee);
         if let Some(result) = self.begin(call)? {
             tracee.set_registers(&answered(&self.entry, result))?;
         }
@@ -265,6 +272,10 @@ impl Trap<'_> {
                 output_files::answer_to_truncation(tracee, descriptor, self.entry.rsi)
             }
             Call::WriteRemotely
+            | Call::Connect { .. }
+            | Call::Accept
+            | Call::UnwatchedSocket { .. }
+            | Call::FastOpen
             | Call::Sync(_)
             | Call::Resize(None)
             | Call::AddSeals { .. }

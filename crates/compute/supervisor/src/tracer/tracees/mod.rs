@@ -218,6 +218,7 @@ impl Tracees {
         }
         let is_followed = self.is_in_layout_call(tracee)
             || task.exit_action.is_some()
+            || task.may_reach_out
             || task.restart.is_following()
             || self.is_watched(tracee);
         let how = if is_followed { Resume::ToSyscall } else { Resume::Freely };

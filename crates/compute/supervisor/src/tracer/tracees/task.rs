@@ -28,6 +28,8 @@ pub struct Task {
     pub remote_write: Option<Box<RemoteWrite>>,
     /// It must reach a [`Stop::Paused`] before it runs its own code again.
     pub must_pause: bool,
+    /// Its call may give it a peer outside the job, so `effects` must see its exit.
+    pub may_reach_out: bool,
     /// Job control has stopped it.
     pub is_stopped: bool,
     /// In a leader: its process's threads stop at every call until then. See `ignored_signals`.
@@ -86,6 +88,7 @@ impl Task {
             exit_action: None,
             remote_write: None,
             must_pause: false,
+            may_reach_out: false,
             is_stopped: false,
             watched_until: None,
             is_vfork_child: false,
