@@ -11,6 +11,9 @@ pub const NOTE_MAPPING: u32 = 0x4008_5371;
 /// For a mapping that is not writable yet, but could be made so.
 pub const NOTE_READ_MAPPING: u32 = 0x4008_5372;
 pub const SAVE_STORES: u32 = 0x4008_5373;
+/// This one is made on a file. Its answer has up to [`LOCKS_MAX`] locks.
+pub const LOCKS: u32 = 0x8000_537f | (size_of::<[LockWords; LOCKS_MAX]>() as u32) << 16;
+pub const LOCKS_MAX: usize = 512;
 
 /// A job's output files are opened with these. `O_ASYNC` does nothing to a regular file, and `fcntl` cannot take it away
 /// from one, so it marks the descriptor for the supervisor, wherever that is passed.
@@ -46,6 +49,42 @@ pub fn note_mapping(directory: BorrowedFd<'_>, inode: u64, is_writable: bool) ->
 /// is still to come.
 pub fn save_stores(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
     request(directory, SAVE_STORES, inode)
+}
+
+/// A lock that was taken through an open file description.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeldLock {
+    /// Otherwise it is from `fcntl`. FUSE does not say whether a process owns that, or the description.
+    pub is_flock: bool,
+    pub is_exclusive: bool,
+    pub first: u64,
+    /// Inclusive.
+    pub last: u64,
+    /// The process that took it, in the monitor's pid namespace.
+    pub pid: u32,
+}
+
+type LockWords = [u64; 3];
+
+impl HeldLock {
+    /// Its part of the answer to [`LOCKS`].
+    pub fn to_bytes(self) -> Vec<u8> {
+        let kind = u64::from(self.pid) << 2 | u64::from(self.is_flock) << 1 | u64::from(self.is_exclusive);
+        [kind, self.first, self.last].map(u64::to_ne_bytes).concat()
+    }
+
+    fn from_words(&[kind, first, last]: &LockWords) -> Self {
+        Self { is_flock: kind & 2 != 0, is_exclusive: kind & 1 != 0, first, last, pid: (kind >> 2) as u32 }
+    }
+}
+
+/// The kernel keeps no record of the locks on the rack's files. The file must be a regular one.
+pub fn locks(file: BorrowedFd<'_>) -> io::Result<Vec<HeldLock>> {
+    let mut answer = [LockWords::default(); LOCKS_MAX];
+    // SAFETY: the command's number bounds the answer to the size of this array.
+    let count = unsafe { libc::ioctl(file.as_raw_fd(), LOCKS.into(), &raw mut answer) };
+    let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;
+    Ok(answer.iter().take(count).map(HeldLock::from_words).collect())
 }
 
 fn request(directory: BorrowedFd<'_>, command: u32, argument: u64) -> io::Result<()> {

@@ -68,6 +68,10 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
             !is_offered || manager.may_thaw(&job.node, stay).await
         }
     };
+    if running.files.settle_locks(!presence.is_here).await.is_err() {
+        // The node is fenced, and its jobs are about to be killed.
+        std::future::pending().await
+    }
     if presence.is_here {
         monitor.files.unseal_scratch(attempt);
         _ = running.shim.order(FreezerOrder::Resume).await;
@@ -94,7 +98,6 @@ async fn save(
 ) -> anyhow::Result<Orphans> {
     let (Monitor { files, mounts, .. }, began) = (monitor, Instant::now());
     // A drain asks again and again, so a job that cannot move should be refused before its cache is flushed.
-    running.check_holds_no_locks()?;
     running.shim.order(FreezerOrder::Describe).await?;
     files.create_scratch(checkpoint, &User { uid: 0, gid: 0, groups: Vec::new() }).await?;
     // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
@@ -113,9 +116,8 @@ async fn save(
     tokio::try_join!(publish, tmp, own).context("its files could not be saved")?;
     tracing::info!(job = %checkpoint.job, ?flushed, ?saved, settled = ?began.elapsed(), "a job is ready to move");
     running.shim.refresh().await?;
-    running.check_holds_no_locks()?;
-    let has_unnamed = held.in_rack.iter().chain(&held.in_tmp).any(|&inode| files.awaits_first_name(inode));
-    ensure!(!has_unnamed, "it has made a file with O_TMPFILE, and may still give that a name");
+    running.files.offer_locks(checkpoint).await?;
+    files.check_none_awaits_a_name(held.in_rack.iter().chain(&held.in_tmp))?;
     let (in_rack, in_tmp) = tokio::join!(files.orphans_among(held.in_rack), files.orphans_among(held.in_tmp));
     ensure!(in_rack.len() + in_tmp.len() <= ORPHANS_MAX, "it has over {ORPHANS_MAX} removed files open");
     Ok(Orphans { in_rack, in_tmp })
@@ -137,7 +139,8 @@ pub async fn take_over(
     init: &mut InitProcess,
     shim: &Shim,
 ) -> anyhow::Result<()> {
-    let began = Instant::now();
+    let (began, job_files) = (Instant::now(), &job.running.get().expect("it was launched").files);
+    job_files.expect_locks(job.node.memory_id());
     let rebuild = async {
         let Monitor { files, mounts, .. } = monitor;
         let Orphans { in_rack, in_tmp } = &job.earlier.as_ref().expect("it is being moved").orphans;
@@ -154,6 +157,7 @@ pub async fn take_over(
     let (rebuilt, mut presence) = (began.elapsed(), job.presence.lock().await);
     presence.is_here = monitor.membership.manager().rehearsed(&job.node, None).await;
     ensure!(presence.is_here, "its move was called off");
+    job_files.settle_locks(true).await?;
     monitor.files.unseal_scratch(job.node.attempt);
     init.replay_output().await?;
     shim.order(FreezerOrder::Release).await?;

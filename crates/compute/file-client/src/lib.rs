@@ -32,6 +32,7 @@ use sk_protocol::job::User;
 use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
 use sk_storage_client::{Session, StorageClient};
 
+pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint};
 pub use crate::client::job_files::{CachedFiles, JobFiles};
 use crate::client::leases::Dependents;
 use crate::client::{Client, housekeeping, inquiries};

@@ -12,7 +12,7 @@ use crate::inode::{Body, Directory, Inode, SET_GROUP_ID};
 use crate::{Outcome, Tree, xattrs};
 
 /// What a name takes in memory.
-fn entry_bytes(name: &[u8]) -> u64 {
+pub fn entry_bytes(name: &[u8]) -> u64 {
     80 + name.len() as u64
 }
 
@@ -267,7 +267,7 @@ impl Tree {
         id
     }
 
-    fn attach(&mut self, parent: InodeId, name: Name, id: InodeId, now: FileTime) {
+    pub(crate) fn attach(&mut self, parent: InodeId, name: Name, id: InodeId, now: FileTime) {
         let child = self.named(id);
         child.mark_changed(now);
         if child.is_directory() {
@@ -292,9 +292,13 @@ impl Tree {
         let inode = self.named(id);
         inode.attributes.links = if inode.is_directory() { 0 } else { inode.attributes.links - 1 };
         if inode.attributes.links == 0 {
-            self.orphans.insert(self.orphans_ever, id);
-            self.orphans_ever += 1;
+            self.add_orphan(id);
         }
+    }
+
+    pub(crate) fn add_orphan(&mut self, id: InodeId) {
+        self.orphans.insert(self.orphans_ever, id);
+        self.orphans_ever += 1;
     }
 
     fn entries_to_change(&mut self, id: InodeId, now: FileTime) -> &mut BTreeMap<Name, InodeId> {

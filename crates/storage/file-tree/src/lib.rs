@@ -9,6 +9,7 @@ mod directories;
 mod extents;
 mod inode;
 mod permissions;
+mod saved;
 mod stored;
 mod xattrs;
 
@@ -26,6 +27,7 @@ pub use crate::acl::check_access;
 pub use crate::extents::{Extents, lines_up};
 use crate::inode::MODE_BITS;
 pub use crate::inode::{Body, Directory, File, Inode};
+pub use crate::saved::SavedInodes;
 pub use crate::stored::StoredTree;
 pub use crate::xattrs::xattr_bytes;
 

@@ -26,7 +26,7 @@ pub struct StoredTree {
     text_bytes: u64,
 }
 
-type Inodes = OrdMap<InodeId, Arc<Inode>>;
+pub type Inodes = OrdMap<InodeId, Arc<Inode>>;
 
 /// The fields of [`Attributes`], of which the body gives the kind.
 #[derive(Serialize, Deserialize)]
@@ -86,11 +86,11 @@ impl From<StoredTree> for Tree {
     }
 }
 
-fn write_rows<S: Serializer>(inodes: &Inodes, serializer: S) -> Result<S::Ok, S::Error> {
+pub fn write_rows<S: Serializer>(inodes: &Inodes, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_seq(inodes.iter().map(|(_, inode)| InodeRow::from(&**inode)))
 }
 
-fn read_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Inodes, D::Error> {
+pub fn read_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Inodes, D::Error> {
     /// Each row becomes an inode as it is read, so that the tree is never in memory twice.
     #[derive(Deserialize)]
     #[serde(from = "InodeRow")]

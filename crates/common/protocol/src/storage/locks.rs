@@ -56,6 +56,21 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// Whether this lock keeps another owner from taking that one.
+    pub fn excludes(&self, wanted: &Lock) -> bool {
+        matches!((self.mode, wanted.mode), (LockMode::Exclusive, LockMode::Shared) | (_, LockMode::Exclusive))
+            && self.family == wanted.family
+            && self.first <= wanted.last
+            && wanted.first <= self.last
+    }
+
+    /// Whether this lock is of the same kind as that one, and has all its range.
+    pub fn covers(&self, other: &Lock) -> bool {
+        (self.family, self.mode) == (other.family, other.mode)
+            && self.first <= other.first
+            && other.last <= self.last
+    }
+
     /// The only kind that a lease keeps out.
     pub fn is_exclusive_record(&self) -> bool {
         (self.family, self.mode) == (LockFamily::Record, LockMode::Exclusive)

@@ -11,6 +11,7 @@
 //! Only nodes and the rack's administrator are served. They say which of their users makes a change.
 
 mod changes;
+mod checkpoints;
 mod chunks;
 mod error;
 mod feed;
@@ -24,6 +25,7 @@ mod reports;
 mod sessions;
 
 pub use changes::*;
+pub use checkpoints::*;
 pub use chunks::*;
 pub use error::*;
 pub use feed::*;

@@ -79,6 +79,10 @@ pub enum NamesRequest {
         session: SessionId,
         poll: FeedPoll,
     },
+    ChangeCheckpoint(ChangeId, CheckpointChange),
+    QueryCheckpoints(CheckpointQuery),
+    /// From a manager, for jobs that have ended.
+    ForgetCheckpoints(Vec<CheckpointId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,7 +144,10 @@ impl NamesRequest {
             | Self::AwaitLock { session, .. }
             | Self::Recall(session, _)
             | Self::AwaitRecalls(session, _) => Some(session),
-            Self::Change(id, ..) | Self::UpdateLeases(id, _) | Self::Replay(id, _) => Some(id.session),
+            Self::Change(id, ..)
+            | Self::UpdateLeases(id, _)
+            | Self::Replay(id, _)
+            | Self::ChangeCheckpoint(id, _) => Some(id.session),
             Self::OpenSession { .. }
             | Self::CloseSession(_)
             | Self::Map
@@ -157,6 +164,8 @@ impl NamesRequest {
             | Self::WantRoom
             | Self::AnnounceJob { .. }
             | Self::PollFeed { .. }
+            | Self::QueryCheckpoints(_)
+            | Self::ForgetCheckpoints(_)
             | Self::ConfirmLeader => None,
         }
     }
@@ -211,6 +220,9 @@ pub enum NamesReply {
         highest: JobId,
     },
     FeedNews(FeedNews),
+    Checkpoint(Box<CheckpointSpec>),
+    Checkpoints(Vec<CheckpointId>),
+    Locks(Vec<Lock>),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_fuse::Owner;
-use sk_protocol::storage::{FileError, InodeId, Place};
+use sk_protocol::ids::AttemptId;
+use sk_protocol::storage::{FileError, InodeId, MadeNames, Place};
 
 use crate::callers::identity::thread_file;
 use crate::callers::quota::Quota;
+use crate::callers::standbys::Effect;
 
 /// A job that computes for hours after a loss, or writes to a full `/tmp` for ever, is not left to it.
 const UNHEARD_LOSS_AGE_MAX: Duration = Duration::from_secs(30);
@@ -36,6 +38,11 @@ pub struct JobRecord {
     pub mappable_files: Mutex<BTreeSet<InodeId>>,
     /// By inode, how much it has written through the descriptors of its output files.
     pub printed_bytes: Mutex<BTreeMap<u64, u64>>,
+    pub made_names: Mutex<MadeNames>,
+    /// Set while it is being moved here, and its original still holds its locks.
+    pub rehearsed_stay: Mutex<Option<AttemptId>>,
+    /// The stay for which it has offered locks, or taken their twins.
+    pub shared_locks: Mutex<Option<AttemptId>>,
 }
 
 #[derive(Default)]
@@ -131,6 +138,9 @@ impl Jobs {
             parked_writes: Arc::default(),
             mappable_files: Mutex::default(),
             printed_bytes: Mutex::default(),
+            made_names: Mutex::default(),
+            rehearsed_stay: Mutex::default(),
+            shared_locks: Mutex::default(),
         });
         let mut admitted = self.admitted.lock();
         admitted.retain(|job| job.strong_count() > 0);
@@ -207,6 +217,9 @@ pub struct Caller {
     pub thread: u32,
     job: Option<Arc<JobRecord>>,
     pub purpose: Purpose,
+    pub effect: Effect,
+    /// The name that the request makes among the shared files.
+    pub new_name: Option<Place>,
 }
 
 impl Caller {
@@ -217,7 +230,29 @@ impl Caller {
             activity.changes_under_way += u32::from(purpose != Purpose::Question);
             activity.waiting_since.get_or_insert_with(Instant::now);
         }
-        Self { locked: Vec::new(), thread, job, purpose }
+        let effect = match purpose {
+            Purpose::Question | Purpose::Saving => Effect::None,
+            Purpose::Change => Effect::Lasting("it has changed the attributes of one of the rack's files"),
+            Purpose::Naming => Effect::Lasting("it has made, renamed or removed one of the rack's files"),
+        };
+        Self { locked: Vec::new(), thread, job, purpose, effect, new_name: None }
+    }
+
+    /// Nothing that a job does in its scratch folder has an effect.
+    pub fn with_effect(mut self, effect: Effect) -> Self {
+        if self.is_changing() {
+            self.effect = effect;
+        }
+        self
+    }
+
+    /// For a request that has succeeded.
+    pub fn note_names(&mut self) {
+        if let Some(job) = self.job.as_ref().filter(|_| self.purpose == Purpose::Naming) {
+            let mut made = job.made_names.lock();
+            self.locked.iter().for_each(|place| _ = made.names.remove(place));
+            self.new_name.take().into_iter().for_each(|place| made.insert(place));
+        }
     }
 
     pub fn owner(&self) -> Option<Owner> {

@@ -3,4 +3,5 @@
 pub mod identity;
 pub mod jobs;
 pub mod quota;
+pub mod standbys;
 pub mod system_calls;

@@ -94,6 +94,11 @@ pub fn is_agent(thread: u32) -> bool {
     std::fs::read(format!("/proc/{thread}/comm")).is_ok_and(|name| name == b"sk-agent\n")
 }
 
+/// As the read-ahead thread is.
+pub fn is_in_this_process(thread: u32) -> bool {
+    std::fs::exists(format!("/proc/self/task/{thread}")).is_ok_and(|exists| exists)
+}
+
 /// Its number and its arguments: proc_pid_syscall(5). The kernel's own threads for io_uring count as in `io_uring_enter`.
 async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let look = move || loop {

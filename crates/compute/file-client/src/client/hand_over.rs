@@ -31,9 +31,13 @@ impl Drop for ShownOrphan {
 impl FileClient {
     /// Gives the storage nodes all of a folder that nobody is changing, and seals it. Unseal it also after a failure.
     pub async fn offer_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
-        let inodes = futures::stream::iter(self.0.inodes.in_scratch(attempt)).map(Ok).boxed();
-        inodes.try_for_each_concurrent(FILES_AT_ONCE, |inode| self.settle(mounts, inode)).await?;
+        self.settle_scratch(mounts, attempt).await?;
         self.0.scratch.offer(attempt).await
+    }
+
+    pub(super) async fn settle_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
+        let inodes = futures::stream::iter(self.0.inodes.in_scratch(attempt)).map(Ok).boxed();
+        inodes.try_for_each_concurrent(FILES_AT_ONCE, |inode| self.settle(mounts, inode)).await
     }
 
     /// Shows an offered folder at [`Mounts::scratch`], sealed. After a success, it must be removed here too.
@@ -54,9 +58,12 @@ impl FileClient {
         files.filter(|it| it.links == 0).map(|it| it.inode.0).collect()
     }
 
-    /// Whether it was made with `O_TMPFILE`, and may still be linked. Only the kernel that has made it allows that.
-    pub fn awaits_first_name(&self, inode: u64) -> bool {
-        self.0.inodes.get(InodeId(inode)).is_ok_and(|inode| inode.state.lock().is_unnamed)
+    /// Fails if one was made with `O_TMPFILE`, and may still be linked. Only the kernel that has made it allows that.
+    pub fn check_none_awaits_a_name<'a>(&self, inodes: impl Iterator<Item = &'a u64>) -> anyhow::Result<()> {
+        let mut known = inodes.filter_map(|&inode| self.0.inodes.get(InodeId(inode)).ok());
+        let has_unnamed = known.any(|inode| inode.state.lock().is_unnamed);
+        anyhow::ensure!(!has_unnamed, "it has made a file with O_TMPFILE, and may still give that a name");
+        Ok(())
     }
 
     /// For orphans that another node holds, in this job's scratch folder or else in `/rack`. It may let go afterwards.

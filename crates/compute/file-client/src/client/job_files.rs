@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use sk_protocol::storage::FileError;
+use sk_protocol::storage::{FileError, MadeNames};
 
 use crate::callers::jobs::JobRecord;
 use crate::client::Client;
 
-/// Once it is dropped, the job's pages are cached only as far as the node's own bound has room.
+/// Once it is dropped, the job's pages are cached only as far as the node's own bound has room, and its checkpoint is voided.
 pub struct JobFiles {
     client: Arc<Client>,
     record: Arc<JobRecord>,
@@ -36,6 +36,31 @@ impl JobFiles {
         _ = self.client.session.flush().await;
         self.client.files.announce_stores_of(&self.record).await;
         self.record.check_losses()
+    }
+
+    pub(super) fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub(super) fn record(&self) -> &Arc<JobRecord> {
+        &self.record
+    }
+
+    /// Returns once the job has no checkpoint, and never if this node is fenced.
+    pub async fn void_checkpoint(&self, reason: &str) {
+        let standbys = &self.client.standbys;
+        if standbys.void(standbys.of_job(&self.record), reason).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    pub fn made_names(&self) -> MadeNames {
+        self.record.made_names.lock().clone()
+    }
+
+    /// For a job that has made these on another node.
+    pub fn inherit_names(&self, made: MadeNames) {
+        *self.record.made_names.lock() = made;
     }
 
     /// Whether it may hold a lock on a file in `/rack`.
@@ -84,5 +109,9 @@ impl JobFiles {
 impl Drop for JobFiles {
     fn drop(&mut self) {
         self.client.kernel_cache.pages().close_account(self.record.owner);
+        let (standbys, of_job) = (self.client.standbys.clone(), self.client.standbys.of_job(&self.record));
+        if !of_job.is_empty() {
+            self.client.runtime.spawn(async move { standbys.void(of_job, "the job has ended").await });
+        }
     }
 }

@@ -1,9 +1,12 @@
 //! Puts together the parts that all mounts of one session share. Each part uses only those made before it.
 
+pub mod checkpoints;
+mod effects;
 mod hand_over;
 pub mod housekeeping;
 pub mod inquiries;
 pub mod job_files;
+mod job_locks;
 pub mod leases;
 pub mod records;
 
@@ -16,6 +19,7 @@ use sk_storage_client::Session;
 use tokio::runtime::Handle;
 
 use crate::callers::jobs::Jobs;
+use crate::callers::standbys::Standbys;
 use crate::coherence::mappings::Mappings;
 use crate::coherence::resizer::Resizer;
 use crate::coherence::revalidator::Revalidator;
@@ -43,6 +47,7 @@ pub struct Client {
     pub runtime: Handle,
     pub budget: Budget,
     pub jobs: Jobs,
+    pub standbys: Arc<Standbys>,
     pub absent_names: AbsentNames,
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
@@ -68,7 +73,9 @@ impl Client {
         let budget = Budget::within(bound);
         let inodes = Arc::new(Inodes::default());
         let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);
-        let loans = Arc::new(Loans::new(session.clone(), inodes.clone(), kernel_cache.clone()));
+        let standbys = Arc::new(Standbys::new(session.clone()));
+        let loans =
+            Arc::new(Loans::new(session.clone(), inodes.clone(), kernel_cache.clone(), standbys.clone()));
         let committer = Arc::new(Committer::new(session.clone(), kernel_cache.clone()));
         let resizer = Arc::new(Resizer::new(kernel_cache.clone()));
         let revalidator = Arc::new(Revalidator::new(
@@ -95,6 +102,7 @@ impl Client {
         ));
         let locks = Arc::new(Locks::new(
             session.clone(),
+            standbys.clone(),
             inodes.clone(),
             kernel_cache.clone(),
             committer.clone(),
@@ -141,6 +149,7 @@ impl Client {
             runtime: Handle::current(),
             budget,
             jobs: Jobs::default(),
+            standbys,
             absent_names: AbsentNames::default(),
             inodes,
             kernel_cache,

@@ -6,11 +6,12 @@ use std::time::Instant;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use sk_protocol::storage::{Change, FileError, FileKind, Lock, LockFamily, LockMode};
+use sk_protocol::storage::{Change, CheckpointChange, FileError, FileKind, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::Result;
+use crate::callers::standbys::Standbys;
 use crate::coherence::revalidator::Revalidator;
 use crate::commit::Committer;
 use crate::inode::handles::OpenFile;
@@ -30,6 +31,7 @@ pub enum LockOutcome {
 
 pub struct Locks {
     session: Session,
+    standbys: Arc<Standbys>,
     inodes: Arc<Inodes>,
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
@@ -42,6 +44,7 @@ pub struct Locks {
 impl Locks {
     pub fn new(
         session: Session,
+        standbys: Arc<Standbys>,
         inodes: Arc<Inodes>,
         kernel_cache: Arc<KernelCache>,
         committer: Arc<Committer>,
@@ -49,6 +52,7 @@ impl Locks {
     ) -> Self {
         Self {
             session,
+            standbys,
             inodes,
             kernel_cache,
             committer,
@@ -65,9 +69,19 @@ impl Locks {
             self.unlock(file, lock).await?;
             return Ok(LockOutcome::Done);
         }
+        if let Some(job) = file.job()
+            && let Some(stay) = { *job.rehearsed_stay.lock() }
+        {
+            *job.shared_locks.lock() = Some(stay);
+            self.session
+                .change_checkpoint(CheckpointChange::TwinLock { stay, inode: inode.id, lock })
+                .await?;
+            Self::note_owner(file, &lock, true);
+            return Ok(LockOutcome::Done);
+        }
         // A conversion lets others in, as an unlock does.
         if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
-            self.publish_for(file, &lock).await;
+            self.publish_for(file, &lock).await?;
         }
         if !self.lock_under_lease(file, lock).await?
             && let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await?
@@ -202,7 +216,7 @@ impl Locks {
         if !inode.state.lock().lock_owners.iter().any(|held| held.owns(&lock)) {
             return Ok(());
         }
-        self.publish_for(file, &lock).await;
+        self.publish_for(file, &lock).await?;
         let mut noted = inode.noted_locks.lock().await;
         if noted.is_crowded() {
             self.store_noted_locks(inode, &mut noted).await?;
@@ -223,8 +237,13 @@ impl Locks {
         }
     }
 
-    async fn publish_for(&self, file: &OpenFile, lock: &Lock) {
+    async fn publish_for(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
         let inode = &file.inode;
+        if inode.state.lock().lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
+            && let Some(job) = file.job()
+        {
+            self.standbys.void(self.standbys.of_job(&job), "it has unlocked one of the rack's files").await?;
+        }
         let may_have_dirty_mappings = {
             let state = inode.state.lock();
             // A database's readers, which lock single bytes, would otherwise lose its pages with every query.
@@ -243,6 +262,21 @@ impl Locks {
         let is_held = inode.state.lock().lock_owners.iter().any(|held| held.owns(lock));
         let others = if is_held { self.inodes.written_by(file.job().as_ref()) } else { Vec::new() };
         join_all(others.iter().chain([inode]).map(|inode| self.committer.commit_all(inode))).await;
+        Ok(())
+    }
+
+    /// The locks whose owners took them last through this handle. Afterwards the names group has them all.
+    pub async fn taken_through(&self, file: &OpenFile) -> Result<Vec<Lock>> {
+        let inode = &file.inode;
+        let owners: Vec<_> =
+            inode.state.lock().lock_owners.iter().copied().filter(|held| held.handle == file.id).collect();
+        if owners.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.store_noted_locks(inode, &mut *inode.noted_locks.lock().await).await?;
+        let mut locks = self.session.own_locks(inode.id).await?;
+        locks.retain(|lock| owners.iter().any(|held| held.owns(lock)));
+        Ok(locks)
     }
 
     pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {

@@ -13,6 +13,7 @@ use sk_storage_client::Hold;
 use tokio::sync::watch;
 
 use crate::callers::jobs::JobRecord;
+use crate::callers::standbys::Effect;
 use crate::inode::{Inode, Sharing, State};
 
 /// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
@@ -32,6 +33,10 @@ pub struct OpenFile {
     /// On a login machine, the thread and the end of its last write request.
     pub last_write: Mutex<Option<(u32, u64)>>,
     pub has_locked_byte_0: AtomicBool,
+    /// A supervisor has asked for its locks, and its job has not locked or closed it since.
+    pub are_locks_described: AtomicBool,
+    /// It is a job's standard output or error.
+    pub is_output: AtomicBool,
     pub reads: watch::Sender<Reads>,
     _hold: Hold,
 }
@@ -48,7 +53,16 @@ impl OpenFile {
             Sharing::Shared => inode.state.lock().losses.count,
             Sharing::Scratch(_) => 0,
         };
-        let (read_pattern, job, appends, last_write, has_locked_byte_0, reads) = Default::default();
+        let (
+            read_pattern,
+            job,
+            appends,
+            last_write,
+            has_locked_byte_0,
+            are_locks_described,
+            is_output,
+            reads,
+        ) = Default::default();
         Self {
             id,
             inode,
@@ -59,6 +73,8 @@ impl OpenFile {
             appends,
             last_write,
             has_locked_byte_0,
+            are_locks_described,
+            is_output,
             reads,
             _hold: hold,
         }
@@ -92,6 +108,12 @@ impl OpenFile {
             self.inode.state.lock().appending_handles += 1;
         }
         is_new
+    }
+
+    /// Output is never undone. A job that goes on from a checkpoint replays it.
+    pub fn unless_output(&self, effect: Effect) -> Effect {
+        let is_output = self.is_output.load(Ordering::Relaxed) || self.inode.is_log.load(Ordering::Relaxed);
+        if is_output { Effect::None } else { effect }
     }
 
     pub fn has_appended(&self) -> bool {

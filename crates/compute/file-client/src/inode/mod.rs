@@ -19,6 +19,7 @@ mod table;
 mod twins;
 
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -73,6 +74,8 @@ pub struct StoreChecks {
 pub struct Inode {
     pub id: InodeId,
     pub sharing: Sharing,
+    /// It is a job's log, or a folder of them.
+    pub is_log: AtomicBool,
     pub state: Mutex<State>,
     /// How many of the file's batches have been committed or have failed.
     pub settled_batches: watch::Sender<u64>,
@@ -238,6 +241,7 @@ impl Inode {
         Self {
             id: attributes.inode,
             sharing,
+            is_log: (attributes.inode == InodeId::LOGS).into(),
             state: Mutex::new(state),
             settled_batches: watch::Sender::new(0),
             releases: watch::Sender::new(0),

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -61,6 +62,17 @@ impl Inodes {
         let current =
             table.entries.contains_key(&attributes.inode) || table.written_file_left_at < Some(asked_at);
         current.then(|| table.remember(attributes, sharing, asked_at))
+    }
+
+    pub fn is_log(&self, id: InodeId) -> bool {
+        self.get(id).is_ok_and(|inode| inode.is_log.load(Ordering::Relaxed))
+    }
+
+    /// Call it before the kernel learns of an entry.
+    pub fn note_parent(&self, child: InodeId, parent: InodeId) {
+        if self.is_log(parent) {
+            _ = self.get(child).map(|child| child.is_log.store(true, Ordering::Relaxed));
+        }
     }
 
     /// Calls `at_last` if the kernel has no reference left.
@@ -123,9 +135,16 @@ impl Inodes {
     }
 
     pub fn in_scratch(&self, attempt: AttemptId) -> Vec<Arc<Inode>> {
+        self.in_scratch_where(|folder| folder == attempt)
+    }
+
+    pub fn in_scratch_where(&self, is_chosen: impl Fn(AttemptId) -> bool) -> Vec<Arc<Inode>> {
         let table = self.table.lock();
         let inodes = table.entries.values().map(|entry| &entry.inode);
-        inodes.filter(|inode| inode.sharing == Sharing::Scratch(attempt)).cloned().collect()
+        inodes
+            .filter(|inode| matches!(inode.sharing, Sharing::Scratch(folder) if is_chosen(folder)))
+            .cloned()
+            .collect()
     }
 
     /// Some of the inodes beyond `limit`, for the kernel to drop if it can.

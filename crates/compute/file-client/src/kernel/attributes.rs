@@ -6,6 +6,7 @@ use fuser::{FileHandle, OpenAccMode, ReplyAttr, Request};
 use sk_protocol::storage::{AttributeChanges, InodeId};
 
 use super::Volume;
+use crate::callers::standbys::Effect;
 use crate::client::Client;
 use crate::inode::{Inode, directory};
 use crate::kernel::placement;
@@ -31,7 +32,8 @@ impl Volume {
             let attributes = self.client.revalidator.for_own_thread(&inode, request.pid());
             return self.root.answer_attr(reply, &attributes);
         }
-        let (root, thread) = (self.root, request.pid());
+        let caller = self.asking(request);
+        let (root, thread, job) = (self.root, request.pid(), caller.job().cloned());
         let work = async move |client: Arc<Client>| {
             let inode = client.inodes.get(id)?;
             if names_a_handle {
@@ -40,15 +42,20 @@ impl Volume {
             }
             client.namespace.refresh_attributes(&inode).await?;
             client.moved_folders.catch_up(thread, &inode).await;
-            Ok(match client.loans.for_getattr(&inode, thread) {
+            let answer = match client.loans.for_getattr(&inode, thread) {
                 Some(lent) => lent,
                 None => (
                     client.revalidator.for_getattr(&inode, names_a_handle.then_some(thread)).await,
                     root.lifetime(),
                 ),
-            })
+            };
+            // The monitor and the supervisors tell nobody what they see.
+            if job.is_some() {
+                client.standbys.before_showing(id, job.as_ref()).await?;
+            }
+            Ok(answer)
         };
-        self.serve(self.asking(request), reply, work, move |reply, (found, lifetime)| {
+        self.serve(caller, reply, work, move |reply, (found, lifetime)| {
             reply.attr(&lifetime, &root.attr(&found))
         });
     }
@@ -70,7 +77,16 @@ impl Volume {
         let user = if is_allowed { None } else { self.user(request) };
         let thread = request.pid();
         self.client.files.end_writes_to(inode);
-        self.serve_attr(self.changing(request), reply, async move |client| {
+        let mut caller = self.changing(request);
+        if changes.mode.is_none() && changes.uid.or(changes.gid).is_none() {
+            let effect = Effect::Write(inode);
+            caller = caller.with_effect(
+                handle.filter(|_| is_allowed).map_or(effect, |it| self.file(it).unless_output(effect)),
+            );
+        }
+        let job = caller.job().cloned();
+        self.serve_attr(caller, reply, async move |client| {
+            client.standbys.before_showing(inode, job.as_ref()).await?;
             if let Some(size) = changes.size.filter(|_| handle.is_some()) {
                 placement::refuse_rollback(&client, &*client.inodes.get(inode)?, size, thread).await?;
             }

@@ -16,6 +16,7 @@ use super::Volume;
 use super::replies::fail;
 use crate::Result;
 use crate::callers::jobs::Caller;
+use crate::callers::standbys::Effect;
 use crate::client::Client;
 use crate::coherence::pinned_pages;
 use crate::coherence::resizer::{Growth, Resizer};
@@ -138,6 +139,10 @@ impl Volume {
     ) {
         let IncomingWrite { mut write, sync, clears_set_id } = incoming;
         file.note_user(caller.job());
+        let effect =
+            if sync { Effect::Lasting("it has written with O_SYNC") } else { Effect::Write(file.inode.id) };
+        let caller = caller.with_effect(file.unless_output(effect));
+        let affects_checkpoint = !self.client.standbys.affected(caller.job(), caller.effect).is_empty();
         if write.source == Source::Direct {
             drop(Gate::note_locked(&file.inode));
         }
@@ -161,7 +166,8 @@ impl Volume {
             is_placed_unseen && file.last_write.lock().replace(end) == Some((write.thread, write.offset));
         // `fcntl` can set `O_APPEND` after the `open`.
         let is_new_appender = write.append && write.source != Source::WriteBack && file.note_appending();
-        if !is_new_appender && !sync && !waits && !may_have_own_flags && !clears_set_id {
+        if !is_new_appender && !sync && !waits && !may_have_own_flags && !clears_set_id && !affects_checkpoint
+        {
             // An error is met again below.
             if let Ok(Some(stale)) = self.client.writer.try_write(&file, write, data) {
                 // Drops that have been waiting for this write get their passes here.
@@ -235,14 +241,18 @@ impl Volume {
         };
         match self.client.inodes.get(id).ok().filter(may_be_written) {
             Some(inode) if !self.client.kernel_cache.prober().is_probing(thread) => {
+                let caller = self.asking(request);
+                let job = caller.job().cloned();
                 let work = async move |client: Arc<Client>| {
+                    // Neighbours can read the bytes before we get them.
+                    client.prepare_for(Effect::Write(id), job.as_ref()).await?;
                     pinned_pages::prepare_truncation(&client.kernel_cache, &inode, thread).await;
                     // The kernel ignores our error. Whatever caused it will fail the write's commit too.
                     _ = client.truncations.guard_cached_write(&inode).await;
                     Gate::announce(&inode).await;
                     Ok(())
                 };
-                self.serve(self.asking(request), reply, work, refuse)
+                self.serve(caller, reply, work, refuse)
             }
             _ => refuse(reply, ()),
         }

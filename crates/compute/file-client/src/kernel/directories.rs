@@ -24,6 +24,7 @@ impl Volume {
         if let Some((folder, name)) = self.client.loans.for_trial_lookup(parent, &place.1, thread) {
             return root.answer_entry(reply, &folder, Lifetimes { name, ..Lifetimes::default() });
         }
+        let job = caller.job().cloned();
         self.serve_entry(caller, reply, async move |client| {
             let found = match client.namespace.lookup(parent, &place.1).await {
                 Err(FileError::InodeGone) => return Err(FileError::NotFound),
@@ -35,8 +36,12 @@ impl Volume {
                 }
                 outcome => outcome?,
             };
+            client.inodes.note_parent(found.inode, parent);
             if found.kind == FileKind::Directory && !root.is_scratch() {
                 client.moved_folders.note_lookup(thread, found.inode, place.clone());
+            }
+            if job.is_some() {
+                client.standbys.before_showing(found.inode, job.as_ref()).await?;
             }
             match client.loans.for_lookup(found.inode, &place, thread) {
                 Some(lent) => Ok(lent),
@@ -55,8 +60,9 @@ impl Volume {
     ) {
         let (parent, name) = (self.root.inode(parent), convert::name(name));
         let (user, root, thread) = (self.user(request), self.root, request.pid());
-        self.serve_entry(self.naming(request), reply, async move |client| {
+        self.serve_entry(self.making(request, (parent, name.clone())), reply, async move |client| {
             let made = client.namespace.make(parent, name.clone(), inode, user.as_ref()).await?;
+            client.inodes.note_parent(made.inode, parent);
             client.namespace.note_made_or_moved(&made);
             client.loans.note_creation(made.inode, (parent, name), thread).await;
             Ok((made, root.lifetimes()))
@@ -73,14 +79,17 @@ impl Volume {
     ) {
         let (inode, parent, name) = (self.root.inode(ino), self.root.inode(parent), convert::name(name));
         let (user, root, thread) = (self.user(request), self.root, request.pid());
+        let caller = self.making(request, (parent, name.clone()));
+        let job = caller.job().cloned();
         let work = async move |client: Arc<Client>| {
+            client.standbys.before_showing(inode, job.as_ref()).await?;
             let _locked = client.note_locked(inode);
             let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
             client.loans.note_change(parent, thread);
             client.revalidator.for_change(linked, false, thread).await
         };
         self.client.files.end_writes_to(inode);
-        self.serve(self.naming(request), reply, work, move |reply, answer| {
+        self.serve(caller, reply, work, move |reply, answer| {
             root.answer_entry(reply, &answer.0, root.lifetimes())
         });
     }
@@ -95,7 +104,7 @@ impl Volume {
     ) {
         let user = self.user(request);
         let (job, is_shared) = (self.client.jobs.of_thread(request.pid()), !self.root.is_scratch());
-        let (mut caller, thread) = (self.naming(request), request.pid());
+        let (mut caller, thread) = (self.making(request, to.clone()), request.pid());
         caller.locked = vec![from.clone(), to.clone()];
         self.serve_empty(caller, reply, async move |client| {
             if is_shared {

@@ -2,17 +2,20 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::{
     Errno, FileHandle, FopenFlags, Generation, INodeNo, IoctlFlags, LockOwner, OpenAccMode, OpenFlags,
     ReplyCreate, ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
 };
 use sk_protocol::storage::NewInode;
-use sk_sys::rack_files;
+use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 
 use super::{Volume, convert};
+use crate::Result;
 use crate::callers::identity::check_open;
 use crate::callers::jobs::JobRecord;
+use crate::callers::standbys::Effect;
 use crate::callers::system_calls;
 use crate::client::Client;
 use crate::files::WRITE_TIMEOUT;
@@ -30,7 +33,8 @@ impl Volume {
         let check = move |file: &_, xattrs: &_| {
             ids.map_or(Ok(()), |ids| check_open(file, xattrs, flags, thread, ids))
         };
-        let is_unsupervised = self.root.is_unsupervised();
+        let (is_unsupervised, caller) = (self.root.is_unsupervised(), self.asking(request));
+        let job = caller.job().cloned();
         let work = async move |client: Arc<Client>| {
             if is_probe {
                 return client.files.open_for_probe(inode);
@@ -39,15 +43,13 @@ impl Volume {
                 client.databases.claim_joined(thread).await?;
             }
             let file = client.files.open(inode, flags, check).await?;
-            note_opener(&client, &file, thread);
+            note_opener(&client, &file, flags, thread, job.as_ref()).await?;
             if is_unsupervised {
                 client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
             }
             Ok(file)
         };
-        let caller = self.asking(request);
-        let job = caller.job().cloned();
-        self.serve(caller, reply, work, move |reply, file| reply.opened(handle_for(&file, job), open_flags));
+        self.serve(caller, reply, work, move |reply, file| reply.opened(FileHandle(file.id), open_flags));
     }
 
     /// With no name, it is for `O_TMPFILE`.
@@ -62,7 +64,11 @@ impl Volume {
     ) {
         let (root, name, open_flags) = (self.root, name.map(convert::name), self.open_flags(flags));
         let user = self.user(request);
-        let thread = request.pid();
+        let caller = match name.clone() {
+            Some(name) => self.making(request, (root.inode(parent), name)),
+            None => self.naming(request),
+        };
+        let (thread, job) = (request.pid(), caller.job().cloned());
         let work = async move |client: Arc<Client>| {
             client.databases.claim_joined(thread).await?;
             let parent = root.inode(parent);
@@ -73,7 +79,8 @@ impl Volume {
             if let Some(name) = name {
                 client.loans.note_creation(file.inode.id, (parent, name), thread).await;
             }
-            note_opener(&client, &file, thread);
+            client.inodes.note_parent(file.inode.id, parent);
+            note_opener(&client, &file, flags, thread, job.as_ref()).await?;
             if root.is_unsupervised() {
                 client.mappings.claim_for(&file).await.inspect_err(|_| {
                     client.files.release(file.id);
@@ -82,10 +89,8 @@ impl Volume {
             }
             Ok((answer, file))
         };
-        let caller = self.naming(request);
-        let job = caller.job().cloned();
         self.serve(caller, reply, work, move |reply, ((attributes, _promise), file)| {
-            let (attr, handle) = (root.attr(&attributes), handle_for(&file, job));
+            let (attr, handle) = (root.attr(&attributes), FileHandle(file.id));
             reply.created_with_ttls(
                 &root.lifetime(),
                 &root.lifetime(),
@@ -122,26 +127,32 @@ impl Volume {
         if !has_work {
             return reply.ok();
         }
-        self.serve_empty(self.saving(request), reply, async move |client| {
-            client.files.close(&file, owner.0).await
-        });
+        let caller = self.saving(request);
+        if caller.job().is_some() {
+            file.are_locks_described.store(false, Ordering::Relaxed);
+        }
+        self.serve_empty(caller, reply, async move |client| client.files.close(&file, owner.0).await);
     }
 
     pub(super) fn serve_fsync(&self, request: &Request, handle: FileHandle, reply: ReplyEmpty) {
         let (file, thread) = (self.file(handle), request.pid());
         self.client.committer.note_end_of_write(&file.inode);
-        self.serve_empty(self.saving(request), reply, async move |client| {
-            let _locked = client.note_locked(file.inode.id);
-            let syncing = async {
-                client.databases.claim_joined(thread).await?;
-                if file.inode.is_shared() {
-                    client.files.commit_stores_of(file.job().as_ref()).await;
-                }
-                client.files.fsync(&file).await
-            };
-            // It may be waiting for the mapping of a node whose truncation waits for this lock.
-            KernelCache::lend_lock_during(&file.inode, syncing).await
-        });
+        self.serve_empty(
+            self.saving(request).with_effect(file.unless_output(Effect::Sync)),
+            reply,
+            async move |client| {
+                let _locked = client.note_locked(file.inode.id);
+                let syncing = async {
+                    client.databases.claim_joined(thread).await?;
+                    if file.inode.is_shared() {
+                        client.files.commit_stores_of(file.job().as_ref()).await;
+                    }
+                    client.files.fsync(&file).await
+                };
+                // It may be waiting for the mapping of a node whose truncation waits for this lock.
+                KernelCache::lend_lock_during(&file.inode, syncing).await
+            },
+        );
     }
 
     pub(super) fn serve_ioctl(
@@ -169,13 +180,17 @@ impl Volume {
                 };
                 self.serve(caller, reply, work, done)
             }
+            (rack_files::LOCKS, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
+                self.serve_list_locks(caller, self.file(handle), reply)
+            }
             (rack_files::SAVE_ALL, _) => {
-                self.serve(caller, reply, async |client| client.files.save_all().await, done)
+                self.serve(caller, reply, async |client| client.sync_all().await, done)
             }
             (rack_files::NOTE_MAPPING | rack_files::NOTE_READ_MAPPING, Ok(number)) => {
                 let is_writable = command == rack_files::NOTE_MAPPING;
                 let id = self.root.inode(INodeNo(number));
                 let work = async move |client: Arc<Client>| {
+                    client.prepare_for_mapping(id).await?;
                     client.databases.before_mapping(&client.inodes.get(id)?, is_writable).await
                 };
                 self.serve(caller, reply, work, done)
@@ -192,16 +207,25 @@ impl Volume {
     }
 }
 
-fn note_opener(client: &Client, file: &OpenFile, thread: u32) {
+/// Fails only if this node is fenced.
+async fn note_opener(
+    client: &Client,
+    file: &OpenFile,
+    flags: OpenFlags,
+    thread: u32,
+    job: Option<&Arc<JobRecord>>,
+) -> Result<()> {
+    file.note_user(job);
+    file.is_output.store(flags.0 & OUTPUT_FILE_FLAGS == OUTPUT_FILE_FLAGS, Ordering::Relaxed);
     if file.access == OpenAccMode::O_RDONLY {
         // While the file's attributes are lent, reads of its cached pages send no request.
         file.inode.state.lock().ceiling.note_reader(thread);
     } else {
         client.loans.note_writer(&file.inode);
     }
-}
-
-fn handle_for(file: &OpenFile, opener: Option<Arc<JobRecord>>) -> FileHandle {
-    file.note_user(opener.as_ref());
-    FileHandle(file.id)
+    let is_ours = || job.is_none() && system_calls::is_in_this_process(thread);
+    if client.standbys.is_guarded(file.inode.id) && !is_ours() {
+        client.standbys.before_showing(file.inode.id, job).await?;
+    }
+    Ok(())
 }

@@ -1,13 +1,16 @@
 //! Requests that take and test locks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle, LockType, OpenAccMode, ReplyIoctl, ReplyLock, Request};
-use sk_protocol::storage::{InodeId, Lock, LockMode};
+use sk_protocol::storage::{FileError, InodeId, Lock, LockFamily, LockMode};
+use sk_sys::rack_files::{HeldLock, LOCKS_MAX};
 
 use super::replies::Refuse;
 use super::{Volume, convert};
 use crate::callers::jobs::{Caller, Purpose};
+use crate::callers::standbys::Effect;
 use crate::client::Client;
 use crate::files::locks::LockOutcome;
 use crate::inode::handles::OpenFile;
@@ -23,6 +26,9 @@ impl Volume {
         done: fn(Reply),
     ) {
         self.client.committer.note_other_call(&file.inode, request.pid());
+        let job = self.client.jobs.of_thread(request.pid());
+        file.note_user(job.as_ref());
+        file.are_locks_described.store(false, Ordering::Relaxed);
         // The wait for another program's lock is not the rack's doing.
         let caller =
             if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };
@@ -32,11 +38,17 @@ impl Volume {
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
             let set = async {
+                if lock.mode == LockMode::Exclusive {
+                    client
+                        .prepare_for(Effect::Lasting("it has locked one of the rack's files"), job.as_ref())
+                        .await?;
+                }
                 client.files.await_closed_locks(&file).await;
                 let sign = client.databases.claim_if_mapped(&file, &lock, unsupervised).await?;
                 client.databases.before_lock(&file, &lock).await?;
                 let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
                 if let LockOutcome::Done = outcome {
+                    client.standbys.before_granting(file.inode.id, &lock, job.as_ref()).await?;
                     client.databases.after_lock(&file, &lock, sign).await?;
                 }
                 Ok(outcome)
@@ -59,6 +71,7 @@ impl Volume {
 
     pub(super) fn serve_getlk(&self, request: &Request, file: Arc<OpenFile>, lock: Lock, reply: ReplyLock) {
         let Lock { first, last, .. } = lock;
+        let job = self.client.jobs.of_thread(request.pid());
         let work = async move |client: Arc<Client>| {
             client.files.await_closed_locks(&file).await;
             match client.session.test_lock(file.inode.id, lock).await? {
@@ -66,12 +79,32 @@ impl Volume {
                     client.databases.after_conflict(&file, &lock).await?;
                     client.session.confirm_conflict(file.inode.id, lock).await
                 }
-                None => Ok(None),
+                None => {
+                    client.standbys.before_granting(file.inode.id, &lock, job.as_ref()).await.map(|()| None)
+                }
             }
         };
         self.serve(self.asking(request), reply, work, move |reply, conflict| match conflict {
             Some(found) => reply.locked(found.first, found.last, convert::lock_type(found.mode), found.pid),
             None => reply.locked(first, last, LockType::Unlock, 0),
+        });
+    }
+
+    pub(super) fn serve_list_locks(&self, caller: Caller, file: Arc<OpenFile>, reply: ReplyIoctl) {
+        let work = async move |client: Arc<Client>| {
+            let locks = client.locks.taken_through(&file).await?;
+            if locks.len() > LOCKS_MAX {
+                return Err(FileError::TooLarge);
+            }
+            file.are_locks_described.store(true, Ordering::Relaxed);
+            Ok(locks)
+        };
+        self.serve(caller, reply, work, |reply, locks| {
+            let bytes = |&Lock { family, mode, first, last, pid, .. }| {
+                let (is_flock, is_exclusive) = (family == LockFamily::Flock, mode == LockMode::Exclusive);
+                HeldLock { is_flock, is_exclusive, first, last, pid }.to_bytes()
+            };
+            reply.ioctl(locks.len() as i32, &locks.iter().flat_map(bytes).collect::<Vec<_>>())
         });
     }
 

@@ -27,12 +27,13 @@ use fuser::{
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
 use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread};
-use sk_protocol::storage::{Attributes, Identity, InodeId};
+use sk_protocol::storage::{Attributes, Identity, InodeId, Place};
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
 
 use crate::callers::identity;
 use crate::callers::jobs::{Caller, Purpose};
+use crate::callers::standbys::Effect;
 use crate::client::Client;
 use crate::inode::handles::OpenFile;
 use crate::inode::lease_state::Lifetimes;
@@ -208,6 +209,15 @@ impl Volume {
 
     fn naming(&self, request: &Request) -> Caller {
         self.caller(request, Purpose::Naming)
+    }
+
+    fn making(&self, request: &Request, place: Place) -> Caller {
+        let mut caller = self.naming(request);
+        if self.client.inodes.is_log(place.0) {
+            return caller.with_effect(Effect::None);
+        }
+        caller.new_name = Some(place);
+        caller
     }
 
     fn saving(&self, request: &Request) -> Caller {

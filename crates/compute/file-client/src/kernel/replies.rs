@@ -57,7 +57,7 @@ impl Volume {
     /// Answers with the outcome of `work`, which moves to the runtime once it has to wait.
     pub(super) fn serve<Reply: Refuse, T: Send, Work: Future<Output = Result<T>> + Send + 'static>(
         &self,
-        caller: Caller,
+        mut caller: Caller,
         reply: Reply,
         work: impl FnOnce(Arc<Client>) -> Work,
         answer: impl FnOnce(Reply, T) + Send + 'static,
@@ -77,12 +77,15 @@ impl Volume {
                 }
                 client.files.commit_writes_of(job).await;
             }
-            let outcome = match caller.check() {
-                Ok(()) => work.await,
-                Err(error) => Err(error),
-            };
+            let outcome =
+                match client.prepare_for(caller.effect, caller.job()).await.and_then(|()| caller.check()) {
+                    Ok(()) => work.await,
+                    Err(error) => Err(error),
+                };
             if outcome.is_err() {
                 caller.await_end_if_failed().await;
+            } else {
+                caller.note_names();
             }
             drop(caller);
             match outcome {

@@ -13,6 +13,7 @@ use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
 use super::{Volume, convert};
+use crate::callers::standbys::Effect;
 use crate::client::Client;
 use crate::files::release_barrier::SENTINEL;
 
@@ -329,7 +330,8 @@ impl Filesystem for Volume {
     ) {
         let file = self.file(handle);
         self.client.files.end_writes_to(file.inode.id);
-        self.serve_fallocate(self.changing(request), file, offset..offset + length, mode, reply);
+        let caller = self.changing(request).with_effect(file.unless_output(Effect::Write(file.inode.id)));
+        self.serve_fallocate(caller, file, offset..offset + length, mode, reply);
     }
 
     fn lseek(
@@ -386,11 +388,12 @@ impl Filesystem for Volume {
     }
 
     fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.serve_sync(self.changing(request), reply);
+        self.serve_sync(self.changing(request).with_effect(Effect::Sync), reply);
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.serve_empty(self.changing(request), reply, async |client| client.files.save_all().await);
+        let caller = self.changing(request).with_effect(Effect::None);
+        self.serve_empty(caller, reply, async |client| client.sync_all().await);
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {

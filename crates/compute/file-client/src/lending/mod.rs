@@ -19,6 +19,7 @@ use sk_storage_client::Session;
 
 use self::expirer::Expirer;
 use self::trial::Trial;
+use crate::callers::standbys::Standbys;
 use crate::inode::lease_state::{Asker, Lifetimes, RecallStep, Standing, Ticket};
 use crate::inode::{Inode, Inodes, State};
 use crate::kernel_cache::KernelCache;
@@ -29,6 +30,7 @@ pub struct Loans {
     session: Session,
     inodes: Arc<Inodes>,
     kernel_cache: Arc<KernelCache>,
+    standbys: Arc<Standbys>,
     /// Set once the kernel has passed the trial.
     is_lending: AtomicBool,
     trial: Trial,
@@ -38,9 +40,14 @@ pub struct Loans {
 }
 
 impl Loans {
-    pub fn new(session: Session, inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>) -> Self {
+    pub fn new(
+        session: Session,
+        inodes: Arc<Inodes>,
+        kernel_cache: Arc<KernelCache>,
+        standbys: Arc<Standbys>,
+    ) -> Self {
         let (is_lending, trial, lender_thread, orders, expirer) = Default::default();
-        Self { session, inodes, kernel_cache, is_lending, trial, lender_thread, orders, expirer }
+        Self { session, inodes, kernel_cache, standbys, is_lending, trial, lender_thread, orders, expirer }
     }
 
     /// For a compute node's shared mount, at `mount` in the calling thread's namespace.
@@ -92,7 +99,10 @@ impl Loans {
         let known = &state.attributes;
         let is_in_place = state.kernel_parent.is_none_or(|parent| parent == known.parent);
         Standing {
-            lease_left: if self.session.leased(known.inode) == Some(*known) {
+            // We must hear of every look at a file whose writes a checkpoint may undo.
+            lease_left: if self.session.leased(known.inode) == Some(*known)
+                && !self.standbys.is_guarded(known.inode)
+            {
                 self.session.lease_time_left()
             } else {
                 Duration::ZERO

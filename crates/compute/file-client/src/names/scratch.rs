@@ -10,13 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use sk_protocol::ids::AttemptId;
+use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::User;
 use sk_protocol::storage::{Attributes, Change, FileError, InodeId, Name, scratch_name};
 use sk_storage_client::Session;
 
 use crate::Result;
-use crate::inode::{Inodes, Sharing};
+use crate::inode::{Inode, Inodes, Sharing};
 use crate::kernel_cache::KernelCache;
 
 pub const ORPHAN_PREFIX: &str = "orphan-";
@@ -50,8 +50,48 @@ impl ScratchFolders {
     /// Stores the folder's names, and seals it. Its files must have been committed.
     pub async fn offer(&self, attempt: AttemptId) -> Result<()> {
         self.sealed.lock().insert(attempt);
-        let found = self.folders.lock().get(scratch_name(attempt).as_bytes()).copied();
-        self.session.store_scratch_folder(found.ok_or(FileError::NotFound)?.0).await
+        self.session.store_scratch_folder(self.folder(attempt)?).await
+    }
+
+    /// Stores the folder's names as they are now, for a checkpoint.
+    pub async fn send_steps(&self, attempt: AttemptId) -> Result<()> {
+        self.session.send_scratch_steps(self.folder(attempt)?).await
+    }
+
+    fn folder(&self, attempt: AttemptId) -> Result<InodeId> {
+        Ok(self.folders.lock().get(scratch_name(attempt).as_bytes()).ok_or(FileError::NotFound)?.0)
+    }
+
+    /// Shows a folder that the claim of a checkpoint has restored.
+    pub async fn adopt(&self, attempt: AttemptId) -> Result<()> {
+        let name = scratch_name(attempt);
+        let folder = self.session.lookup(InodeId::SCRATCH, name.as_bytes()).await?.inode;
+        self.folders.lock().insert(name.into(), (folder, Sharing::Scratch(attempt)));
+        Ok(())
+    }
+
+    /// Whether the kernel still knows a file from one of the job's folders. If so, it is asked to forget that.
+    pub fn has_remains_of(&self, job: JobId) -> bool {
+        let known = self.inodes.in_scratch_where(|attempt| attempt.job == job);
+        let has_remains = !known.is_empty() || self.sealed.lock().iter().any(|attempt| attempt.job == job);
+        self.kernel_cache.prune(known);
+        has_remains
+    }
+
+    /// Afterwards no change to the folder's files is under way, and none can follow.
+    pub async fn seal_and_remove(self: &Arc<Self>, attempt: AttemptId) -> Result<()> {
+        if self.folder(attempt).is_ok() {
+            self.sealed.lock().insert(attempt);
+            self.remove(attempt).await?;
+        }
+        let is_changing = |inode: &Arc<Inode>| {
+            let state = inode.state.lock();
+            !state.pending.is_empty() || state.saving_times
+        };
+        while self.inodes.in_scratch(attempt).iter().any(is_changing) && !self.session.has_ended() {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        Ok(())
     }
 
     /// Takes a folder that another node has offered. It is sealed.

@@ -15,7 +15,8 @@ use parking_lot::{Mutex, RwLock};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{Incarnation, LogMark, NodeId, NodeName, Role};
 use sk_protocol::storage::{
-    ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, FileError, NamesReply, NamesRequest,
+    CheckpointId, CheckpointQuery, ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, FileError,
+    NamesReply, NamesRequest,
 };
 use sk_transport::Endpoint;
 
@@ -65,6 +66,16 @@ impl StorageClient {
     /// Returns once this incarnation can commit nothing, and its locks and scratch folders are gone.
     pub async fn fence(&self, node: NodeId) {
         self.ask(NamesRequest::Fence(node)).await.expect("a fence is never refused to a manager");
+    }
+
+    /// The rack must be at protocol version 13.
+    pub async fn list_checkpoints(&self) -> Result<Vec<CheckpointId>, FileError> {
+        let reply = self.ask(NamesRequest::QueryCheckpoints(CheckpointQuery::List)).await?;
+        if let NamesReply::Checkpoints(ids) = reply { Ok(ids) } else { Err(FileError::Invalid) }
+    }
+
+    pub async fn forget_checkpoints(&self, ids: Vec<CheckpointId>) -> Result<(), FileError> {
+        self.ask(NamesRequest::ForgetCheckpoints(ids)).await.map(drop)
     }
 
     /// The first incarnation of a compute node that may open a session.

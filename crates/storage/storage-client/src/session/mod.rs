@@ -1,5 +1,6 @@
 //! One client's operations on files.
 
+mod checkpoints;
 mod drafts;
 mod leases;
 mod prefetch;
@@ -63,8 +64,8 @@ struct Shared {
     is_renewing: AtomicBool,
     /// As the names group last said.
     has_room: AtomicBool,
-    /// The rack has been seen to have extended attributes and unnamed files.
-    has_version_12: AtomicBool,
+    /// The highest that the rack has been seen to have.
+    rack_version: Mutex<Version>,
     last_heard: Mutex<Instant>,
     heartbeat_wanted: Arc<Notify>,
     prefetched: Mutex<Prefetched>,
@@ -90,7 +91,7 @@ impl Session {
             term: Mutex::default(),
             is_renewing: AtomicBool::new(false),
             has_room: AtomicBool::new(false),
-            has_version_12: AtomicBool::new(false),
+            rack_version: Mutex::default(),
             last_heard: Mutex::new(Instant::now()),
             heartbeat_wanted: Arc::default(),
             prefetched: Mutex::default(),
@@ -212,11 +213,13 @@ impl Session {
     /// An older member of the names group could not read these changes.
     async fn check_supported(&self, change: &Change) -> Result<(), FileError> {
         let is_new = matches!(change, Change::SetXattr { .. } | Change::CreateUnnamed { .. });
-        if is_new && !self.0.has_version_12.load(Ordering::Relaxed) {
-            if self.space().await?.rack_version < Some(Version(12)) {
-                return Err(FileError::Unsupported);
-            }
-            self.0.has_version_12.store(true, Ordering::Relaxed);
+        if is_new { self.require_version(Version(12)).await } else { Ok(()) }
+    }
+
+    async fn require_version(&self, version: Version) -> Result<(), FileError> {
+        if *self.0.rack_version.lock() < version {
+            let now = self.space().await?.rack_version.filter(|now| *now >= version);
+            *self.0.rack_version.lock() = now.ok_or(FileError::Unsupported)?;
         }
         Ok(())
     }

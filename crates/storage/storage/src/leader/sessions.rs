@@ -54,6 +54,7 @@ fn unheld_orphans(names: &Names, heard: &HashMap<SessionId, LastHeard>) -> Vec<u
     let all_held_from = heard.values().filter_map(|last| last.held.all_from).min();
     known
         .filter(|(_, inode)| !held.contains(inode) && all_held_from.is_none_or(|first| *inode < first))
+        .filter(|(_, inode)| !names.is_held_by_a_checkpoint(*inode))
         .map(|(number, _)| number)
         .collect()
 }

@@ -20,6 +20,8 @@ pub struct Catalog {
     map: DiskMap,
     records: BTreeMap<Disk, DiskRecord>,
     chunks: OrdMap<ChunkId, Chunk>,
+    /// How many saved extents name each chunk. Such a chunk stays though no file uses it.
+    pins: OrdMap<ChunkId, u64>,
     /// These have no holders yet, and lack no copies: the names group's own disks have them.
     inline: InlineChunks,
     /// All chunks but the inline ones.
@@ -167,6 +169,34 @@ impl Catalog {
         if chunk.used_bytes > 0 {
             return 0;
         }
+        let length = chunk.length;
+        self.remove_if_unused(id);
+        length.into()
+    }
+
+    /// The opposite, for a pinned chunk.
+    pub(super) fn use_again(&mut self, id: ChunkId, bytes: u32) {
+        self.chunks.get_mut(&id).expect("a pinned chunk stays in the catalog").used_bytes += u64::from(bytes);
+    }
+
+    pub(super) fn pin(&mut self, id: ChunkId) {
+        *self.pins.entry(id).or_default() += 1;
+    }
+
+    pub(super) fn unpin(&mut self, id: ChunkId) {
+        let pins = self.pins.get_mut(&id).expect("it was pinned");
+        *pins -= 1;
+        if *pins == 0 {
+            self.pins.remove(&id);
+            self.remove_if_unused(id);
+        }
+    }
+
+    fn remove_if_unused(&mut self, id: ChunkId) {
+        let chunk = &self.chunks[&id];
+        if chunk.used_bytes > 0 || self.pins.contains_key(&id) {
+            return;
+        }
         let (length, holders) = (chunk.length, chunk.holders.to_vec());
         self.copysets.remove(id, &chunk.holders);
         for &disk in &holders {
@@ -179,7 +209,6 @@ impl Catalog {
         }
         self.trash.push_back((id, holders));
         self.trashed_ever += 1;
-        length.into()
     }
 
     pub(super) fn add_copies(
@@ -343,6 +372,7 @@ impl From<Catalog> for stored::Catalog {
             records,
             chunks,
             inline,
+            pins: _,
             copysets: _,
             losses,
             trash: _,

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use sk_file_tree::{Body, Extents, lines_up};
+use sk_file_tree::{Body, Extents, Inode, lines_up};
 use sk_protocol::storage::{
-    CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError, FileTime,
-    InodeId, NewChunk, SessionId,
+    Attributes, CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError,
+    FileTime, InodeId, NewChunk, SessionId,
 };
 
 use super::credit::InlineRoom;
@@ -101,6 +101,29 @@ impl Names {
         self.edit_extents(id, |extents| extents.cut(0..u64::MAX));
         self.locks.forget_inode(id);
         self.tree.remove_orphan(number);
+    }
+
+    /// Counts the extents of a file that has been given them from a saved copy.
+    pub(super) fn count_extents(&mut self, id: InodeId) {
+        let Ok(file) = self.tree.inode(id).and_then(Inode::file) else { return };
+        file.extents.iter().for_each(|extent| self.catalog.use_again(extent.chunk, extent.length));
+        self.extents += file.extents.count() as u64;
+        // This notes whether it is untidy.
+        self.edit_extents(id, |_| Vec::new());
+    }
+
+    /// Gives a file the contents and times of its saved copy, under a new version.
+    pub(super) fn undo_writes(&mut self, before: &Inode, now: FileTime) {
+        let Attributes { inode: id, size, stored_bytes, accessed, modified, .. } = before.attributes;
+        if self.punch(id, 0..u64::MAX, now).is_err() {
+            // Somebody has removed it.
+            return;
+        }
+        let inode = self.tree.inode_mut(id).expect("it was just changed");
+        inode.attributes = Attributes { size, stored_bytes, accessed, modified, ..inode.attributes };
+        inode.body = before.body.clone();
+        self.feed.record(SessionId::default(), id, inode.attributes.version);
+        self.count_extents(id);
     }
 
     pub(super) fn resize(&mut self, id: InodeId, size: u64, now: FileTime) -> Outcome<()> {

@@ -49,6 +49,7 @@ impl Names {
             .map(|candidate| (candidate.inode.attributes.inode, candidate.mode))
             .filter(|&(inode, _)| !self.locks.has_exclusive_record(inode))
             .filter(|&(inode, mode)| mode == LeaseMode::Shared || !self.locks.bars_delegation(inode, session))
+            .filter(|&(inode, mode)| !self.checkpoints_bar_lease(session, inode, mode))
             .collect();
         chosen.into_iter().for_each(|(inode, mode)| self.leases.grant(inode, session, mode));
         self.renew_credit(session, update.wants_credit);

@@ -90,11 +90,15 @@ impl Leases {
         self.lapsing.iter().copied()
     }
 
-    fn check_free(&self, inode: InodeId) -> Outcome<()> {
+    pub(super) fn is_leased_to_others(&self, inode: InodeId, session: SessionId) -> bool {
+        self.held.get(&inode).is_some_and(|holders| holders.sessions != [session])
+    }
+
+    pub(super) fn check_free(&self, inode: InodeId) -> Outcome<()> {
         if self.is_leased(inode) { Err(FileError::Leased(inode)) } else { Ok(()) }
     }
 
-    fn check_not_delegated(&self, inode: InodeId) -> Outcome<()> {
+    pub(super) fn check_not_delegated(&self, inode: InodeId) -> Outcome<()> {
         if self.is_delegated(inode) { Err(FileError::Leased(inode)) } else { Ok(()) }
     }
 

@@ -49,17 +49,29 @@ impl Locks {
         wanted: Lock,
     ) -> impl Iterator<Item = (SessionId, Lock)> {
         let in_the_way = move |(holder, held): &&(SessionId, Lock)| {
-            let excludes = matches!(
-                (held.mode, wanted.mode),
-                (LockMode::Exclusive, LockMode::Shared) | (_, LockMode::Exclusive)
-            );
-            excludes
-                && held.family == wanted.family
-                && (*holder, held.owner) != (session, wanted.owner)
-                && held.first <= wanted.last
-                && wanted.first <= held.last
+            held.excludes(&wanted) && (*holder, held.owner) != (session, wanted.owner)
         };
         self.held.get(&inode).into_iter().flatten().filter(in_the_way).copied()
+    }
+
+    pub fn of_programs(&self, inode: InodeId, session: SessionId) -> impl Iterator<Item = Lock> {
+        let all = self.held.get(&inode).into_iter().flatten();
+        all.filter(move |(holder, held)| *holder == session && held.family.is_for_programs())
+            .map(|(_, held)| *held)
+    }
+
+    /// Adds a lock whatever it conflicts with.
+    pub(super) fn insert(&mut self, inode: InodeId, session: SessionId, lock: Lock) {
+        let mut locks = self.take(inode);
+        locks.push((session, lock));
+        self.replace(inode, locks);
+    }
+
+    /// Does nothing unless the session has exactly this lock.
+    pub(super) fn remove(&mut self, inode: InodeId, session: SessionId, lock: Lock) {
+        let mut locks = self.take(inode);
+        locks.retain(|held| *held != (session, lock));
+        self.replace(inode, locks);
     }
 
     pub fn any_held_by(&self, session: SessionId) -> bool {

@@ -2,6 +2,7 @@
 //! into each command.
 
 mod catalog;
+mod checkpoints;
 mod contents;
 mod copysets;
 mod credit;
@@ -24,14 +25,15 @@ use serde::{Deserialize, Serialize};
 use sk_consensus::StateMachine;
 use sk_file_tree::Tree;
 use sk_protocol::codec;
-use sk_protocol::ids::{GroupId, JobId, LogMark, NodeId};
+use sk_protocol::ids::{AttemptId, GroupId, JobId, LogMark, NodeId};
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, ChunkId, Disk, DiskState, FileError, FileTime, HighWater, Identity,
-    InodeId, Introduction, LeaseUpdate, Life, NamesReply, NewChunk, Receipt, Room, SessionHolder, SessionId,
-    Step,
+    Attributes, Change, ChangeId, CheckpointChange, CheckpointId, ChunkId, Disk, DiskState, FileError,
+    FileTime, HighWater, Identity, InodeId, Introduction, LeaseUpdate, Life, NamesReply, NewChunk, Receipt,
+    Room, SessionHolder, SessionId, Step,
 };
 
 pub use self::catalog::Catalog;
+use self::checkpoints::Checkpoints;
 use self::credit::{Credits, InlineRoom};
 use self::feed::Feed;
 use self::leases::Leases;
@@ -60,6 +62,9 @@ pub struct Names {
     high_water: HighWater,
     /// The managers may have given out ids up to this one. Unlike `high_water`, it is no proof that they have.
     announced_job: JobId,
+    checkpoints: Checkpoints,
+    /// By the stay that is being rehearsed.
+    lock_offers: BTreeMap<AttemptId, stored::LockOffer>,
     feed: Feed,
 }
 
@@ -117,6 +122,8 @@ pub enum Command {
     AnnounceJob {
         last: JobId,
     },
+    ChangeCheckpoint(ChangeId, CheckpointChange, FileTime),
+    ForgetCheckpoints(Vec<CheckpointId>),
 }
 
 impl StateMachine for Names {
@@ -151,14 +158,25 @@ impl StateMachine for Names {
                 return Ok(NamesReply::Inodes(self.tree.reserve_numbers(INODES_RESERVED_AT_ONCE)));
             }
             Command::Replay(id, steps) => drop(self.once(id, |names| names.replay(id.session, steps))?),
-            Command::Recall(session, inode, now) => self.leases.recall(inode, session, now),
+            Command::Recall(session, inode, now) => {
+                self.void_for_recall(session, inode);
+                self.leases.recall(inode, session, now)
+            }
+            Command::ChangeCheckpoint(id, change, now) => {
+                self.once(id, |names| names.change_checkpoint(id.session, change, now))?;
+            }
+            Command::ForgetCheckpoints(ids) => self.forget_checkpoints(ids),
             Command::UpdateLeases(id, update, now) => {
                 self.once(id, |names| names.update_leases(id.session, update, now))?;
             }
             Command::EndLeases(session) => self.leases.end_lapse(session),
             Command::Abandon(session, sequences) => self.abandon(session, sequences)?,
             Command::DestroyOrphans(numbers) => {
-                numbers.into_iter().for_each(|number| self.destroy_orphan(number))
+                for number in numbers {
+                    if !self.tree.orphan(number).is_some_and(|orphan| self.is_held_by_a_checkpoint(orphan)) {
+                        self.destroy_orphan(number);
+                    }
+                }
             }
             Command::DiskStarted { disk, address, capacity_bytes, token, configured } => {
                 configured.into_iter().for_each(|(disk, address)| self.catalog.expect_disk(disk, address));
@@ -213,13 +231,15 @@ impl From<Names> for stored::Snapshot {
             high_water: names.high_water,
             announced_job: names.announced_job,
             credits: names.credits,
+            checkpoints: names.checkpoints.iter().cloned().collect(),
+            lock_offers: names.lock_offers.into_iter().collect(),
         }
     }
 }
 
 impl From<stored::Snapshot> for Names {
     fn from(stored: stored::Snapshot) -> Self {
-        Self {
+        let mut names = Self {
             tree: stored.tree.into(),
             extents: stored.extents,
             untidy: stored.untidy,
@@ -231,8 +251,12 @@ impl From<stored::Snapshot> for Names {
             high_water: stored.high_water,
             announced_job: stored.announced_job,
             credits: stored.credits,
+            checkpoints: Checkpoints::default(),
+            lock_offers: stored.lock_offers.into_iter().collect(),
             feed: Feed::default(),
-        }
+        };
+        stored.checkpoints.into_iter().for_each(|checkpoint| names.add_checkpoint(checkpoint));
+        names
     }
 }
 
@@ -273,15 +297,20 @@ impl Names {
         self.once(id, |names| {
             names.check_change(id.session, &change)?;
             user.map_or(Ok(()), |user| names.tree.check_permission(&change, &user))?;
-            names.check_room(&change)?;
-            if let Change::SetAttributes { inode, changes } = &change
-                && let Some(size) = changes.size
-                && size < names.tree.inode(*inode)?.attributes.size
-                && !names.locks.may_truncate(*inode, id.session)
-            {
-                return Err(FileError::Locked);
+            if names.check_room(&change).is_err() {
+                names.forget_checkpoints(names.standby_checkpoints());
+                names.check_room(&change)?;
             }
-            names.change(id.session, Step { change, number: None, at: now })
+            names.change_beside_checkpoints(id.session, change, |names, change| {
+                if let Change::SetAttributes { inode, changes } = &change
+                    && let Some(size) = changes.size
+                    && size < names.tree.inode(*inode)?.attributes.size
+                    && !names.locks.may_truncate(*inode, id.session)
+                {
+                    return Err(FileError::Locked);
+                }
+                names.change(id.session, Step { change, number: None, at: now })
+            })
         })
     }
 

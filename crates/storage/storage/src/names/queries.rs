@@ -13,6 +13,7 @@ impl Names {
     pub fn query(&self, session: SessionId, query: Query) -> Outcome<NamesReply> {
         self.sessions.get(session)?;
         self.check_query(&query)?;
+        self.check_contradicts_nothing(session, &query)?;
         Ok(match query {
             Query::Lookup { .. }
             | Query::Attributes(_)

@@ -8,7 +8,7 @@ use sk_protocol::storage::{COPIES, Change, DiskState, FileError, InodeId};
 use super::{Names, Outcome};
 
 /// What each takes in memory, roughly. Its encoding takes less.
-const EXTENT_BYTES: u64 = 96;
+pub const EXTENT_BYTES: u64 = 96;
 const CHUNK_BYTES: u64 = 128;
 const LEASE_BYTES: u64 = 96;
 
@@ -26,6 +26,7 @@ impl Names {
             + self.extents * EXTENT_BYTES
             + self.catalog.chunk_count() as u64 * CHUNK_BYTES
             + self.leases.count() as u64 * LEASE_BYTES
+            + self.checkpoints.bytes()
     }
 
     /// Whether clients may show changes to programs before they are saved.

@@ -145,6 +145,7 @@ impl Names {
             // Disks keep the chunks of lost sessions, and would vouch for one of those in place of a new one with its id.
             self.sessions.last.0 = (self.sessions.last.0 + (1 << 32)).max(era << 32);
             self.catalog.begin_era(era);
+            self.void_all();
             let live: Vec<_> = self.sessions.live.keys().copied().collect();
             live.into_iter().for_each(|id| self.end_session(id, now));
         }
@@ -171,6 +172,7 @@ impl Names {
         self.locks.forget_session(id);
         self.leases.begin_lapse(id);
         self.credits.remove(&id);
+        self.lock_offers.retain(|_, offer| offer.session != id);
         for attempt in session.scratch {
             _ = self.remove_scratch_unless_shared(attempt, now);
         }

@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sk_file_tree::StoredTree;
+use sk_file_tree::{SavedInodes, StoredTree};
 use sk_protocol::ids::{AttemptId, GroupId, Incarnation, JobId, LogMark, NodeName};
 use sk_protocol::storage::{
-    Blocks, ChunkId, Disk, DiskMap, FileTime, HighWater, InodeId, LeaseMode, Life, Lock, SessionHolder,
-    SessionId,
+    Blocks, CheckpointSpec, ChunkId, DataVersion, Disk, DiskMap, FileTime, HighWater, InodeId, LeaseMode,
+    Life, Lock, Name, SessionHolder, SessionId,
 };
 
 use super::Outcome;
@@ -31,6 +31,40 @@ pub struct Snapshot {
     pub announced_job: JobId,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub credits: BTreeMap<SessionId, u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checkpoints: Vec<Checkpoint>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lock_offers: Vec<(AttemptId, LockOffer)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub saved: Arc<SavedFiles>,
+    /// The session of the node on which the job goes on. It may have ended.
+    pub holder: Option<SessionId>,
+    /// The shared files that the job has written since, as they were before.
+    pub guards: SavedInodes,
+}
+
+/// The part of a checkpoint that never changes.
+#[derive(Serialize, Deserialize)]
+pub struct SavedFiles {
+    pub spec: CheckpointSpec,
+    /// The inodes of the folders that `spec` names.
+    pub tops: Vec<InodeId>,
+    /// All that was in those, and the removed files that the job had open.
+    pub inodes: SavedInodes,
+    /// Each folder must still have that name, for that inode.
+    pub names: Vec<(InodeId, Name, InodeId)>,
+    /// And these must not have changed.
+    pub versions: Vec<(InodeId, DataVersion)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LockOffer {
+    pub session: SessionId,
+    pub locks: Vec<(InodeId, Lock)>,
+    pub twins: Vec<(SessionId, InodeId, Lock)>,
 }
 
 #[derive(Serialize, Deserialize)]

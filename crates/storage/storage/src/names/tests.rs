@@ -1,3 +1,4 @@
+mod checkpoints;
 mod copies;
 mod grants;
 mod inline;

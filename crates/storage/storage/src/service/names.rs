@@ -8,8 +8,9 @@ use std::time::{Instant, SystemTime};
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall, NamesReply, NamesRequest,
-    NamesResponse, PAGE_ITEMS_MAX, Receipt, SessionHeartbeat, SessionHolder, SessionId,
+    CheckpointQuery, Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall,
+    NamesReply, NamesRequest, NamesResponse, PAGE_ITEMS_MAX, Receipt, SessionHeartbeat, SessionHolder,
+    SessionId,
 };
 use sk_protocol::version::Version;
 use sk_transport::Peer;
@@ -66,10 +67,14 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
             NamesRequest::Fence(_)
             | NamesRequest::Introduce(..)
             | NamesRequest::AnnounceJob { .. }
+            | NamesRequest::ForgetCheckpoints(_)
             | NamesRequest::AwaitCopies,
         ) => node.role == Role::Manager,
         (Peer::Node(node), NamesRequest::OpenSession { holder, .. }) => {
             node.role == Role::Compute && matches!(holder, SessionHolder::Node(id) if id.name == *node)
+        }
+        (Peer::Node(node), NamesRequest::QueryCheckpoints(CheckpointQuery::List)) => {
+            node.role == Role::Manager
         }
         (Peer::Node(node), _) => node.role == Role::Compute,
         (Peer::User(_), _) => false,
@@ -108,6 +113,16 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
         NamesRequest::Introduce(introduction) => Command::Introduce(introduction),
         NamesRequest::AnnounceJob { last } => Command::AnnounceJob { last },
         NamesRequest::Fence(node) => Command::Fence(node, now),
+        NamesRequest::ChangeCheckpoint(..) | NamesRequest::ForgetCheckpoints(_)
+            if replica.group.read_local(Names::rack_version) < Version(13) =>
+        {
+            return Ok(Err(FileError::Unsupported));
+        }
+        NamesRequest::ChangeCheckpoint(id, change) => Command::ChangeCheckpoint(id, change, now),
+        NamesRequest::ForgetCheckpoints(ids) => Command::ForgetCheckpoints(ids),
+        NamesRequest::QueryCheckpoints(query) => {
+            return replica.group.read(|names| names.query_checkpoints(query)).await;
+        }
         NamesRequest::Query(session, query) => {
             return replica.group.read(|names| names.query(session, query)).await;
         }
@@ -123,7 +138,11 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
         NamesRequest::Silences => unreachable!("any member answers it"),
         NamesRequest::WantRoom => {
             let is_coming = replica.leadership.room_demand.note_full_disks();
-            return Ok(if is_coming { Ok(NamesReply::Done) } else { Err(FileError::NoSpace) });
+            let standbys = replica.group.read_local(Names::standby_checkpoints);
+            if standbys.is_empty() {
+                return Ok(if is_coming { Ok(NamesReply::Done) } else { Err(FileError::NoSpace) });
+            }
+            Command::ForgetCheckpoints(standbys)
         }
         NamesRequest::AwaitCopies => return await_copies(replica).await,
         NamesRequest::Map => {

@@ -173,6 +173,14 @@ impl Session {
         self.end_draft(&folder).await
     }
 
+    /// Brings the names group's copy of the folder up to date. The draft goes on.
+    pub async fn send_scratch_steps(&self, inode: InodeId) -> Result<()> {
+        match self.drafts().enter(inode).await {
+            Some(entered) => self.send_steps(&entered.folder).await,
+            None => Ok(()),
+        }
+    }
+
     async fn end_draft(&self, folder: &Arc<Folder>) -> Result<()> {
         let mut has_ended = folder.has_ended.write().await;
         if !*has_ended {

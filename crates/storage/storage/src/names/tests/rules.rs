@@ -10,7 +10,7 @@ impl Rack {
         format!("{:016x}", XxHash3_64::oneshot(&self.names.snapshot()))
     }
 
-    fn set_names_limit(&mut self, names_bytes: u64) {
+    pub(super) fn set_names_limit(&mut self, names_bytes: u64) {
         let room = Room { capacity_bytes: 1 << 30, names_bytes, replica_waits: false };
         (0..3).for_each(|disk| _ = self.apply(Command::DiskMeasured(Disk(disk), room)));
     }

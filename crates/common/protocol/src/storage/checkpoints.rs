@@ -1,0 +1,106 @@
+//! The files' part of a job's checkpoint, and the locks that go with a moving job.
+//!
+//! A job may go on from a checkpoint only while nobody can have seen what it has done since. The names group keeps a record
+//! for as long as that holds. To *void* a checkpoint is to remove its record.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{DataVersion, InodeId, Lock, Place, SessionId};
+use crate::ids::{AttemptId, JobId};
+
+/// How many of the rack's files a job may write after a checkpoint, and keep it.
+pub const GUARDS_MAX: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointId {
+    pub job: JobId,
+    /// Drawn at random for each of the job's checkpoints.
+    pub token: u64,
+}
+
+/// What a checkpoint needs of the rack's files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointSpec {
+    pub id: CheckpointId,
+    /// The scratch folders that are saved with it.
+    pub folders: Vec<AttemptId>,
+    /// The shared files that the job has open or mapped. They are kept if they lose their names.
+    pub in_rack: Vec<InodeId>,
+    /// The same in its scratch folders.
+    pub in_tmp: Vec<InodeId>,
+    /// The programs that the job runs, which must stay as they are.
+    pub programs: Vec<(InodeId, DataVersion)>,
+    /// Whoever takes a lock that conflicts with one of these voids the checkpoint.
+    pub locks: Vec<(InodeId, Lock)>,
+    /// Whoever removes or replaces one of these voids it too, as when a dead job's lock file is cleared.
+    pub made: MadeNames,
+    /// The job exists nowhere else, so the checkpoint does not give way when the disks are full.
+    pub is_only_copy: bool,
+    /// For the compute node that resumes the job.
+    pub note: Bytes,
+}
+
+/// The names that a job has made among the shared files.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MadeNames {
+    pub names: BTreeSet<Place>,
+    /// Once `names` is full, a folder stands for all the names in it.
+    pub folders: BTreeSet<InodeId>,
+}
+
+impl MadeNames {
+    const NAMES_MAX: usize = 1024;
+    pub const FOLDERS_MAX: usize = 1 << 16;
+
+    pub fn insert(&mut self, place: Place) {
+        if self.names.len() < Self::NAMES_MAX {
+            self.names.insert(place);
+        } else if self.is_complete() {
+            self.folders.insert(place.0);
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.folders.len() <= Self::FOLDERS_MAX
+    }
+}
+
+/// A change that names a void checkpoint fails with `NotFound`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckpointChange {
+    /// Replaces the job's last checkpoint. The session becomes its *holder*, the one on whose node the job goes on.
+    Save(Box<CheckpointSpec>),
+    /// Saves a shared file as it is, before the job's first change to it. Any other session that then looks at the file
+    /// voids the checkpoint.
+    Guard { id: CheckpointId, inode: InodeId },
+    /// A fenced node cannot do this, so a job that waits for it cannot spoil its successor.
+    Void(CheckpointId),
+    /// Voids whichever checkpoint the job has, since it is about to begin again.
+    Forget(JobId),
+    /// Makes the session the holder, puts the guarded files back, and restores the folders under these names. Fails with
+    /// `Locked` while the last holder could still change anything.
+    Claim { id: CheckpointId, folders: Vec<AttemptId> },
+    /// Nothing of the job is left on the holder's node.
+    Leave(CheckpointId),
+    /// Lets the node that rehearses this stay of a moving job take twins of the session's locks.
+    OfferLocks { stay: AttemptId, locks: Vec<(InodeId, Lock)> },
+    /// Takes a lock beside an offered one that covers it.
+    TwinLock { stay: AttemptId, inode: InodeId, lock: Lock },
+    /// Ends the offer, and frees the locks of the node on which the job does not go on. It may be repeated.
+    SettleLocks { stay: AttemptId, has_moved: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckpointQuery {
+    /// Answered with `Checkpoints`.
+    List,
+    /// Answered with `Checkpoint`, or with `NotFound`.
+    Find(JobId),
+    /// Answered with `Done`, or with `NotFound` if it is void.
+    Check(CheckpointId),
+    /// Answered with the `Locks` that the session's programs have on the file.
+    Locks { session: SessionId, inode: InodeId },
+}

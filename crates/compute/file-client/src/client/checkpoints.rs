@@ -1,0 +1,229 @@
+//! Saves the files of a frozen job as a checkpoint, and gives them to the node that resumes the job.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use sk_protocol::ids::{AttemptId, JobId};
+use sk_protocol::storage::{
+    CheckpointChange, CheckpointId, CheckpointSpec, DataVersion, FileError, FileKind, InodeId,
+};
+
+use crate::callers::standbys::Standby;
+use crate::client::Client;
+use crate::{FileClient, JobFiles, Mounts, Result};
+
+pub const VOIDED_ELSEWHERE: &str =
+    "somebody else has used a file or lock that it has changed, or the storage nodes needed the room";
+const CLAIM_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct CheckpointPlan {
+    pub job: JobId,
+    /// Scratch folders of this node's. They are saved as they are, and stay in use.
+    pub folders: Vec<AttemptId>,
+    /// The inodes that the job has open or mapped among the shared files.
+    pub in_rack: Vec<u64>,
+    /// The same in its `/tmp`.
+    pub in_tmp: Vec<u64>,
+    /// See [`CheckpointSpec::is_only_copy`].
+    pub is_only_copy: bool,
+    pub note: Vec<u8>,
+}
+
+/// A checkpoint that this node has saved or claimed.
+#[derive(Clone)]
+pub struct Checkpoint {
+    client: Arc<Client>,
+    standby: Arc<Standby>,
+    folders: Vec<AttemptId>,
+}
+
+/// A checkpoint that was valid a moment ago.
+pub struct FoundCheckpoint {
+    pub note: Vec<u8>,
+    pub in_rack: Vec<u64>,
+    pub in_tmp: Vec<u64>,
+    spec: CheckpointSpec,
+}
+
+impl FileClient {
+    /// Replaces the job's last checkpoint, unless it fails. The job must stay frozen until it returns, so never cancel it.
+    pub async fn save_checkpoint(
+        &self,
+        mounts: &Mounts,
+        job: &JobFiles,
+        plan: CheckpointPlan,
+    ) -> anyhow::Result<Checkpoint> {
+        let CheckpointPlan { folders, in_rack, in_tmp, is_only_copy, note, .. } = plan;
+        let Client { session, standbys, .. } = &*self.0;
+        session.check_has_checkpoints().await?;
+        let shared = async {
+            job.check_saved().await?;
+            self.publish().await
+        };
+        let scratch = folders.iter().map(async |&folder| {
+            self.settle_scratch(mounts, folder).await?;
+            self.0.scratch.send_steps(folder).await
+        });
+        tokio::try_join!(shared, try_join_all(scratch.collect::<Vec<_>>()))?;
+        self.check_none_awaits_a_name(in_rack.iter().chain(&in_tmp))?;
+        let locks = job.described_locks().await?;
+        anyhow::ensure!(locks.is_empty() || !is_only_copy, "it holds a lock on one of the rack's files");
+
+        let [in_rack, in_tmp] =
+            [in_rack, in_tmp].map(|numbers| numbers.into_iter().map(InodeId).collect::<Vec<_>>());
+        let spec = CheckpointSpec {
+            id: CheckpointId { job: plan.job, token: rand::random() },
+            folders: folders.clone(),
+            programs: self.programs_among(&in_rack).await?,
+            in_rack,
+            in_tmp,
+            locks,
+            made: job.made_names(),
+            is_only_copy,
+            note: note.into(),
+        };
+        let replaced = standbys.of_job(job.record());
+        let standby = Arc::new(Standby::new(&spec));
+        let checkpoint = Checkpoint { client: self.0.clone(), standby, folders };
+        checkpoint.begin(Some(job), CheckpointChange::Save(spec.into())).await.map_err(
+            |error| match error {
+                FileError::TooLarge => {
+                    anyhow::anyhow!("it has too many files in /tmp, or has made names in too many folders")
+                }
+                FileError::Running => anyhow::anyhow!("a program that it runs has been overwritten"),
+                error => error.into(),
+            },
+        )?;
+        replaced.iter().for_each(|old| standbys.end(old, "a newer checkpoint has replaced it"));
+        Ok(checkpoint)
+    }
+
+    /// The executable files, each with the version that is being run.
+    async fn programs_among(&self, inodes: &[InodeId]) -> Result<Vec<(InodeId, DataVersion)>> {
+        let mut programs = Vec::new();
+        for inode in inodes.iter().filter_map(|&id| self.0.inodes.get(id).ok()) {
+            let (is_program, running) = {
+                let state = inode.state.lock();
+                let is_executable =
+                    state.attributes.kind == FileKind::Regular && state.attributes.mode & 0o111 != 0;
+                (
+                    is_executable && state.writing_handles == 0,
+                    state.runners.first().map(|&(_, version)| version),
+                )
+            };
+            match running {
+                Some(version) => programs.push((inode.id, version)),
+                None if is_program => {
+                    programs.push((inode.id, self.0.session.attributes(inode.id).await?.version))
+                }
+                None => {}
+            }
+        }
+        Ok(programs)
+    }
+
+    pub async fn find_checkpoint(&self, job: JobId) -> Option<FoundCheckpoint> {
+        self.0.session.check_has_checkpoints().await.ok()?;
+        let spec = self.0.session.find_checkpoint(job).await.ok()?;
+        let [in_rack, in_tmp] = [&spec.in_rack, &spec.in_tmp].map(|ids| ids.iter().map(|id| id.0).collect());
+        Some(FoundCheckpoint { note: spec.note.to_vec(), in_rack, in_tmp, spec })
+    }
+
+    /// Undoes the job's writes since the checkpoint, and shows its folders at [`Mounts::scratch`] under these names.
+    ///
+    /// It waits until the last holder is fenced or has left, and fails with `Locked` if that takes longer than `patience`.
+    /// It fails with `NotFound` if the checkpoint is void. Never cancel it.
+    pub async fn claim_checkpoint(
+        &self,
+        found: &FoundCheckpoint,
+        folders: Vec<AttemptId>,
+        patience: Duration,
+    ) -> Result<Checkpoint> {
+        let (id, began) = (found.spec.id, std::time::Instant::now());
+        loop {
+            let standby = Arc::new(Standby::new(&found.spec));
+            standby.is_rehearsed.store(true, Ordering::SeqCst);
+            let checkpoint = Checkpoint { client: self.0.clone(), standby, folders: folders.clone() };
+            // The kernel must have forgotten an earlier stay of the job's, whose inodes had the same numbers.
+            let claimed = match self.0.scratch.has_remains_of(id.job) {
+                true => Err(FileError::Locked),
+                false => {
+                    checkpoint.begin(None, CheckpointChange::Claim { id, folders: folders.clone() }).await
+                }
+            };
+            match claimed {
+                Err(FileError::Locked) if began.elapsed() < patience => tokio::time::sleep(CLAIM_PAUSE).await,
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    try_join_all(folders.iter().map(|&folder| self.0.scratch.adopt(folder))).await?;
+                    return Ok(checkpoint);
+                }
+            }
+        }
+    }
+
+    /// Call it before a job that may have a checkpoint starts from its beginning. It fails only if this node is fenced.
+    pub async fn forget_checkpoint(&self, job: JobId) -> Result<()> {
+        match self.0.session.check_has_checkpoints().await {
+            Err(FileError::Unsupported) => Ok(()),
+            _ => self.0.session.change_checkpoint(CheckpointChange::Forget(job)).await,
+        }
+    }
+}
+
+impl Checkpoint {
+    /// Neighbours are watched from before the change, since they may hear of it sooner than we do.
+    async fn begin(&self, job: Option<&JobFiles>, change: CheckpointChange) -> Result<()> {
+        let Client { session, standbys, .. } = &*self.client;
+        let _turn = self.standby.turn.lock().await;
+        standbys.assign(&self.standby, job.map(|job| &**job.record()));
+        session
+            .change_checkpoint(change)
+            .await
+            .inspect_err(|error| standbys.end(&self.standby, &error.to_string()))
+    }
+
+    /// Returns once the checkpoint is void for good, and never if this node is fenced.
+    pub async fn void(&self, reason: &str) {
+        if self.client.standbys.void(vec![self.standby.clone()], reason).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Asks the names group. Gives the reason if the checkpoint is void.
+    pub async fn check(&self) -> Result<(), String> {
+        if self.standby.end.get().is_none()
+            && self.client.session.check_checkpoint(self.standby.id).await.is_err()
+        {
+            self.void(VOIDED_ELSEWHERE).await;
+        }
+        self.standby.end.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// For a claimed checkpoint, before the job is rebuilt. That job may then take its locks again.
+    pub fn rehearse(&self, job: &JobFiles) {
+        job.inherit_names(self.standby.made.clone());
+        self.client.standbys.assign(&self.standby, Some(job.record()));
+    }
+
+    /// For a job that has been rebuilt. Only after a success may it run, and the checkpoint is then its standby again.
+    pub async fn resume(&self) -> Result<(), String> {
+        self.standby.is_rehearsed.store(false, Ordering::SeqCst);
+        self.check().await
+    }
+
+    /// Removes the folders from this node, and lets any node claim the checkpoint. The job's processes must be gone, and its
+    /// [`JobFiles`] not yet dropped.
+    pub async fn leave(&self) -> Result<()> {
+        let Client { session, standbys, scratch, .. } = &*self.client;
+        try_join_all(self.folders.iter().map(|&folder| scratch.seal_and_remove(folder))).await?;
+        let _turn = self.standby.turn.lock().await;
+        let left = session.change_checkpoint(CheckpointChange::Leave(self.standby.id)).await;
+        if left != Err(FileError::SessionEnded) {
+            standbys.end(&self.standby, "it has left this node");
+        }
+        left
+    }
+}

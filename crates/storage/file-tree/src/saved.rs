@@ -1,0 +1,79 @@
+//! Copies of inodes that can be put back later, under the same numbers.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use sk_protocol::ids::AttemptId;
+use sk_protocol::storage::{FileError, FileTime, InodeId, scratch_name};
+
+use crate::directories::entry_bytes;
+use crate::stored::{Inodes, read_rows, write_rows};
+use crate::{Body, INODE_BYTES, Inode, Outcome, Tree, xattr_bytes};
+
+/// Each inode is shared with the tree until that changes it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SavedInodes(#[serde(serialize_with = "write_rows", deserialize_with = "read_rows")] Inodes);
+
+impl SavedInodes {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Inode> {
+        self.0.iter().map(|(_, inode)| inode.as_ref())
+    }
+
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = InodeId> {
+        self.iter().map(|inode| inode.attributes.inode)
+    }
+
+    /// As [`Tree::bytes`] counts them.
+    pub fn bytes(&self) -> u64 {
+        self.iter().map(|inode| INODE_BYTES + text_bytes(inode)).sum()
+    }
+}
+
+fn text_bytes(inode: &Inode) -> u64 {
+    xattr_bytes(&inode.xattrs)
+        + match &inode.body {
+            Body::Directory(directory) => directory.entries.keys().map(|name| entry_bytes(name)).sum(),
+            Body::Symlink(target) => target.len() as u64,
+            Body::File(_) | Body::Special => 0,
+        }
+}
+
+impl Tree {
+    /// Adds an inode and all below it. Fails with `TooLarge` once more than `inodes_max` are saved.
+    pub fn save(&self, top: InodeId, saved: &mut SavedInodes, inodes_max: usize) -> Outcome<()> {
+        let mut waiting = vec![top];
+        while let Some(id) = waiting.pop() {
+            let inode = self.inodes.get(&id).ok_or(FileError::InodeGone)?;
+            if let Body::Directory(directory) = &inode.body {
+                waiting.extend(directory.entries.values());
+            }
+            saved.0.insert(id, inode.clone());
+            if saved.0.len() > inodes_max {
+                return Err(FileError::TooLarge);
+            }
+        }
+        Ok(())
+    }
+
+    /// The numbers of the orphans that are in the way of these inodes. Fails with `Exists` if one of them has a name.
+    pub fn orphans_among(&self, saved: &SavedInodes) -> Outcome<Vec<u64>> {
+        let present: BTreeSet<_> = saved.ids().filter(|id| self.inodes.contains_key(id)).collect();
+        let numbers: Vec<_> =
+            self.orphans().filter(|(_, id)| present.contains(id)).map(|(number, _)| number).collect();
+        if numbers.len() == present.len() { Ok(numbers) } else { Err(FileError::Exists) }
+    }
+
+    /// Puts whole scratch folders back, and the orphans that were saved with them. Neither the inodes nor the names may exist.
+    pub fn restore_scratch(&mut self, saved: &SavedInodes, folders: &[(AttemptId, InodeId)], now: FileTime) {
+        for (&id, inode) in &saved.0 {
+            self.text_bytes += text_bytes(inode);
+            self.inodes.insert(id, inode.clone());
+            if inode.attributes.links == 0 {
+                self.add_orphan(id);
+            }
+        }
+        for &(attempt, top) in folders {
+            self.attach(InodeId::SCRATCH, scratch_name(attempt).into_bytes(), top, now);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The records of all checkpoints, and the indexes that tell which of them an inode concerns.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use sk_protocol::ids::JobId;
+use sk_protocol::storage::{CheckpointId, Extent, FileError, InodeId};
+
+use crate::names::Outcome;
+use crate::names::room::EXTENT_BYTES;
+use crate::names::stored::{Checkpoint, SavedFiles};
+
+/// What each of a checkpoint's held files, locks and watched names takes in memory, roughly.
+const ITEM_BYTES: u64 = 256;
+
+#[derive(Clone, Default)]
+pub struct Checkpoints {
+    by_job: OrdMap<JobId, Checkpoint>,
+    guarded: OrdMap<InodeId, JobId>,
+    locked: Index,
+    held: Index,
+    bytes: u64,
+}
+
+#[derive(Clone, Default)]
+struct Index(OrdSet<(InodeId, JobId)>);
+
+impl Index {
+    fn jobs(&self, inode: InodeId) -> impl Iterator<Item = JobId> {
+        self.0.range((inode, JobId(0))..=(inode, JobId(u64::MAX))).map(|&(_, job)| job)
+    }
+}
+
+impl SavedFiles {
+    fn locked(&self) -> impl Iterator<Item = (InodeId, JobId)> {
+        self.spec.locks.iter().map(|&(inode, _)| (inode, self.spec.id.job))
+    }
+
+    fn held(&self) -> impl Iterator<Item = (InodeId, JobId)> {
+        self.spec.in_rack.iter().chain(&self.spec.in_tmp).map(|&inode| (inode, self.spec.id.job))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let items = self.held().count() + self.spec.locks.len() + self.names.len() + self.versions.len();
+        saved_bytes(&self.inodes) + items as u64 * ITEM_BYTES + self.spec.note.len() as u64
+    }
+}
+
+pub fn extents_of(inode: &sk_file_tree::Inode) -> impl Iterator<Item = &Extent> {
+    inode.file().into_iter().flat_map(|file| file.extents.iter())
+}
+
+pub fn saved_bytes(saved: &sk_file_tree::SavedInodes) -> u64 {
+    let extents: usize = saved.iter().filter_map(|inode| Some(inode.file().ok()?.extents.count())).sum();
+    saved.bytes() + extents as u64 * EXTENT_BYTES
+}
+
+impl Checkpoints {
+    pub fn of_job(&self, job: JobId) -> Option<&Checkpoint> {
+        self.by_job.get(&job)
+    }
+
+    pub fn get(&self, id: CheckpointId) -> Outcome<&Checkpoint> {
+        self.of_job(id.job).filter(|found| found.saved.spec.id == id).ok_or(FileError::NotFound)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Checkpoint> {
+        self.by_job.values()
+    }
+
+    pub fn guarding(&self, inode: InodeId) -> Option<&Checkpoint> {
+        self.of_job(*self.guarded.get(&inode)?)
+    }
+
+    /// Those whose jobs had a lock on the file.
+    pub fn locking(&self, inode: InodeId) -> impl Iterator<Item = &Checkpoint> {
+        self.locked.jobs(inode).map(|job| &self.by_job[&job])
+    }
+
+    pub fn holds(&self, inode: InodeId) -> bool {
+        self.held.jobs(inode).next().is_some()
+    }
+
+    /// At most what they take in memory, since much is shared with the tree.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The job must have none.
+    pub fn insert(&mut self, checkpoint: Checkpoint) {
+        let Checkpoint { saved, guards, .. } = &checkpoint;
+        self.guarded.extend(guards.ids().map(|inode| (inode, saved.spec.id.job)));
+        self.locked.0.extend(saved.locked());
+        self.held.0.extend(saved.held());
+        self.bytes += saved.bytes() + saved_bytes(guards);
+        self.by_job.insert(saved.spec.id.job, checkpoint);
+    }
+
+    pub fn remove(&mut self, job: JobId) -> Option<Checkpoint> {
+        let checkpoint = self.by_job.remove(&job)?;
+        let Checkpoint { saved, guards, .. } = &checkpoint;
+        guards.ids().for_each(|inode| _ = self.guarded.remove(&inode));
+        saved.locked().for_each(|entry| _ = self.locked.0.remove(&entry));
+        saved.held().for_each(|entry| _ = self.held.0.remove(&entry));
+        self.bytes -= saved.bytes() + saved_bytes(guards);
+        Some(checkpoint)
+    }
+
+    /// Replaces a checkpoint by one with the same saved files, and no fewer guards.
+    pub fn update(&mut self, checkpoint: Checkpoint) {
+        let job = checkpoint.saved.spec.id.job;
+        let old = &self.by_job[&job];
+        assert!(Arc::ptr_eq(&old.saved, &checkpoint.saved));
+        self.bytes += saved_bytes(&checkpoint.guards) - saved_bytes(&old.guards);
+        self.guarded.extend(checkpoint.guards.ids().map(|inode| (inode, job)));
+        self.by_job.insert(job, checkpoint);
+    }
+}
