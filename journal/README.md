@@ -102,6 +102,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [liars-strangers-and-clocks](liars-strangers-and-clocks.md): a job that lies to its pager, bytes before authentication on every port, and wall clocks that step
 - [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
 - [why-the-audits-missed-so-much](why-the-audits-missed-so-much.md): the blind spots behind a hundred bugs, the failure in CI, and what is still not looked at
+- [auditing-resumed-jobs](auditing-resumed-jobs.md): how a record shows that a moved or resumed job had one history
 - [earlier-audits](earlier-audits.md): the results of every audit but the last
 - [attacking-the-fixes](attacking-the-fixes.md): what an outsider still found in memory semantics and isolation, and why no audit had
 - [testers](testers.md): what fresh testers found once every known script held, and the leads that are left

@@ -45,6 +45,8 @@ enum Command {
     },
     #[command(hide = true)]
     FileWorker(worker::files::Worker),
+    #[command(hide = true)]
+    MovableWorker(worker::movable::Worker),
 }
 
 /// The reason for a failure comes last, and with no backtrace: the end of the output is often all that is kept.
@@ -66,5 +68,6 @@ fn run(command: Command) -> Result<()> {
         }
         Command::Check { records, options } => check::run(&records, &options),
         Command::FileWorker(worker) => worker.run(),
+        Command::MovableWorker(worker) => worker.run(),
     }
 }

@@ -7,6 +7,7 @@ mod files;
 mod memory;
 mod progress;
 mod queue;
+mod resumes;
 mod sickness;
 mod summary;
 #[cfg(test)]
@@ -54,6 +55,8 @@ pub enum Promise {
     WholeAgain,
     TrueStatus,
     OthersKeptOut,
+    OneHistory,
+    KeptCheckpoint,
     /// The audit's own.
     SomethingChecked,
 }
@@ -114,6 +117,7 @@ fn violations(record: &Record, is_busy_host: bool) -> Vec<Violation> {
     files::check(record, &mut found);
     deaths::check(record, &timeline, &mut found);
     queue::check(record, &timeline, &mut found);
+    resumes::check(record, &timeline, &mut found);
     let slack = if is_busy_host { SLACK_ON_A_BUSY_HOST_SECONDS } else { 0.0 };
     progress::check(record, &timeline, slack, &mut found);
     sickness::check(record, &timeline, slack, &mut found);

@@ -46,8 +46,7 @@ fn check_jobs(record: &Record, timeline: &Timeline, found: &mut Findings) {
     let batch =
         record.submissions.iter().map(|submission| (&submission.name, submission.began, submission.ended));
     for (name, began, ended) in starts.chain(batch) {
-        let waited = |episode: &Episode| ended.min(episode.whole) - began.max(episode.fault.began);
-        if ended - began - timeline.during(began, ended).map(waited).sum::<f64>() > HANG_SECONDS {
+        if timeline.seconds_whole(began, ended) > HANG_SECONDS {
             found.add(Promise::NoHang, began, format!("{name} was held up for {:.1} s", ended - began));
         }
     }

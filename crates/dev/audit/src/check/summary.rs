@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::timeline::Timeline;
 use super::{copies, deaths, progress, sickness};
+use crate::record::movable::{MovableJob, Verb};
 use crate::record::{Exit, Record, role};
 use crate::worker::files::Answer;
 
@@ -84,6 +85,39 @@ pub fn print(records: &[Record]) {
         total(|record| copies::due(record).len()),
         total(|record| record.visits.len()),
     );
+    print_movable_jobs(records.iter().flat_map(|record| &record.movable_jobs).collect());
+}
+
+fn print_movable_jobs(mut jobs: Vec<&MovableJob>) {
+    if jobs.is_empty() {
+        return;
+    }
+    println!(
+        "| Program | Jobs | Moves | Suspensions | Checkpoints asked for | Reads by others | Resumed | Began again |"
+    );
+    println!("|---|---|---|---|---|---|---|---|");
+    jobs.sort_by_key(|job| job.program);
+    let programs = jobs.chunk_by(|one, other| one.program == other.program);
+    for (name, jobs) in
+        programs.map(|jobs| (format!("{:?}", jobs[0].program), jobs)).chain([("All".into(), &jobs[..])])
+    {
+        let obeyed = [Verb::Move, Verb::Suspend, Verb::Checkpoint].map(|verb| {
+            let orders = || jobs.iter().flat_map(|job| &job.orders).filter(|order| order.verb == verb);
+            format!("{} of {}", orders().filter(|order| order.refusal.is_none()).count(), orders().count())
+        });
+        let readings: usize = jobs.iter().map(|job| job.readings.len()).sum();
+        let [resumed, began_again] = [true, false].map(|wanted| {
+            jobs.iter()
+                .flat_map(|job| job.restarts())
+                .filter(|(_, has_resumed)| *has_resumed == wanted)
+                .count()
+        });
+        println!(
+            "| {name} | {} | {} | {readings} | {resumed} | {began_again} |",
+            jobs.len(),
+            obeyed.join(" | ")
+        );
+    }
 }
 
 fn raise(worst: &mut Option<f64>, seconds: impl IntoIterator<Item = f64>) {

@@ -59,6 +59,12 @@ impl<'a> Timeline<'a> {
         self.episodes.iter().filter(move |episode| episode.overlaps(from, to))
     }
 
+    /// For how much of this time no fault had an effect.
+    pub fn seconds_whole(&self, from: Time, to: Time) -> f64 {
+        let overlap = |episode: &Episode| to.min(episode.whole) - from.max(episode.fault.began);
+        to - from - self.during(from, to).map(overlap).sum::<f64>()
+    }
+
     /// The nodes of a role that were failing together with this episode's, and its own. A failure domain counts as its first.
     pub fn together(
         &self,

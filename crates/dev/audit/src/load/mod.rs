@@ -4,6 +4,7 @@ mod batch;
 mod client;
 mod conversation;
 mod mount;
+mod movable;
 mod second_user;
 pub mod status;
 
@@ -36,6 +37,9 @@ const SAMPLE_PAUSE: Duration = Duration::from_millis(200);
 const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
 /// Counting their parents, and room for batch jobs.
 const WORKERS_AT_MOST: u64 = 14;
+/// The CPUs that the workers take, and those left for short batch jobs and readers.
+const CPUS_OF_OTHER_JOBS: usize = 12;
+const MOVABLE_JOBS_MAX: usize = 6;
 
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "load")]
@@ -55,6 +59,16 @@ pub struct Options {
     /// Seal the size of the memory jobs' memfds, so that their writes take another path
     #[arg(long)]
     seals: bool,
+    // Gains coverage of moves and suspensions under faults. Off because these jobs need CPUs that a small rack lacks.
+    // Turn it on for a full audit. See journal/auditing-resumed-jobs.md.
+    /// Add batch jobs that are moved and suspended all the time, while others read their files
+    #[arg(long)]
+    moves: bool,
+    // Gains coverage of resuming after a crash. Off because earlier builds refuse it. Turn it on with `--moves`, but for
+    // an upgrade from such a build. See journal/auditing-resumed-jobs.md.
+    /// Give those jobs checkpoints too, and count how many resume after their node's failure
+    #[arg(long, requires = "moves")]
+    checkpoints: bool,
 }
 
 /// What all clients need.
@@ -65,6 +79,7 @@ struct Shared {
     name: String,
     /// Each worker's `--mem`.
     reservation_bytes: u64,
+    compute_nodes: Vec<String>,
     events: Recorder,
     latest_batch_job: AtomicU64,
     stopped: AtomicBool,
@@ -86,6 +101,8 @@ pub struct Load {
     shared: Shared,
     seed: u64,
     clients: Vec<Client>,
+    /// How many movable jobs run at once.
+    movable_jobs: usize,
     inodes_before: u64,
     mounts: [Mount; 2],
 }
@@ -119,12 +136,14 @@ impl Load {
                 options,
                 name,
                 reservation_bytes: WORKER_RESERVATION_BYTES.min(status.reservable_bytes / WORKERS_AT_MOST),
+                compute_nodes: status.nodes_of("compute").map(|node| node.name.clone()).collect(),
                 events: Recorder::create(record, EVENTS)?,
                 latest_batch_job: 0.into(),
                 stopped: false.into(),
                 leaving: None.into(),
             },
             seed,
+            movable_jobs: if options.moves { room_for_movable_jobs(&status)? } else { 0 },
             inodes_before: status.inodes().unwrap_or(0) + homes as u64,
             mounts,
         })
@@ -196,14 +215,19 @@ impl Load {
                 let random = SmallRng::seed_from_u64(self.seed ^ index << 56);
                 scope.spawn(move || client.work(&self.shared, random));
             }
-            let folder = self.mounts[0].path().join(&self.shared.name);
+            let [folder, other] = self.mounts.each_ref().map(|mount| mount.path().join(&self.shared.name));
+            let mover = scope.spawn(move || {
+                movable::run_until_stopped(&self.shared, &other, self.movable_jobs, self.seed)
+            });
             let submitter = scope.spawn(move || batch::submit_until_stopped(&self.shared, &folder));
             if self.shared.options.second_user {
                 scope.spawn(|| second_user::visit_until_stopped(&self.shared));
             }
             let outcome = meanwhile();
             self.shared.stopped.store(true, Ordering::Relaxed);
-            outcome.map(|()| submitter.join().expect("it does not panic"))
+            outcome.map(|()| {
+                [submitter, mover].map(|thread| thread.join().expect("it does not panic")).iter().sum()
+            })
         })
     }
 
@@ -254,6 +278,12 @@ fn job_seats(status: &Status) -> Result<Vec<(Work, Seat)>> {
         seats.push((Work::Churn, seat(2)));
     }
     Ok(seats)
+}
+
+fn room_for_movable_jobs(status: &Status) -> Result<usize> {
+    let cpus: usize = status.nodes_of("compute").map(|node| node.cpus).sum();
+    ensure!(cpus > CPUS_OF_OTHER_JOBS, "--moves needs over {CPUS_OF_OTHER_JOBS} CPUs on the compute nodes");
+    Ok(MOVABLE_JOBS_MAX.min(cpus - CPUS_OF_OTHER_JOBS))
 }
 
 fn install_workers(folder: &Path) -> Result<()> {

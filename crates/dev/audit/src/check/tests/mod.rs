@@ -1,5 +1,7 @@
 //! Plants one violation at a time in an innocent record.
 
+mod resumes;
+
 use super::Promise::{self, *};
 use super::memory::Model;
 use super::{Findings, coverage, violations};

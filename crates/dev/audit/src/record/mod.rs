@@ -1,6 +1,8 @@
 //! What was seen, and what was done to the rack. A record is a folder with two files of JSON lines, so that
 //! the faults can come from anywhere and the checker can run anywhere.
 
+pub mod movable;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
@@ -11,6 +13,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use self::movable::MovableJob;
 use crate::worker::deposits::Deposit;
 use crate::worker::files::{Answer, Operation};
 use crate::worker::memory::Round;
@@ -132,6 +135,7 @@ pub enum Event {
     Memory(MemoryRequest),
     File(FileRequest),
     Submission(Submission),
+    MovableJob(MovableJob),
     Sample(Sample),
     Inspection(Inspection),
     Visit(Visit),
@@ -284,6 +288,7 @@ pub struct Record {
     pub memory: Vec<MemoryRequest>,
     pub files: Vec<FileRequest>,
     pub submissions: Vec<Submission>,
+    pub movable_jobs: Vec<MovableJob>,
     pub samples: Vec<Sample>,
     pub inspections: Vec<Inspection>,
     pub visits: Vec<Visit>,
@@ -299,6 +304,7 @@ impl Record {
                 Event::Memory(request) => record.memory.push(request),
                 Event::File(request) => record.files.push(request),
                 Event::Submission(submission) => record.submissions.push(submission),
+                Event::MovableJob(job) => record.movable_jobs.push(job),
                 Event::Sample(sample) => record.samples.push(sample),
                 Event::Inspection(inspection) => record.inspections.push(inspection),
                 Event::Visit(visit) => record.visits.push(visit),
