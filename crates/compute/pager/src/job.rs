@@ -96,7 +96,7 @@ impl Job {
             shared: SharedObjects::new(cache.clone()),
             cache,
             reclaimer,
-            pipes: Arc::default(),
+            pipes: Pipes::new(),
             signals,
             cpus,
             processes,
