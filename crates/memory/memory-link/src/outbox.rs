@@ -13,7 +13,6 @@ use sk_transport::SyncWriter;
 
 use crate::urgent;
 
-/// A demand read that nobody expected may have to wait for one call.
 const MAX_SLICES: usize = 128;
 /// More than an encrypted link takes at a time.
 const MAX_ENCRYPTED_SLICES: usize = 72;
@@ -21,8 +20,6 @@ const MAX_ENCRYPTED_SLICES: usize = 72;
 const MIN_LENT_PAGES: usize = 8;
 /// As many as a splicer's pipe holds.
 const MAX_LENT_SLICES: usize = 64;
-/// While demand reads are expected. A header and this many pages fit in one packet of 64 KiB.
-const FEW_PAGES: usize = 15;
 
 thread_local! {
     static SPLICER: RefCell<Option<Splicer>> = RefCell::new(Splicer::new().ok());
@@ -124,18 +121,23 @@ impl Outbox {
     }
 
     fn slice_limit(&self, most: usize) -> usize {
-        if urgent::is_expected() { most.min(FEW_PAGES + usize::from(self.sent == 0)) } else { most }
+        if urgent::is_assigned() { most.min(urgent::SLICE_PAGES + usize::from(self.sent == 0)) } else { most }
     }
 
-    /// Sends from the first parcel, and those after it that are not to be lent.
     fn copy(&self, writer: &mut SyncWriter) -> io::Result<usize> {
-        let limit = self.slice_limit(if writer.is_encrypted() { MAX_ENCRYPTED_SLICES } else { MAX_SLICES });
+        let most = if writer.is_encrypted() { MAX_ENCRYPTED_SLICES } else { MAX_SLICES };
+        writer.write_vectored(&self.slices_to_copy(most))
+    }
+
+    /// From the first parcel, and those after it that are not to be lent.
+    fn slices_to_copy(&self, most: usize) -> Vec<IoSlice<'_>> {
+        let limit = self.slice_limit(most);
         let mut slices = Vec::with_capacity(limit.min(self.bytes / PAGE_BYTES + self.parcels.len()));
         self.parcels[0].add_slices(self.sent, &mut slices, limit);
         for parcel in self.parcels.iter().take(limit).skip(1).take_while(|parcel| !parcel.is_lent) {
             parcel.add_slices(0, &mut slices, limit);
         }
-        writer.write_vectored(&slices)
+        slices
     }
 
     /// Sends from the first parcel. Its header is copied, since that is freed as soon as it is sent.
@@ -145,7 +147,29 @@ impl Outbox {
             return Ok(send(writer, &parcel.header[self.sent..], SendFlags::MORE | SendFlags::NOSIGNAL)?);
         }
         let mut slices = Vec::with_capacity(parcel.page_count.min(MAX_LENT_SLICES));
-        parcel.add_slices(self.sent, &mut slices, MAX_LENT_SLICES);
+        parcel.add_slices(self.sent, &mut slices, self.slice_limit(MAX_LENT_SLICES));
         splicer.send(writer.as_fd(), &slices)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Zeros;
+
+    impl PageSource for Zeros {
+        fn page(&self, _: usize) -> &[u8] {
+            &[0; PAGE_BYTES]
+        }
+    }
+
+    #[test]
+    fn a_thread_that_answers_demand_reads_sends_one_packet_at_a_time_even_if_none_has_come() {
+        let mut outbox = Outbox::default();
+        outbox.push(Parcel::raw(vec![0; 8]).with_pages(512, Zeros));
+        assert_eq!(outbox.slices_to_copy(MAX_SLICES).len(), MAX_SLICES);
+        urgent::assign([Box::new(|| false) as urgent::Server]);
+        assert!(outbox.slices_to_copy(MAX_SLICES).iter().map(|slice| slice.len()).sum::<usize>() <= 64 << 10);
     }
 }

@@ -160,8 +160,7 @@ async fn receive_pages(monitor: &Monitor, change: &Change, receiver: &mut Receiv
     };
     let (mut start, mut damaged) = (0, None);
     while start < pages.len() {
-        let end =
-            pages.len().min(start + if urgent::is_expected() { SMALL_SLICE_PAGES } else { SLICE_PAGES });
+        let end = pages.len().min(start + slice_pages());
         let mut slices: Vec<_> = frames[start..end].iter_mut().map(|frame| IoSliceMut::new(frame)).collect();
         receiver.pages(&mut slices, (pages.len() - end) * PAGE_BYTES).await?;
         damaged = damaged.or((start..end).find(|&at| !pages[at].matches(change.digest_key, &frames[at])));
@@ -177,6 +176,14 @@ async fn receive_pages(monitor: &Monitor, change: &Change, receiver: &mut Receiv
         Some(at) => Arrival::Damaged(pages[at]),
         None => Arrival::Intact(frames.into_iter().map(Arc::new).collect()),
     })
+}
+
+fn slice_pages() -> usize {
+    match urgent::is_assigned() {
+        true if urgent::is_expected() => SMALL_SLICE_PAGES,
+        true => urgent::SLICE_PAGES,
+        false => SLICE_PAGES,
+    }
 }
 
 fn invalid(reason: impl Into<String>) -> io::Error {

@@ -4,7 +4,8 @@
 //! thread of a *crew* keeps polling for a while. Under a flood more poll beside it, for as long as they are kept busy.
 //!
 //! A node with two CPUs or more has a crew for demand reads, and another for the rest. One with fewer has a single crew,
-//! since pollers that share a CPU wait for each other. That crew looks for demand reads after every few pages of other work.
+//! since pollers that share a CPU wait for each other. That crew puts other work down for demand reads, by datagram or by
+//! TCP, after each packet's worth of pages.
 //! No poller waits for the disk, or applies a change that may take long.
 
 mod pace;
@@ -16,7 +17,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use sk_memory_link::{Reactor, urgent};
+use sk_memory_link::Reactor;
+use sk_memory_link::urgent::{self, Server};
 use tokio::runtime::Handle;
 
 use self::pace::Pace;
@@ -36,7 +38,7 @@ pub struct Pollers {
     cpus: usize,
     spin: Duration,
     pub demand: Arc<Reactor>,
-    /// For prefetches and changes. It is `demand` itself if there is one crew.
+    /// For prefetches and changes.
     pub bulk: Arc<Reactor>,
 }
 
@@ -44,8 +46,7 @@ impl Pollers {
     /// `sharers` is the number of memory nodes that use the same CPUs, this one included.
     pub fn new(sharers: usize, is_beside_jobs: bool) -> io::Result<Self> {
         let all_cpus = std::thread::available_parallelism()?.get();
-        let (cpus, demand) = (all_cpus / sharers, Reactor::new()?);
-        let bulk = if cpus < 2 { demand.clone() } else { Reactor::new()? };
+        let (cpus, demand, bulk) = (all_cpus / sharers, Reactor::new()?, Reactor::new()?);
         // Jobs' pagers poll in the idle class, and so get no time on a CPU that has one of our spinners.
         let most_spinners = if is_beside_jobs { (all_cpus - 1) / 2 } else { MOST_SPINNERS_A_CPU * all_cpus };
         let may_spin = all_cpus > 1 && sharers <= most_spinners;
@@ -54,23 +55,37 @@ impl Pollers {
 
     /// Takes the ports for demand reads and for prefetches.
     pub fn start(&self, [demand, prefetch]: [Arc<Port>; 2]) -> io::Result<()> {
-        let start = |name, reactor: &Arc<Reactor>, demand, prefetch, threads| {
-            let (reactor, permits) = (reactor.clone(), Permits::new(threads));
-            Crew { reactor, demand, prefetch, permits, spin: self.spin }.start(name, threads)
+        let demand = Work { port: demand, reactor: self.demand.clone() };
+        let bulk = Work { port: prefetch, reactor: self.bulk.clone() };
+        let start = |name, usual, urgent, threads| {
+            Crew { usual, urgent, permits: Permits::new(threads), spin: self.spin }.start(name, threads)
         };
         if self.cpus < 2 {
-            return start("poller", &self.demand, Some(demand), Some(prefetch), 1);
+            return start("poller", bulk, Some(demand), 1);
         }
         let [for_demand, for_bulk] = MOST_THREADS.map(|most| most.min(self.cpus / 2));
-        start("poller-demand", &self.demand, Some(demand), None, for_demand)?;
-        start("poller-bulk", &self.bulk, None, Some(prefetch), for_bulk)
+        start("poller-demand", demand, None, for_demand)?;
+        start("poller-bulk", bulk, None, for_bulk)
+    }
+}
+
+/// The datagrams and the links of one urgency.
+struct Work {
+    port: Arc<Port>,
+    reactor: Arc<Reactor>,
+}
+
+impl Work {
+    fn servers(&self) -> [Server; 2] {
+        let reactor = self.reactor.clone();
+        [Box::new(self.port.server()), Box::new(move || reactor.turn())]
     }
 }
 
 struct Crew {
-    reactor: Arc<Reactor>,
-    demand: Option<Arc<Port>>,
-    prefetch: Option<Arc<Port>>,
+    usual: Work,
+    /// What interrupts the usual work.
+    urgent: Option<Work>,
     /// A thread needs one to poll.
     permits: Permits,
     spin: Duration,
@@ -91,16 +106,13 @@ impl Crew {
 
     fn work(&self) {
         let _ = sk_sys::scheduling::set_slice(0, SLICE);
-        self.demand.iter().for_each(|port| urgent::assign(port.server()));
-        let mut prefetches = self.prefetch.as_ref().map(Port::server);
+        urgent::assign(self.urgent.iter().flat_map(Work::servers));
+        let [mut datagrams, mut links] = self.usual.servers();
         let (mut permit, mut pace) = (None, Pace::new(self.spin));
-        let mut step = || {
-            let has_prefetched = prefetches.as_mut().is_some_and(|serve| serve());
-            urgent::serve() | has_prefetched | self.reactor.turn() | urgent::serve()
-        };
+        let mut step = || urgent::serve() | datagrams() | links() | urgent::serve();
         loop {
             let held = permit.unwrap_or_else(|| {
-                self.reactor.leave();
+                self.usual.reactor.leave();
                 self.permits.take()
             });
             let began: Instant = pace.next(&mut step, || self.sleep());
@@ -112,9 +124,9 @@ impl Crew {
     }
 
     fn sleep(&self) {
-        let ports = self.demand.iter().chain(&self.prefetch).map(|port| port.socket.as_fd());
-        let files =
-            ports.chain([self.reactor.as_fd()]).map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+        let all = self.urgent.iter().chain([&self.usual]);
+        let files = all.flat_map(|work| [work.port.socket.as_fd(), work.reactor.as_fd()]);
+        let files = files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
         // Whatever ends the wait, the next step finds out where things stand.
         let _ = poll(&mut files.collect::<Vec<_>>(), None);
     }
