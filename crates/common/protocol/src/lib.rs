@@ -7,7 +7,6 @@ pub mod config;
 pub mod domains;
 pub mod ids;
 pub mod job;
-mod job_report;
 pub mod manager;
 mod member;
 pub mod memory;

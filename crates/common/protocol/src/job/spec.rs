@@ -1,0 +1,271 @@
+//! What a submission asks for.
+
+use std::ffi::{OsStr, OsString};
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{JobId, NodeName};
+use crate::sharing::Queueing;
+use crate::size::ByteSize;
+
+/// A timer panics if its deadline is just short of the end of time.
+const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    pub uid: u32,
+    pub gid: u32,
+    pub groups: Vec<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resources {
+    pub cpus: u32,
+    /// The reservation, and the RAM that the job sees.
+    pub memory: ByteSize,
+    /// Pins the most that the compute node holds. Without it the node decides.
+    pub cache: Option<ByteSize>,
+    pub node: Option<NodeName>,
+    pub excluded: Vec<NodeName>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    #[serde(with = "crate::word_bytes")]
+    pub arguments: Vec<OsString>,
+    #[serde(with = "crate::word_bytes::pairs")]
+    pub environment: Vec<(OsString, OsString)>,
+    #[serde(with = "crate::path_bytes")]
+    pub directory: PathBuf,
+    /// If not, a job that cannot see the directory starts in `/tmp`.
+    pub directory_is_required: bool,
+    /// Where the caller has the rack's files. The job gets a link there, since scripts hold such paths.
+    #[serde(with = "crate::path_bytes::optional")]
+    pub files_alias: Option<PathBuf>,
+    pub umask: u32,
+    /// As under `nohup`. Bit 0 is signal 1.
+    pub ignored_signals: u64,
+    pub limits: Vec<(Limit, u64)>,
+}
+
+impl Program {
+    pub fn variable(&self, key: &str) -> Option<&OsStr> {
+        self.environment.iter().find(|(other, _)| other == key).map(|(_, value)| &**value)
+    }
+
+    /// With `None`, removes it.
+    pub fn set_variable(&mut self, key: &str, value: Option<impl Into<OsString>>) {
+        self.environment.retain(|(other, _)| other != key);
+        self.environment.extend(value.map(|value| (key.into(), value.into())));
+    }
+}
+
+/// The soft limits that a job takes over from its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    CoreSize,
+    CpuTime,
+    FileSize,
+    OpenFiles,
+    StackSize,
+}
+
+/// Everything that a submission asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub name: String,
+    /// Believed only from the administrator. A user's own credential overrides it.
+    pub user: User,
+    pub resources: Resources,
+    pub time_limit_seconds: Option<u64>,
+    pub warning: Option<Warning>,
+    pub dependency: Dependency,
+    /// Without this, the job is one task with all its CPUs.
+    pub tasks: Option<Tasks>,
+    pub labels: Labels,
+    /// The job from inside which this one was started, which the manager fills in. An attached job ends with its
+    /// parent, and borrows its CPUs.
+    pub parent: Option<JobId>,
+    /// It runs its parent's tasks on another node, in memory that the parent has reserved.
+    pub is_step: bool,
+    /// An attached job has none: its `run` command gives the program to the compute node itself.
+    pub batch: Option<Batch>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub queueing: Queueing,
+}
+
+impl JobSpec {
+    /// An attached job that waits for nothing.
+    pub fn new(name: String, user: User, resources: Resources) -> Self {
+        let (time_limit_seconds, warning, dependency, tasks, labels, parent, batch) = Default::default();
+        let is_step = false;
+        Self {
+            name,
+            user,
+            resources,
+            time_limit_seconds,
+            warning,
+            dependency,
+            tasks,
+            labels,
+            parent,
+            is_step,
+            batch,
+            queueing: Queueing::default(),
+        }
+    }
+
+    pub fn time_limit(&self) -> Option<Duration> {
+        time_limit(self.time_limit_seconds)
+    }
+
+    pub fn nodes(&self) -> u32 {
+        self.tasks.map_or(1, |tasks| tasks.nodes.max(1))
+    }
+
+    /// For all its nodes.
+    pub fn reservation(&self) -> ByteSize {
+        ByteSize(self.resources.memory.0.saturating_mul(self.nodes().into()))
+    }
+}
+
+/// A limit that no job can reach counts as none.
+pub fn time_limit(seconds: Option<u64>) -> Option<Duration> {
+    seconds.map(Duration::from_secs).filter(|&limit| limit <= TIME_LIMIT_MAX)
+}
+
+/// A signal that tells a job that its time limit is near.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Warning {
+    pub signal: i32,
+    pub recipients: Recipients,
+    pub seconds_before: u64,
+}
+
+/// Which of a job's processes get a signal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recipients {
+    FirstProcess,
+    /// The tasks that `srun` has started. In a job that has none and is no script, its first process.
+    Steps,
+    All,
+}
+
+/// What must happen to other jobs before this one starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dependency {
+    pub conditions: Vec<Condition>,
+    /// One of the conditions is enough.
+    pub any: bool,
+    /// The user's earlier jobs of the same name must have ended too.
+    pub singleton: bool,
+    /// Each task also waits for the success of the task with its index in this array.
+    pub corresponding: Option<JobId>,
+    /// A job that can never start is refused at submission, and not accepted and cancelled.
+    pub refuse_if_hopeless: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Condition {
+    pub job: JobId,
+    /// Otherwise an array's id stands for all its tasks.
+    pub task_only: bool,
+    pub must: Milestone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Milestone {
+    Start,
+    End,
+    Succeed,
+    Fail,
+}
+
+impl fmt::Display for Milestone {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Start => "start",
+            Self::End => "end",
+            Self::Succeed => "succeed",
+            Self::Fail => "fail",
+        })
+    }
+}
+
+/// What `srun` starts inside a job unless it is told otherwise. The job's own resources are one node's share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tasks {
+    pub count: u32,
+    pub nodes: u32,
+    pub cpus_each: u32,
+}
+
+impl Tasks {
+    pub fn one(cpus_each: u32) -> Self {
+        Self { count: 1, nodes: 1, cpus_each }
+    }
+}
+
+/// The rack is one partition, whatever name a job gives.
+pub const DEFAULT_PARTITION: &str = "rack";
+/// The name that Slurm's commands and variables give the rack.
+pub const CLUSTER_NAME: &str = "splitkernel";
+
+/// Words that are kept and shown. Only an account that the operator has set up decides anything.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Labels {
+    pub partition: Option<String>,
+    pub account: Option<String>,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub program: Program,
+    /// A copy made at submission, which the job finds at [`SCRIPT_PATH`](crate::compute::SCRIPT_PATH).
+    pub script: Option<Bytes>,
+    /// Patterns for the files that take the standard streams. The compute node expands them.
+    #[serde(with = "crate::path_bytes::optional")]
+    pub output: Option<PathBuf>,
+    #[serde(with = "crate::path_bytes::optional")]
+    pub error: Option<PathBuf>,
+    #[serde(with = "crate::path_bytes::optional")]
+    pub input: Option<PathBuf>,
+    pub open_mode: OpenMode,
+    /// Run again, a limited number of times, if a node fails.
+    pub requeue: bool,
+    pub array: Option<Array>,
+}
+
+/// What becomes of the contents that a job's output files have already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum OpenMode {
+    /// Only the first attempt empties them, so that the output of all attempts is kept.
+    #[default]
+    TruncateOnce,
+    Append,
+    Truncate,
+}
+
+impl OpenMode {
+    pub fn keeps_contents(self, is_first_attempt: bool) -> bool {
+        self == Self::Append || (self == Self::TruncateOnce && !is_first_attempt)
+    }
+}
+
+/// Many jobs from one submission. They get consecutive ids, and the last is also the array's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Array {
+    pub indexes: Vec<u32>,
+    pub running_max: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayTask {
+    pub array: JobId,
+    pub index: u32,
+}
