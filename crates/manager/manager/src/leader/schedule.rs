@@ -98,13 +98,15 @@ impl Scheduler {
                 break;
             }
             let (state, now) = (draft.state(), draft.now());
-            let mut decisions = self.choose(state, now, false);
-            // Looking for a hold walks every placement group, which an entry that starts nothing need not pay for.
-            if !decisions.is_empty() && state.members.admission_hold().is_some() {
-                decisions = self.choose(state, now, true);
-                self.overtaken.clear();
+            let mut outcome = self.choose(state, now, false);
+            // Looking for a hold walks every placement group, which a pass that changes nothing need not pay for.
+            let has_effect = !outcome.decisions.is_empty()
+                || !state.queue.resuming.is_empty()
+                || outcome.front.iter().flatten().any(|(line, _)| !self.fronts.contains_key(line));
+            if has_effect && state.members.admission_hold().is_some() {
+                outcome = self.choose(state, now, true);
             }
-            decisions.into_iter().for_each(|it| draft.decide(it));
+            self.adopt(outcome, now).into_iter().for_each(|it| draft.decide(it));
             // A job's start may be what another waited for.
             if !self.follow(draft) {
                 if !stuck::break_deadlock(draft) {
@@ -170,7 +172,8 @@ impl Scheduler {
         }
     }
 
-    fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool) -> Vec<Command> {
+    /// The result may be thrown away, since this changes no job's place in the order.
+    fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool) -> Outcome {
         let pass = Pass::new(state, &self.deadlines, now);
         unpark(&mut self.waiting, &mut self.offer, &pass);
         let cpus = pass.rooms.iter().map(|room| u64::from(room.member.cpus)).sum();
@@ -183,8 +186,13 @@ impl Scheduler {
         walk.resume_those_that_fit();
         walk.serve(rest);
 
-        let Outcome { decisions, deferred, blocked, front } = walk.outcome;
-        blocked.into_iter().for_each(|(id, obstacle)| self.waiting.park(id, obstacle));
+        let mut outcome = walk.outcome;
+        outcome.blocked.drain(..).for_each(|(id, obstacle)| self.waiting.park(id, obstacle));
+        outcome
+    }
+
+    /// Notes who was overtaken in a pass that is carried out, and who was at its front.
+    fn adopt(&mut self, Outcome { decisions, deferred, front, .. }: Outcome, now: Timestamp) -> Vec<Command> {
         for (id, earlier_decisions) in deferred {
             *self.overtaken.entry(id).or_default() += decisions.len() - earlier_decisions;
         }

@@ -116,13 +116,28 @@ fn jobs_whose_peaks_are_brief_share_a_node_that_steady_ones_would_overfill() {
 
 #[test]
 fn a_job_that_waits_for_cache_is_overtaken_for_a_while_and_then_has_it_kept() {
+    assert_is_overtaken_only_for_a_while(|rack| rack.submit(daily("medium")));
+}
+
+#[test]
+fn spells_in_which_no_job_may_start_do_not_let_it_be_overtaken_for_ever() {
+    assert_is_overtaken_only_for_a_while(|rack| {
+        let nodes = ["storage-0", "storage-1"];
+        nodes.iter().for_each(|node| _ = rack.fence(node));
+        let job = rack.submit(daily("medium"));
+        nodes.iter().for_each(|node| _ = rack.join(node, 100));
+        job
+    });
+}
+
+fn assert_is_overtaken_only_for_a_while(submit_next: impl Fn(&mut Rack) -> JobId) {
     let mut rack = Rack::new(1, &[16, 16, 16]);
     teach_shape(&mut rack, "large", 900, 900);
     teach_shape(&mut rack, "medium", 300, 300);
     let mut running = std::collections::VecDeque::from([rack.submit(daily("medium"))]);
     let (large, mut overtakers) = (rack.submit(daily("large")), 0);
     while rack.state_of(large) != Running {
-        let next = rack.submit(daily("medium"));
+        let next = submit_next(&mut rack);
         overtakers += usize::from(rack.state_of(next) == Running);
         running.push_back(next);
         rack.end(running.pop_front().unwrap(), Completed);

@@ -229,3 +229,31 @@ fn a_suspended_job_resumes_though_an_urgent_one_waits_for_its_memory() {
     rack.end(small, Completed);
     assert_eq!(rack.state_of(first), Running);
 }
+
+#[test]
+fn a_suspended_job_resumes_while_no_new_job_may_start_though_an_urgent_one_waits() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    rack.submit(with_qos(Qos::Urgent, job_of(0, 2)));
+    let job = rack.submit(job_of(1, 2));
+    rack.apply(Command::Suspend { job, cause: crate::state::stored::Cause::User(1) });
+    rack.answer_orders(usize::MAX, None);
+    rack.fence("storage-0");
+    rack.fence("storage-1");
+    rack.submit(with_qos(Qos::Urgent, job_of(0, 4)));
+    rack.apply(Command::Resume { job, uid: 1 });
+    assert_eq!(rack.state_of(job), Running);
+}
+
+#[test]
+fn a_job_gains_no_seniority_while_no_job_may_start() {
+    let mut rack = Rack { now: Timestamp(1), ..Rack::new(1, &[4, 4, 4]) };
+    let running = rack.submit(job_of(1, 2));
+    rack.fence("storage-0");
+    rack.fence("storage-1");
+    let second = rack.submit(job_of(1, 4));
+    rack.now.0 += HOUR * 1000;
+    let anothers = rack.submit(job_of(2, 4));
+    rack.join("storage-0", 100);
+    rack.end(running, Completed);
+    assert_eq!([second, anothers].map(|job| rack.state_of(job)), [Pending, Running]);
+}
