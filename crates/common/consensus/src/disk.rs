@@ -12,6 +12,8 @@ use tokio::sync::watch;
 
 use crate::status::GroupStatus;
 
+const PIECE_BYTES: usize = 4 << 20;
+
 pub trait Disk: Send + Sync + 'static {
     /// From the disk itself, as far as the page cache can be made to forget.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
@@ -54,11 +56,19 @@ impl Disk for Folder {
         let temporary = self.0.join(format!("{name}.new"));
         let mut file = File::create(&temporary)?;
         // On a full disk, half a file would keep the next start from finding room.
-        file.write_all(contents)
+        write_in_pieces(&mut file, contents)
             .and_then(|()| file.sync_all())
             .inspect_err(|_| _ = fs::remove_file(&temporary))?;
+        let replaced = File::open(self.0.join(name));
         fs::rename(temporary, self.0.join(name))?;
-        File::open(&self.0)?.sync_all()
+        File::open(&self.0)?.sync_all()?;
+        // Whoever closes the old file last waits until its blocks are freed, and the log's thread must not.
+        if let Ok(file) = replaced
+            && file.metadata().is_ok_and(|file| file.len() > PIECE_BYTES as u64)
+        {
+            _ = std::thread::Builder::new().name("raft-discard".into()).spawn(|| drop(file));
+        }
+        Ok(())
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -66,6 +76,13 @@ impl Disk for Folder {
         file.write_all_at(bytes, offset)?;
         file.sync_data()
     }
+}
+
+/// A sync of the log waits behind whatever the disk has been given, so it is given little of a large file at a time.
+fn write_in_pieces(file: &mut File, contents: &[u8]) -> io::Result<()> {
+    let (pieces, rest) = contents.as_chunks::<PIECE_BYTES>();
+    pieces.iter().try_for_each(|piece| file.write_all(piece).and_then(|()| file.sync_data()))?;
+    file.write_all(rest)
 }
 
 /// Raft cannot go on after a failed write, so to it a full disk is only a slow one. The status says why.
