@@ -22,6 +22,9 @@ pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
 pub const ATTACH_SERVICE: Service = Service::new("attach").open_to_users();
 /// For a link that takes the place of one that has gone silent. `run` begins it with a [`Reattach`].
 pub const REATTACH_SERVICE: Service = Service::new("reattach").open_to_users();
+/// As [`ATTACH_SERVICE`], but for a *visitor*: one more program in a job that runs already. Only the job's owner may
+/// start one. It is killed when the link closes, and no other link can take that one's place. Since version 13.
+pub const VISIT_SERVICE: Service = Service::new("visit").open_to_users();
 pub const ALIVE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// TCP's fifteen tries then last for the default grace time, after which the job of a `run` whose machine has vanished
 /// is cancelled. Kernels before 6.15 cannot do this, and take a quarter of an hour.
@@ -129,6 +132,20 @@ pub enum Request {
     Describe {
         attempt: AttemptId,
     },
+    /// The steps that `srun` is running in a job. This and the next two are since version 13.
+    Steps {
+        attempt: AttemptId,
+    },
+    SignalStep {
+        attempt: AttemptId,
+        step: u32,
+        signal: i32,
+    },
+    /// Freezes a job while a core file of one process is written to that process's folder. The pid is as the job sees it.
+    DumpCore {
+        attempt: AttemptId,
+        pid: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,6 +162,17 @@ pub enum Response {
     Frozen,
     Thawed,
     Described,
+    Steps(Vec<LiveStep>),
+    /// The file's path, as the job sees it.
+    CoreFile(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveStep {
+    pub number: u32,
+    /// That of its program.
+    pub name: String,
+    pub seconds_run: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use crate::domains::Domains;
 use crate::ids::{Epoch, Incarnation, NodeId, NodeName};
 pub use crate::member::{Member, MemberState};
 use crate::placement::PlacementMap;
+use crate::timestamp::Timestamp;
 use crate::version::Version;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +25,12 @@ pub struct RackView {
     pub version: Version,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub domains: Domains,
+    /// The members that are gone for good, and are no longer listed. They stay members, since that is what fences them.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub forgotten: BTreeSet<NodeName>,
+    /// Every node refuses the credentials of these users that were issued up to that time.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub revoked: BTreeMap<u32, Timestamp>,
 }
 
 impl RackView {

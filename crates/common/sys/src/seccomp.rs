@@ -1,7 +1,8 @@
 //! Installs seccomp filters, and hands descriptors to the tasks under them.
 
+use std::cell::RefCell;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 pub use libc::sock_filter as Instruction;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -37,13 +38,65 @@ pub fn encode(program: &[Instruction], address: u64) -> Vec<u8> {
 }
 
 /// A filter's listener (seccomp_unotify(2)), used only to hand over descriptors. No socket carries an io_uring.
-pub struct NotificationFd(OwnedFd);
+///
+/// A job has a listener for each process that has installed the filter for itself.
+pub struct NotificationFd(RefCell<Vec<Listener>>);
+
+struct Listener(OwnedFd);
 
 impl NotificationFd {
     /// The call with which a task asks for descriptors. Linux has never had one of this number.
     pub const CALL: i64 = libc::SYS_tuxcall;
 
     pub fn new(listener: OwnedFd) -> Self {
+        Self(vec![Listener::new(listener)].into())
+    }
+
+    pub fn add_listener(&self, listener: OwnedFd) {
+        self.close_unused();
+        self.0.borrow_mut().push(Listener::new(listener));
+    }
+
+    /// Waits for the task to make [`NotificationFd::CALL`], and gives it each file under its number.
+    pub fn add_descriptors(
+        &self,
+        pid: i32,
+        pidfd: BorrowedFd,
+        files: &[(BorrowedFd, u64)],
+    ) -> io::Result<()> {
+        loop {
+            let listeners = self.0.borrow();
+            let sources = [pidfd].into_iter().chain(listeners.iter().map(|it| it.0.as_fd()));
+            let mut sources: Vec<_> = sources.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)).collect();
+            retry_on_intr(|| poll(&mut sources, None))?;
+            if !sources[0].revents().is_empty() {
+                return Err(io::Error::other("the agent is dead"));
+            }
+            for (listener, source) in listeners.iter().zip(&sources[1..]) {
+                // A signal that ends the wait for the listener's lock shows as `POLLERR`.
+                if source.revents().contains(PollFlags::IN) && listener.serve(pid, files)? {
+                    return Ok(());
+                }
+            }
+            if sources.iter().any(|source| source.revents().contains(PollFlags::HUP)) {
+                drop(listeners);
+                self.close_unused();
+            }
+        }
+    }
+
+    /// A listener hangs up once no task has its filter.
+    fn close_unused(&self) {
+        self.0.borrow_mut().retain(|listener| {
+            let mut source = [PollFd::new(&listener.0, PollFlags::IN)];
+            _ = poll(&mut source, Some(&Default::default()));
+            !source[0].revents().contains(PollFlags::HUP)
+        });
+    }
+}
+
+impl Listener {
+    fn new(listener: OwnedFd) -> Self {
         // SAFETY: this request takes a plain number. It only makes waking cheaper, so it may fail.
         unsafe {
             libc::ioctl(
@@ -55,33 +108,20 @@ impl NotificationFd {
         Self(listener)
     }
 
-    /// Waits for the task to make [`NotificationFd::CALL`], and gives it each file under its number.
-    pub fn add_descriptors(
-        &self,
-        pid: i32,
-        pidfd: BorrowedFd,
-        files: &[(BorrowedFd, u64)],
-    ) -> io::Result<()> {
-        let id = loop {
-            let mut sources = [PollFd::new(&self.0, PollFlags::IN), PollFd::new(&pidfd, PollFlags::IN)];
-            retry_on_intr(|| poll(&mut sources, None))?;
-            if !sources[1].revents().is_empty() {
-                return Err(io::Error::other("the agent is dead"));
-            }
-            // A signal that ends the wait for the listener's lock shows as `POLLERR`.
-            if !sources[0].revents().contains(PollFlags::IN) {
-                continue;
-            }
-            // SAFETY: it is all integers.
-            let mut caller: libc::seccomp_notif = unsafe { std::mem::zeroed() };
-            // SAFETY: this request fills a `seccomp_notif`.
-            match unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut caller) } {
-                Ok(()) if caller.pid == pid as u32 => break caller.id,
-                Ok(()) => _ = self.answer(caller.id, -libc::ENOSYS),
-                Err(error) if error.raw_os_error() == Some(libc::ENOENT) => {}
-                Err(error) => return Err(error),
-            }
-        };
+    /// Takes one call that is waiting, and says whether it was that task's.
+    fn serve(&self, pid: i32, files: &[(BorrowedFd, u64)]) -> io::Result<bool> {
+        // SAFETY: it is all integers.
+        let mut caller: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+        // SAFETY: this request fills a `seccomp_notif`.
+        match unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut caller) } {
+            Err(error) if error.raw_os_error() == Some(libc::ENOENT) => return Ok(false),
+            received => received?,
+        }
+        let id = caller.id;
+        if caller.pid != pid as u32 {
+            _ = self.answer(id, -libc::ENOSYS);
+            return Ok(false);
+        }
         let handed = files.iter().try_for_each(|(file, number)| {
             let (flags, srcfd) = (libc::SECCOMP_ADDFD_FLAG_SETFD as u32, file.as_raw_fd() as u32);
             let mut addition =
@@ -89,7 +129,7 @@ impl NotificationFd {
             // SAFETY: this request reads a `seccomp_notif_addfd`.
             unsafe { self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut addition) }
         });
-        handed.and(self.answer(id, 0))
+        handed.and(self.answer(id, 0)).map(|()| true)
     }
 
     fn answer(&self, id: u64, error: i32) -> io::Result<()> {
@@ -114,7 +154,6 @@ impl NotificationFd {
 
 #[cfg(test)]
 mod tests {
-    use std::os::fd::AsFd;
     use std::sync::mpsc;
     use std::time::{Duration, Instant};
 
@@ -156,7 +195,8 @@ mod tests {
 
     #[test]
     fn a_signal_during_the_wait_for_the_listeners_lock_is_not_taken_for_the_tasks_death() {
-        let (listener, pid, pidfd) = start_asker();
+        let (notifications, pid, pidfd) = start_asker();
+        let listener = &notifications.0.borrow()[0];
         let (mut alarm, place) = (Alarm::for_this_thread().unwrap(), pidfd.try_clone().unwrap());
         let file = (pidfd.as_fd(), place.as_raw_fd() as u64);
         for newfd in [100, 200, 400, 800] {
@@ -175,7 +215,7 @@ mod tests {
                     listener.answer(caller.id, 0)
                 });
                 alarm
-                    .limit(Instant::now(), || listener.add_descriptors(pid, pidfd.as_fd(), &[file]))
+                    .limit(Instant::now(), || notifications.add_descriptors(pid, pidfd.as_fd(), &[file]))
                     .unwrap();
             });
         }

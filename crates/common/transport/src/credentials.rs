@@ -15,7 +15,7 @@ use rcgen::{
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use sk_protocol::ids::NodeName;
-use sk_protocol::job::User;
+use sk_protocol::job::{Timestamp, User};
 
 /// Who is at the other end of a link, as its certificate proves.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,6 +80,13 @@ pub enum CredentialError {
     Damaged(String),
 }
 
+/// A certificate's serial number is the time of its issue. Earlier releases wrote a longer hash, which counts as time 0.
+pub(crate) fn time_of_issue(certificate: &CertificateDer) -> Timestamp {
+    let Ok(certificate) = webpki::EndEntityCert::try_from(certificate) else { return Timestamp(0) };
+    let digits = Some(certificate.serial()).filter(|serial| serial.len() <= size_of::<u64>());
+    Timestamp(digits.unwrap_or_default().iter().fold(0, |number, &digit| number << 8 | u64::from(digit)))
+}
+
 pub(crate) fn damaged(cause: impl ToString) -> CredentialError {
     CredentialError::Damaged(cause.to_string())
 }
@@ -107,6 +114,10 @@ impl Credential {
         let ([_, authority], _) = self.parts()?;
         let anchor = webpki::anchor_from_trusted_cert(&authority).map_err(damaged)?;
         Ok(anchor.subject_public_key_info.to_vec())
+    }
+
+    pub fn time_of_issue(&self) -> Result<Timestamp, CredentialError> {
+        self.parts().map(|([own, _], _)| time_of_issue(&own))
     }
 
     /// The holder's certificate, the authority's, and the holder's key.
@@ -157,6 +168,7 @@ impl Authority {
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).map_err(damaged)?;
         let mut params = CertificateParams::new(peer.dns_names()).map_err(damaged)?;
         params.distinguished_name.push(DnType::CommonName, peer.to_string());
+        params.serial_number = Some(Timestamp::now().0.into());
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         if peer.node().is_some() {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);

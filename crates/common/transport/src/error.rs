@@ -31,7 +31,15 @@ pub enum CallError {
     TooLarge,
 }
 
+pub(crate) const REVOKED: &str =
+    "refuses your credential, which has been revoked; ask the operator for a new one";
+
 impl CallError {
+    /// Unlike other rejections, this one is for good.
+    pub fn is_revocation(&self) -> bool {
+        matches!(self, Self::Rejected(reason) if reason.ends_with(REVOKED))
+    }
+
     /// Whether the peer's own kernel said that the process is gone, as opposed to silence.
     pub fn is_refused_or_reset(&self) -> bool {
         matches!(self, Self::Refused | Self::Reset)

@@ -24,9 +24,10 @@ use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
 use sk_protocol::codec::{self, decode_padded};
 use sk_protocol::ids::{AttemptId, NodeName, Role};
-use sk_protocol::job::User;
+use sk_protocol::job::{Timestamp, User};
 use sk_protocol::version::{Version, Versions};
 
+use crate::credentials::time_of_issue;
 use crate::link::Protection;
 use crate::link::readiness;
 use crate::records::Secrets;
@@ -217,6 +218,8 @@ pub(crate) struct Caller {
     greeter: Greeter,
     version: Version,
     pub peer: Peer,
+    /// When the peer's credential was made, unless a compute node speaks for it.
+    pub issued: Option<Timestamp>,
     pub hello: Hello,
 }
 
@@ -225,8 +228,9 @@ impl Caller {
         let tls = ServerConnection::new(tls.server.clone()).map_err(io::Error::other)?;
         let mut greeter = Greeter::new(socket, tls.into(), ours)?;
         let (theirs, hello) = greeter.receive().await?;
-        let peer = (greeter.tls.peer_certificates())
-            .and_then(|chain| Peer::of_certificate(chain.first()?))
+        let certificate = greeter.tls.peer_certificates().and_then(<[_]>::first);
+        let peer = certificate
+            .and_then(Peer::of_certificate)
             .ok_or_else(|| CallError::Rejected("the certificate names nobody".into()))?;
         let version = match ours.shared_with(theirs, &peer) {
             Ok(shared) => shared.newest,
@@ -243,7 +247,8 @@ impl Caller {
             Some((user, _)) if peer.node().is_some_and(|node| node.role == Role::Compute) => Peer::User(user),
             Some(_) => return Err(CallError::Rejected(format!("{peer} may not speak for a user"))),
         };
-        Ok(Self { greeter, version, peer, hello })
+        let issued = certificate.filter(|_| hello.on_behalf_of.is_none()).map(time_of_issue);
+        Ok(Self { greeter, version, peer, issued, hello })
     }
 
     pub fn reject(mut self, reason: &str) -> io::Result<()> {
@@ -264,6 +269,7 @@ impl Caller {
         }
         let mut link = self.greeter.into_link(mode, self.version)?;
         link.job = self.hello.on_behalf_of.map(|(_, attempt)| attempt);
+        link.credential_issued = self.issued;
         Ok((self.peer, link))
     }
 }

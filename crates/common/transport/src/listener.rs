@@ -169,6 +169,9 @@ impl Handshaker {
     async fn admit(&self, socket: TcpStream) -> Result<(), CallError> {
         let caller =
             Caller::authenticate(self.endpoint.tls()?, self.endpoint.versions(), socket.into_std()?).await?;
+        if self.endpoint.is_revoked(&caller.peer, caller.issued) {
+            return Ok(caller.reject(crate::error::REVOKED)?);
+        }
         let name = caller.hello.service.clone();
         let Some((service, links)) = self.find(&name).await else {
             return Ok(caller.reject("does not offer that service now")?);

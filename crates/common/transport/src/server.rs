@@ -24,7 +24,7 @@ where
     F: Future<Output = R::Response> + Send + 'static,
 {
     link.break_if_stuck_for(STUCK_AFTER);
-    let version = link.version();
+    let (version, issued) = (link.version(), link.credential_issued);
     let (mut reader, mut writer) = link.into_async()?.split();
     let (responses, mut queue) = mpsc::channel(QUEUED_RESPONSES);
     // Room for the largest request, or for the 4,096 small ones that long polls need.
@@ -34,8 +34,8 @@ where
             if frame.is_nudge() {
                 continue;
             }
-            if version < endpoint.versions().oldest {
-                // The rack's version has risen since the handshake. The caller's next one tells it so.
+            if version < endpoint.versions().oldest || endpoint.is_revoked(&peer, issued) {
+                // The handshake would no longer succeed. The caller's next one tells it why.
                 break;
             }
             // A client that does not read its responses gets no more work done.

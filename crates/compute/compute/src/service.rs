@@ -48,6 +48,9 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
             job.tell_init(ToInit::SignalTo(recipients, signal));
             Ok(Response::Signalled)
         }
+        Request::Steps { .. } | Request::SignalStep { .. } | Request::DumpCore { .. } => {
+            Err("this node's build does not offer that".into())
+        }
         Request::Describe { attempt } => match shim_of(attempt)?.order(FreezerOrder::Describe).await {
             Ok(()) => Ok(Response::Described),
             Err(error) => Err(format!("job {} cannot be moved: {error}", attempt.job)),

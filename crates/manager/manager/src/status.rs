@@ -105,11 +105,12 @@ impl Survey<'_> {
         }
     }
 
-    /// Every node that is configured or has ever joined.
+    /// Every node that is configured or has ever joined, unless the operator has had it forgotten.
     pub fn nodes(&self) -> Vec<NodeInfo> {
         let names: BTreeSet<_> =
             self.config.nodes.keys().chain(self.state.members.view.members.keys()).collect();
-        names.into_iter().map(|&name| self.node(name)).collect()
+        let forgotten = &self.state.members.view.forgotten;
+        names.into_iter().filter(|name| !forgotten.contains(name)).map(|&name| self.node(name)).collect()
     }
 
     /// The word of the node's present incarnation, if that seems alive.

@@ -84,7 +84,7 @@ impl Monitor {
         let mut views = self.news.view.subscribe();
         let follow = async {
             loop {
-                endpoint.follow_rack_version(views.borrow_and_update().version);
+                endpoint.follow_view(&views.borrow_and_update());
                 views.changed().await.expect("the manager holds the sender");
             }
         };

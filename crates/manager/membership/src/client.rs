@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName};
-use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome, VirtualNode};
+use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome, Timestamp, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Since, Token};
 use sk_protocol::sharing::{self, Holder, JobChange, Queueing, Setting, ShareInfo};
+use sk_protocol::version::Version;
 use sk_protocol::view::RackView;
 use sk_transport::Endpoint;
 
@@ -64,7 +65,7 @@ impl ManagerClient {
     /// For an array, gives the task that has the array's id.
     pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo, ManagerError> {
         if spec.queueing != Queueing::default() {
-            self.require_sharing("a job with --hold, --begin, --nice or --qos").await?;
+            self.require(sharing::SINCE, "a job with --hold, --begin, --nice or --qos").await?;
         }
         let (token, mut since, spec) = (Token(rand::random()), Since::NotYet, Box::new(spec));
         let began = Instant::now();
@@ -119,23 +120,23 @@ impl ManagerClient {
         task_only: bool,
         changes: Vec<JobChange>,
     ) -> Result<(), ManagerError> {
-        self.require_sharing("changing a job").await?;
+        self.require(sharing::SINCE, "changing a job").await?;
         ask!(self, Request::Update { job, task_only, changes, uid: self.uid }, Response::Done => ())
     }
 
     /// See [`Request::Allow`].
     pub async fn allow(&self, holder: Holder, settings: Option<Vec<Setting>>) -> Result<(), ManagerError> {
-        self.require_sharing("setting shares").await?;
+        self.require(sharing::SINCE, "setting shares").await?;
         ask!(self, Request::Allow { holder, settings }, Response::Done => ())
     }
 
     pub async fn shares(&self) -> Result<Vec<ShareInfo>, ManagerError> {
-        self.require_sharing("showing shares").await?;
+        self.require(sharing::SINCE, "showing shares").await?;
         ask!(self, Request::Shares { uid: self.uid }, Response::Shares(shares) => shares)
     }
 
-    async fn require_sharing(&self, feature: &str) -> Result<(), ManagerError> {
-        self.view().await?.version.require(sharing::SINCE, feature).map_err(ManagerError::Refused)
+    async fn require(&self, since: Version, feature: &str) -> Result<(), ManagerError> {
+        self.view().await?.version.require(since, feature).map_err(ManagerError::Refused)
     }
 
     pub async fn requeue(&self, attempt: AttemptId) -> Result<(), ManagerError> {
@@ -240,6 +241,22 @@ impl ManagerClient {
     /// Starts or calls off a drain. A restart of the node also ends it.
     pub async fn drain(&self, node: NodeName, draining: bool) -> Result<(), ManagerError> {
         ask!(self, Request::Drain { node, draining }, Response::Done => ())
+    }
+
+    pub async fn forget_node(&self, node: NodeName) -> Result<(), ManagerError> {
+        self.require(Version(13), "forgetting a node").await?;
+        ask!(self, Request::ForgetNode { node }, Response::Done => ())
+    }
+
+    pub async fn revoke(&self, uid: u32, issued_until: Timestamp) -> Result<(), ManagerError> {
+        self.require(Version(13), "revoking a credential").await?;
+        ask!(self, Request::Revoke { uid, issued_until }, Response::Done => ())
+    }
+
+    /// Fails as the submission would, and queues nothing.
+    pub async fn test_submission(&self, spec: JobSpec) -> Result<(), ManagerError> {
+        self.require(Version(13), "--test-only").await?;
+        ask!(self, Request::TestSubmission { spec: spec.into() }, Response::Done => ())
     }
 
     /// Take this once per incarnation.

@@ -48,7 +48,7 @@ pub struct Heartbeats {
 
 impl Heartbeats {
     pub fn start(context: &NodeContext, node: NodeId, view: RackView) -> io::Result<Arc<Self>> {
-        context.endpoint.follow_rack_version(view.version);
+        context.endpoint.follow_view(&view);
         let next = Heartbeat {
             node,
             epoch: view.epoch,
@@ -185,7 +185,7 @@ impl Heartbeats {
     }
 
     fn learn(&self, view: RackView) {
-        self.endpoint.follow_rack_version(view.version);
+        self.endpoint.follow_view(&view);
         self.view.send_if_modified(|known| {
             let is_newer = view.epoch > known.epoch;
             if is_newer {

@@ -99,6 +99,7 @@ impl Route {
                     self.try_elsewhere(&mut plans, index, leader);
                 }
                 Err(error @ CallError::TooLarge) => return Err(ManagerError::Refused(error.to_string())),
+                Err(error) if error.is_revocation() => return Err(ManagerError::Refused(error.to_string())),
                 Err(CallError::Incompatible(reason)) => {
                     incompatible.insert(index);
                     if incompatible.len() > self.replicas.len() / 2 && !must_outwait_an_upgrade(request) {

@@ -8,11 +8,12 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use sk_protocol::config::RackConfig;
-use sk_protocol::job::User;
+use sk_protocol::job::{Timestamp, User};
 use sk_transport::{Authority, Credential, Peer};
 
-use crate::output;
+use crate::job::Queue;
 use crate::rack::Rack;
+use crate::{output, users};
 
 /// A certificate names them all, and must fit in a handshake.
 const GROUPS_MAX: usize = 1500;
@@ -28,9 +29,17 @@ pub struct Arguments {
     /// Users' credentials must be made again.
     #[arg(long)]
     copy: bool,
+    /// Have the running rack refuse all credentials made so far for this user
+    ///
+    /// The user's jobs stay, and can submit others, until `scancel --user` ends them. A credential made later works.
+    #[arg(long, value_name = "NAME|UID", conflicts_with_all = ["user", "copy"])]
+    revoke: Option<String>,
 }
 
-pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    if let Some(user) = &arguments.revoke {
+        return revoke(rack, users::uid_of(user)?).await;
+    }
     let config = rack.config()?;
     rack.check_trust()?;
     if arguments.copy {
@@ -52,6 +61,19 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         output::notice("every node has its credential already");
     }
     written.iter().try_for_each(|path| output::print(path.display()))
+}
+
+async fn revoke(rack: &Rack, uid: u32) -> Result<()> {
+    let queue = Queue::connect(rack)?;
+    // The clock may have been set back since the last credential was made.
+    let path = Credential::path(rack.dir(), &Peer::User(User { uid, gid: 0, groups: Vec::new() }));
+    let last = Credential::load(&path).and_then(|last| last.time_of_issue()).unwrap_or_default();
+    queue.while_rack_is_up(queue.manager.revoke(uid, last.max(Timestamp::now()))).await??;
+    let name = users::name_of(uid);
+    output::notice(format_args!(
+        "user {name}'s credentials are revoked; `scancel --user {name}` ends their jobs"
+    ));
+    Ok(())
 }
 
 fn remove_all(rack: &Rack) -> Result<()> {

@@ -8,6 +8,7 @@ mod demo;
 mod doctor;
 mod down;
 mod drain;
+mod forget;
 mod inspect;
 mod jobs;
 mod logs;
@@ -86,12 +87,14 @@ pub enum Command {
     Node(node::Arguments),
     /// Mount the rack's files on this machine, and serve them in the foreground
     Mount(mount::Arguments),
-    /// Make the credentials that the rack's file calls for, and those of users
+    /// Make the credentials that the rack's file calls for, and make or revoke those of users
     Credentials(credentials::Arguments),
     /// Say whether this machine can be a node, and what to change if not
     Doctor(doctor::Arguments),
     /// Move a node's data away, or let its jobs finish, so that it can be switched off
     Drain(drain::Arguments),
+    /// Stop listing a node that is gone for good, which ends its alert
+    Forget(forget::Arguments),
     /// Let restarted replicas go on without a member, or without changes, that are gone for good
     Recover(recover::Arguments),
     /// Print a script that completes these commands in a shell
@@ -133,9 +136,10 @@ impl Command {
             // A real rack.
             Self::Node(arguments) => node::execute(rack, arguments)?,
             Self::Mount(arguments) => mount::execute(rack, arguments)?,
-            Self::Credentials(arguments) => credentials::execute(rack, arguments)?,
+            Self::Credentials(arguments) => block_on(credentials::execute(rack, arguments))?,
             Self::Doctor(arguments) => doctor::execute(rack, arguments)?,
             Self::Drain(arguments) => block_on(drain::execute(rack, arguments))?,
+            Self::Forget(arguments) => block_on(forget::execute(rack, arguments))?,
             Self::Recover(arguments) => block_on(recover::execute(rack, arguments))?,
             Self::Completions { shell } => completions::execute(shell)?,
             Self::Manual { folder } => manual::execute(&folder)?,

@@ -71,6 +71,9 @@ pub struct Arguments {
     /// Wait for the job to end, and succeed only if it did
     #[arg(short = 'W', long)]
     wait: bool,
+    /// Only say whether the job would be accepted
+    #[arg(long)]
+    test_only: bool,
     /// Run this line with `sh`, in place of a script
     #[arg(long, value_name = "LINE", conflicts_with = "command")]
     wrap: Option<OsString>,
@@ -88,6 +91,9 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments, dialect: Dialect) ->
     }
     arguments.unsupported.check(&arguments.tasks)?;
     let spec = arguments.spec(&queue, &paths, script, dialect).await?;
+    if arguments.test_only {
+        return queue.test(spec).await.map(|()| ExitCode::SUCCESS);
+    }
     let id = queue.submit(spec).await?.attempt.job;
     if arguments.parsable {
         output::print(id)?;

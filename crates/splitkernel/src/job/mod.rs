@@ -93,6 +93,13 @@ impl Queue {
         Ok(self.while_rack_is_up(self.manager.submit(spec)).await??)
     }
 
+    /// Unlike Slurm's `--test-only`, it gives no time for the start, which fair share leaves open.
+    pub async fn test(&self, spec: JobSpec) -> Result<()> {
+        self.while_rack_is_up(self.manager.test_submission(spec)).await??;
+        output::notice("the job would be accepted; nothing was submitted");
+        Ok(())
+    }
+
     /// At least one job. An array's id stands for all its tasks.
     pub async fn find(&self, name: JobName) -> Result<Vec<JobInfo>> {
         let filter = JobFilter { job: Some(name.id), ..JobFilter::default() };

@@ -68,7 +68,7 @@ const OF_BOTH_COMMANDS: Table = &[
     (
         NOT_SUPPORTED,
         "container= container-id= runtime= layout= max-pids= mcs-label= mem-update= network= oom-kill-step? reboot \
-         relay-io= resv-ports? test-only usage",
+         relay-io= resv-ports? usage",
     ),
 ];
 

@@ -24,6 +24,7 @@ mod freezing;
 mod full_disks;
 mod garbage;
 mod home;
+mod housekeeping;
 mod identities;
 mod inspect;
 mod isolation;

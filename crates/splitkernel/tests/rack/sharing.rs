@@ -41,7 +41,7 @@ fn order_of(rack: &Rack, jobs: &[String]) -> String {
 }
 
 #[track_caller]
-fn assert_refused(outcome: Finished, words: &str) {
+pub fn assert_refused(outcome: Finished, words: &str) {
     assert!(!outcome.status.success() && outcome.stderr.contains(words), "{outcome:?}");
 }
 

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::miss_curve::{MissPoint, TOLERABLE_DELAY};
+use crate::version::Version;
 
 /// What a job's memory cost. These names are the `--report` file's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,33 @@ pub struct JobReport {
     pub miss_curve: Vec<MissPoint>,
     /// The time during which one or more of its requests to `/rack` or `/tmp` were unanswered.
     pub file_wait_seconds: f64,
+    /// Builds before version 13 did not measure this.
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub usage: Option<Usage>,
+}
+
+/// What all of a job's processes have used, for the accounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub user_cpu_seconds: f64,
+    pub system_cpu_seconds: f64,
+    /// Of `/rack` and `/tmp`, without what the kernel's cache has answered.
+    pub file_read_bytes: u64,
+    pub file_written_bytes: u64,
+}
+
+impl Usage {
+    /// No log may hold one before the rack has this version.
+    pub const SINCE: Version = Version(13);
+
+    fn plus(self, other: Self) -> Self {
+        Self {
+            user_cpu_seconds: self.user_cpu_seconds + other.user_cpu_seconds,
+            system_cpu_seconds: self.system_cpu_seconds + other.system_cpu_seconds,
+            file_read_bytes: self.file_read_bytes + other.file_read_bytes,
+            file_written_bytes: self.file_written_bytes + other.file_written_bytes,
+        }
+    }
 }
 
 impl JobReport {
@@ -51,6 +79,7 @@ impl JobReport {
             stall_seconds: self.stall_seconds + earlier.stall_seconds,
             delay_seconds: self.delay_seconds + earlier.delay_seconds,
             file_wait_seconds: self.file_wait_seconds + earlier.file_wait_seconds,
+            usage: self.usage.zip(earlier.usage).map(|(here, earlier)| here.plus(earlier)),
             ..self
         }
     }

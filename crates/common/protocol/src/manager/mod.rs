@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use status::*;
 
 use crate::ids::{AttemptId, Incarnation, JobId, LogMark, NodeId, NodeName};
-use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome, Progress};
+use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome, Progress, Timestamp};
 use crate::rpc::Rpc;
 use crate::sharing::{Holder, JobChange, Setting, ShareInfo};
 use crate::typed_number;
@@ -114,6 +114,10 @@ pub enum Request {
         age: Duration,
         #[serde(default)]
         since: Since,
+        spec: Box<JobSpec>,
+    },
+    /// Is refused if the submission would be, and queues nothing. Since version 13.
+    TestSubmission {
         spec: Box<JobSpec>,
     },
     /// Waits a moment for the job to differ from what was `seen`.
@@ -223,6 +227,15 @@ pub enum Request {
     Drain {
         node: NodeName,
         draining: bool,
+    },
+    /// From the administrator: this node is gone for good. Since version 13.
+    ForgetNode {
+        node: NodeName,
+    },
+    /// From the administrator. See [`RackView::revoked`]. Since version 13.
+    Revoke {
+        uid: u32,
+        issued_until: Timestamp,
     },
     /// With `from_any_replica`, a rack that has no leader can still be looked at.
     Status {

@@ -2,6 +2,7 @@
 
 pub(crate) mod relay;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
@@ -9,10 +10,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use sk_protocol::ids::{AttemptId, NodeName};
-use sk_protocol::job::User;
+use sk_protocol::job::{Timestamp, User};
 use sk_protocol::rpc::Service;
 use sk_protocol::version::{Version, Versions};
+use sk_protocol::view::RackView;
 
 use crate::credentials::damaged;
 use crate::handshake::{Dial, Hello};
@@ -32,6 +35,8 @@ pub struct Endpoint {
     spoken: Versions,
     /// The rack's version, as far as this process has heard.
     rack_version: Arc<AtomicU32>,
+    /// As [`RackView::revoked`].
+    revoked: Arc<RwLock<BTreeMap<u32, Timestamp>>>,
     trouble_observer: Arc<OnceLock<Observer>>,
 }
 
@@ -53,6 +58,7 @@ impl Endpoint {
             trusted_network,
             spoken: Versions::of_this_build(),
             rack_version: Arc::default(),
+            revoked: Arc::default(),
             trouble_observer: Arc::default(),
         })
     }
@@ -70,6 +76,7 @@ impl Endpoint {
             trusted_network: false,
             spoken: Versions::of_this_build(),
             rack_version: Arc::default(),
+            revoked: Arc::default(),
             trouble_observer: Arc::default(),
         }
     }
@@ -112,6 +119,22 @@ impl Endpoint {
             std::process::exit(1);
         }
         self.rack_version.fetch_max(rack.0, Ordering::Relaxed);
+    }
+
+    /// Follows the rack's version, and refuses from now on the credentials that it has revoked.
+    pub fn follow_view(&self, view: &RackView) {
+        self.follow_rack_version(view.version);
+        let mut revoked = self.revoked.write();
+        for (&uid, &issued_until) in &view.revoked {
+            // Views may arrive out of order.
+            revoked.entry(uid).and_modify(|known| *known = issued_until.max(*known)).or_insert(issued_until);
+        }
+    }
+
+    /// `issued` is when the peer's own credential was made. A job has none, since its compute node speaks for it.
+    pub(crate) fn is_revoked(&self, peer: &Peer, issued: Option<Timestamp>) -> bool {
+        let (Peer::User(user), Some(issued)) = (peer, issued) else { return false };
+        self.revoked.read().get(&user.uid).is_some_and(|&until| issued <= until)
     }
 
     /// `observer` is told of each peer to which a call fails or is slow, by this endpoint and all its clones.

@@ -44,6 +44,8 @@ pub struct Link {
     pub(crate) allowance: Option<Allowance>,
     /// The attempt for which a compute node made this link.
     pub(crate) job: Option<sk_protocol::ids::AttemptId>,
+    /// When the credential of whoever called was made, unless that is a job.
+    pub(crate) credential_issued: Option<sk_protocol::job::Timestamp>,
 }
 
 impl Link {
@@ -59,7 +61,14 @@ impl Link {
                 Some((ReadCipher::Records(reader.into()), WriteCipher::Records(writer.into())))
             }
         };
-        Self { socket: Arc::new(socket), ciphers, version, allowance: None, job: None }
+        Self {
+            socket: Arc::new(socket),
+            ciphers,
+            version,
+            allowance: None,
+            job: None,
+            credential_issued: None,
+        }
     }
 
     /// The newest version that both ends speak. It decides the layout of whatever is positional on this link, and of the

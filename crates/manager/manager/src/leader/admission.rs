@@ -6,6 +6,7 @@ use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::{self, DURABLE_COPIES};
+use sk_protocol::version::Version;
 use sk_protocol::view::{Member, MemberState};
 
 use super::Submit;
@@ -59,6 +60,12 @@ pub fn admit(
     Ok(Admitted { token, spec: spec.into(), kind, requeues_max: REQUEUES_MAX })
 }
 
+/// Makes the checks that a submission would meet.
+pub fn test(state: &RackState, submit: Submit) -> Result<(), String> {
+    let Admitted { spec, .. } = admit(state, submit)?;
+    state.queue.check_dependency(&spec.dependency, spec.user.uid)
+}
+
 /// A running job's children are part of work that was admitted, so no number of waiting jobs keeps them out.
 ///
 /// Even when others' children have filled their bound, a job may have one small child for each CPU that it holds.
@@ -102,6 +109,19 @@ pub fn check_application(application: &Application) -> Result<(), String> {
     }
     if *at_least > INCARNATION_MAX || address.len() > ADDRESS_BYTES_MAX {
         return Err(format!("{name} asks for an incarnation or an address that makes no sense"));
+    }
+    Ok(())
+}
+
+/// With fewer storage nodes listed, the rack would be content with fewer copies.
+pub fn check_can_forget(RackState { members, .. }: &RackState, name: NodeName) -> Result<(), String> {
+    members.view.version.require(Version(13), "forgetting a node")?;
+    let others = members.of_role(name.role).filter(|(node, _)| node.name != name).count();
+    if name.role == Role::Storage && others < storage::COPIES {
+        return Err(format!(
+            "the rack needs {} storage nodes besides {name}; add one first",
+            storage::COPIES
+        ));
     }
     Ok(())
 }

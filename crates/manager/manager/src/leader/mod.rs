@@ -30,7 +30,7 @@ mod waiting;
 use std::time::Duration;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp, shortened};
+use sk_protocol::job::{JobReport, JobSpec, JobState, Outcome, Timestamp, Usage, shortened};
 use sk_protocol::manager::{Since, Token};
 use sk_protocol::version::Version;
 use sk_protocol::view::MemberState;
@@ -63,7 +63,6 @@ pub struct Submit {
 }
 
 impl Submit {
-    /// For tests and models.
     pub fn first_try(token: Token, spec: JobSpec) -> Self {
         Self { token, age: Duration::ZERO, since: Since::Unknown, spec: spec.into(), all_nodes_known: true }
     }
@@ -189,9 +188,18 @@ impl Leader {
     }
 
     fn command(&mut self, by: Option<AttemptId>, mut command: Command) -> Result<Reply, String> {
+        if self.draft.state().members.view.version < Usage::SINCE
+            && let Some(report) = report_in(&mut command)
+        {
+            report.usage = None;
+        }
         match &mut command {
             Command::Join(application) => admission::check_application(application)?,
             Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
+            Command::ForgetNode { node } => admission::check_can_forget(self.draft.state(), *node)?,
+            Command::Revoke { .. } => {
+                self.draft.state().members.view.version.require(Version(13), "revoking a credential")?;
+            }
             Command::Update { job, task_only, changes, uid } => {
                 let spec = limits::check_update(self.draft.state(), (*job, *task_only), changes, *uid)?;
                 admission::check_spec(&spec)?;
@@ -295,5 +303,13 @@ impl Leader {
             let groups = changed.map(|(id, group)| (id, group.clone())).collect();
             self.draft.decide(Command::Place { epoch, groups });
         }
+    }
+}
+
+fn report_in(command: &mut Command) -> Option<&mut JobReport> {
+    match command {
+        Command::Ended { outcome, .. } => outcome.report.as_mut(),
+        Command::Saved { outcome: Ok(progress), .. } => Some(&mut progress.report),
+        _ => None,
     }
 }

@@ -6,7 +6,7 @@ use sk_transport::Peer;
 
 /// A user's credential decides who they are, whatever their request says. `by` is the attempt that they ask from.
 pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Result<Request, &'static str> {
-    if let Request::Submit { spec, .. } = &mut request {
+    if let Request::Submit { spec, .. } | Request::TestSubmission { spec } = &mut request {
         spec.parent = by.map(|attempt| attempt.job);
     }
     let is = |name: NodeName| peer.node() == Some(name);
@@ -33,8 +33,15 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
         (Request::Drain { .. }, Peer::User(_) | Peer::Node(_)) => {
             return Err("only the rack's administrator may drain a node");
         }
+        (Request::ForgetNode { .. }, Peer::User(_) | Peer::Node(_)) => {
+            return Err("only the rack's administrator may have a node forgotten");
+        }
+        (Request::Revoke { .. }, Peer::User(_) | Peer::Node(_)) => {
+            return Err("only the rack's administrator may revoke a credential");
+        }
         (
             Request::Submit { .. }
+            | Request::TestSubmission { .. }
             | Request::Cancel { .. }
             | Request::CancelTask { .. }
             | Request::Requeue { .. }
@@ -47,7 +54,9 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
         ) => {
             return Err("a node's credential cannot submit or cancel jobs");
         }
-        (Request::Submit { spec, .. }, Peer::User(user)) => spec.user = user.clone(),
+        (Request::Submit { spec, .. } | Request::TestSubmission { spec }, Peer::User(user)) => {
+            spec.user = user.clone()
+        }
         (
             Request::Watch { uid, .. }
             | Request::Cancel { uid, .. }

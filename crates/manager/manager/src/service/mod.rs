@@ -10,13 +10,13 @@ use sk_consensus::GroupError;
 use sk_protocol::archive::ArchiveError;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName, Role};
 use sk_protocol::job::{JobInfo, JobState, Timestamp, shortened};
-use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen, Since};
+use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen, Since, Token};
 use sk_transport::Peer;
 use tokio::sync::Notify;
 use tokio::time::timeout_at;
 
 use self::authorize::authorize;
-use crate::leader::{Ask, MoveRequest, Submit};
+use crate::leader::{Ask, MoveRequest, Submit, admission};
 use crate::monitor::Monitor;
 use crate::state::stored::Cause;
 use crate::state::{Application, Command, ROOT, RackState, Reply};
@@ -132,6 +132,12 @@ impl Monitor {
                 let reply = self.submit(by, Submit { token, age, since, spec, all_nodes_known }).await?;
                 Ok(self.response_to(reply, uid))
             }
+            Request::TestSubmission { spec } => {
+                let submit =
+                    Submit { all_nodes_known: self.all_nodes_known(), ..Submit::first_try(Token(0), *spec) };
+                let verdict = self.group.read(|it| admission::test(&it.state, submit)).await?;
+                Ok(verdict.map_or_else(Response::Refused, |()| Response::Done))
+            }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
             Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
             Request::CancelTask { job, uid } => command(Command::CancelTask { job, uid }, uid).await,
@@ -207,6 +213,10 @@ impl Monitor {
                 }
                 let (jobs, more) = self.group.read(|it| it.state.requeued_attempts(after, uid)).await?;
                 Ok(Response::Jobs { jobs, more })
+            }
+            Request::ForgetNode { node } => command(Command::ForgetNode { node }, ROOT).await,
+            Request::Revoke { uid, issued_until } => {
+                command(Command::Revoke { uid, issued_until }, ROOT).await
             }
             Request::Drain { node, draining } => command(Command::Drain { node, draining }, ROOT).await,
         }

@@ -78,6 +78,7 @@ pub struct Members {
 impl Members {
     pub fn of_role(&self, role: Role) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.view.members.range(NodeName::new(role, 0)..=NodeName::new(role, u16::MAX));
+        let members = members.filter(|(name, _)| !self.view.forgotten.contains(name));
         members.map(|(&name, member)| (NodeId { name, incarnation: member.incarnation }, member))
     }
 
@@ -176,6 +177,7 @@ impl Members {
         let view = Arc::make_mut(&mut self.view);
         view.members.insert(name, member);
         view.retired.remove(&name);
+        view.forgotten.remove(&name);
         // It comes back empty, and most likely as large as it was.
         view.placement.rooms.entry(name).and_modify(|room| room.pressure = Pressure::Low);
         self.publish([name.role].into());
@@ -276,6 +278,32 @@ impl Members {
             self.publish([name.role].into());
         }
         Ok(())
+    }
+
+    pub(super) fn forget(&mut self, name: NodeName) -> Result<(), String> {
+        match self.view.members.get(&name).map(|member| member.state) {
+            Some(MemberState::Fenced) => {}
+            Some(_) => {
+                return Err(format!(
+                    "{name} is running, or has only just gone silent; drain it, stop it, and wait for the grace time"
+                ));
+            }
+            None if name.role == Role::Manager => {
+                return Err(
+                    "the manager's replicas are fixed by the rack's file, and cannot be forgotten".into()
+                );
+            }
+            None => return Err(format!("{name} has never joined; if the rack's file has it, take it out")),
+        }
+        Arc::make_mut(&mut self.view).forgotten.insert(name);
+        self.publish([Role::Manager].into());
+        Ok(())
+    }
+
+    pub(super) fn revoke(&mut self, uid: u32, issued_until: Timestamp) {
+        let until = Arc::make_mut(&mut self.view).revoked.entry(uid).or_default();
+        *until = issued_until.max(*until);
+        self.publish([Role::Manager].into());
     }
 
     /// Completes the view that the commands before it have made. Nobody has seen that view, since they share its entry.

@@ -53,6 +53,13 @@ pub enum Command {
         node: NodeName,
         draining: bool,
     },
+    ForgetNode {
+        node: NodeName,
+    },
+    Revoke {
+        uid: u32,
+        issued_until: Timestamp,
+    },
     Admit(Admitted),
     Begin {
         node: NodeId,
@@ -301,6 +308,8 @@ impl RackState {
             }
             Command::JobsGone(node) => members.jobs_gone(node),
             Command::Drain { node, draining } => members.drain(node, draining)?,
+            Command::ForgetNode { node } => members.forget(node)?,
+            Command::Revoke { uid, issued_until } => members.revoke(uid, issued_until),
             Command::Admit(admitted) => return queue.submit(now, admitted).map(Reply::Submitted),
             Command::Begin { node, .. } if members.view.is_fenced(node) => return Err("it is fenced".into()),
             Command::Begin { node, attempt } => queue.begin(node, attempt)?,

@@ -40,7 +40,7 @@ impl Submission {
 }
 
 impl Queue {
-    pub(super) fn check_dependency(&self, dependency: &Dependency, uid: u32) -> Result<(), String> {
+    pub(crate) fn check_dependency(&self, dependency: &Dependency, uid: u32) -> Result<(), String> {
         let conditions = || dependency.conditions.iter();
         for job in conditions().map(|condition| condition.job).chain(dependency.corresponding) {
             self.find(job, uid)?;

@@ -51,6 +51,9 @@ pub struct Arguments {
     /// Share CPUs with the job's other steps, instead of waiting for them
     #[arg(long, short_alias = 'O', alias = "overcommit")]
     overlap: bool,
+    /// Only say whether a job of its own would be accepted
+    #[arg(long)]
+    test_only: bool,
     /// With `none`, tasks are not bound to CPUs of their own
     #[arg(long, alias = "cpu_bind", value_name = "HOW")]
     cpu_bind: Option<String>,
@@ -74,7 +77,7 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
              if it is an argument, run the program with `sh -c`"
         );
     }
-    if !rack.is_seen_from_a_job() {
+    if !rack.is_seen_from_a_job() || arguments.test_only {
         return start_job(rack, arguments).await;
     }
     // The job's pid 1 knows steps by this name.
@@ -108,6 +111,9 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?;
     let paths = Paths::new(rack, &queue.config, options.chdir.as_deref())?;
     let spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
+    if arguments.test_only {
+        return queue.test(spec).await.map(|()| ExitCode::SUCCESS);
+    }
     let mut program = options.program(&paths, command.clone());
     streams.export(&mut program);
     environment::describe_submission(&mut program, &paths, options, &arguments.tasks, streams);
