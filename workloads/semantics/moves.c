@@ -5,6 +5,7 @@
 #include <linux/futex.h>
 #include <linux/membarrier.h>
 #include <poll.h>
+#include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/file.h>
@@ -147,6 +148,81 @@ PROMISE(a_move_keeps_what_pipes_and_local_sockets_hold) {
     CHECK(unlink(name.sun_path) == 0);
 }
 
+// What /proc calls this process's files and shared mappings, with no numbers of devices or inodes.
+static void list_names(char text[static 4096]) {
+    char command[256];
+    sprintf(command, "readlink /proc/%d/fd/* | grep ^/; grep ' rw-s ' /proc/%d/maps | cut -d/ -f2-", getpid(), getpid());
+    FILE *names = popen(command, "r");
+    text[fread(text, 1, 4095, names)] = 0;
+    CHECK(pclose(names) == 0);
+}
+
+static int file_with(const char *path, int flags, const char *text) {
+    int file = open(path, O_RDWR | flags, 0600);
+    put(file, text);
+    CHECK(lseek(file, 0, SEEK_SET) == 0);
+    return file;
+}
+
+PROMISE(a_move_keeps_the_names_of_removed_files) {
+    const char *tops[] = {"/tmp", "/dev/shm", on_rack() ? "/rack" : "/tmp"}, *texts[] = {"old", "new", "deep", "unnamed"};
+    char before[4096], after[4096], folders[3][32];
+    int files[3][4], memfd = memfd_create("name", 0), lowest = dup(0);
+    for (int top = 0; top < 3; top++) {
+        sprintf(folders[top], "%s/moves-XXXXXX", tops[top]);
+        CHECK(chdir(mkdtemp(folders[top])) == 0 && system("mkdir -p a/b") == 0);
+        files[top][0] = file_with("reused", O_CREAT, texts[0]);
+        // Once, the file that has the name now comes before the one that had it.
+        CHECK(unlink("reused") == 0 && (top > 0 || close(lowest) == 0));
+        files[top][1] = file_with("reused", O_CREAT, texts[1]);
+        files[top][2] = file_with("a/b/c", O_CREAT, texts[2]);
+        files[top][3] = file_with("a", O_TMPFILE | O_EXCL, texts[3]);
+        CHECK(system("rm -r a") == 0);
+    }
+    CHECK(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, files[0][0], 0) != MAP_FAILED && map(8 * MIB, MAP_SHARED));
+    CHECK(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, memfd, 0) != MAP_FAILED);
+    list_names(before);
+    await_moves();
+
+    list_names(after);
+    if (strcmp(before, after)) fprintf(stderr, "%s\n%s", before, after);
+    CHECK(strcmp(before, after) == 0 && strstr(after, "/a/b/c (deleted)\n"));
+    for (int top = 0; top < 3; top++) {
+        for (int n = 0; n < 4; n++) CHECK(reads(files[top][n], texts[n]));
+        CHECK(chdir(folders[top]) == 0 && reads(open("reused", O_RDONLY), "new"));
+        FAILS(access("a", F_OK), ENOENT);
+        CHECK(unlink("reused") == 0 && chdir("/") == 0 && rmdir(folders[top]) == 0);
+    }
+}
+
+static pid_t peer_of(int socket) {
+    struct ucred peer;
+    CHECK(getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) == 0 && peer.uid == getuid());
+    return peer.pid;
+}
+
+PROMISE(a_move_keeps_the_addresses_and_peers_of_local_sockets) {
+    enter_new_folder();
+    struct sockaddr_un name = {AF_UNIX, "socket"}, found = {0};
+    int listener = socket(AF_UNIX, SOCK_STREAM, 0), client = socket(AF_UNIX, SOCK_STREAM, 0), ends[2];
+    pid_t server = IN_CHILD(CHECK(bind(listener, &name, sizeof name) == 0 && listen(listener, 4) == 0));
+    CHECK(status_of(server) == 0 && pipe(ends) == 0);
+    pid_t caller = IN_CHILD(CHECK(connect(client, &name, sizeof name) == 0));
+    int accepted = accept(listener, NULL, NULL);
+    struct stat before[3], after[3];
+    CHECK(status_of(caller) == 0 && !fstat(client, before) && !fstat(ends[0], before + 1) && !stat("socket", before + 2));
+    await_moves();
+
+    socklen_t length = 5;
+    CHECK(getsockname(accepted, &found, &length) == 0 && length == 9 && strcmp(found.sun_path, "soc") == 0);
+    CHECK(getpeername(client, &found, &length) == 0 && strcmp(found.sun_path, "socket") == 0);
+    CHECK(getsockname(client, &found, &length) == 0 && length == 2 && peer_of(client) == server && peer_of(accepted) == caller);
+    CHECK(!fstat(client, after) && !fstat(ends[1], after + 1) && !stat("socket", after + 2));
+    for (int n = 0; n < 3; n++) CHECK(before[n].st_ino == after[n].st_ino && before[n].st_dev == after[n].st_dev);
+    int late = socket(AF_UNIX, SOCK_STREAM, 0);
+    CHECK(connect(late, &name, sizeof name) == 0 && peer_of(late) == server);
+}
+
 PROMISE(a_move_keeps_event_files_and_who_watches_them) {
     sigset_t set = block(SIGUSR1);
     int epoll = epoll_create1(0), counter = eventfd(3, EFD_SEMAPHORE), signals = signalfd(-1, &set, 0);
@@ -283,6 +359,51 @@ PROMISE(moves_neither_cut_a_sleep_short_nor_begin_it_again) {
     for (int how = 0; how < 6; how++) CHECK(pthread_join(sleepers[how], NULL) == 0);
 }
 
+static void *sleep_for_long(void *how) {
+    struct timespec time = {3};
+    int word = 0;
+    if (how == (void *)0) CHECK(syscall(SYS_nanosleep, &time, NULL) == 0);
+    if (how == (void *)1) CHECK(poll(NULL, 0, 3000) == 0);
+    if (how == (void *)2) FAILS(syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &time), ETIMEDOUT);
+    return NULL;
+}
+
+// It is to be moved only once it is ready. Sleeps that began again then would take 5.3 s or more.
+PROMISE(a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time) {
+    pthread_t sleepers[3];
+    double began = now();
+    for (long how = 0; how < 3; how++) sleepers[how] = start_thread(sleep_for_long, (void *)how);
+    usleep(2300000);
+    puts("ready"), fflush(stdout);
+    for (int how = 0; how < 3; how++) CHECK(pthread_join(sleepers[how], NULL) == 0);
+    CHECK(now() - began < 5.3);
+    await_moves();
+}
+
+// By its number in proc_pid_stat(5).
+static long stat_field(pid_t process, int number) {
+    char text[1024], *field = text;
+    sprintf(text, "/proc/%d/stat", process);
+    FILE *file = fopen(text, "r");
+    CHECK(fgets(text, sizeof text, file) && fclose(file) == 0);
+    while (--number) field = strchr(field, ' ') + 1;
+    return atol(field);
+}
+
+PROMISE(a_move_keeps_start_times_and_sizes_in_proc) {
+    enum { START = 22, RESIDENT = 24 };
+    fill(map(64 * MIB, MAP_SHARED), 64 * MIB, 1);
+    long start = stat_field(getpid(), START);
+    await_moves();
+    CHECK(stat_field(getpid(), START) == start && stat_field(getpid(), RESIDENT) >= 64 * MIB / PAGE);
+
+    pid_t child;
+    CHECK(posix_spawnp(&child, "sleep", NULL, NULL, (char *[]){"sleep", "1000", NULL}, environ) == 0);
+    start = stat_field(child, START);
+    await_moves();
+    CHECK(stat_field(child, START) == start && kill(child, SIGKILL) == 0);
+}
+
 static bool has_used_a_fifth_of_a_second(clockid_t clock) {
     struct timespec time;
     return clock_gettime(clock, &time) == 0 && time.tv_sec + time.tv_nsec / 1e9 > 0.2;
@@ -303,6 +424,7 @@ PROMISE(no_clock_goes_back_at_a_move) {
         timeradd(&usage->ru_utime, &usage->ru_stime, &usage->ru_utime);
         CHECK(usage->ru_utime.tv_sec > 0 || usage->ru_utime.tv_usec > 190000);
     }
+    CHECK(stat_field(getpid(), 14) + stat_field(getpid(), 15) >= 12);
     struct tms ticks;
     CHECK(times(&ticks) != -1 && ticks.tms_utime + ticks.tms_stime >= 16 && ticks.tms_cutime + ticks.tms_cstime >= 16);
 }

@@ -40,6 +40,7 @@ pub mod shortage;
 pub mod socket;
 pub mod socket_list;
 pub mod splice;
+pub mod stand_in;
 pub mod tripwire;
 pub mod tunnel;
 pub mod userfaultfd;

@@ -10,6 +10,7 @@ mod page_cache;
 mod probe;
 mod read_ahead;
 mod replace;
+mod stand_ins;
 mod table;
 mod watchdog;
 
@@ -21,5 +22,6 @@ pub use name_cache::drop_unused_names;
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use probe::{Probe, ProbeState, time_if_runnable};
 pub use read_ahead::{ReadAheadThread, ReadPattern};
+pub use stand_ins::StandIns;
 pub use table::mounts_in;
 pub use watchdog::Connections;

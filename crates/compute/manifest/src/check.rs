@@ -21,6 +21,7 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), Invalid> {
 impl Manifest {
     pub fn check(&self) -> Result<(), Invalid> {
         self.check_tree()?;
+        require(self.listeners().all(|(.., by)| JOB_PIDS.contains(&by.pid)), "a listener's pid is reserved")?;
         self.inodes.iter().enumerate().try_for_each(|(index, inode)| check_inode(index, inode))?;
         (0..self.files.len()).try_for_each(|index| self.check_open_file(FileIndex(index)))?;
         self.live_processes().try_for_each(|live| self.check_process(live))
@@ -166,6 +167,7 @@ pub mod tests {
             files: vec![OpenFile {
                 flags: 1,
                 flock_of_mapping: None,
+                identity: None,
                 kind: FileKind::Inode { inode: InodeIndex(0), offset: 0 },
             }],
             ..Manifest::default()

@@ -68,6 +68,9 @@ pub struct OpenFile {
     pub kind: FileKind,
     /// `LOCK_SH` or `LOCK_EX`, if it has such a lock and only mappings keep it open.
     pub flock_of_mapping: Option<i32>,
+    /// The `st_dev` and `st_ino` that the job has seen, for a pipe or a socket.
+    #[serde(default)]
+    pub identity: Option<[u64; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,10 +118,25 @@ pub struct Socket {
     pub name: Option<SocketName>,
     pub options: Vec<SocketOption>,
     pub state: SocketState,
+    /// What `SO_PEERCRED` gives, for a Unix socket that listens or is connected.
+    #[serde(default)]
+    pub peer_credentials: Option<PeerCredentials>,
+    /// A connected Unix socket is made again as one of a pair. These are the addresses that it and its peer had.
+    #[serde(default)]
+    pub former_addresses: Option<[Vec<u8>; 2]>,
+}
+
+/// `struct ucred`. The process may be gone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerCredentials {
+    pub pid: crate::Pid,
+    pub user: u32,
+    pub group: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SocketName {
+    /// A full path, even if the address is a relative one.
     pub path: CString,
     pub mode: u32,
     pub owner: [u32; 2],

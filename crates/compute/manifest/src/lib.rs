@@ -90,13 +90,28 @@ impl Manifest {
         let first_process = self.processes[0].pid;
         let shared = self.processes.iter().flat_map(|process| [process.pid, process.group, process.session]);
         let threads = self.live_processes().flat_map(|live| &live.threads).map(|thread| thread.tid);
+        let listeners = self.listeners().map(|(.., by)| by.pid);
         // The first process's parent was forked just before it.
-        let pids = shared.chain(threads).chain([first_process - 1]).filter(|pid| JOB_PIDS.contains(pid));
+        let pids = shared
+            .chain(threads)
+            .chain(listeners)
+            .chain([first_process - 1])
+            .filter(|pid| JOB_PIDS.contains(pid));
         Seed { first_process, pids: pids.collect(), clocks: self.clocks }
     }
 
     pub fn live_processes(&self) -> impl Iterator<Item = &Live> {
         self.processes.iter().filter_map(Process::live)
+    }
+
+    /// Each Unix socket that listens, with its backlog and the process that its clients are told of.
+    pub fn listeners(&self) -> impl Iterator<Item = (FileIndex, u32, PeerCredentials)> {
+        self.files.iter().enumerate().filter_map(|(index, file)| match file.kind {
+            FileKind::Socket(Socket {
+                state: SocketState::Listening { backlog }, peer_credentials, ..
+            }) => Some((FileIndex(index), backlog, peer_credentials?)),
+            _ => None,
+        })
     }
 
     /// Such a socket can send to anybody, with no call that the supervisor sees.

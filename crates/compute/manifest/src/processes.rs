@@ -22,6 +22,18 @@ pub type Registers = [u64; 27];
 /// `siginfo_t`.
 pub type SignalInformation = [u64; 16];
 
+/// Those for faults, CPU time and the start, by their numbers in proc_pid_stat(5).
+pub const COUNTED_FIELDS: [usize; 9] = [10, 11, 12, 13, 14, 15, 16, 17, 22];
+pub type Counters = [u64; COUNTED_FIELDS.len()];
+
+/// The parts of a file in `/dev/shm` that count in a process's size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UsedPieces {
+    pub inode: u64,
+    /// A sparse bitmap: its words, each after its index.
+    pub words: Vec<(u64, u64)>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Process {
     pub pid: Pid,
@@ -65,6 +77,11 @@ pub struct Live {
     pub permitted_registers: u64,
     pub usage: Usage,
     pub usage_of_children: Usage,
+    /// The [`COUNTED_FIELDS`] of its `/proc/PID/stat`, as the job has seen them.
+    #[serde(default)]
+    pub counters: Option<Counters>,
+    #[serde(default)]
+    pub used_shared_memory: Vec<UsedPieces>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -11,8 +11,10 @@ use sk_protocol::codec;
 
 use crate::{Manifest, hash};
 
-/// Raise it when a value's meaning changes. A reader refuses a field that it does not know, so adding one needs no new version.
-const VERSION: u32 = 1;
+/// An upgrade moves jobs from the last release to this one, so a new field needs a default that is right for old files.
+/// The last release declines a job from this one.
+const VERSION: u32 = 2;
+const OLDEST_VERSION: u32 = 1;
 const FRAME_BYTES_MAX: u64 = 64 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -45,10 +47,10 @@ impl Reader {
     pub fn new(source: impl Read + Send + 'static) -> io::Result<Self> {
         let mut reader = Self(BufReader::with_capacity(BUFFER_BYTES, Box::new(source)));
         match reader.read()? {
-            VERSION => Ok(reader),
-            other => {
-                Err(invalid(format!("the checkpoint has version {other}, and this build reads {VERSION}")))
-            }
+            OLDEST_VERSION..=VERSION => Ok(reader),
+            other => Err(invalid(format!(
+                "the checkpoint has version {other}, and this build reads up to {VERSION}"
+            ))),
         }
     }
 

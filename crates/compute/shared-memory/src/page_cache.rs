@@ -70,6 +70,10 @@ impl PageCache {
 
     /// Its name in the root would keep it alive.
     pub fn forget_name(&self, ino: INodeNo) {
-        _ = self.notifier.inval_entry(INodeNo::ROOT, ino.0.to_string().as_ref());
+        self.drop_name(INodeNo::ROOT, ino.0.to_string().as_ref());
+    }
+
+    pub fn drop_name(&self, folder: INodeNo, name: &std::ffi::OsStr) {
+        _ = self.notifier.inval_entry(folder, name);
     }
 }

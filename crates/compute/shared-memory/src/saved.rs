@@ -9,6 +9,7 @@ use fuser::INodeNo;
 use rustix::fs::{Mode, OFlags};
 use sk_cache::shared::Object;
 use sk_manifest::SharedTree;
+use sk_sys::stand_in::StandIn;
 
 use crate::files::SharedFiles;
 
@@ -41,6 +42,14 @@ impl SharedFiles {
             tree.dead.extend(unused.map(|object| (INodeNo(0), Some(object))));
             tree.bury_all_unused();
         });
+    }
+
+    /// See [`sk_fuse::StandIns`].
+    pub fn plan(&self, stand_in: &StandIn) {
+        self.0.stand_ins.plan(stand_in.clone(), None);
+        if !stand_in.name.is_empty() {
+            self.0.page_cache.drop_name(INodeNo(stand_in.folder), &stand_in.name);
+        }
     }
 
     /// Opens a file by its inode's number, even if it has no name.

@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use sk_manifest::UsedPieces;
+
 /// As much as the kernel reads around a miss. Linux too maps a shared page's neighbours along with it.
 const PIECE_PAGES: u64 = 8;
 const WORD_PAGES: u64 = PIECE_PAGES * u64::BITS as u64;
@@ -63,6 +65,18 @@ impl Touches {
         let part = MappedPart { process: *self.threads.get(&thread).unwrap_or(&thread), inode, pages };
         let pieces = self.processes.entry(part.process).or_default().entry(inode).or_default();
         part.words().for_each(|word| *pieces.entry(word).or_default() |= part.mask(word));
+    }
+
+    pub fn save(&self, process: u32) -> Vec<UsedPieces> {
+        let files = self.processes.get(&process).into_iter().flatten();
+        files
+            .map(|(&inode, pieces)| UsedPieces { inode, words: pieces.clone().into_iter().collect() })
+            .collect()
+    }
+
+    pub fn restore(&mut self, process: u32, saved: &[UsedPieces]) {
+        let files = saved.iter().map(|used| (used.inode, used.words.iter().copied().collect()));
+        self.processes.entry(process).or_default().extend(files);
     }
 
     pub fn has_any(&self, process: u32) -> bool {

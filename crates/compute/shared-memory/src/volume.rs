@@ -9,6 +9,7 @@ use fuser::{Errno, FileAttr, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyWri
 use parking_lot::Mutex;
 use sk_cache::shared::{Asker, Object, Reply, SharedObjects};
 use sk_cache::table::PAGE;
+use sk_fuse::StandIns;
 use sk_pager::{Account, JobMemory, KillReason, Shared, Usage};
 
 use crate::background::in_background;
@@ -40,6 +41,7 @@ pub struct Volume {
     pub throttle: Arc<Throttle>,
     pub files: Arc<ObjectFiles>,
     pub touches: Mutex<Touches>,
+    pub stand_ins: StandIns,
     tree: Mutex<Tree>,
     names: Account,
     pub inodes: AtomicU64,
@@ -59,7 +61,20 @@ impl Volume {
         let tree = Mutex::new(Tree::new(root_of(number)));
         let throttle = Arc::new(Throttle::new(page_cache.clone(), memory.account()));
         let (memory, inodes, touches) = (memory.clone(), AtomicU64::new(0), Mutex::default());
-        Self { number, size_bytes, page_cache, shared, memory, throttle, files, touches, tree, names, inodes }
+        Self {
+            number,
+            size_bytes,
+            page_cache,
+            shared,
+            memory,
+            throttle,
+            files,
+            touches,
+            stand_ins: StandIns::default(),
+            tree,
+            names,
+            inodes,
+        }
     }
 
     pub fn root(&self) -> INodeNo {

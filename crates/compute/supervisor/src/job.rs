@@ -31,6 +31,8 @@ pub struct Job {
     pub has_added_filters: Cell<bool>,
     /// The first feature that it has used whose state no checkpoint can hold, and that leaves no trace to look for.
     pub unsaved_feature: Cell<Option<&'static str>>,
+    /// It has set a POSIX timer to an absolute time. The kernel does not show which.
+    pub has_dated_timers: Cell<bool>,
     pub resumed: RefCell<Resumed>,
     pub standby: Arc<Standby>,
     /// The device and inode of each standard stream that its first process began with.
@@ -68,6 +70,7 @@ impl Job {
             unpaged_shared_bytes,
             has_added_filters: Cell::new(false),
             unsaved_feature: Cell::new(None),
+            has_dated_timers: Cell::new(false),
             resumed: RefCell::default(),
             standby: standby.into(),
             streams: OnceCell::new(),

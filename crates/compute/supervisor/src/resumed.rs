@@ -7,13 +7,14 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use libc::*;
-use sk_manifest::{CpuTimes, Pid};
+use sk_manifest::{CpuTimes, PeerCredentials, Pid};
 use sk_sys::ptrace::Registers;
 
 use crate::registers::arguments;
 use crate::subreapers::waited_for;
 use crate::thread_memory::ThreadMemory;
 
+const STATX_NUMBER_OFFSET: u64 = 32;
 const STATX_DEVICE_OFFSET: u64 = 136;
 const TICK: Duration = Duration::from_millis(10);
 /// In the id of a CPU clock, below the inverted pid. See `linux/posix-timers_types.h`.
@@ -27,6 +28,9 @@ pub struct Resumed {
     pub generation: u32,
     /// The number to show for each of this node's devices, where that differs.
     pub devices: HashMap<u64, u64>,
+    /// The inode number to show for each rebuilt pipe and socket. This and the next are by device and number on this node.
+    pub numbers: HashMap<[u64; 2], u64>,
+    pub sockets: HashMap<[u64; 2], FormerSocket>,
     /// The time that each had used when it was rebuilt.
     pub threads: HashMap<Pid, CpuTimes>,
     pub processes: HashMap<Pid, EarlierTimes>,
@@ -40,12 +44,24 @@ pub struct EarlierTimes {
     pub heir: Option<Pid>,
 }
 
+/// What a connected Unix socket was, before it was made again as one of a pair.
+pub struct FormerSocket {
+    /// Its own, and its peer's.
+    pub addresses: [Vec<u8>; 2],
+    pub peer: PeerCredentials,
+}
+
 /// Words that are to be stored at an address.
 pub type Correction = (u64, Vec<u64>);
 
 impl Resumed {
     pub fn shown_device(&self, device: u64) -> u64 {
         self.devices.get(&device).copied().unwrap_or(device)
+    }
+
+    /// For a device and an inode number.
+    pub fn shown_identity(&self, found @ [device, number]: [u64; 2]) -> [u64; 2] {
+        [self.shown_device(device), self.numbers.get(&found).copied().unwrap_or(number)]
     }
 
     pub fn of_thread(&self, thread: Pid) -> CpuTimes {
@@ -81,16 +97,22 @@ impl Resumed {
     ) -> Option<Correction> {
         let ([a, b, c, d, e, _], earlier) = (arguments(exit), self.of_process(pid));
         let device_at = |address| {
-            let [device] = memory.read_words(address).ok()?;
-            Some((address, vec![*self.devices.get(&device)?]))
+            let found = memory.read_words(address).ok()?;
+            Some((address, Some(self.shown_identity(found)).filter(|&shown| shown != found)?.into()))
         };
         match i64::from(exit.orig_rax as i32) {
             SYS_stat | SYS_lstat | SYS_fstat => device_at(b),
             SYS_newfstatat => device_at(c),
             SYS_statx => {
-                let [halves] = memory.read_words(e + STATX_DEVICE_OFFSET).ok()?;
-                let shown = *self.devices.get(&makedev(halves as u32, (halves >> 32) as u32))?;
-                Some((e + STATX_DEVICE_OFFSET, vec![u64::from(major(shown)) | u64::from(minor(shown)) << 32]))
+                const WORDS: usize = (STATX_DEVICE_OFFSET - STATX_NUMBER_OFFSET) as usize / 8 + 1;
+                let found @ [number, .., halves] =
+                    memory.read_words::<WORDS>(e + STATX_NUMBER_OFFSET).ok()?;
+                let [device, number] =
+                    self.shown_identity([makedev(halves as u32, (halves >> 32) as u32), number]);
+                let mut shown = found;
+                (shown[0], shown[WORDS - 1]) =
+                    (number, u64::from(major(device)) | u64::from(minor(device)) << 32);
+                (shown != found).then(|| (e + STATX_NUMBER_OFFSET, shown.into()))
             }
             SYS_clock_gettime => {
                 let [seconds, nanoseconds] = memory.read_words(b).ok()?;

@@ -17,7 +17,11 @@ const TIME_BETWEEN_MOVES: Duration = Duration::from_millis(60);
 ///
 /// Each move empties the cache, and gives the job `backoff` longer before the next, so that a large one gets to its end.
 pub fn run_while_moving(rack: &Rack, options: &str, script: &str, backoff: Duration) -> (String, usize) {
-    let (id, mut moves, mut refusal) = (submit(rack, options, script), 0, String::new());
+    move_until_it_ends(rack, submit(rack, options, script), backoff)
+}
+
+fn move_until_it_ends(rack: &Rack, id: String, backoff: Duration) -> (String, usize) {
+    let (mut moves, mut refusal) = (0, String::new());
     wait_until("the job ends", || {
         std::thread::sleep(TIME_BETWEEN_MOVES + backoff * moves as u32);
         let moved = rack.command(&format!("move {id}")).output().unwrap();
@@ -52,12 +56,25 @@ promises! {
     a_move_keeps_shared_memory_shared,
     a_move_keeps_open_files_with_their_offsets_and_locks,
     a_move_keeps_what_pipes_and_local_sockets_hold,
+    a_move_keeps_the_names_of_removed_files,
+    a_move_keeps_the_addresses_and_peers_of_local_sockets,
+    a_move_keeps_start_times_and_sizes_in_proc,
     a_move_keeps_event_files_and_who_watches_them,
     a_move_keeps_signals_and_timers,
     a_move_keeps_the_settings_of_threads_and_their_process,
     a_move_keeps_parents_groups_sessions_orphans_and_zombies,
     moves_neither_cut_a_sleep_short_nor_begin_it_again,
     no_clock_goes_back_at_a_move,
+}
+
+#[test]
+fn a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time() {
+    let ((_folder, program), rack) = (build("moves"), Rack::up("--compute 2"));
+    let script =
+        format!("exec {} a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time", rack.install(program));
+    let id = submit(&rack, "", &script);
+    wait_until("it is ready", || log(&rack, &id).starts_with("ready"));
+    move_until_it_ends(&rack, id, Duration::from_secs(1));
 }
 
 #[test]
@@ -94,7 +111,15 @@ fn what_cannot_be_rebuilt_is_refused_by_name_and_the_job_runs_on() {
             "one-shot",
         ),
         ("os.openpty()", "a terminal"),
-        (r#"held = socket.socket(socket.AF_UNIX); held.bind("/tmp/socket")"#, "/tmp/socket"),
+        (r#"held = socket.socket(socket.AF_UNIX); held.bind("/rack/socket")"#, "/rack/socket"),
+        (
+            r#"f = os.open("/tmp/f", os.O_CREAT); libc.flock(f, 2); libc.mmap(None, 1, 1, 1, f, None)"#,
+            "both open and mapped",
+        ),
+        (
+            "t = ctypes.c_long(); libc.timer_create(0, None, ctypes.byref(t)); libc.timer_settime(t, 1, (ctypes.c_long * 4)(0, 0, 1 << 32), None)",
+            "a time of day",
+        ),
     ];
     for (setup, name) in obstacles {
         let script = format!(

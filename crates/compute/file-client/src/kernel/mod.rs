@@ -12,6 +12,7 @@ mod locks;
 mod placement;
 mod replies;
 mod requests;
+mod stand_ins;
 mod xattrs;
 
 use std::collections::HashMap;
@@ -26,7 +27,7 @@ use fuser::{
 };
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
-use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread};
+use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread, StandIns};
 use sk_protocol::storage::{Attributes, Identity, InodeId, Place};
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
@@ -60,6 +61,7 @@ pub struct Volume {
     misses_syncs: bool,
     colocation: Colocation,
     read_ahead: Option<ReadAheadThread>,
+    stand_ins: StandIns,
     lock_waiters: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
 }
 
@@ -125,6 +127,7 @@ impl Volume {
             misses_syncs: false,
             colocation: Colocation::default(),
             read_ahead,
+            stand_ins: StandIns::default(),
             lock_waiters: Arc::default(),
         };
         let settings = MountSettings {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use fuser::*;
 use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode, XattrMode};
 use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
+use sk_sys::stand_in::{self, Role};
 
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
@@ -30,6 +31,9 @@ impl Filesystem for Volume {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if let Some(role) = self.stand_ins.for_lookup(request.pid(), parent, name) {
+            return self.look_up_stand_in(request, parent, role, reply);
+        }
         self.serve_lookup(self.asking(request), self.root.inode(parent), name, reply);
     }
 
@@ -110,6 +114,9 @@ impl Filesystem for Volume {
         _: &Contexts,
         reply: ReplyEntry,
     ) {
+        if self.stand_ins.is_rebinding(request.pid(), parent, name) {
+            return self.lookup(request, parent, name, reply);
+        }
         let inode =
             NewInode { device, ..self.new_inode(parent, convert::file_kind(kind), (mode, umask), owner) };
         self.serve_make(request, parent, name, inode, reply);
@@ -230,6 +237,9 @@ impl Filesystem for Volume {
         _: &Contexts,
         reply: ReplyCreate,
     ) {
+        if let Some(Role::File(number)) = self.stand_ins.for_lookup(request.pid(), parent, OsStr::new("")) {
+            return self.open_stand_in(request, parent, number, flags, reply);
+        }
         let inode = self.new_inode(parent, FileKind::Regular, (mode, umask), owner);
         self.serve_create(request, parent, None, inode, flags, reply);
     }
@@ -314,6 +324,9 @@ impl Filesystem for Volume {
             && !self.root.is_scratch()
         {
             return self.serve_directory_lock(request, self.root.inode(ino), handle, operation, reply);
+        }
+        if command == stand_in::COMMAND {
+            return self.plan_stand_in(request, argument, reply);
         }
         self.serve_ioctl(request, handle, flags, command, argument, reply);
     }

@@ -350,6 +350,14 @@ impl KernelCache {
         }
     }
 
+    /// Returns once the kernel has dropped the name.
+    pub async fn drop_name_now(&self, is_scratch: bool, folder: INodeNo, name: std::ffi::OsString) {
+        let mount = if is_scratch { &self.notifiers.scratch } else { &self.notifiers.shared };
+        if let Some(notifier) = mount.get().cloned().filter(|_| !name.is_empty()) {
+            _ = self.runtime.spawn_blocking(move || notifier.inval_entry(folder, &name)).await;
+        }
+    }
+
     /// Asks the kernel to forget those of the inodes that are not in use, in the background.
     pub fn prune(&self, inodes: Vec<Arc<Inode>>) {
         let (shared, scratch): (Vec<_>, Vec<_>) = inodes.into_iter().partition(|inode| inode.is_shared());

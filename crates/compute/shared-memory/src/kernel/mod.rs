@@ -9,6 +9,7 @@ use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, OpenAccMode, OpenFlags,
     Owner, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
 };
+use sk_sys::stand_in::Role;
 
 use crate::Volumes;
 use crate::numbering::volume_of;
@@ -51,6 +52,17 @@ impl Kernel {
         find: impl FnOnce(&mut Tree) -> Result<INodeNo, Errno>,
     ) -> Result<FileAttr, Errno> {
         self.attributes(ino, |tree| find(tree).and_then(|ino| tree.remember(ino).map(|()| ino)))
+    }
+
+    /// The answer to a lookup, or to an `O_TMPFILE` with an empty `name`, if a rebuild has asked for one.
+    fn stand_in(&self, folder: INodeNo, name: &OsStr) -> Option<Result<FileAttr, Errno>> {
+        let find = |it: &Arc<Volume>| Some((it.stand_ins.for_lookup(0, folder, name)?, it.clone()));
+        let (role, volume) = self.volumes.read().values().find_map(find)?;
+        Some(match role {
+            Role::File(number) => self.entry(INodeNo(number), |_| Ok(INodeNo(number))),
+            Role::Folder => Ok(volume.stand_ins.make_up_folder(folder)),
+            Role::Socket | Role::Withdrawn => Err(Errno::ENOENT),
+        })
     }
 
     /// For a file's bytes. A request for a job that has gone is dropped, which answers it with an error.

@@ -55,6 +55,9 @@ impl Filesystem for Kernel {
     }
 
     fn lookup(&self, _: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if let Some(answer) = self.stand_in(folder, name) {
+            return reply_entry(reply, answer);
+        }
         if folder != INodeNo::ROOT {
             return reply_entry(reply, self.entry(folder, |tree| tree.find(folder, name)));
         }
@@ -116,8 +119,11 @@ impl Filesystem for Kernel {
         }
     }
 
-    fn mknod(&self, _: &Request, folder: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, _: u32,
+    fn mknod(&self, request: &Request, folder: INodeNo, name: &OsStr, kind: FileType, mode: Mode, _: Mode, _: u32,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        if self.volume(folder).is_ok_and(|volume| volume.stand_ins.is_rebinding(0, folder, name)) {
+            return self.lookup(request, folder, name, reply);
+        }
         reply_entry(reply, self.make(folder, Some(name), owner, NewInode::new(kind, mode)));
     }
 
@@ -139,7 +145,8 @@ impl Filesystem for Kernel {
 
     fn tmpfile(&self, _: &Request, folder: INodeNo, mode: Mode, _: Mode, flags: OpenFlags, _: bool,
         owner: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
-        self.reply_created(reply, flags, self.make(folder, None, owner, NewInode::new(FileType::RegularFile, mode)));
+        let make = || self.make(folder, None, owner, NewInode::new(FileType::RegularFile, mode));
+        self.reply_created(reply, flags, self.stand_in(folder, OsStr::new("")).unwrap_or_else(make));
     }
 
     fn link(&self, _: &Request, ino: INodeNo, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {

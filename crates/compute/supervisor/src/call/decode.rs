@@ -100,6 +100,8 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
             Call::Continued
         }
         libc::SYS_clock_gettime | libc::SYS_times => Call::Continued,
+        libc::SYS_getsockname | libc::SYS_getpeername | libc::SYS_getsockopt => Call::AskOfSocket,
+        libc::SYS_timer_settime => Call::SetDatedTimer,
         libc::SYS_mq_open => Call::Unsaved("POSIX message queues"),
         libc::SYS_add_key => Call::Unsaved("the kernel's keyrings"),
         libc::SYS_landlock_restrict_self => Call::Unsaved("Landlock"),

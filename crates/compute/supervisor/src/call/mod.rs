@@ -91,6 +91,10 @@ pub enum Call {
     Usage,
     /// A call whose result we correct in a resumed job.
     Continued,
+    /// In a resumed job, a call that asks for a socket's address or peer.
+    AskOfSocket,
+    /// `timer_settime` with `TIMER_ABSTIME`.
+    SetDatedTimer,
     /// A call that begins to use this feature, which keeps a job from being saved.
     Unsaved(&'static str),
     /// `wait4` or `waitid`.

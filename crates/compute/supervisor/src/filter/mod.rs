@@ -264,19 +264,31 @@ fn file_rules() -> Rules {
 
 /// Rare calls that leave state in the kernel which a description of the job could not find.
 fn unsaved_rules() -> Rules {
-    [SYS_mq_open, SYS_add_key, SYS_landlock_restrict_self].map(|call| (call, always(Trap))).into()
+    let rules = [SYS_mq_open, SYS_add_key, SYS_landlock_restrict_self].map(|call| (call, always(Trap)));
+    [&rules[..], &[(SYS_timer_settime, any_of([argument(1).has_any(TIMER_ABSTIME)], Trap))]].concat()
 }
 
-/// The calls that would show a resumed job its new mounts and its new threads. See [`crate::resumed`].
+/// The calls that would show a resumed job its new mounts, sockets and threads. See [`crate::resumed`].
 fn continuity_rules() -> Rules {
     let clock = argument(0);
     let cpu_clocks =
         [clock.is(CLOCK_PROCESS_CPUTIME_ID), clock.is(CLOCK_THREAD_CPUTIME_ID), clock.has_any(i32::MIN)];
-    let calls = [SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_times];
+    let calls = [
+        SYS_stat,
+        SYS_lstat,
+        SYS_fstat,
+        SYS_newfstatat,
+        SYS_statx,
+        SYS_times,
+        SYS_getsockname,
+        SYS_getpeername,
+    ];
+    let of_peer = [SO_PEERCRED, SO_PEERGROUPS, SO_PEERPIDFD]
+        .map(|it| (vec![argument(1).is(SOL_SOCKET), argument(2).is(it)], Trap));
     calls
         .map(|call| (call, always(Trap)))
         .into_iter()
-        .chain([(SYS_clock_gettime, any_of(cpu_clocks, Trap))])
+        .chain([(SYS_clock_gettime, any_of(cpu_clocks, Trap)), (SYS_getsockopt, of_peer.into())])
         .collect()
 }
 

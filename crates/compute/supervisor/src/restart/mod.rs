@@ -4,6 +4,7 @@
 //! Those listed in signal(7) under "stop signals" fail with `EINTR` instead, and a long read or write
 //! returns early. Both are set going again here.
 
+mod deadlines;
 mod messages;
 mod readiness;
 mod saved;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use sk_sys::ptrace::{Registers, Tracee};
 
+pub use self::deadlines::{Finding, find as find_deadline};
 use self::messages::Overwritten;
 use self::readiness::Lent;
 use self::saved::Sleep;

@@ -12,18 +12,24 @@ use libc::{SYS_clock_nanosleep, SYS_futex, SYS_nanosleep, SYS_poll, SYS_restart_
 use sk_manifest::InterruptedCall;
 use sk_sys::ptrace::Registers;
 
-use super::{ERESTART_RESTARTBLOCK, ERESTARTNOHAND, Followed, Kind, Phase, Restart};
+use super::{ERESTART_RESTARTBLOCK, ERESTARTNOHAND, Finding, Followed, Kind, Phase, Restart};
 use crate::batch::Caller;
-use crate::registers::{SYSCALL_INSTRUCTION, arguments};
+use crate::registers::{SYSCALL_INSTRUCTION, answered, arguments, failure};
 use crate::thread_memory::ThreadMemory;
+
+/// A sleep this short may begin again, since a move holds it up for longer anyway.
+const NEGLIGIBLE_TIMEOUT: Duration = Duration::from_millis(20);
+/// The kernel gives all timers beyond its range the same time, and no job sees the end of one this long.
+const ENDLESS_TIMEOUT: Duration = Duration::from_secs(1 << 31);
 
 /// A call that has left a restart block.
 pub struct Sleep {
     /// As they were when it was interrupted.
     registers: Registers,
-    /// If its timeout is relative. We do not see these calls begin, so unless the kernel has said what is left, the whole
-    /// timeout counts from the first interruption.
+    /// If its timeout is relative.
     deadline: Option<Instant>,
+    /// We do not see these calls begin. So until we know better, the whole timeout counts from the first interruption.
+    may_be_late: bool,
 }
 
 impl Sleep {
@@ -42,7 +48,16 @@ impl Sleep {
             SYS_futex if b as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT => read(d),
             _ => None,
         };
-        Self { registers: *registers, deadline: timeout.and_then(|timeout| now.checked_add(timeout)) }
+        let is_told = matches!(
+            (registers.orig_rax as i64, b, d),
+            (SYS_nanosleep, 1.., _) | (SYS_clock_nanosleep, _, 1..)
+        );
+        let may_be_late = !is_told && timeout > Some(NEGLIGIBLE_TIMEOUT) && timeout < Some(ENDLESS_TIMEOUT);
+        Self {
+            registers: *registers,
+            deadline: timeout.and_then(|timeout| now.checked_add(timeout)),
+            may_be_late,
+        }
     }
 
     fn is_at(&self, registers: &Registers) -> bool {
@@ -88,6 +103,39 @@ impl Restart {
         Some((registers, InterruptedCall { time_left, was_restarted, control_room }))
     }
 
+    /// For the `registers` that [`Self::save`] gave. If their deadline has yet to be [found](super::find_deadline), gives
+    /// the address and the length of the memory that the call uses.
+    #[expect(non_upper_case_globals)]
+    pub fn lacks_deadline(&self, registers: &Registers) -> Option<(u64, u64)> {
+        let is_asleep = registers.rax == ERESTART_RESTARTBLOCK && registers.orig_rax as i64 >= 0;
+        self.sleep.as_ref().filter(|sleep| is_asleep && sleep.may_be_late && sleep.is_at(registers))?;
+        Some(match registers.orig_rax as i64 {
+            SYS_poll => (registers.rdi, u64::from(registers.rsi as u32) * size_of::<libc::pollfd>() as u64),
+            SYS_futex => (registers.rdi, size_of::<u32>() as u64),
+            _ => (0, 0),
+        })
+    }
+
+    /// Gives the registers that the paused thread is to have from now on.
+    pub fn learn(&mut self, finding: Finding) -> Option<Registers> {
+        let sleep = self.sleep.as_mut()?;
+        Some(match finding {
+            Finding::Nothing => return None,
+            Finding::Deadline(deadline) => {
+                (sleep.deadline, sleep.may_be_late) = (Some(deadline), false);
+                // So that it is not taken for a new call.
+                Registers { orig_rax: SYS_restart_syscall as u64, ..sleep.registers }
+            }
+            // The page of a shared word was being evicted. A futex may wake for no reason.
+            Finding::Over(result)
+                if (sleep.registers.orig_rax as i64, result) == (SYS_futex, failure(libc::EFAULT)) =>
+            {
+                answered(&sleep.registers, 0)
+            }
+            Finding::Over(result) => answered(&sleep.registers, result),
+        })
+    }
+
     /// For a rebuilt thread that has made all its other calls. Also gives the registers that it is to pause with.
     #[expect(non_upper_case_globals)]
     pub fn restore(
@@ -126,7 +174,7 @@ impl Restart {
         caller.run(batch)?;
         caller.swap_call(number as i64, &shortened)?;
         caller.tracee.interrupt()?;
-        restart.sleep = Some(Box::new(Sleep { registers, deadline }));
+        restart.sleep = Some(Box::new(Sleep { registers, deadline, may_be_late: false }));
         registers.rax = caller.finish_call()? as u64;
         if registers.rax == ERESTART_RESTARTBLOCK {
             registers.orig_rax = SYS_restart_syscall as u64;

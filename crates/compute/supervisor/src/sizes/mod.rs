@@ -4,6 +4,7 @@
 //! process becomes paged, we mount files of our own over those in the job's `/proc` that have such figures, and begin to
 //! trap its `getrusage`. The shim and the monitor read other mounts of `/proc`, which go on showing what is cached.
 
+mod counters;
 mod meter;
 mod peaks;
 mod server;
@@ -22,6 +23,7 @@ use rustix::process::{Pid, test_kill_process};
 use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::{PidNamespace, Tracee};
 
+use self::counters::CounterOffsets;
 pub use self::meter::Meter;
 use self::peaks::Peaks;
 use self::server::{Cover, Covers};
@@ -43,6 +45,7 @@ pub struct ProcFolders {
 
 pub struct Sizes {
     pub peaks: Peaks,
+    pub counters: CounterOffsets,
     folders: ProcFolders,
     namespace: PidNamespace,
     /// It is there once the server has started.
@@ -56,8 +59,8 @@ pub struct Sizes {
 impl Sizes {
     pub fn new(first_process: Tracee, folders: ProcFolders) -> io::Result<Self> {
         let (namespace, last_scan) = (first_process.pid_namespace()?, Instant::now());
-        let (peaks, covers, threads) = Default::default();
-        Ok(Self { peaks, folders, namespace, covers, last_inode: 1, threads, last_scan })
+        let (peaks, counters, covers, threads) = Default::default();
+        Ok(Self { peaks, counters, folders, namespace, covers, last_inode: 1, threads, last_scan })
     }
 
     /// The process has become paged, perhaps again after an `execve`.
@@ -137,6 +140,7 @@ impl Sizes {
                 process,
                 thread: task,
                 meter: meter.clone(),
+                offsets: self.counters.of(thread.is_none().then_some(process)),
                 snapshot: Default::default(),
             };
             covers.lock().insert(self.last_inode, cover);

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{OpenTreeFlags, open_tree};
 use sk_fuse::{Mount, MountSettings, fresh_attributes};
+use sk_manifest::Counters;
 use sk_pager::Footprint;
 use sk_sys::ptrace::Tracee;
 
@@ -48,6 +49,7 @@ pub struct Cover {
     /// The thread that it describes, which for a file of the whole process is the first.
     pub thread: Tracee,
     pub meter: Arc<Meter>,
+    pub offsets: Counters,
     pub snapshot: Snapshot,
 }
 
@@ -114,16 +116,17 @@ fn refresh(
     let own_text = handle.and_then(|handle| outwait_other_readers(covers, inode, handle, reader));
     let work = {
         let covers = covers.lock();
-        let Cover { path, kind, thread, meter, snapshot, .. } = covers.get(&inode.0).ok_or_else(gone)?;
+        let Cover { path, kind, thread, meter, offsets, snapshot, .. } =
+            covers.get(&inode.0).ok_or_else(gone)?;
         let may_go_on = handle.is_some_and(|handle| snapshot.has_been_read_by(handle));
         let is_due = own_text.is_none() && snapshot.is_due(*kind, handle, Instant::now());
-        is_due.then(|| (path.clone(), *kind, thread.0 == reader, meter.clone(), may_go_on))
+        is_due.then(|| (path.clone(), *kind, thread.0 == reader, meter.clone(), *offsets, may_go_on))
     };
     let text = match work {
-        Some((path, kind, is_own, meter, may_go_on))
+        Some((path, kind, is_own, meter, offsets, may_go_on))
             if !may_go_on || procfs::read_offset(reader).is_none_or(|offset| offset == 0) =>
         {
-            let text = render(proc, &path, kind, &meter)?;
+            let text = texts::add_offsets(kind, render(proc, &path, kind, &meter)?, offsets);
             Some(if is_own { texts::show_running(kind, text) } else { text })
         }
         _ => None,

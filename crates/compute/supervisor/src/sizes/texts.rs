@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 
+use sk_manifest::{COUNTED_FIELDS, Counters};
+
 use super::meter::Uncounted;
 use crate::addresses::PAGE;
 
@@ -53,7 +55,7 @@ fn edit_field(text: &[u8], index: usize, edit: impl FnOnce(&[u8]) -> Vec<u8>) ->
 }
 
 fn add_to_field(text: &[u8], index: usize, amount: u64) -> Vec<u8> {
-    edit_field(text, index, |field| (number(field).unwrap_or(0) + amount).to_string().into())
+    edit_field(text, index, |field| number(field).unwrap_or(0).wrapping_add(amount).to_string().into())
 }
 
 fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -80,6 +82,13 @@ pub fn statm(text: &[u8], whole: Uncounted) -> Vec<u8> {
 
 pub fn stat(text: &[u8], whole: Uncounted) -> Vec<u8> {
     add_to_field(text, STAT_RESIDENT, whole.pages())
+}
+
+/// See [`super::counters`]. The state is the third field of `stat`.
+pub fn add_offsets(kind: Kind, text: Vec<u8>, offsets: Counters) -> Vec<u8> {
+    let offsets =
+        COUNTED_FIELDS.into_iter().zip(offsets).filter(|&(_, offset)| kind == Kind::Stat && offset != 0);
+    offsets.fold(text, |text, (field, offset)| add_to_field(&text, STAT_STATE + field - 3, offset))
 }
 
 /// `peak_of` is given the bytes that the kernel counts as resident.

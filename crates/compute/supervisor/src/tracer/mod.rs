@@ -23,6 +23,7 @@ mod effects;
 mod errands;
 mod file_calls;
 mod file_mappings;
+mod former_sockets;
 mod freeze;
 mod ignored_signals;
 mod killed_writes;
@@ -329,6 +330,7 @@ impl Tracer {
             Stop::Dead => {
                 self.remove(tracee)?;
                 self.job.sizes.borrow_mut().peaks.note_death(tracee);
+                self.job.sizes.borrow_mut().counters.forget(tracee);
                 self.job.shared_files.touches().forget_task(tracee.0 as u32);
                 Ok(())
             }

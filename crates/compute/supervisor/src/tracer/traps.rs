@@ -15,8 +15,8 @@ use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Reason, Tracees};
 use super::{
-    adoption, direct_io, effects, file_mappings, ignored_signals, layout_calls, seals, signals, usage,
-    virtual_node,
+    adoption, direct_io, effects, file_mappings, former_sockets, ignored_signals, layout_calls, seals,
+    signals, usage, virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -108,7 +108,7 @@ impl Trap<'_> {
             Call::Layout(_) | Call::OpenHow(_) | Call::Submit { .. } | Call::ReceiveAll => {
                 self.tracees.admit(tracee, Stop::Trapped)
             }
-            Call::SystemInformation(_) => {
+            Call::SystemInformation(_) | Call::AskOfSocket => {
                 self.remote_writes.admit_store(self.tracees, tracee, Stop::Trapped)
                     && self.tracees.admit(tracee, Stop::Trapped)
             }
@@ -210,6 +210,11 @@ impl Trap<'_> {
                 }
             }
             Call::Probe(pid) => job.pids.borrow().is_anothers(pid)?.then_some(0),
+            Call::AskOfSocket => former_sockets::answer(job, self.tracees, tracee, &self.entry),
+            Call::SetDatedTimer => {
+                job.has_dated_timers.set(true);
+                None
+            }
             Call::Continued => self.run_then(ExitAction::CorrectUsage),
             Call::Unsaved(feature) => {
                 job.unsaved_feature.update(|first| first.or(Some(feature)));

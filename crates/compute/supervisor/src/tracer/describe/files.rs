@@ -20,6 +20,7 @@ use sk_sys::ptrace::Tracee;
 use super::inodes::Inodes;
 use super::sockets::{Sockets, is_ready};
 use super::{Result, events, lasting, not_now};
+use crate::batch::Caller;
 use crate::identity::Identity;
 use crate::job::Job;
 use crate::procfs::{self, Fields};
@@ -30,6 +31,7 @@ const END_OF_FOLDER: u64 = i64::MAX as u64;
 pub struct Files<'a> {
     pub inodes: Inodes<'a>,
     sockets: Sockets,
+    job: &'a Job,
     all: Vec<OpenFile>,
     /// One descriptor for each open file, in the order that `kcmp` gives the files.
     holders: Vec<Holder>,
@@ -54,6 +56,7 @@ impl<'a> Files<'a> {
         Ok(Self {
             inodes: Inodes::new(job, any_process)?,
             sockets,
+            job,
             all,
             holders,
             mapped,
@@ -74,6 +77,7 @@ impl<'a> Files<'a> {
                     Err(place) => {
                         let kind = self.kind_of(process, number, flags, &details)?;
                         let file = self.add(flags & !O_CLOEXEC, kind);
+                        self.all[file.0].identity = self.identity_of(file, process, number)?;
                         self.holders.insert(place, Holder { process, number, file });
                         file
                     }
@@ -85,6 +89,11 @@ impl<'a> Files<'a> {
             descriptors.push(Descriptor { number, file, closes_on_exec: flags & O_CLOEXEC != 0, locks });
         }
         Ok(descriptors)
+    }
+
+    /// Call it after [`Self::descriptors_of`], with a thread of that process.
+    pub fn ask_for_peers(&mut self, caller: &mut Caller) -> io::Result<()> {
+        self.sockets.ask_for_peers(caller, &self.job.resumed.borrow(), &mut self.all)
     }
 
     pub fn for_mapping(&mut self, link: &Path, may_write: bool) -> Result<FileIndex> {
@@ -123,8 +132,21 @@ impl<'a> Files<'a> {
     }
 
     fn add(&mut self, flags: i32, kind: FileKind) -> FileIndex {
-        self.all.push(OpenFile { flags, kind, flock_of_mapping: None });
+        self.all.push(OpenFile { flags, kind, flock_of_mapping: None, identity: None });
         FileIndex(self.all.len() - 1)
+    }
+
+    /// Gives nothing for a file whose inode keeps its number anyway.
+    fn identity_of(&self, file: FileIndex, process: Tracee, number: i32) -> io::Result<Option<[u64; 2]>> {
+        let inode = self.inode_of(file).map(|inode| &self.inodes.all[inode.0]);
+        let is_pipe = matches!(inode, Some(Inode::Stream(_) | Inode::Pipe { name: None, .. }));
+        if !is_pipe && !matches!(self.all[file.0].kind, FileKind::Socket(_)) {
+            return Ok(None);
+        }
+        let found = Identity::of(procfs::descriptor_path(process.0, number))?;
+        // A FIFO that has been removed becomes a plain pipe.
+        let is_fifo = std::fs::read_link(procfs::descriptor_path(process.0, number))?.is_absolute();
+        Ok((!is_fifo).then(|| self.job.resumed.borrow().shown_identity([found.device, found.number])))
     }
 
     fn inode_of(&self, file: FileIndex) -> Option<InodeIndex> {
@@ -150,22 +172,30 @@ impl<'a> Files<'a> {
 
     /// A lock outlasts its descriptor while the file stays mapped, as a JVM's does. Then only trying to take it shows it.
     fn find_lock_of_mapping(&mut self, file: FileIndex, link: &Path) -> Result<()> {
-        let is_seen = |kind| {
-            self.seen_locks.iter().any(|it| it.1 == kind && self.inode_of(it.0) == self.inode_of(file))
+        // Nothing shows whether a mapping was made through a descriptor that is still open, and so would keep its lock.
+        let is_in_doubt = |&(holder, kind): &(FileIndex, LockKind)| {
+            kind != LockKind::OfProcess && self.inode_of(holder) == self.inode_of(file)
         };
+        if self.seen_locks.iter().any(is_in_doubt) {
+            return not_now("it has a lock on a file that it has both open and mapped");
+        }
+        let has_it =
+            |other: &OpenFile| other.flock_of_mapping.is_some() && other.kind == self.all[file.0].kind;
+        if self.all.iter().any(has_it) {
+            return Ok(());
+        }
         let probe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link)?;
         let mut range =
             libc::flock { l_type: libc::F_WRLCK as i16, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
         fcntl(&probe, FcntlArg::F_OFD_GETLK(&mut range)).map_err(io::Error::from)?;
-        if range.l_pid == -1 && !is_seen(LockKind::OfOpenFile) {
+        if range.l_pid == -1 {
             return lasting("it has a lock on part of a file, which only a mapping keeps open");
         }
         let is_refused = |operation| flock(&probe, operation).is_err();
-        if !is_seen(LockKind::Flock) && is_refused(FlockOperation::NonBlockingLockExclusive) {
+        if is_refused(FlockOperation::NonBlockingLockExclusive) {
             let is_exclusive = is_refused(FlockOperation::NonBlockingLockShared);
             self.all[file.0].flock_of_mapping =
                 Some(if is_exclusive { libc::LOCK_EX } else { libc::LOCK_SH });
-            self.seen_locks.push((file, LockKind::Flock));
         }
         Ok(())
     }
@@ -192,7 +222,7 @@ impl<'a> Files<'a> {
             let index = FileIndex(self.all.len());
             return self
                 .sockets
-                .describe(process, number, found.number, index, &self.inodes.mounts)
+                .describe(process, number, found.number, index, &self.inodes)
                 .map(FileKind::Socket);
         }
         let (inode, mut offset) = (self.inodes.describe(&link)?, details.number("pos:", 10)?);

@@ -57,6 +57,11 @@ impl<'a> Inodes<'a> {
         Ok(index)
     }
 
+    /// For what one of our links in `/proc` says.
+    pub fn as_job_sees(&self, target: &Path) -> PathBuf {
+        Path::new("/").join(target.strip_prefix(&self.root).unwrap_or(target))
+    }
+
     fn add(&mut self, inode: Inode) -> InodeIndex {
         self.all.push(inode);
         InodeIndex(self.all.len() - 1)
@@ -65,7 +70,7 @@ impl<'a> Inodes<'a> {
     fn describe_new(&mut self, link: &Path, found: Identity) -> Result<Inode> {
         let Identity { device, number, kind, .. } = found;
         let target = fs::read_link(link)?;
-        let shown = Path::new("/").join(target.strip_prefix(&self.root).unwrap_or(&target));
+        let shown = self.as_job_sees(&target);
         // The kernel also says this of a name that it has merely dropped from its cache.
         let bytes = shown.as_os_str().as_bytes();
         let path =

@@ -41,6 +41,8 @@ pub fn describe(
         directory: files.inodes.describe(format!("/proc/{}/cwd", process.0).as_ref())?,
         umask: Fields::of(process.0, "status")?.number("Umask:", 8)? as u32,
         timers: timers(process)?,
+        counters: Some(job.sizes.borrow().counters.shown(process)?),
+        used_shared_memory: job.shared_files.touches().save(process.0 as u32),
         ..Live::default()
     };
 
@@ -49,7 +51,10 @@ pub fn describe(
     let asked = paged.add_workspace(process, workspace).map_err(Into::into).and_then(|()| {
         // A timer that fires meanwhile could be saved both as a signal and as yet to fire, or as neither.
         let before = all_pending(process, &threads)?;
-        thread::borrow(stops, tracees, process, workspace, |caller| ask_leader(job, caller, &mut live))??;
+        thread::borrow(stops, tracees, process, workspace, |caller| {
+            files.ask_for_peers(caller)?;
+            ask_leader(job, caller, &mut live)
+        })??;
         for &thread in &threads {
             live.threads.push(thread::describe(job, stops, tracees, thread, workspace)?);
         }
@@ -134,6 +139,12 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     live.usage = usage(own, earlier.own, peaks.own(process, process));
     live.usage_of_children = usage(children, earlier.children, peaks.of_children(process));
 
+    // The wall clock goes on while the job is saved, so there an absolute time differs from a relative one.
+    let may_be_dated =
+        |timer: &Timer| [CLOCK_REALTIME, CLOCK_TAI].contains(&timer.clock) && timer.setting[2..] != [0, 0];
+    if job.has_dated_timers.get() && live.timers.iter().any(may_be_dated) {
+        return not_now("has a POSIX timer that may be set to a time of day");
+    }
     let obstacles = [
         (live.limits[RLIMIT_CPU as usize][0] != RLIM_INFINITY, "has a limit on its CPU time"),
         (keys.into_iter().any(|key| results.outcome(key).is_ok()), "has memory protection keys"),

@@ -1,7 +1,7 @@
 //! Unix and TCP sockets whose peers, if they have any, are within the job.
 
 use std::collections::HashMap;
-use std::ffi::{CStr, OsStr};
+use std::ffi::{CStr, CString, OsStr};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
@@ -11,14 +11,19 @@ use std::time::{Duration, Instant};
 use libc::*;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::RecvFlags;
-use sk_manifest::{FileIndex, FileKind, OpenFile, Socket, SocketName, SocketOption, SocketState};
+use sk_manifest::{
+    FileIndex, FileKind, OpenFile, PeerCredentials, Socket, SocketName, SocketOption, SocketState,
+};
 use sk_sys::checkpoint::{socket_address, socket_option, unacknowledged_bytes};
 use sk_sys::ptrace::Tracee;
 use sk_sys::socket_list::{self, UnixSocket};
 
+use super::inodes::Inodes;
 use super::{Result, lasting, not_now};
-use crate::identity::{Identity, Mounts};
-use crate::procfs::Fields;
+use crate::batch::Caller;
+use crate::identity::Identity;
+use crate::procfs::{self, Fields};
+use crate::resumed::Resumed;
 
 /// A delayed acknowledgement takes up to 40 ms on loopback.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(60);
@@ -78,6 +83,8 @@ pub struct Sockets {
     wanted_peers: Vec<(FileIndex, End)>,
     /// Our copies of the connected TCP sockets.
     connections: Vec<(FileIndex, OwnedFd)>,
+    /// The Unix sockets whose credentials have yet to be asked for, each with its descriptor.
+    unasked: Vec<(FileIndex, i32)>,
 }
 
 impl Sockets {
@@ -88,7 +95,7 @@ impl Sockets {
         number: i32,
         inode: u64,
         index: FileIndex,
-        mounts: &Mounts,
+        inodes: &Inodes,
     ) -> Result<Socket> {
         let socket = process.descriptor(number)?;
         let integer = |name| socket_option(&socket, SOL_SOCKET, name).map(|value| word(&value, 0) as i32);
@@ -132,13 +139,64 @@ impl Sockets {
         if is_paired && is_bound && kind == SOCK_DGRAM {
             return lasting("has a datagram socket that is both bound and connected");
         }
+        if is_paired || family == AF_UNIX && is_listener {
+            self.unasked.push((index, number));
+        }
+        let former_addresses =
+            if is_paired { Some([address.clone(), socket_address(&socket, true)?]) } else { None };
         let address = (is_bound && !is_paired).then_some(address);
         let path = address
             .as_ref()
             .filter(|_| family == AF_UNIX)
             .and_then(|it| CStr::from_bytes_until_nul(&it[2..]).ok());
-        let name = path.filter(|path| !path.is_empty()).map(|path| name_of(process, inode, path, mounts));
-        Ok(Socket { family, kind, name: name.transpose()?, address, options, state })
+        let name = path.filter(|path| !path.is_empty()).map(|path| name_of(process, inode, path, inodes));
+        Ok(Socket {
+            family,
+            kind,
+            name: name.transpose()?,
+            address,
+            options,
+            state,
+            peer_credentials: None,
+            former_addresses,
+        })
+    }
+
+    /// Only a process of the job is told the job's own pid for a peer that has gone.
+    pub fn ask_for_peers(
+        &mut self,
+        caller: &mut Caller,
+        resumed: &Resumed,
+        files: &mut [OpenFile],
+    ) -> io::Result<()> {
+        let (unasked, mut batch) = (std::mem::take(&mut self.unasked), caller.batch());
+        let mut ask = |descriptor: i32| {
+            let (place, length) = (batch.reserve(2), batch.put_words(&[size_of::<ucred>() as u64]));
+            batch.call(
+                SYS_getsockopt,
+                &[descriptor as u64, SOL_SOCKET as u64, SO_PEERCRED as u64, place, length],
+            );
+            place
+        };
+        let places: Vec<_> = unasked.iter().map(|&(_, descriptor)| ask(descriptor)).collect();
+        if places.is_empty() {
+            return Ok(());
+        }
+        let results = caller.run(batch)?;
+        for ((index, descriptor), place) in unasked.into_iter().zip(places) {
+            let FileKind::Socket(socket) = &mut files[index.0].kind else {
+                unreachable!("only sockets are asked")
+            };
+            let [first, group] = results.words(place);
+            let found = Identity::of(procfs::descriptor_path(caller.tracee.0, descriptor))?;
+            socket.peer_credentials =
+                Some(PeerCredentials { pid: first as i32, user: (first >> 32) as u32, group: group as u32 });
+            if let Some(former) = resumed.sockets.get(&[found.device, found.number]) {
+                (socket.peer_credentials, socket.former_addresses) =
+                    (Some(former.peer), Some(former.addresses.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// Tells each connected socket in `files` its peer.
@@ -263,17 +321,21 @@ fn unread(socket: &OwnedFd) -> Result<Vec<u8>> {
     }
 }
 
-/// Binding again replaces the name, so it must still be this socket's. Only `/dev/shm` is not shared with the original.
-fn name_of(process: Tracee, inode: u64, path: &CStr, mounts: &Mounts) -> Result<SocketName> {
-    let seen_here = [format!("/proc/{}/root", process.0).as_bytes(), path.to_bytes()].concat();
+/// The name must still be this socket's, and in a folder that no other job can reach.
+fn name_of(process: Tracee, inode: u64, address: &CStr, inodes: &Inodes) -> Result<SocketName> {
+    let folder = inodes.as_job_sees(&std::fs::read_link(format!("/proc/{}/cwd", process.0))?);
+    let path = folder.join(OsStr::from_bytes(address.to_bytes()));
+    let seen_here = [format!("/proc/{}/root", process.0).as_bytes(), path.as_os_str().as_bytes()].concat();
     let bound_to = socket_list::unix_socket(inode)?.bound_to;
-    let is_private = |found: &Identity| found.device == mounts.device("/dev/shm");
+    let is_private =
+        |found: &Identity| ["/tmp", "/dev/shm"].iter().any(|it| inodes.mounts.device(it) == found.device);
     match Identity::of(OsStr::from_bytes(&seen_here)) {
         Ok(found) if is_private(&found) && Some(found.number as u32) == bound_to => {
-            Ok(SocketName { path: path.into(), mode: found.mode, owner: found.owner })
+            let path = CString::new(path.as_os_str().as_bytes()).map_err(io::Error::from)?;
+            Ok(SocketName { path, mode: found.mode, owner: found.owner })
         }
         _ => lasting(format!(
-            "has a socket at {path:?}, which is not a full path in /dev/shm, or has been removed"
+            "has a socket at {address:?}, which is not in /tmp or /dev/shm, or is no longer there"
         )),
     }
 }

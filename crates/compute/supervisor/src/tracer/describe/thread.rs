@@ -6,15 +6,17 @@ use std::time::{Duration, Instant};
 use libc::*;
 use linux_raw_sys::elf_uapi::NT_X86_XSTATE;
 use rustix::thread::sched_getaffinity;
-use sk_manifest::{CpuTimes, Pid, Rseq, Thread};
+use sk_manifest::{CpuTimes, InterruptedCall, Pid, Rseq, Thread};
 use sk_sys::checkpoint::words_of;
-use sk_sys::ptrace::Tracee;
+use sk_sys::ptrace::{Registers, Tracee};
 
 use super::{Result, lasting, name_of, not_now};
+use crate::addresses::PAGE;
 use crate::batch::{Caller, Workspace};
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::procfs::{self, Fields};
+use crate::restart::find_deadline;
 use crate::stops::Stops;
 use crate::tracer::tracees::Tracees;
 
@@ -47,12 +49,8 @@ pub fn describe(
     workspace: Workspace,
 ) -> Result<Thread> {
     let asked = borrow(stops, tracees, thread, workspace, ask)??;
-    let (status, memory) = (Fields::of(thread.0, "status")?, tracees.memory_of(thread));
-    let Some((registers, call)) =
-        tracees.task_mut(thread).restart.save(&memory, thread.registers()?, Instant::now())
-    else {
-        return not_now("is in a sleep whose beginning was not seen");
-    };
+    let (status, (registers, call)) =
+        (Fields::of(thread.0, "status")?, save_call(stops, tracees, thread, workspace)?);
     // It may have read half of this kernel's clock data.
     if (registers.orig_rax as i64) < 0
         && procfs::mapping_at(thread.0, registers.rip)?.is_some_and(|it| it.name == "[vdso]")
@@ -79,6 +77,30 @@ pub fn describe(
         times: asked.times + job.resumed.borrow().of_thread(tid),
         ..asked
     })
+}
+
+fn save_call(
+    stops: &mut Stops,
+    tracees: &mut Tracees,
+    thread: Tracee,
+    workspace: Workspace,
+) -> Result<(Registers, InterruptedCall)> {
+    let memory = tracees.memory_of(thread);
+    loop {
+        let restart = &mut tracees.task_mut(thread).restart;
+        let Some((registers, call)) = restart.save(&memory, thread.registers()?, Instant::now()) else {
+            return not_now("is in a sleep whose beginning was not seen");
+        };
+        let Some((address, bytes)) = restart.lacks_deadline(&registers) else { return Ok((registers, call)) };
+        // Only a small pin spares its faults the wait for room.
+        let pages = (address - address % PAGE..address.saturating_add(bytes)).step_by(PAGE as usize);
+        let _pins: Vec<_> = pages.map(|page| memory.pin(page, PAGE).ok()).collect();
+        let finding = borrow(stops, tracees, thread, workspace, find_deadline)??;
+        match tracees.task_mut(thread).restart.learn(finding) {
+            Some(registers) => thread.set_registers(&registers)?,
+            None => return not_now("is in a sleep whose end could not be found"),
+        }
+    }
 }
 
 fn ask(caller: &mut Caller) -> io::Result<Thread> {

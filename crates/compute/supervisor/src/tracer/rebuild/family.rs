@@ -8,7 +8,7 @@ use std::io;
 
 use anyhow::{Result, bail, ensure};
 use libc::*;
-use sk_manifest::{INIT_GROUP, INIT_SESSION, Live, Manifest, Pid, Process, State};
+use sk_manifest::{INIT_GROUP, INIT_SESSION, Live, Manifest, PeerCredentials, Pid, Process, State};
 use sk_sys::agent::FINAL_CALL;
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
@@ -97,6 +97,7 @@ impl Family {
         let mut builder = Builder { job, stops, tracees, family, helpers: Vec::new() };
         builder.fork_all(&manifest.processes, stash)?;
         builder.join_groups(&manifest.processes)?;
+        builder.listen_again(manifest, stash)?;
         while let Some((helper, parent)) = builder.helpers.pop() {
             builder.end(helper, 0)?;
             builder.caller(parent).call(SYS_wait4, &[helper as u64, 0, __WALL as u64])?;
@@ -218,6 +219,25 @@ impl Builder<'_> {
         joiners.sort_by_key(|process| members.contains_key(&process.pid));
         for process in joiners {
             self.caller(process.pid).call(SYS_setpgid, &[0, process.group as u64])?;
+        }
+        Ok(())
+    }
+
+    /// A Unix socket tells its clients of the process that has last called `listen` on it.
+    fn listen_again(&mut self, manifest: &Manifest, stash: &Stash) -> Result<()> {
+        for (file, backlog, PeerCredentials { pid, user, group }) in manifest.listeners() {
+            if !self.family.0.contains_key(&pid) {
+                self.fork_helper(manifest.processes[0].pid, Some(pid))?;
+            }
+            let mut caller = self.caller(pid);
+            let (own_user, own_group) = (caller.call(SYS_geteuid, &[])?, caller.call(SYS_getegid, &[])?);
+            caller.make(|batch| {
+                batch.call(SYS_setresgid, &[u64::MAX, group.into(), u64::MAX]);
+                batch.call(SYS_setresuid, &[u64::MAX, user.into(), u64::MAX]);
+                batch.call(SYS_listen, &[stash.file(file), backlog.into()]);
+                batch.call(SYS_setresuid, &[u64::MAX, own_user, u64::MAX]);
+                batch.call(SYS_setresgid, &[u64::MAX, own_group, u64::MAX]);
+            })?;
         }
         Ok(())
     }

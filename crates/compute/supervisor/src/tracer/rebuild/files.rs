@@ -1,7 +1,7 @@
 //! Has the seed find every inode, and open every file but the sockets.
 
-use std::ffi::CStr;
-use std::fs::File;
+use std::collections::HashMap;
+use std::ffi::{CStr, CString};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -13,9 +13,10 @@ use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile, Vo
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use sk_sys::seccomp::NotificationFd;
 
+use super::names::Names;
 use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
 use crate::batch::{Batch, Caller};
-use crate::identity::{Identity, Mounts, fingerprint};
+use crate::identity::{Identity, fingerprint};
 use crate::job::Job;
 use crate::procfs::{self, Fields};
 
@@ -36,11 +37,20 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
         }
         batch.call(SYS_close_range, &[FIRST_NEW, THIRD_NEW]);
     })?;
-    let (mounts, mut found) = (Mounts::of(seed.tracee)?, Vec::new());
+    let (names, mut found, mut removed) = (Names::new(job, seed.tracee)?, Vec::new(), HashMap::new());
     for (place, inode) in inodes() {
-        find(job, seed, &mounts, stash, inode, place)
+        find(job, seed, &names, stash, inode, place, &mut removed)
             .with_context(|| format!("cannot find {}", name_of(inode)))?;
         found.push(identify(seed, place)?);
+    }
+    // A removed file has taken its old name from any file that has it now.
+    for (place, inode) in inodes() {
+        if let Inode::Stored { path, number, .. } = inode
+            && removed.get(path).is_some_and(|places| !places.contains(&place))
+        {
+            locate(seed, path, place)?;
+            ensure!(identify(seed, place)?.number == *number, "{path:?} has just been replaced");
+        }
     }
     for (index, file) in manifest.files.iter().enumerate() {
         let mut batch = seed.batch();
@@ -79,24 +89,26 @@ fn identify(seed: &Caller, descriptor: u64) -> io::Result<Identity> {
     Identity::of(procfs::descriptor_path(seed.tracee.0, descriptor as i32))
 }
 
-/// Gives the seed a descriptor for the inode, at `place`.
+/// Gives the seed a descriptor for the inode, at `place`. That is added to `removed` if its path no longer leads to it.
 fn find(
     job: &Job,
     seed: &mut Caller,
-    mounts: &Mounts,
+    names: &Names,
     stash: &Stash,
     inode: &Inode,
     place: u64,
+    removed: &mut HashMap<CString, Vec<u64>>,
 ) -> Result<()> {
     match inode {
         Inode::Stream(_) => ensure!(identify(seed, place)?.kind.is_fifo(), "it is no longer a pipe"),
         Inode::Stored { volume, number, path } => {
-            let is_it =
-                |found: Identity| (found.device, found.number) == (mounts.device(volume.path()), *number);
+            let is_it = |found: Identity| {
+                (found.device, found.number) == (names.mounts.device(volume.path()), *number)
+            };
             if !locate(seed, path, place).and_then(|()| identify(seed, place)).is_ok_and(is_it) {
-                let file =
-                    open_by_number(job, seed, *volume, *number).context("it has been removed or renamed")?;
+                let file = names.open_as(*volume, *number, path).context("it has been removed or renamed")?;
                 lend(job, seed, file, place)?;
+                removed.entry(path.clone()).or_default().push(place);
             }
         }
         Inode::Local { path, fingerprint: wanted, .. } => {
@@ -140,14 +152,6 @@ fn locate(seed: &mut Caller, path: &CStr, place: u64) -> io::Result<()> {
         batch.call(SYS_open, &[path, O_PATH as u64]);
         renumber(batch, FIRST_NEW, place);
     })
-}
-
-fn open_by_number(job: &Job, seed: &Caller, volume: Volume, number: u64) -> io::Result<OwnedFd> {
-    if volume == Volume::SharedMemory {
-        return job.shared_files.open(number, OFlags::RDONLY).map(OwnedFd::from);
-    }
-    let mount = File::open(format!("/proc/{}/root{}", seed.tracee.0, volume.path()))?;
-    sk_sys::file_handle::open_fuse_inode(mount.as_fd(), number)
 }
 
 /// Gives the seed one of our files, at `place`.

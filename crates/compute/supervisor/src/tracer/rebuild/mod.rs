@@ -7,32 +7,25 @@
 //! 2. The `family` is forked with its old pids. Each process executes its old program, and is stopped at once.
 //! 3. Each `process` replaces its `memory`, takes its descriptors from the stash, is adopted, and sets the rest.
 
+mod continuity;
 mod family;
 mod files;
 mod memory;
+mod names;
 mod process;
 mod sockets;
 mod stash;
 mod thread;
 
-use std::collections::HashMap;
-
 use anyhow::{Context, Result};
-use rustix::fs::makedev;
-use sk_manifest::{Inode, Manifest};
 use sk_sys::ptrace::Tracee;
 
 use self::family::Family;
 use self::stash::Stash;
 use super::tracees::Tracees;
 use crate::description::Checkpoint;
-use crate::identity::{Identity, Mounts};
 use crate::job::Job;
-use crate::resumed::{EarlierTimes, Resumed};
 use crate::stops::Stops;
-
-/// No driver has this number.
-const MADE_UP_MAJOR: u32 = 4095;
 
 /// Even after a failure, every task that has been made is in `tracees`.
 pub fn rebuild(
@@ -49,9 +42,10 @@ pub fn rebuild(
         .context("cannot make its System V segments")?;
     let stash = Stash::for_job(&manifest);
     let inodes = files::open_all(job, &mut caller, &manifest, &stash)?;
-    sockets::open_all(&mut caller, &manifest, &stash)
+    sockets::open_all(job, &mut caller, &manifest, &stash)
         .context("cannot make its sockets; a port of its may be in use")?;
-    let workspace = caller.workspace;
+    let (workspace, resumed) = (caller.workspace, continuity::plan(&manifest, seed, &stash, &inodes)?);
+    job.sizes.borrow_mut().counters.note_clock_of(seed)?;
 
     let family = Family::grow(job, stops, tracees, &manifest, &stash, (seed, workspace))
         .context("cannot fork its processes")?;
@@ -87,48 +81,6 @@ pub fn rebuild(
 
     job.memory.finish_restoring();
     job.shared_files.finish_restoring();
-    *job.resumed.borrow_mut() = continuity(&manifest, Mounts::of(seed)?, &inodes);
+    *job.resumed.borrow_mut() = resumed;
     Ok(())
-}
-
-/// `found` has the identity on this node of each of the manifest's inodes.
-fn continuity(manifest: &Manifest, mounts: Mounts, found: &[Identity]) -> Resumed {
-    let generation = manifest.generation.wrapping_add(1);
-    let mut devices = HashMap::new();
-    for (inode, found) in manifest.inodes.iter().zip(found) {
-        match *inode {
-            Inode::Local { device, number, .. } if number == found.number => {
-                _ = devices.entry(found.device).or_insert(device)
-            }
-            // This machine numbers the image's files differently. Under the old device, the loader could take a new
-            // library for one that it has loaded.
-            Inode::Local { .. } => {
-                let minor = (generation % 4096) << 8 | (found.device % 251) as u32;
-                devices.insert(found.device, makedev(MADE_UP_MAJOR, minor));
-            }
-            _ => {}
-        }
-    }
-    devices.extend(mounts.0.into_iter().zip(manifest.devices));
-    devices.retain(|here, shown| here != shown);
-
-    let threads = || {
-        manifest
-            .live_processes()
-            .flat_map(|live| live.threads.iter().map(move |it| (it, live.threads[0].tid)))
-    };
-    let leaders: HashMap<_, _> = threads().map(|(thread, leader)| (thread.tid, leader)).collect();
-    let processes = manifest.processes.iter().filter_map(|process| {
-        let (live, heir) = (process.live()?, process.parent.map(|thread| leaders[&thread]));
-        Some((
-            process.pid,
-            EarlierTimes { own: live.usage.times, children: live.usage_of_children.times, heir },
-        ))
-    });
-    Resumed {
-        generation,
-        devices,
-        threads: threads().map(|(it, _)| (it.tid, it.times)).collect(),
-        processes: processes.collect(),
-    }
 }

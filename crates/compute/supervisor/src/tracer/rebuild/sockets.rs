@@ -4,10 +4,12 @@ use anyhow::{Context, Result, ensure};
 use libc::*;
 use sk_manifest::{FileIndex, FileKind, Manifest, Socket, SocketName, SocketState};
 
+use super::names::Names;
 use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
 use crate::batch::{Batch, Caller};
+use crate::job::Job;
 
-pub fn open_all(seed: &mut Caller, manifest: &Manifest, stash: &Stash) -> Result<()> {
+pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash) -> Result<()> {
     let socket_at = |index: FileIndex| match &manifest.files[index.0].kind {
         FileKind::Socket(socket) => Some(socket),
         _ => None,
@@ -32,6 +34,9 @@ pub fn open_all(seed: &mut Caller, manifest: &Manifest, stash: &Stash) -> Result
     }
     let mut batch = seed.batch();
     for (index, socket) in all().filter(|(_, it)| !matches!(it.state, SocketState::Connected { .. })) {
+        if let Some(SocketName { path, .. }) = &socket.name {
+            Names::new(job, seed.tracee)?.prepare_binding(path)?;
+        }
         make_bound(&mut batch, FIRST_NEW, socket);
         renumber(&mut batch, FIRST_NEW, stash.file(index));
     }
@@ -68,15 +73,14 @@ fn make_bound(batch: &mut Batch, descriptor: u64, socket: &Socket) {
     }
     let Some(address) = &socket.address else { return };
     let binding = [descriptor, batch.put(address), address.len() as u64];
-    let Some(SocketName { path, mode, owner: [user, group] }) = &socket.name else {
-        batch.call(SYS_bind, &binding);
-        return;
-    };
-    let path = batch.put(path.to_bytes_with_nul());
-    batch.call(SYS_unlink, &[path]);
+    if let Some(SocketName { path, .. }) = &socket.name {
+        // The address may be only the end of the path.
+        let given = address.iter().skip(size_of::<sa_family_t>()).take_while(|&&byte| byte != 0).count();
+        let folder =
+            batch.put(&[&path.to_bytes()[..path.count_bytes().saturating_sub(given)], b"/\0"].concat());
+        batch.call(SYS_chdir, &[folder]);
+    }
     batch.call(SYS_bind, &binding);
-    batch.call(SYS_chown, &[path, u64::from(*user), u64::from(*group)]);
-    batch.call(SYS_chmod, &[path, u64::from(*mode)]);
 }
 
 /// Leaves `socket` at [`FIRST_NEW`], and its peer at [`SECOND_NEW`].

@@ -1,0 +1,95 @@
+//! Answers requests as a supervisor that rebuilds a job has asked. See [`sk_fuse::StandIns`].
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{
+    Errno, FileHandle, Generation, INodeNo, OpenFlags, ReplyCreate, ReplyEntry, ReplyIoctl, Request,
+};
+use sk_protocol::storage::{Attributes, FileError, FileKind, InodeId};
+use sk_sys::stand_in::{Role, StandIn};
+
+use super::Volume;
+use crate::Result;
+use crate::client::Client;
+use crate::inode::lease_state::Lifetimes;
+use crate::names::namespace::SCRATCH_LIFETIME;
+
+impl Volume {
+    pub(super) fn plan_stand_in(&self, request: &Request, argument: &[u8], reply: ReplyIoctl) {
+        let (caller, is_scratch) = (self.asking(request), self.root.is_scratch());
+        let is_supervisor =
+            request.uid() == Some(0) && caller.job().is_none() && !self.root.is_unsupervised();
+        let Some(stand_in) = StandIn::decode(argument).filter(|_| is_supervisor) else {
+            return reply.error(Errno::ENOTTY);
+        };
+        // Other jobs use the names in `/rack` meanwhile.
+        self.stand_ins.plan(stand_in.clone(), (!is_scratch).then_some(caller.thread));
+        let work = async move |client: Arc<Client>| {
+            client.kernel_cache.drop_name_now(is_scratch, INodeNo(stand_in.folder), stand_in.name).await;
+            Ok(())
+        };
+        self.serve(caller, reply, work, |reply, ()| reply.ioctl(0, &[]));
+    }
+
+    pub(super) fn look_up_stand_in(&self, request: &Request, folder: INodeNo, role: Role, reply: ReplyEntry) {
+        let (root, folder) = (self.root, self.root.inode(self.stand_ins.real_folder(folder)));
+        match role {
+            Role::File(number) => self.serve_entry(self.asking(request), reply, async move |client| {
+                let found = remember(&client, folder, InodeId(number)).await?;
+                let lifetimes = Lifetimes { name: Duration::ZERO, ..root.lifetimes() };
+                Ok((client.revalidator.for_lookup(found).await?, lifetimes))
+            }),
+            Role::Folder => {
+                let made_up = self.stand_ins.make_up_folder(root.number(folder));
+                reply.entry_with_ttls(&SCRATCH_LIFETIME, &Duration::ZERO, &made_up, Generation(0))
+            }
+            Role::Socket | Role::Withdrawn => reply.error(Errno::ENOENT),
+        }
+    }
+
+    /// For an `O_TMPFILE`.
+    pub(super) fn open_stand_in(
+        &self,
+        request: &Request,
+        folder: INodeNo,
+        number: u64,
+        flags: OpenFlags,
+        reply: ReplyCreate,
+    ) {
+        let (root, id, open_flags) = (self.root, InodeId(number), self.open_flags(flags));
+        let folder = root.inode(self.stand_ins.real_folder(folder));
+        let work = async move |client: Arc<Client>| {
+            let found = remember(&client, folder, id).await?;
+            let opened =
+                async { Ok((client.revalidator.for_lookup(found).await?, client.files.open_for_probe(id)?)) };
+            opened.await.inspect_err(|_| client.kernel_cache.forget(id, 1))
+        };
+        self.serve(self.asking(request), reply, work, move |reply, (found, file)| {
+            let (lifetime, handle) = (root.lifetime(), FileHandle(file.id));
+            reply.created_with_ttls(
+                &lifetime,
+                &lifetime,
+                &root.attr(&found),
+                Generation(0),
+                handle,
+                open_flags,
+            )
+        });
+    }
+}
+
+/// Counts a reference that is about to go to the kernel. A folder is refused, since the kernel would move it.
+async fn remember(client: &Client, folder: InodeId, file: InodeId) -> Result<Attributes> {
+    let sharing = client.inodes.get(folder)?.sharing;
+    loop {
+        let asked_at = Instant::now();
+        let attributes = client.session.attributes(file).await?;
+        if attributes.kind == FileKind::Directory {
+            return Err(FileError::IsDirectory);
+        }
+        if let Some(inode) = client.inodes.remember_if_current(attributes, sharing, asked_at) {
+            return Ok(inode.learn(attributes, asked_at));
+        }
+    }
+}

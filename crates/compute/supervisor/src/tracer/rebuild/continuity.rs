@@ -1,0 +1,78 @@
+//! Works out what a rebuilt job must be shown in place of what this node's kernel would tell it.
+
+use std::collections::HashMap;
+use std::io;
+
+use rustix::fs::makedev;
+use sk_manifest::{FileIndex, FileKind, Inode, Manifest, Socket};
+use sk_sys::ptrace::Tracee;
+
+use super::stash::Stash;
+use crate::identity::{Identity, Mounts};
+use crate::procfs;
+use crate::resumed::{EarlierTimes, FormerSocket, Resumed};
+
+/// No driver has this number.
+const MADE_UP_MAJOR: u32 = 4095;
+
+/// `found` has the identity on this node of each of the manifest's inodes.
+pub fn plan(manifest: &Manifest, seed: Tracee, stash: &Stash, found: &[Identity]) -> io::Result<Resumed> {
+    let generation = manifest.generation.wrapping_add(1);
+    let mut devices = HashMap::new();
+    for (inode, found) in manifest.inodes.iter().zip(found) {
+        match *inode {
+            Inode::Local { device, number, .. } if number == found.number => {
+                _ = devices.entry(found.device).or_insert(device)
+            }
+            // This machine numbers the image's files differently. Under the old device, the loader could take a new
+            // library for one that it has loaded.
+            Inode::Local { .. } => {
+                let minor = (generation % 4096) << 8 | (found.device % 251) as u32;
+                devices.insert(found.device, makedev(MADE_UP_MAJOR, minor));
+            }
+            _ => {}
+        }
+    }
+    let (mut numbers, mut sockets) = (HashMap::new(), HashMap::new());
+    for (index, file) in manifest.files.iter().enumerate() {
+        let Some([device, number]) = file.identity else { continue };
+        let found = Identity::of(procfs::descriptor_path(seed.0, stash.file(FileIndex(index)) as i32))?;
+        devices.insert(found.device, device);
+        numbers.insert([found.device, found.number], number);
+        if let FileKind::Socket(Socket {
+            peer_credentials: Some(peer),
+            former_addresses: Some(addresses),
+            ..
+        }) = &file.kind
+        {
+            sockets.insert(
+                [found.device, found.number],
+                FormerSocket { addresses: addresses.clone(), peer: *peer },
+            );
+        }
+    }
+    devices.extend(Mounts::of(seed)?.0.into_iter().zip(manifest.devices));
+    devices.retain(|here, shown| here != shown);
+
+    let threads = || {
+        manifest
+            .live_processes()
+            .flat_map(|live| live.threads.iter().map(move |it| (it, live.threads[0].tid)))
+    };
+    let leaders: HashMap<_, _> = threads().map(|(thread, leader)| (thread.tid, leader)).collect();
+    let processes = manifest.processes.iter().filter_map(|process| {
+        let (live, heir) = (process.live()?, process.parent.map(|thread| leaders[&thread]));
+        Some((
+            process.pid,
+            EarlierTimes { own: live.usage.times, children: live.usage_of_children.times, heir },
+        ))
+    });
+    Ok(Resumed {
+        generation,
+        devices,
+        numbers,
+        sockets,
+        threads: threads().map(|(it, _)| (it.tid, it.times)).collect(),
+        processes: processes.collect(),
+    })
+}
