@@ -124,6 +124,27 @@ PROMISE(a_move_keeps_open_files_with_their_offsets_and_locks) {
     CHECK(status_of(IN_CHILD(CHECK(fcntl(other, F_GETLK, &range) == 0 && range.l_start == 2 && range.l_len == 3))) == 0);
 }
 
+static bool locks(int file, short type, long start, long length) {
+    return fcntl(file, F_SETLK, &(struct flock){.l_type = type, .l_start = start, .l_len = length}) == 0;
+}
+
+PROMISE(a_move_keeps_locks_on_the_racks_files_with_their_owners) {
+    char path[32];
+    int file = mkstemp(strcpy(path, on_rack() ? "/rack/moves-XXXXXX" : "/tmp/moves-XXXXXX")), go[2], done[2];
+    CHECK(pipe(go) == 0 && pipe(done) == 0 && flock(file, LOCK_EX) == 0 && locks(file, F_WRLCK, 2, 3));
+    pid_t child = IN_CHILD(CHECK(locks(file, F_RDLCK, 10, 0)); put(done[1], "done"); CHECK(reads(go[0], "go")));
+    CHECK(reads(done[0], "done"));
+    await_moves();
+
+    int other = open(path, O_RDWR);
+    FAILS(flock(other, LOCK_SH | LOCK_NB), EWOULDBLOCK);
+    CHECK(status_of(IN_CHILD(CHECK(!locks(other, F_RDLCK, 4, 1) && locks(other, F_WRLCK, 5, 5)))) == 0);
+    CHECK(!locks(file, F_WRLCK, GIB, 1) && locks(file, F_WRLCK, 0, 10));
+    put(go[1], "go");
+    CHECK(status_of(child) == 0 && locks(file, F_WRLCK, GIB, 1) && close(file) == 0);
+    CHECK(flock(other, LOCK_EX) == 0 && status_of(IN_CHILD(CHECK(locks(other, F_WRLCK, 0, 0)))) == 0 && unlink(path) == 0);
+}
+
 PROMISE(a_move_keeps_what_pipes_and_local_sockets_hold) {
     enter_new_folder();
     int open_pipe[2], closed_pipe[2], pair[2], widowed[2], listener = socket(AF_UNIX, SOCK_STREAM, 0);

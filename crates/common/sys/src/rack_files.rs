@@ -60,7 +60,7 @@ pub struct HeldLock {
     pub first: u64,
     /// Inclusive.
     pub last: u64,
-    /// The process that took it, in the monitor's pid namespace.
+    /// The process that took it, as its job sees it, or zero if that has gone.
     pub pid: u32,
 }
 

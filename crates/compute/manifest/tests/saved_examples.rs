@@ -23,7 +23,8 @@ fn a_checkpoint_of_the_last_release_is_read_to_its_end() {
         if !frame.is_empty() {
             tables += 1;
             for _ in 0..codec::decode_stored::<Table>(&frame).unwrap().regions {
-                stored_pages += file.read::<Region>().unwrap().stored.map(u64::count_ones).iter().sum::<u32>();
+                stored_pages +=
+                    file.read::<Region>().unwrap().stored.map(u64::count_ones).iter().sum::<u32>();
             }
         }
     }

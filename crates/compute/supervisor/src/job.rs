@@ -33,6 +33,8 @@ pub struct Job {
     pub unsaved_feature: Cell<Option<&'static str>>,
     /// It has set a POSIX timer to an absolute time. The kernel does not show which.
     pub has_dated_timers: Cell<bool>,
+    /// It has used `F_OFD_SETLK` in `/rack`.
+    pub has_locked_open_files: Cell<bool>,
     pub resumed: RefCell<Resumed>,
     pub standby: Arc<Standby>,
     /// The device and inode of each standard stream that its first process began with.
@@ -71,6 +73,7 @@ impl Job {
             has_added_filters: Cell::new(false),
             unsaved_feature: Cell::new(None),
             has_dated_timers: Cell::new(false),
+            has_locked_open_files: Cell::new(false),
             resumed: RefCell::default(),
             standby: standby.into(),
             streams: OnceCell::new(),

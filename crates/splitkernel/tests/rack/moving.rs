@@ -95,7 +95,7 @@ fn a_drain_moves_what_it_can_and_names_the_rest_and_the_moved_job_outlives_the_n
     let rack = Rack::up("--compute 2");
     rack.cli("drain compute-1").succeeded();
     let id = start_holder(&rack, "--cache 32M");
-    let locker = submit(&rack, "", "flock /rack/lock sh -c 'echo locked; sleep 1000'");
+    let locker = submit(&rack, "", "flock /rack sh -c 'echo locked; sleep 1000'");
     wait_until("it has its lock", || log(&rack, &locker) == "locked\n");
     assert!(rack.cli(&format!("move {id}")).refusal().contains("no other compute node"));
     rack.account(61_001).cli(&format!("move {id}")).refusal();

@@ -55,6 +55,7 @@ promises! {
     a_move_keeps_private_memory_and_what_was_asked_for_it,
     a_move_keeps_shared_memory_shared,
     a_move_keeps_open_files_with_their_offsets_and_locks,
+    a_move_keeps_locks_on_the_racks_files_with_their_owners,
     a_move_keeps_what_pipes_and_local_sockets_hold,
     a_move_keeps_the_names_of_removed_files,
     a_move_keeps_the_addresses_and_peers_of_local_sockets,
@@ -110,6 +111,7 @@ fn what_cannot_be_rebuilt_is_refused_by_name_and_the_job_runs_on() {
             "held = select.epoll(); held.register(1, select.EPOLLOUT | select.EPOLLONESHOT); held.poll()",
             "one-shot",
         ),
+        (r#"libc.fcntl(os.open("/rack/f", os.O_CREAT), 37, bytes(32))"#, "F_OFD_SETLK"),
         ("os.openpty()", "a terminal"),
         (r#"held = socket.socket(socket.AF_UNIX); held.bind("/rack/socket")"#, "/rack/socket"),
         (

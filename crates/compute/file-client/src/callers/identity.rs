@@ -35,6 +35,12 @@ pub fn of_thread(thread: u32, uid: u32, gid: u32) -> Option<Identity> {
     Some(Identity { uid, groups, privileged_over, links_are_protected: *LINKS_ARE_PROTECTED })
 }
 
+/// The process's id in its own pid namespace, or zero if it has gone.
+pub fn own_pid(process: u32) -> u32 {
+    let status = thread_file(process, "status");
+    status.lines().find_map(|line| numbers(line.strip_prefix("NSpid:")?).last()).unwrap_or(0)
+}
+
 pub fn is_for_running(flags: OpenFlags) -> bool {
     flags.0 & FMODE_EXEC != 0
 }

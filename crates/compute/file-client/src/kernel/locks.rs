@@ -9,6 +9,7 @@ use sk_sys::rack_files::{HeldLock, LOCKS_MAX};
 
 use super::replies::Refuse;
 use super::{Volume, convert};
+use crate::callers::identity;
 use crate::callers::jobs::{Caller, Purpose};
 use crate::callers::standbys::Effect;
 use crate::client::Client;
@@ -102,7 +103,7 @@ impl Volume {
         self.serve(caller, reply, work, |reply, locks| {
             let bytes = |&Lock { family, mode, first, last, pid, .. }| {
                 let (is_flock, is_exclusive) = (family == LockFamily::Flock, mode == LockMode::Exclusive);
-                HeldLock { is_flock, is_exclusive, first, last, pid }.to_bytes()
+                HeldLock { is_flock, is_exclusive, first, last, pid: identity::own_pid(pid) }.to_bytes()
             };
             reply.ioctl(locks.len() as i32, &locks.iter().flat_map(bytes).collect::<Vec<_>>())
         });

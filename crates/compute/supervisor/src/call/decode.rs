@@ -120,6 +120,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_rt_sigtimedwait | libc::SYS_semtimedop | libc::SYS_io_getevents => Call::TimedWait,
         libc::SYS_recvmsg => Call::ReceiveAll,
         libc::SYS_fcntl => match b as i32 {
+            F_OFD_SETLK | F_OFD_SETLKW => Call::LockOpenFile(a as i32),
             F_GET_SEALS => Call::GetSeals(a as i32),
             F_ADD_SEALS => Call::AddSeals { descriptor: a as i32, seals: c as u32 },
             _ => Call::SetDirect { descriptor: a as i32, flags: c as i32 },

@@ -130,6 +130,8 @@ pub enum Call {
         descriptor: i32,
         operation: i32,
     },
+    /// `F_OFD_SETLK` or `F_OFD_SETLKW`, with its descriptor.
+    LockOpenFile(i32),
     /// `syncfs` with its descriptor, or `sync`.
     Sync(Option<i32>),
     /// A `pwritev2` whose flags say whether it appends.

@@ -144,7 +144,11 @@ fn process_rules() -> Rules {
     let probe = vec![(vec![argument(1).is(0), !argument(0).is(0), !argument(0).has_any(i32::MIN)], Trap)];
     let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
     prlimit.extend(trap_if_not_null(2));
-    let mut fcntl = any_of([F_ADD_SEALS, F_GET_SEALS, F_NOTIFY].map(|command| argument(1).is(command)), Trap);
+    let mut fcntl = any_of(
+        [F_ADD_SEALS, F_GET_SEALS, F_NOTIFY, F_OFD_SETLK, F_OFD_SETLKW]
+            .map(|command| argument(1).is(command)),
+        Trap,
+    );
     fcntl.push((vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap));
     vec![
         (SYS_fcntl, fcntl),

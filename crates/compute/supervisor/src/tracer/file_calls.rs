@@ -186,7 +186,7 @@ impl FileCalls {
         rack_files::flock_command(operation).filter(|_| kind.is_dir())
     }
 
-    fn inode(&self, tracee: Tracee, descriptor: i32) -> Option<u64> {
+    pub fn inode(&self, tracee: Tracee, descriptor: i32) -> Option<u64> {
         self.find(tracee, descriptor).map(|found| found.stx_ino)
     }
 

@@ -211,6 +211,11 @@ impl Trap<'_> {
             }
             Call::Probe(pid) => job.pids.borrow().is_anothers(pid)?.then_some(0),
             Call::AskOfSocket => former_sockets::answer(job, self.tracees, tracee, &self.entry),
+            Call::LockOpenFile(descriptor) => {
+                job.has_locked_open_files
+                    .update(|had| had || self.file_calls.inode(tracee, descriptor).is_some());
+                None
+            }
             Call::SetDatedTimer => {
                 job.has_dated_timers.set(true);
                 None

@@ -12,12 +12,11 @@ use libc::{O_ASYNC, O_CLOEXEC, O_DIRECT, O_PATH};
 use nix::fcntl::{FcntlArg, fcntl};
 use rustix::event::PollFlags;
 use rustix::fs::{FlockOperation, RawDir, SeekFrom, flock};
-use sk_manifest::{
-    Descriptor, FileIndex, FileKind, Inode, InodeIndex, Lock, LockKind, OpenFile, Volume, Watch,
-};
+use sk_manifest::{Descriptor, FileIndex, FileKind, Inode, InodeIndex, LockKind, OpenFile, Volume, Watch};
 use sk_sys::ptrace::Tracee;
 
 use super::inodes::Inodes;
+use super::locks::{self, RackLocks};
 use super::sockets::{Sockets, is_ready};
 use super::{Result, events, lasting, not_now};
 use crate::batch::Caller;
@@ -32,6 +31,7 @@ pub struct Files<'a> {
     pub inodes: Inodes<'a>,
     sockets: Sockets,
     job: &'a Job,
+    rack_locks: RackLocks,
     all: Vec<OpenFile>,
     /// One descriptor for each open file, in the order that `kcmp` gives the files.
     holders: Vec<Holder>,
@@ -57,6 +57,7 @@ impl<'a> Files<'a> {
             inodes: Inodes::new(job, any_process)?,
             sockets,
             job,
+            rack_locks: RackLocks::default(),
             all,
             holders,
             mapped,
@@ -82,8 +83,10 @@ impl<'a> Files<'a> {
                         file
                     }
                 };
-            let Some(locks) = details.all("lock:").map(parse_lock).collect::<Option<Vec<_>>>() else {
-                return lasting("has a lease on a file");
+            let locks = match self.inode_of(file).map(|inode| &self.inodes.all[inode.0]) {
+                Some(Inode::Stored { volume: Volume::Rack, .. }) => locks::listed_in(&details)
+                    .and_then(|_| self.rack_locks.take(self.job, process, number, file))?,
+                _ => locks::listed_in(&details)?,
             };
             self.seen_locks.extend(locks.iter().map(|lock| (file, lock.kind)));
             descriptors.push(Descriptor { number, file, closes_on_exec: flags & O_CLOEXEC != 0, locks });
@@ -123,6 +126,14 @@ impl<'a> Files<'a> {
             }
         }
         self.holders.iter().try_for_each(|holder| self.refuse_if_awaiting_a_writer(holder))?;
+        self.rack_locks.finish()?;
+        // Nothing shows whether a mapping was made through a descriptor that is still open, and so would keep its lock.
+        let is_mapped =
+            |inode| [false, true].iter().any(|&may_write| self.mapped.contains_key(&(inode, may_write)));
+        let mut of_open_files = self.seen_locks.iter().filter(|(_, kind)| *kind != LockKind::OfProcess);
+        if of_open_files.any(|&(holder, _)| self.inode_of(holder).is_some_and(is_mapped)) {
+            return not_now("it has a lock on a file that it has both open and mapped");
+        }
         std::mem::take(&mut self.lockable)
             .iter()
             .try_for_each(|(file, link)| self.find_lock_of_mapping(*file, link))?;
@@ -172,13 +183,6 @@ impl<'a> Files<'a> {
 
     /// A lock outlasts its descriptor while the file stays mapped, as a JVM's does. Then only trying to take it shows it.
     fn find_lock_of_mapping(&mut self, file: FileIndex, link: &Path) -> Result<()> {
-        // Nothing shows whether a mapping was made through a descriptor that is still open, and so would keep its lock.
-        let is_in_doubt = |&(holder, kind): &(FileIndex, LockKind)| {
-            kind != LockKind::OfProcess && self.inode_of(holder) == self.inode_of(file)
-        };
-        if self.seen_locks.iter().any(is_in_doubt) {
-            return not_now("it has a lock on a file that it has both open and mapped");
-        }
         let has_it =
             |other: &OpenFile| other.flock_of_mapping.is_some() && other.kind == self.all[file.0].kind;
         if self.all.iter().any(has_it) {
@@ -278,24 +282,4 @@ fn is_listed_to_the_end(process: Tracee, number: i32, offset: u64) -> io::Result
     let is_over = RawDir::new(&folder, &mut buffer).next().is_none();
     rustix::fs::seek(&folder, SeekFrom::Start(offset))?;
     Ok(is_over)
-}
-
-/// As in proc_locks(5). Gives nothing for a lease.
-fn parse_lock(line: &str) -> Option<Lock> {
-    let [_, kind, _, mode, _, _, first, last] = line.split_ascii_whitespace().collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    let kind = match kind {
-        "FLOCK" => LockKind::Flock,
-        "POSIX" => LockKind::OfProcess,
-        "OFDLCK" => LockKind::OfOpenFile,
-        _ => return None,
-    };
-    let start = first.parse().ok()?;
-    Some(Lock {
-        kind,
-        is_exclusive: mode == "WRITE",
-        start,
-        length: last.parse().map_or(0, |last: u64| last - start + 1),
-    })
 }

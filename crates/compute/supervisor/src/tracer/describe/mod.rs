@@ -6,6 +6,7 @@
 mod events;
 mod files;
 mod inodes;
+mod locks;
 mod memory;
 mod process;
 mod sockets;
