@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::io;
 
-use sk_manifest::{COUNTED_FIELDS, Counters};
+use sk_manifest::{COUNTED_FIELDS, Counters, CpuTimes};
 use sk_sys::ptrace::Tracee;
 
 use crate::procfs::{self, Fields};
@@ -32,7 +32,17 @@ impl CounterOffsets {
         Ok(())
     }
 
-    pub fn carry_over(&mut self, process: Tracee, mut saved: Counters) -> io::Result<()> {
+    /// `times` are its own and its children's. Whole ticks alone would lose a part of one at each move.
+    pub fn carry_over(
+        &mut self,
+        process: Tracee,
+        mut saved: Counters,
+        times: [CpuTimes; 2],
+    ) -> io::Result<()> {
+        let [_, _, _, _, ticks @ .., _] = &mut saved;
+        for (ticks, time) in ticks.iter_mut().zip(times.iter().flat_map(|it| [it.user, it.system])) {
+            *ticks = (*ticks).max(time.as_millis() as u64 / (1000 / TICKS_A_SECOND));
+        }
         let ([.., start], [.., new_start]) = (&mut saved, of_kernel(process)?);
         *start = start.wrapping_sub(new_start);
         self.rebuilt.insert(process, saved);

@@ -119,7 +119,11 @@ impl Rebuilt<'_> {
         self.tracees.space_of_mut(process).memory = Memory::Paged(paged);
         self.job.sizes.borrow_mut().peaks.carry_over(process, usage.peak_bytes, usage_of_children.peak_bytes);
         if let Some(counters) = self.live.counters {
-            self.job.sizes.borrow_mut().counters.carry_over(process, counters)?;
+            self.job.sizes.borrow_mut().counters.carry_over(
+                process,
+                counters,
+                [usage.times, usage_of_children.times],
+            )?;
         }
         self.job.shared_files.touches().restore(process.0 as u32, &self.live.used_shared_memory);
         adoption::show_true_size(self.job, self.tracees, &mut thread)?;
