@@ -249,6 +249,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [shared-write-and-store-unordered](bugs/shared-write-and-store-unordered.md): a `write` to shared memory undid a later store, or vanished with its killed thread
 - [stale-working-folder](bugs/stale-working-folder.md): `stat` of `.` or `/rack` was up to a second old
 - [seekdir-skips-names](bugs/seekdir-skips-names.md): `seekdir` skipped files after others had been removed
+- [fenced-fstat](bugs/fenced-fstat.md): a fenced node's `fstat` stayed out of date
 - [stale-unlinked-descriptors](bugs/stale-unlinked-descriptors.md): `fstat` of an unlinked FIFO or folder gave `ESTALE`
 - [no-blocks](bugs/no-blocks.md): `tar -S` archived zeros in place of a file that was still open
 - [time-of-the-close](bugs/time-of-the-close.md): a file got the time of its `close`, so `make` kept a stale target

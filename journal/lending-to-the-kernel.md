@@ -30,7 +30,7 @@ A test waited in vain for a path to be lent. A folder whose lease had come witho
 
 ## The cost
 
-`fstat` of a file that is open only for reading no longer comes to us. So on a fenced node that has not heard, it can be as old as the file's cached pages, where it was a second old at most.
+A file's attributes were at first lent for an hour, which [made a fenced node's `fstat` stale](bugs/fenced-fstat.md). They now cost a request a second while they are in use.
 
 ## Not chosen
 

@@ -14,7 +14,8 @@
 //! 5. A file handle reaches only one name. So a file's name is recalled before the kernel learns a second, and is not lent again.
 //! 6. A change made on this node drops the attributes, if another thread may have yet to apply an older answer.
 //! 7. Absent names are never lent, since no file handle reaches them.
-//! 8. A folder's attributes last no longer than the lease. Every path passes a folder, so a fenced node soon resolves none.
+//! 8. Attributes last no longer than the lease, and a second at most. So a fenced or frozen node soon answers no `fstat`,
+//!    and since every path passes a folder, it resolves none.
 //!
 //! The simulator runs this against a model of the kernel (`sk-simulator --loans`).
 
@@ -23,7 +24,7 @@ use std::time::Duration;
 use sk_protocol::storage::Place;
 
 const UNTIL_RECALLED: Duration = Duration::from_secs(3600);
-const FOLDER_LIFETIME_MAX: Duration = Duration::from_secs(1);
+const ATTRIBUTE_LIFETIME_MAX: Duration = Duration::from_secs(1);
 /// The kernel rounds a lifetime up to its clock's ticks, and lets the last one pass.
 const TICKS: Duration = Duration::from_millis(20);
 /// A loan costs two lookups, so a name must first show that it is used again and again.
@@ -172,7 +173,7 @@ impl LeaseState {
             Borrowers::One(only) if only == asker => Borrowers::One(only),
             _ => Borrowers::Several,
         };
-        if self.is_folder { standing.lease_left.min(FOLDER_LIFETIME_MAX) - TICKS } else { UNTIL_RECALLED }
+        standing.lease_left.min(ATTRIBUTE_LIFETIME_MAX) - TICKS
     }
 
     /// Gives nothing if the answer must be made void. Call [`LeaseState::note_name`] first, and [`LeaseState::take_order`] afterwards.

@@ -117,23 +117,30 @@ impl<'a> Thread<'a> {
     }
 
     pub async fn make_calls(self) -> Check {
+        let mut open_file = None;
         loop {
             self.lose_cpu().await;
+            if self.id == 1 && self.now(|world| world.is_frozen) {
+                // Any other call would soon wait for ever, before the kernel's copy of this file could be out of date.
+                self.stat(async { Ok(open_file) }).await?;
+                continue;
+            }
             let (place, call) = self.now(|world| (world.choose_place(), world.random.random_range(0..30)));
             match call {
                 0..5 => self.change_names(&place).await?,
-                5 | 6 => self.open(&place, call == 5).await?,
-                7..12 => self.stat(&place, true).await?,
-                _ => self.stat(&place, false).await?,
+                5 | 6 => open_file = self.open(&place, call == 5).await?.or(open_file),
+                7..12 => self.stat(async { Ok(Some(place.0)) }).await?,
+                12 => self.stat(async { Ok(open_file) }).await?,
+                _ => self.stat(self.resolve(&place)).await?,
             }
         }
     }
 
-    async fn stat(&self, place: &Place, is_of_folder: bool) -> Check {
+    async fn stat(&self, find: impl Future<Output = Check<Option<InodeId>>>) -> Check {
         let (stamps, may_be_stale): (Vec<_>, _) = self.now(|world| {
             (world.inodes.values().map(|inode| inode.returned_stamp).collect(), world.may_be_stale())
         });
-        let Some(id) = (if is_of_folder { Some(place.0) } else { self.resolve(place).await? }) else {
+        let Some(id) = find.await? else {
             return Ok(());
         };
         let (stamp, least) = (self.getattr(id).await?.stamp, stamps.get(id.0 as usize).copied().unwrap_or(0));
@@ -233,8 +240,8 @@ impl<'a> Thread<'a> {
     }
 
     /// An `open` brings the kernel's size up to date. A writer's stores then change the times, which the kernel cannot know.
-    async fn open(&self, place: &Place, is_for_writing: bool) -> Check {
-        let Some(id) = self.resolve(place).await? else { return Ok(()) };
+    async fn open(&self, place: &Place, is_for_writing: bool) -> Check<Option<InodeId>> {
+        let Some(id) = self.resolve(place).await? else { return Ok(None) };
         let force_setattr = |world: &mut World| {
             let attributes = world.inode(id).attributes;
             if world.inode(id).kernel_size.replace(attributes.size) != Some(attributes.size) {
@@ -255,7 +262,7 @@ impl<'a> Thread<'a> {
             };
             self.serve(store_and_close).await;
         }
-        Ok(())
+        Ok(Some(id))
     }
 
     async fn change_names(&self, from: &Place) -> Check {

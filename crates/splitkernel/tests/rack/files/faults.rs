@@ -10,6 +10,7 @@ use sk_transport::Peer;
 
 use super::Puppet;
 use super::kernel_cache::cache_names;
+use super::small_files::lend;
 use crate::storage_sessions::{client, endpoint};
 
 #[test]
@@ -157,6 +158,33 @@ async fn a_fenced_node_that_has_not_heard_opens_no_name_that_its_kernel_still_ha
     rack.resume("compute-0");
     let ended = fenced.0.finish_without_closing_input();
     assert_eq!((ended.status.success(), ended.stdout.as_str()), (false, ""));
+}
+
+/// A descriptor passes no folder, so the file's own attributes must run out with the lease.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fenced_node_that_has_not_heard_soon_answers_no_fstat() {
+    let (rack, mut fenced, mut other) = Puppet::pair();
+    std::fs::write(rack.files().join("file"), "old").unwrap();
+    // The job's own streams pass through its frozen monitor.
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    fenced.run(&format!(
+        "import socket; s = socket.socket(type=socket.SOCK_DGRAM); s.connect(('127.0.0.1', {})); s.send(b'')",
+        socket.local_addr().unwrap().port()
+    ));
+    socket.connect(socket.recv_from(&mut []).unwrap().1).unwrap();
+    fenced.run("f = open('file', O_RDONLY)");
+    lend(rack.pid("compute-0"), &mut fenced, "['file']");
+    fenced.begin("fstat(f); s.send(b''); s.recv(1); s.send(bytes([fstat(f).st_size]))");
+    socket.recv(&mut []).unwrap();
+
+    let id = incarnation(&rack, NodeName::new(Role::Compute, 0)).await;
+    rack.freeze("compute-0");
+    client(&rack, Peer::Node(NodeName::new(Role::Manager, 0))).fence(id).await;
+    other.run("Path('file').write_text('longer')");
+    socket.send(&[0]).unwrap();
+    socket.set_read_timeout(Some(LEASE_TERM / 3)).unwrap();
+    let mut size = [0];
+    assert!(socket.recv(&mut size).is_err(), "fstat gave the size {size:?}");
 }
 
 /// The kernel sends no `open` for these, and has the names in its cache.

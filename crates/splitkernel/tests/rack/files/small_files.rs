@@ -34,7 +34,7 @@ pub fn log_entries_for(rack: &Rack, puppet: &mut Puppet, line: &str) -> u64 {
 }
 
 /// Returns once the kernel answers a `stat` of each path by itself.
-fn lend(monitor: u32, puppet: &mut Puppet, paths: &str) {
+pub fn lend(monitor: u32, puppet: &mut Puppet, paths: &str) {
     let stats = format!("[stat(p) for p in {paths} * 4]");
     wait_until("the paths are lent", || requests_for(monitor, puppet, &stats) == 0);
 }
