@@ -10,7 +10,7 @@ use crate::rpc::{Rpc, Service};
 /// Where a job finds the rack's configuration, and the socket through which its monitor speaks for it.
 pub const JOB_RACK_DIR: &str = "/run/splitkernel-job";
 /// A job has its own of these, which end with it.
-pub const PRIVATE_FOLDERS: [&str; 3] = ["/tmp", "/dev/shm", "/run"];
+pub const PRIVATE_FOLDERS: [&str; 4] = ["/tmp", "/var/tmp", "/dev/shm", "/run"];
 pub const RELAY_SOCKET: &str = "relay.sock";
 /// Where a job finds its node's binary, as `splitkernel` and under each of Slurm's names.
 pub const JOB_COMMANDS_DIR: &str = "/run/splitkernel-bin";

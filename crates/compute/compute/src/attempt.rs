@@ -23,6 +23,7 @@ use crate::jobs::{Job, Links, Running};
 use crate::monitor::Monitor;
 use crate::process::InitProcess;
 use crate::program::{FileNaming, describe_job};
+use crate::sandbox;
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
 use crate::{earlier_run, moving, self_fence, suspension, watch};
@@ -256,7 +257,8 @@ impl Attempt {
             // If the node is fenced, `publish_files` below keeps the outcome from anybody.
             let make_tmp = async {
                 if !resumes {
-                    _ = monitor.files.create_scratch(node.attempt, &node.user).await;
+                    let subfolders = sandbox::scratch::subfolders(monitor.membership.view().version);
+                    _ = monitor.files.create_scratch_with(node.attempt, &node.user, &subfolders).await;
                 }
             };
             let (shared_memory, ()) = tokio::join!(admitted, make_tmp);

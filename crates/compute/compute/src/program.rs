@@ -104,7 +104,8 @@ fn repeated(number: u64, nodes: u32) -> String {
 }
 
 fn is_below_host_tmp(path: &Path) -> bool {
-    ["/tmp", "/var/tmp", "/run"].iter().any(|tmp| path.starts_with(tmp)) && path != Path::new("/tmp")
+    ["/tmp", "/var/tmp", "/run"].iter().any(|tmp| path.starts_with(tmp))
+        && !["/tmp", "/var/tmp"].map(Path::new).contains(&path)
 }
 
 /// The most digits to which a number in a file's name is padded.

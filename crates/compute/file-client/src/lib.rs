@@ -124,7 +124,17 @@ impl FileClient {
 
     /// Seldom sends anything. It fails only if this client is fenced.
     pub async fn create_scratch(&self, attempt: AttemptId, user: &User) -> Result<(), FileError> {
-        self.0.scratch.create(attempt, user).await
+        self.create_scratch_with(attempt, user, &[]).await
+    }
+
+    /// The same, with subfolders that have the folder's own mode and owner.
+    pub async fn create_scratch_with(
+        &self,
+        attempt: AttemptId,
+        user: &User,
+        subfolders: &[&str],
+    ) -> Result<(), FileError> {
+        self.0.scratch.create(attempt, user, subfolders).await
     }
 
     /// Call it once the job's processes are gone. What they left unsaved is dropped.

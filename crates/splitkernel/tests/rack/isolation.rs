@@ -35,7 +35,7 @@ fn successful(mut run: Command, attacks: &[&str]) -> String {
 const ATTACKS_ON_THE_NODE: [&str; 17] = [
     "touch /planted",
     "touch /etc/planted",
-    "touch /var/tmp/planted",
+    "touch /var/cache/planted",
     "touch /dev/planted",
     "touch /run/splitkernel-job/planted",
     "mount -o remount,rw /etc",
@@ -75,8 +75,8 @@ fn no_job_can_change_its_node_or_reach_the_monitors() {
 
 #[test]
 fn a_racks_folder_and_other_racks_files_are_hidden_even_from_roots_jobs() {
-    // Unlike /tmp, /var/tmp is part of the system image.
-    let (neighbour, rack) = (Rack::empty_in("/var/tmp"), Rack::empty_in("/var/tmp"));
+    // Unlike /tmp, /var/cache is part of the system image.
+    let (neighbour, rack) = (Rack::empty_in("/var/cache"), Rack::empty_in("/var/cache"));
     neighbour.cli("up").succeeded();
     fs::write(neighbour.files().join("secret"), "").unwrap();
     rack.cli("up").succeeded();

@@ -17,7 +17,7 @@ use super::host;
 use crate::bounds::limits;
 use crate::control::Launch;
 use crate::sandbox::mounts::{Access, bind, bind_open, make_read_only};
-use crate::sandbox::{IMAGE_DIR, PROC_FILES, SYS_PATHS, in_image};
+use crate::sandbox::{IMAGE_DIR, PROC_FILES, SYS_PATHS, in_image, scratch};
 
 /// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
 const MACHINE_CONTROLS: [&str; 8] =
@@ -39,7 +39,7 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
     limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
     limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
     bind(&launch.files, in_image("/rack"), Access::Writable)?;
-    bind(&launch.scratch, in_image("/tmp"), Access::Writable)?;
+    scratch::mount(&launch.scratch).context("cannot mount its /tmp and /var/tmp")?;
     bind(&launch.shared_memory, in_image("/dev/shm"), Access::Writable)?;
     for (path, folder) in &launch.mounts {
         bind_rack_folder(&launch.files, folder, path).with_context(|| {
@@ -72,7 +72,7 @@ fn add_script(script: &[u8]) -> io::Result<()> {
 /// For an alias in the rack's folder, where the job's user could not make it.
 fn add_files_alias(launch: &Launch) -> io::Result<()> {
     let (alias, folder) = (launch.rack_dir.join("files"), in_image(&launch.rack_dir));
-    let is_in_image = !launch.rack_dir.starts_with("/tmp") && folder.is_dir();
+    let is_in_image = !scratch::contains(&launch.rack_dir) && folder.is_dir();
     if launch.program.files_alias.as_ref() == Some(&alias) && is_in_image {
         cover(&folder, || std::os::unix::fs::symlink("/rack", in_image(alias)))?;
     }

@@ -21,7 +21,7 @@ use super::{IMAGE_DIR, in_image};
 
 const OWN_BINARY: &str = "/proc/self/exe";
 /// Jobs get their own. The host's `/run` is full of sockets, which a read-only mount doesn't protect.
-const NOT_FROM_HOST: [&str; 6] = ["/dev", "/proc", "/rack", "/run", "/sys", "/tmp"];
+const NOT_FROM_HOST: [&str; 7] = ["/dev", "/proc", "/rack", "/run", "/sys", "/tmp", "/var/tmp"];
 const DEVICES: [(&str, u32, u32); 6] =
     [("null", 1, 3), ("zero", 1, 5), ("full", 1, 7), ("random", 1, 8), ("urandom", 1, 9), ("tty", 5, 0)];
 const DEVICE_LINKS: [(&str, &str); 5] = [

@@ -17,6 +17,7 @@
 
 pub mod image;
 pub mod mounts;
+pub mod scratch;
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::User;
-use sk_protocol::storage::{Attributes, Change, FileError, InodeId, Name, scratch_name};
+use sk_protocol::storage::{Attributes, Change, FileError, FileKind, InodeId, Name, NewInode, scratch_name};
 use sk_storage_client::Session;
 
 use crate::Result;
@@ -139,8 +139,14 @@ impl ScratchFolders {
         self.unseal(attempt);
     }
 
-    pub async fn create(&self, attempt: AttemptId, user: &User) -> Result<()> {
+    pub async fn create(&self, attempt: AttemptId, user: &User, subfolders: &[&str]) -> Result<()> {
         let folder = self.session.make_scratch(attempt, user.uid, user.gid).await?;
+        for name in subfolders {
+            let inode = NewInode::new(FileKind::Directory, 0o1777, user.uid, user.gid);
+            self.session
+                .change(Change::Create { parent: folder, name: name.as_bytes().into(), inode })
+                .await?;
+        }
         self.folders.lock().insert(scratch_name(attempt).into(), (folder, Sharing::Scratch(attempt)));
         Ok(())
     }

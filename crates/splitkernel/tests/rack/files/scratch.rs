@@ -32,7 +32,8 @@ fn a_large_tmp_moves_to_storage_nodes_unnoticed_and_is_reclaimed() {
     let before = stored_inodes(&rack) + HOME_INODES;
     let mut job = rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("scratch.py")]);
     let made: u64 = job.read_line().parse().unwrap();
-    wait_until("the storage nodes have every name", || stored_inodes(&rack) == before + made);
+    // Its `/tmp` and `/var/tmp` are two more, in its scratch folder.
+    wait_until("the storage nodes have every name", || stored_inodes(&rack) == before + made + 2);
     job.write_line("go on");
     job.finish().succeeded();
     wait_until("they are reclaimed", || stored_inodes(&rack) == before);
@@ -55,4 +56,22 @@ fn of_two_changes_in_a_row_the_second_never_has_the_older_time() {
             "{folder}"
         );
     }
+}
+
+#[test]
+fn var_tmp_is_private_and_apart_from_tmp_and_moves_with_its_job() {
+    let rack = Rack::empty_in("/var/tmp");
+    rack.cli("up --compute 2").succeeded();
+    let script = "cd /var/tmp; echo var > same; echo tmp > /tmp/same; exec 3>open 4>gone 5<gone; rm gone; touch /rack/ready
+        until [ -e /rack/moved ]; do sleep 0.05; done
+        echo open >&3; echo gone >&4; pwd -P; cat same /tmp/same /var/tmp/open - <&5; ls -A /tmp; stat -c %a . /tmp";
+    let id =
+        sk_testkit::finish(rack.command("submit --parsable -w compute-0 --wrap").arg(script)).succeeded();
+    sk_testkit::wait_until("it has its files", || rack.files().join("ready").exists());
+    assert_eq!(rack.shell("-w compute-0", "ls -A /var/tmp"), "");
+    rack.cli(&format!("move {} --to compute-1", id.trim())).succeeded();
+    std::fs::write(rack.files().join("moved"), "").unwrap();
+    rack.cli(&format!("wait {}", id.trim())).succeeded();
+    let log = rack.cli(&format!("logs {}", id.trim())).succeeded();
+    assert_eq!(log, "/var/tmp\nvar\ntmp\nopen\ngone\nsame\n1777\n1777\n");
 }

@@ -33,7 +33,7 @@ fn submitit_runs_arrays_and_tasks_and_resumes_from_a_checkpoint() {
 /// This rack is outside `/tmp`, so the paths of its files reach the jobs in another way.
 #[test]
 fn dask_jobqueue_starts_workers_computes_and_cancels_them() {
-    let rack = Rack::empty_in("/var/tmp");
+    let rack = Rack::empty_in("/var/cache");
     rack.cli("up").succeeded();
     let login = Login::on(rack);
     assert_eq!(
