@@ -5,6 +5,7 @@ import sqlite3
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 
@@ -40,8 +41,18 @@ def temporary(_: Path) -> int:
         return sum(len(path.read_text()) for path in paths)
 
 
-def names(folder: Path) -> int:
-    for number in range(40_000):
+def overflow(_: Path) -> int:
+    block = os.urandom(256 << 10)
+    with tempfile.TemporaryFile(dir="/tmp", buffering=0) as file:
+        for _number in range(2048):
+            file.write(block)
+        file.seek(0)
+        return sum(file.read(len(block)) == block for _number in range(2048))
+
+
+def names(folder: Path, count: int) -> int:
+    folder.mkdir()
+    for number in range(count):
         os.close(os.open(folder / f"sample-{number}", os.O_CREAT | os.O_WRONLY))
     paths = [path for path in folder.iterdir() if path.stat().st_size == 0]
     for path in paths:
@@ -49,12 +60,24 @@ def names(folder: Path) -> int:
     return len(paths)
 
 
-def main(step: str, folder: Path) -> None:
-    work = {it.__name__: it for it in (blocks, replace, sqlite, temporary, names)}[step]
-    folder.mkdir()
+def folders(top: Path) -> int:
+    return sum(names(top / str(number), 1000) for number in range(20))
+
+
+def folder(top: Path) -> int:
+    return names(top / "0", 200_000)
+
+
+def main(step: str, top: Path) -> None:
+    works: list[Callable[[Path], int]] = [blocks, replace, sqlite, temporary, overflow, folders, folder]
+    work = {it.__name__: it for it in works}[step]
+    top.mkdir()
     start = time.perf_counter()
-    print(work(folder))
-    print("seconds", time.perf_counter() - start)
+    result = work(top)
+    seconds = time.perf_counter() - start
+    print(result)
+    # Those two are timed for each thousand names.
+    print("seconds", seconds * 1000 / result if work in (folders, folder) else seconds)
 
 
 main(sys.argv[1], Path(sys.argv[2]))

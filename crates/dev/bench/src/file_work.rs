@@ -24,9 +24,12 @@ pub struct Options {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "import,tar,git,writes,scratch,folder,pip,pgbench,rows,mapping,spill"
+        default_value = "import,tar,git,writes,scratch,folder,login,pip,pgbench,rows,mapping,spill"
     )]
     parts: Vec<Part>,
+    /// The folder from which the 5,000 small files are taken [default: the workloads' Python packages]
+    #[arg(long, value_name = "DIR")]
+    tree: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -37,6 +40,7 @@ enum Part {
     Writes,
     Scratch,
     Folder,
+    Login,
     Pip,
     Pgbench,
     Rows,
@@ -47,15 +51,16 @@ enum Part {
 /// One job: a step of `workloads/files/step`.
 struct Step {
     name: &'static str,
-    /// Which of the pair's two compute nodes runs it.
-    node: usize,
+    /// Which of the pair's two compute nodes runs it. Without one, it runs on the login mount.
+    node: Option<usize>,
     /// Without one, it only prepares the next step.
     label: Option<&'static str>,
 }
 
 impl Part {
     fn steps(self) -> Vec<Step> {
-        let step = |name, node, label| Step { name, node, label: Some(label) };
+        let step = |name, node, label| Step { name, node: Some(node), label: Some(label) };
+        let on_login = |name, label| Step { name, node: None, label: Some(label) };
         match self {
             Self::Import => vec![
                 step("import", 0, "import pandas, sklearn: cold (target 2x)"),
@@ -69,19 +74,32 @@ impl Part {
             ],
             Self::Git => vec![
                 step("clone", 0, "git clone (target 2x)"),
-                Step { name: "settle", node: 0, label: None },
+                Step { name: "settle", node: Some(0), label: None },
                 step("status", 0, "git status, ten times (target 4x)"),
-                Step { name: "pause", node: 0, label: None },
+                Step { name: "pause", node: Some(0), label: None },
                 step("glance", 0, "git status, once after a pause"),
             ],
             Self::Writes => vec![
                 step("blocks", 0, "10,000 writes of 8 KiB (target 5x)"),
                 step("echo", 0, "echo >> log, 1,000 times (target 15x)"),
+                step("extend", 1, "the same to a log that has many pieces (target 15x)"),
                 step("replace", 0, "500 files written and renamed"),
                 step("sqlite", 0, "200 SQLite commits (target 3x)"),
             ],
-            Self::Scratch => vec![step("temporary", 0, "3,000 small files in /tmp (target 5x)")],
-            Self::Folder => vec![step("names", 0, "40,000 names in one folder")],
+            Self::Scratch => vec![
+                step("temporary", 0, "3,000 small files in /tmp (target 5x)"),
+                step("overflow", 0, "512 MiB to /tmp and back (target 3x)"),
+            ],
+            Self::Folder => vec![
+                step("folders", 0, "1,000 names, in folders of 1,000"),
+                step("folder", 0, "the same in one of 200,000 (target: no more)"),
+            ],
+            Self::Login => vec![
+                on_login("upload", "login: cp -a of 5,000 files in (target 5 s)"),
+                on_login("rsync", "login: rsync -a of them in (target 5 s)"),
+                Step { name: "publish", node: Some(0), label: None },
+                on_login("download", "login: rsync -a of a job's out (target 5 s)"),
+            ],
             Self::Pip => vec![step("pip", 0, "pip install (target 3x)")],
             Self::Pgbench => vec![step("pgbench", 0, "pgbench, 1,000 transactions (target 1.67x)")],
             Self::Rows => vec![step("rows", 0, "random rows of a mapped file (target 1.5x)")],
@@ -109,15 +127,19 @@ pub fn run(options: Options) -> Result<()> {
     let rack = Rack::up(&options.rack, &nodes)?;
     let host = tempfile::TempDir::with_prefix("sk-bench-file-work-")?;
     let bench = Bench { rack, cpus, host_folder: host.path().into() };
-    bench.prepare(options.parts.contains(&Part::Spill))?;
+    bench.prepare(&options)?;
 
-    println!("{:<48}{:>8}{:>8}{:>8}  range", "seconds, median", "host", "rack", "ratio");
+    println!("{:<52}{:>8}{:>8}{:>8}  range", "seconds, median", "host", "rack", "ratio");
     for (number, part) in options.parts.iter().enumerate() {
         let steps = part.steps();
         let mut times = vec![Vec::new(); steps.len()];
         for pair in 0..options.pairs {
             for (step, times) in steps.iter().zip(&mut times) {
-                times.push(bench.time(step, 2 * pair + step.node, &format!("out-{number}-{pair}"))?);
+                times.push(bench.time(
+                    step,
+                    step.node.map(|node| 2 * pair + node),
+                    &format!("out-{number}-{pair}"),
+                )?);
             }
         }
         for (step, times) in steps.iter().zip(times) {
@@ -132,15 +154,16 @@ fn print_row(label: &str, times: &[[f64; 2]]) {
     let mut ratios: Vec<_> = times.iter().map(|[host, rack]| rack / host).collect();
     ratios.sort_by(f64::total_cmp);
     let (ratio, best, worst) = (median(&ratios), ratios[0], ratios[ratios.len() - 1]);
-    println!("{label:<48}{host:>8.3}{rack:>8.3}{ratio:>7.2}x  {best:.2} to {worst:.2}");
+    println!("{label:<52}{host:>8.3}{rack:>8.3}{ratio:>7.2}x  {best:.2} to {worst:.2}");
 }
 
 impl Bench {
-    fn prepare(&self, with_spill: bool) -> Result<()> {
+    fn prepare(&self, options: &Options) -> Result<()> {
         fs::set_permissions(&self.host_folder, fs::Permissions::from_mode(0o755))?;
         let prepare = std::path::absolute(workloads::path("files/prepare"))?;
-        output_of(Command::new(prepare).current_dir(&self.host_folder))?;
-        if with_spill {
+        let tree = options.tree.as_ref().map(std::path::absolute).transpose()?;
+        output_of(Command::new(prepare).args(tree).current_dir(&self.host_folder))?;
+        if options.parts.contains(&Part::Spill) {
             let folder = self.host_folder.join("spill");
             workloads::prepare_job("mix", "duckdb", rand::random::<u32>().into(), 6.0, &folder)?;
             // By default it would spill beside its input.
@@ -150,21 +173,31 @@ impl Bench {
             fs::write(folder.join("revenue.py"), spilling)?;
         }
         // Through the login mount, which caches nothing for the compute nodes.
-        let copy = r#"mkdir "$1" && find . -type d -print0 | (cd "$1" && xargs -0 mkdir -p) &&
-            find . ! -type d -print0 | xargs -0 -P 16 -n 64 cp -a --parents -t "$1""#;
-        let mut upload = Command::new("sh");
-        upload.args(["-c", copy, "sh"]).arg(self.rack.files().join("file-work"));
-        output_of(upload.current_dir(&self.host_folder))?;
+        output_of(
+            Command::new("cp").arg("-a").args([&self.host_folder, &self.rack.files().join("file-work")]),
+        )?;
+        output_of(Command::new("sync").arg("-f").arg(self.rack.files()))?;
         self.rack.wait_until_replicated()
     }
 
-    /// On the host, and then on the rack.
-    fn time(&self, step: &Step, node: usize, folder: &str) -> Result<[f64; 2]> {
-        let mut native = self.cpus.command("./step");
-        native.current_dir(&self.host_folder).args([step.name, folder]);
+    fn on_rack(&self, node: Option<usize>) -> Command {
+        let Some(node) = node else {
+            let mut command = self.cpus.command("./step");
+            command.current_dir(self.rack.files().join("file-work"));
+            return command;
+        };
         let mut job = self.rack.command("run");
         job.args(["-w", &format!("compute-{node}"), "-c", &self.cpus.count().to_string()]);
-        job.args(["--mem", "6G", "-D", "/rack/file-work", "--", "./step", step.name, folder]);
+        job.args(["--mem", "6G", "-D", "/rack/file-work", "--", "./step"]);
+        job
+    }
+
+    /// On the host, and then on the rack.
+    fn time(&self, step: &Step, node: Option<usize>, folder: &str) -> Result<[f64; 2]> {
+        let mut native = self.cpus.command("./step");
+        native.current_dir(&self.host_folder).args([step.name, folder]).env("LOCAL", &self.host_folder);
+        let mut job = self.on_rack(node);
+        job.args([step.name, folder]).env("LOCAL", &self.host_folder);
         let ((expected, host), (output, rack)) = (timed(&mut native)?, timed(&mut job)?);
         ensure!(
             output == expected,
