@@ -34,19 +34,30 @@ impl OpenFiles {
         let hold = self.session.hold(id);
         let was_held = inode.state.lock().lookups_hold.strong_count() > 0;
         let asked_at = Instant::now();
-        let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
-        let xattrs =
-            if layout.attributes.has_xattrs { self.session.xattrs(id).await? } else { Xattrs::new() };
-        check(&layout.attributes, &xattrs)?;
+        // A long file may be delegated without its layout.
+        let (attributes, layout) = if flags.acc_mode() == OpenAccMode::O_WRONLY && inode.is_shared() {
+            (self.session.attributes(id).await?, None)
+        } else {
+            let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
+            (layout.attributes, Some(layout))
+        };
+        let xattrs = if attributes.has_xattrs { self.session.xattrs(id).await? } else { Xattrs::new() };
+        check(&attributes, &xattrs)?;
         {
             let mut state = inode.state.lock();
             let held_in_time =
                 was_held || state.open_handles > 0 || asked_at < state.linked_at + ORPHAN_LIFETIME_MIN;
-            if layout.attributes.links == 0 && !held_in_time {
+            if attributes.links == 0 && !held_in_time {
                 // Our hold may have come too late. This has the kernel look the name up again.
                 return Err(FileError::InodeGone);
             }
-            state.learn_layout(0, layout, asked_at);
+            match layout {
+                Some(layout) => state.learn_layout(0, layout, asked_at),
+                None => state.learn(attributes, asked_at),
+            }
+        }
+        if flags.0 & libc::O_APPEND != 0 && flags.acc_mode() == OpenAccMode::O_WRONLY && inode.is_shared() {
+            self.session.note_appender(id).await?;
         }
         if flags.acc_mode() == OpenAccMode::O_RDONLY {
             self.check_no_runner_is_outdated(&inode).await?;

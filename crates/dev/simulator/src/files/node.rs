@@ -234,7 +234,9 @@ impl Node {
         let scope =
             [LeaseScope::Inode, LeaseScope::Directory, LeaseScope::Tree][shared.random.random_range(0..3)];
         let name = shared.random.random_bool(0.5).then(|| vec![shared.random.random_range(b'a'..b'e')]);
-        self.holder.want(Want { name, ..Want::new(inode, mode, scope) })
+        // As for a long file, or a lease that has been given back by the time of the grant.
+        let has_entries = shared.random.random_bool(0.1);
+        self.holder.want(Want { name, has_entries, ..Want::new(inode, mode, scope) })
     }
 
     fn change(&mut self, shared: &mut Shared, index: usize, change: &Change) -> Result<Option<Wait>, String> {

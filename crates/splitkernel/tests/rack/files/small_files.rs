@@ -117,6 +117,19 @@ fn lines_that_are_appended_one_by_one_share_log_entries_and_are_all_read_here_an
     assert_eq!(reader.ask(&has_lines(2004)), "True");
 }
 
+#[test]
+fn lines_that_are_appended_to_another_nodes_long_log_share_log_entries_too() {
+    let (rack, mut writer, mut other) = Puppet::pair();
+    // Holes keep the pieces from being joined.
+    other.run("f = open('log', O_CREAT | O_WRONLY); [pwrite(f, b'x', n << 16) for n in range(200)]; fsync(f); close(f)");
+    writer.run(r"echo = lambda n: (f := open('log', O_APPEND | O_WRONLY), write(f, b'%d\n' % n), close(f))");
+    let entries = log_entries_for(&rack, &mut writer, "[echo(n) for n in range(6000)]");
+    assert!(entries < 3000, "{entries} log entries for 6,000 appends");
+    writer.run("echo(6000); f = open('log', O_WRONLY); write(f, b'y'); close(f); echo(6001)");
+    let check = "text = Path('log').read_bytes(); text[:1], text.count(b'x'), list(map(int, text[(199 << 16) + 1:].split())) == list(range(6002))";
+    assert_eq!([writer.ask(check), other.ask(check)], ["(b'y', 199, True)"; 2]);
+}
+
 /// Chunks that no file names yet fill the disks without the names group knowing, so it goes on granting credit.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn files_that_were_closed_on_credit_are_saved_although_no_disk_has_room() {

@@ -58,8 +58,18 @@ impl Cache {
         self.leases.get(&id).map(|lease| lease.mode)
     }
 
+    /// A file in many pieces is delegated without its contents. It can be appended to, which needs only its size.
     pub fn is_delegated(&self, id: InodeId) -> bool {
-        self.leases.get(&id).is_some_and(|lease| lease.mode == LeaseMode::Exclusive && lease.has_contents)
+        self.mode(id) == Some(LeaseMode::Exclusive) && self.needs_no_contents(id)
+    }
+
+    /// Whether a delegation is of use without more than this node knows already.
+    pub fn needs_no_contents(&self, id: InodeId) -> bool {
+        self.has_contents(id) || self.attributes(id).is_some_and(|it| it.kind == FileKind::Regular)
+    }
+
+    pub fn has_contents(&self, id: InodeId) -> bool {
+        self.leases.get(&id).is_some_and(|lease| lease.has_contents)
     }
 
     /// A program is about to be told that all steps so far are durable.
@@ -107,7 +117,7 @@ impl Cache {
     }
 
     pub fn has_entries(&self, id: InodeId) -> bool {
-        self.is_directory(id) && self.leases.get(&id).is_some_and(|lease| lease.has_contents)
+        self.is_directory(id) && self.has_contents(id)
     }
 
     /// For a directory that was leased without its entries, which have been listed since. `attributes` are the listing's.

@@ -22,6 +22,9 @@ const WANTS_TO_EARN_LISTING: u32 = 3;
 const LISTING_TIME_SHARE: u32 = 10;
 /// Thousands of neighbours come with a name, and are wasted on a program that goes through a directory in no order.
 const USES_TO_EARN_NEIGHBOURS: u64 = 2048;
+/// A file is delegated once it is opened for appending so often within this time. Many jobs that add a line each gain nothing.
+const APPENDS_TO_EARN: u32 = 8;
+const APPENDS_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Demand {
@@ -32,6 +35,8 @@ pub struct Demand {
     next_listing_at: Option<Instant>,
     /// The count of uses from which a file's neighbours may be wanted again, shared and exclusively.
     next_neighbours_at: [u64; 2],
+    /// How often each file has been opened for appending, and since when.
+    appends: HashMap<InodeId, (u32, Instant)>,
 }
 
 #[derive(Default)]
@@ -71,6 +76,19 @@ impl Demand {
             *next = uses + USES_TO_EARN_NEIGHBOURS;
         }
         is_earned
+    }
+
+    /// Counts an `open` for appending of a file that is not delegated, and says whether to ask for that now.
+    pub fn earns_by_appending(&mut self, file: InodeId, now: Instant) -> bool {
+        if self.appends.len() >= RECORDS_MAX {
+            self.appends.clear();
+        }
+        let (count, since) = self.appends.entry(file).or_insert((0, now));
+        if now - *since > APPENDS_TIME {
+            (*count, *since) = (0, now);
+        }
+        *count += 1;
+        *count >= APPENDS_TO_EARN && self.earns(file, LeaseMode::Exclusive, true, now)
     }
 
     /// Counts a request that a lease would have saved, and says whether to ask for one now.

@@ -130,6 +130,10 @@ impl Holder {
         if !lacking.is_empty() {
             return Attempt::Lacks(lacking);
         }
+        let is_append = matches!(step.change, Change::Commit(Commit { mode: CommitMode::Append, .. }));
+        if step.change.writes_data() && !is_append && !self.cache.has_contents(step.change.subject()) {
+            return Attempt::Remote;
+        }
         let owed = self.journal.inline_weight() + step.change.inline_weight();
         if !self.has_room || (step.change.inline_weight() > 0 && owed > self.credit.limit()) {
             return Attempt::Remote;
@@ -216,7 +220,9 @@ impl Holder {
         if want.mode == LeaseMode::Exclusive {
             self.credit.want();
         }
-        self.wants.push_back(Want { has_entries: self.cache.has_entries(want.inode), ..want });
+        let is_enough = want.mode == LeaseMode::Exclusive && self.cache.needs_no_contents(want.inode);
+        let has_entries = want.has_entries || is_enough || self.cache.has_entries(want.inode);
+        self.wants.push_back(Want { has_entries, ..want });
         self.wants_served + self.wants.len() as u64
     }
 

@@ -160,12 +160,33 @@ impl Session {
 
     /// Counts a request that a lease on this file would have saved. It must not be a scratch file.
     pub fn note_demand(&self, inode: InodeId) {
-        let Some(leases) = self.leases() else { return };
+        self.want_if(inode, LeaseMode::Shared, |demand| {
+            demand.earns(inode, LeaseMode::Shared, false, Instant::now())
+        });
+    }
+
+    /// The same for a file that is being opened for appending. It waits for the delegation, which a `close` that came first would end.
+    pub async fn note_appender(&self, file: InodeId) -> Result<()> {
+        let Some(leases) = self.leases().filter(|_| !self.is_delegated(file)) else { return Ok(()) };
+        let ticket = self
+            .want_if(file, LeaseMode::Exclusive, |demand| demand.earns_by_appending(file, Instant::now()));
+        self.wait_for(leases, |holder| ticket.is_none_or(|ticket| holder.has_served(ticket))).await
+    }
+
+    /// Gives the want's ticket.
+    fn want_if(
+        &self,
+        inode: InodeId,
+        mode: LeaseMode,
+        is_earned: impl FnOnce(&mut Demand) -> bool,
+    ) -> Option<u64> {
+        let leases = self.leases()?;
         let mut state = leases.state.lock();
-        if state.demand.earns(inode, LeaseMode::Shared, false, Instant::now()) {
-            state.holder.want(Want::new(inode, LeaseMode::Shared, LeaseScope::Inode));
-            leases.work.notify_one();
-        }
+        // An appender does without the file's contents, which may be too large for a grant.
+        let want =
+            Want { has_entries: mode == LeaseMode::Exclusive, ..Want::new(inode, mode, LeaseScope::Inode) };
+        let ticket = is_earned(&mut state.demand).then(|| state.holder.want(want));
+        ticket.inspect(|_| leases.work.notify_one())
     }
 
     pub fn is_delegated(&self, inode: InodeId) -> bool {
