@@ -5,7 +5,7 @@ use std::time::Duration;
 use sk_protocol::storage::{CREDIT_BYTES, INLINE_BYTES_MAX};
 
 /// A recall waits for these bytes, so they are held to what the link carries in this time.
-const SENDING_TIME: Duration = Duration::from_millis(250);
+pub const SENDING_TIME: Duration = Duration::from_millis(250);
 const FIRST_ALLOWANCE_BYTES: u64 = 512 << 10;
 
 pub struct Credit {
@@ -13,18 +13,25 @@ pub struct Credit {
     granted_bytes: u64,
     link_bytes: u64,
     is_wanted: bool,
+    /// The update under way has taken longer than [`SENDING_TIME`].
+    is_late: bool,
 }
 
 impl Default for Credit {
     fn default() -> Self {
-        Self { granted_bytes: 0, link_bytes: FIRST_ALLOWANCE_BYTES, is_wanted: false }
+        Self { granted_bytes: 0, link_bytes: FIRST_ALLOWANCE_BYTES, is_wanted: false, is_late: false }
     }
 }
 
 impl Credit {
     /// The most that the unsaved steps' inline chunks may weigh.
     pub fn limit(&self) -> u64 {
-        self.granted_bytes.min(self.link_bytes)
+        if self.is_late { 0 } else { self.granted_bytes.min(self.link_bytes) }
+    }
+
+    /// The link may just have become slow, so nothing more is taken until the update has shown its speed.
+    pub fn note_late(&mut self) {
+        self.is_late = true;
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -42,7 +49,7 @@ impl Credit {
     }
 
     pub fn note_granted(&mut self, bytes: u64) {
-        self.granted_bytes = bytes;
+        (self.granted_bytes, self.is_late) = (bytes, false);
     }
 
     /// An update with so many bytes took this long. A small, quick one tells nothing of the link's speed.

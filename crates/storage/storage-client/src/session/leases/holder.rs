@@ -193,6 +193,10 @@ impl Holder {
         self.credit.note_sent(bytes, time);
     }
 
+    pub(super) fn note_late(&mut self) {
+        self.credit.note_late();
+    }
+
     fn can_delegate(&self, change: &Change) -> bool {
         let is_directory = |parent, name| {
             self.cache.find(parent, name).flatten().is_some_and(|id| self.cache.is_directory(id))

@@ -10,6 +10,7 @@ use sk_protocol::storage::{
     NewChunk,
 };
 
+use super::credit::SENDING_TIME;
 use super::{Leases, Loss, Result};
 use crate::session::expect_reply;
 use crate::{Session, StoredChunk};
@@ -98,7 +99,16 @@ async fn send_updates(session: &Session, leases: &Arc<Leases>) -> Result<()> {
             }
             continue;
         };
-        let outcome = send(session, leases, &mut update).await;
+        let outcome = {
+            let mut sending = std::pin::pin!(send(session, leases, &mut update));
+            match tokio::time::timeout(SENDING_TIME, &mut sending).await {
+                Ok(outcome) => outcome,
+                Err(_) => {
+                    leases.state.lock().holder.note_late();
+                    sending.await
+                }
+            }
+        };
         session.check_alive()?;
         report_loss(leases, |leases| {
             let mut state = leases.state.lock();
