@@ -80,6 +80,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [small-files-on-credit](small-files-on-credit.md): `close`, renames and locks that wait for no disk, and what each gained
 - [large-folders](large-folders.md): leasing a folder that is too large for a grant
 - [private-var-tmp](private-var-tmp.md): a job's own `/var/tmp`
+- [login-delegations](login-delegations.md): a login machine takes leases while it copies a tree
 - [extended-attributes](extended-attributes.md): extended attributes, ACLs and `O_TMPFILE`
 - [second-designs-for-files](second-designs-for-files.md): what was tried for each missed target, and why memory nodes cache no files
 - [file-speed](file-speed.md): reading and writing through FUSE on the job's own cores

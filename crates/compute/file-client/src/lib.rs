@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use futures::future::join_all;
@@ -30,11 +31,10 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
 use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
-use sk_storage_client::{Session, StorageClient};
+use sk_storage_client::{Leasing, Session, StorageClient};
 
 pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint};
 pub use crate::client::job_files::{CachedFiles, JobFiles};
-use crate::client::leases::Dependents;
 use crate::client::{Client, housekeeping, inquiries};
 pub use crate::inode::lease_state;
 use crate::kernel::Volume;
@@ -77,13 +77,11 @@ impl FileClient {
         config: &RackConfig,
         holder: SessionHolder,
     ) -> anyhow::Result<Self> {
-        // A silent login machine is waited for far longer than a compute node, and its leases with it.
-        let takes_leases = matches!(holder, SessionHolder::Node(_));
+        let is_compute_node = matches!(holder, SessionHolder::Node(_));
         let session = Session::open(storage, holder).await.context("cannot open the rack's files")?;
         let client = Arc::new(Client::new(session, config.file_cache)?);
-        if takes_leases {
-            let dependents = Box::new(Dependents(Arc::downgrade(&client)));
-            client.session.start_leasing(dependents, client.budget.unsaved_bytes as usize);
+        if is_compute_node {
+            client.start_leasing(Leasing::Always);
         }
         tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
         tokio::spawn(inquiries::listen(Arc::downgrade(&client)));
@@ -186,6 +184,16 @@ impl FileClient {
     /// When the storage monitors last took the session to be alive.
     pub fn last_heard(&self) -> std::time::Instant {
         self.0.session.last_heard()
+    }
+
+    /// After [`Self::fenced`] or [`Self::close`]. Whether files that programs had closed, or changes to names, may be lost.
+    pub fn may_have_lost_changes(&self) -> bool {
+        self.0.session.has_unsaved_steps() || self.0.has_unreported_loss.load(Ordering::Relaxed)
+    }
+
+    /// For the client that takes over the mount of one that may have lost changes. The next `syncfs` then fails.
+    pub fn inherit_loss(&self) {
+        self.0.has_unreported_loss.store(true, Ordering::Relaxed);
     }
 
     /// Commits what is unsaved, and ends the session, which frees its locks at once.

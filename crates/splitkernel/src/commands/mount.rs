@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use sd_notify::NotifyState;
 use sk_file_client::{FileClient, detach_dead_mounts};
 use sk_membership::{ManagerClient, ManagerError};
@@ -21,6 +21,8 @@ const UNMOUNT_POLL: Duration = Duration::from_millis(250);
 const CONFIG_POLL: Duration = Duration::from_secs(2);
 /// How long to try to save what open files have not yet saved, before leaving anyway.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const LOSS: &str =
+    "the last files of a copy through this mount may not have been saved; make that copy again";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -46,6 +48,7 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let holder = SessionHolder::Visitor { description: format!("{host}:{}", directory.display()) };
     let mut interruptions = Interruptions::catch()?;
+    let mut may_have_lost_changes = false;
     loop {
         tracing::info!("waiting for the storage nodes");
         // Any addresses that the last session learnt are lost with it, so those in the file must be current.
@@ -60,6 +63,9 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
             Err(refusal @ ManagerError::Refused(_)) = manager.view() => return Err(refusal.into()),
             _ = interruptions.next() => return Ok(()),
         };
+        if may_have_lost_changes {
+            client.inherit_loss();
+        }
         let mut mount = client.mount_files(directory).with_context(|| {
             format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
         })?;
@@ -75,13 +81,20 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
             () = client.fenced() => {
                 tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
                 _ = tokio::time::timeout(CLOSE_TIMEOUT, client.drop_cached_pages()).await;
+                may_have_lost_changes = client.may_have_lost_changes();
+                if may_have_lost_changes {
+                    tracing::error!("{LOSS}");
+                }
                 continue;
             }
             never = following => match never {},
             () = unmounted => {}
             _ = interruptions.next() => {}
         }
-        _ = tokio::time::timeout(CLOSE_TIMEOUT, client.close()).await;
+        let grace =
+            Duration::from_secs(if client.may_have_lost_changes() { config.grace_seconds } else { 0 });
+        _ = tokio::time::timeout(CLOSE_TIMEOUT + grace, client.close()).await;
+        ensure!(!client.may_have_lost_changes(), LOSS);
         return Ok(());
     }
 }

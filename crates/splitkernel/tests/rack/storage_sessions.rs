@@ -125,7 +125,7 @@ async fn lease_files(session: &Session) {
 }
 
 async fn lease_files_for(session: &Session, user: impl LeaseUser + 'static) {
-    session.start_leasing(Box::new(user), 1 << 20);
+    session.start_leasing(sk_storage_client::Leasing::Always, Box::new(user), 1 << 20);
     while session.leased(InodeId::FILES).is_none() {
         session.list(InodeId::FILES, Vec::new(), 9).await.unwrap();
     }

@@ -1,16 +1,24 @@
-//! What this client keeps on top of the session's leases: names, attributes and listings in the kernel, and noted locks and guards.
+//! What this client keeps on top of the session's leases: names, attributes and listings in the kernel, and noted locks, guards and claims.
 
-use std::sync::Weak;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sk_protocol::storage::InodeId;
-use sk_storage_client::{LeaseUser, Loss};
+use sk_storage_client::{LeaseUser, Leasing, Loss};
 
 use crate::client::Client;
 
-pub struct Dependents(pub Weak<Client>);
+struct Dependents(Weak<Client>, Leasing);
+
+impl Client {
+    pub fn start_leasing(self: &Arc<Self>, leasing: Leasing) {
+        let (_runtime, dependents) = (self.runtime.enter(), Dependents(Arc::downgrade(self), leasing));
+        self.session.start_leasing(leasing, Box::new(dependents), self.budget.unsaved_bytes as usize);
+    }
+}
 
 impl LeaseUser for Dependents {
     fn stop_using(&self, id: InodeId) -> Option<BoxFuture<'static, ()>> {
@@ -20,12 +28,13 @@ impl LeaseUser for Dependents {
         let is_locked = !inode.noted_locks.try_lock().is_ok_and(|noted| noted.is_empty());
         let is_listed = inode.state.lock().listing.is_in_use();
         let is_guarded = inode.state.lock().noted_guard.is_some();
+        let is_claimed = inode.state.lock().has_noted_claim;
         let is_lent = {
             let mut state = inode.state.lock();
             state.strays = None;
             state.lease.next_recall_step().is_some()
         };
-        if !is_locked && !is_listed && !is_guarded && !is_lent {
+        if !is_locked && !is_listed && !is_guarded && !is_claimed && !is_lent {
             return None;
         }
         let stopping = async move {
@@ -35,6 +44,7 @@ impl LeaseUser for Dependents {
                 _ = client.locks.store_noted_locks(&inode, &mut *inode.noted_locks.lock().await).await;
             }
             client.truncations.store_noted_guard(&inode).await;
+            client.mappings.store_noted_claim(&inode).await;
             if is_listed {
                 client.directories.drop_cached_listing(&inode).await;
             }
@@ -52,6 +62,11 @@ impl LeaseUser for Dependents {
     fn lose(&self, loss: &Loss, since: Instant) {
         let Some(client) = self.0.upgrade() else { return };
         client.jobs.fail_those_that_changed_files(since, loss.error);
+        if self.1 == Leasing::InBursts {
+            // No program on a login machine may build on the lost steps, so its mount begins anew.
+            client.has_unreported_loss.store(true, Ordering::Relaxed);
+            client.session.abort();
+        }
         for inode in loss.inodes.iter().filter_map(|&id| client.inodes.get(id).ok()) {
             let mut state = inode.state.lock();
             state.distrust_cache();

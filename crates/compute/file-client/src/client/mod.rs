@@ -12,6 +12,7 @@ pub mod records;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use sk_protocol::size::ByteSize;
 use sk_protocol::storage::InodeId;
@@ -48,6 +49,8 @@ pub struct Client {
     pub budget: Budget,
     pub jobs: Jobs,
     pub standbys: Arc<Standbys>,
+    /// A login machine has lost steps, and no `syncfs` has said so yet.
+    pub has_unreported_loss: AtomicBool,
     pub absent_names: AbsentNames,
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
@@ -150,6 +153,7 @@ impl Client {
             budget,
             jobs: Jobs::default(),
             standbys,
+            has_unreported_loss: false.into(),
             absent_names: AbsentNames::default(),
             inodes,
             kernel_cache,

@@ -39,6 +39,14 @@ fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
     }
 }
 
+/// Does nothing while a handle is left that could back a mapping. Says whether it has ended them.
+fn end_store_checks(inode: &Inode) -> bool {
+    let mut state = inode.state.lock();
+    let is_unmapped = state.mappable_handles == 0;
+    state.store_checks.first.take_if(|_| is_unmapped);
+    is_unmapped
+}
+
 impl Mappings {
     pub fn new(session: Session, revalidator: Arc<Revalidator>) -> Self {
         Self { session, revalidator, paces: Default::default() }
@@ -52,12 +60,16 @@ impl Mappings {
         patience: Duration,
     ) -> Result<()> {
         self.register(inode, wanted, patience).await?;
+        self.begin_store_checks(inode).await;
+        Ok(())
+    }
+
+    async fn begin_store_checks(&self, inode: &Arc<Inode>) {
         // Not with the claim locked: this can wait for an `fsync`, and that for a node that waits for us.
         self.revalidator.revalidate(inode).await;
         let mut state = inode.state.lock();
         let next = state.pending.newest_batch() + 1;
         state.store_checks.first.get_or_insert(next);
-        Ok(())
     }
 
     /// Tells the other nodes, and leaves the kernel's copy as it is.
@@ -86,10 +98,30 @@ impl Mappings {
 
     /// For a login machine, where nobody tells us of mappings. So any handle that could back one counts.
     pub async fn claim_for(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
-        if file.is_mappable() {
-            self.claim(&file.inode, MappingClaim::WithOthers, HANDOVER_TIME).await
-        } else {
-            Ok(())
+        if !file.is_mappable() {
+            return Ok(());
+        }
+        if !self.note_claim(&file.inode) {
+            self.register(&file.inode, MappingClaim::WithOthers, HANDOVER_TIME).await?;
+        }
+        self.begin_store_checks(&file.inode).await;
+        Ok(())
+    }
+
+    /// Says whether a delegation keeps other nodes away until [`Mappings::store_noted_claim`] has returned.
+    fn note_claim(&self, inode: &Inode) -> bool {
+        // With the state locked, so that the end of the delegation finds the note.
+        let mut state = inode.state.lock();
+        let is_covered = self.session.begin_local_locks(inode.id);
+        state.has_noted_claim |= is_covered;
+        is_covered
+    }
+
+    /// Call it before the file's lease is given back.
+    pub async fn store_noted_claim(self: &Arc<Self>, inode: &Arc<Inode>) {
+        if inode.state.lock().has_noted_claim {
+            // No other node has a claim, so it fails only if the file or the session is gone.
+            _ = self.register(inode, MappingClaim::WithOthers, Duration::ZERO).await;
         }
     }
 
@@ -125,10 +157,9 @@ impl Mappings {
         loop {
             pace.await_turn_if(|| inode.state.lock().mappable_handles > 0).await;
             if let Ok(mut claim) = inode.mapping_claim.try_lock()
-                && inode.state.lock().mappable_handles == 0
+                && end_store_checks(&inode)
             {
                 *claim = MappingClaim::None;
-                inode.state.lock().store_checks.first = None;
                 // It fails only if the file or the session is gone, and the lock with it.
                 _ = self.set(&inode, lock_on(0..=u64::MAX, LockMode::Unlocked)).await;
                 return;

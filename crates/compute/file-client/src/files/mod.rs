@@ -125,6 +125,9 @@ impl OpenFiles {
         }
         if state.mappable_handles == 0 {
             (state.is_own_index, state.may_be_mapped_after_close) = (false, false);
+            if std::mem::take(&mut state.has_noted_claim) {
+                state.store_checks.first = None;
+            }
             if !state.twins.are_worth_keeping() {
                 state.drop_twins();
             }

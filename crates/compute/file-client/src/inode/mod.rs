@@ -122,6 +122,8 @@ pub struct State {
     /// The reads that wait for the ceiling, with their pages locked.
     pub short_reads: Vec<Range<u64>>,
     pub store_checks: StoreChecks,
+    /// A delegation stands in for the claim to map the file, which must be stored before that ends.
+    pub has_noted_claim: bool,
     /// It is a [database's](crate::files::databases) index, which this node has to itself.
     pub is_own_index: bool,
     pub was_mapped_since_sign: bool,
@@ -202,6 +204,7 @@ impl Inode {
             ceiling: Ceiling::new(attributes.size),
             short_reads: Vec::new(),
             store_checks: StoreChecks::default(),
+            has_noted_claim: false,
             is_own_index: false,
             was_mapped_since_sign: false,
             kernel_parent: None,

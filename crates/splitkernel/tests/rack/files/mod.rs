@@ -13,6 +13,7 @@ mod kernel_cache;
 mod killed_clients;
 mod leases;
 mod locks;
+mod login_copies;
 mod mappings;
 mod model;
 mod permissions;

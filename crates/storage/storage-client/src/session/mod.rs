@@ -23,7 +23,7 @@ use sk_protocol::version::Version;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use self::drafts::Drafts;
-pub use self::leases::{Attempt, Holder, LeaseUser, Loss, Route, Term};
+pub use self::leases::{Attempt, Holder, LeaseUser, Leasing, Loss, Route, Term};
 use self::leases::{Leases, boot_time};
 use self::prefetch::Prefetched;
 use crate::ledger::{Ledger, Uncommitted};

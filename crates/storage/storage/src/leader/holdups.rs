@@ -2,6 +2,8 @@
 //! soon as its outage has outlasted what it must survive. The manager's fence would come a second later, since it has to
 //! allow for late heartbeats.
 //!
+//! A login machine has no port to ping, so it is given up if it has sent nothing lately.
+//!
 //! A node that is within reach, but keeps a recalled lease all the same, has a deadline too.
 
 use std::collections::{BTreeSet, HashMap};
@@ -33,6 +35,8 @@ const ROUND_PAUSE: Duration = Duration::from_millis(250);
 /// If the managers find the holder sick, and otherwise, when the fault may as well be this leader's.
 const ROUNDS_FOR_THE_SICK: u32 = 20;
 const ROUNDS_MAX: u32 = 80;
+/// With their commits, these last a little longer than the outage of 2.5 s that any machine survives.
+const ROUNDS_FOR_SILENT_LOGIN: u32 = 11;
 
 /// A waiter asks again once it has been answered.
 const WAIT_LIFETIME: Duration = LONG_POLL.saturating_mul(2);
@@ -137,8 +141,8 @@ fn pings<F: Future>(ping: impl Fn() -> F) -> impl Stream<Item = (Instant, F::Out
 
 /// Returns once the session has ended, or is no longer in the way.
 async fn watch(replica: &Replica, session: SessionId) -> Option<()> {
-    let node = replica.group.read_local(|names| names.node_of(session))?;
-    let address = || Some(replica.view.borrow().as_ref()?.members.get(&node.name)?.address.clone());
+    let node = replica.group.read_local(|names| names.node_of(session));
+    let address = || Some(replica.view.borrow().as_ref()?.members.get(&node?.name)?.address.clone());
     let is_in_the_way = |names: &Names| {
         names.has_session(session)
             && (names.leases().is_in_the_way(session)
@@ -163,19 +167,23 @@ async fn watch(replica: &Replica, session: SessionId) -> Option<()> {
     };
     let fault = tokio::select! {
         fault = out_of_reach => fault?,
-        () = miss_deadline(replica, session) => "keeps a recalled lease",
+        () = miss_deadline(replica, session, node.is_none()) => "keeps a recalled lease",
     };
-    tracing::warn!("ending the session of {}, which {fault} while others wait for it", node.name);
+    let holder = node.map_or("a login machine".into(), |node| node.name.to_string());
+    tracing::warn!("ending the session of {holder}, which {fault} while others wait for it");
     _ = replica.group.propose(&Command::EndSession(session, SystemTime::now().into())).await;
     replica.leadership.session_ended.notify_one();
     None
 }
 
-async fn miss_deadline(replica: &Replica, session: SessionId) {
+async fn miss_deadline(replica: &Replica, session: SessionId, is_login_machine: bool) {
     let mut delay = Delay::default();
     loop {
         delay.note_round(replica.group.read_local(|names| names.leases().recalled_from(session).collect()));
-        if delay.is_too_long(replica.holder_is_out_of_service(session)) {
+        let is_silent = || !replica.leadership.lapses.lock().has_heard_lately(session);
+        if delay.is_too_long(replica.holder_is_out_of_service(session))
+            || (is_login_machine && delay.rounds >= ROUNDS_FOR_SILENT_LOGIN && is_silent())
+        {
             return;
         }
         tokio::time::sleep(ROUND_PAUSE).await;

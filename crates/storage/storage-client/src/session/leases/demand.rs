@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use sk_protocol::storage::{InodeId, LeaseMode};
+use sk_protocol::storage::{InodeId, LeaseMode, Query};
+
+use super::burst::Burst;
 
 /// The second question about a directory asks for its lease. A job that only writes its result makes two changes.
 const QUESTIONS_TO_EARN: u32 = 2;
@@ -28,6 +30,8 @@ const APPENDS_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Demand {
+    /// A login machine has this, and earns leases only while it is on.
+    burst: Option<Burst>,
     records: HashMap<(InodeId, bool), Record>,
     walk: Option<(u32, Instant)>,
     /// The last directory that was leased without its entries, and how often in a row.
@@ -47,6 +51,24 @@ struct Record {
 }
 
 impl Demand {
+    pub fn only_in_bursts() -> Self {
+        Self { burst: Some(Burst::default()), ..Self::default() }
+    }
+
+    pub fn note_query(&mut self, query: &Query) {
+        if let (Some(burst), Query::Lookup { parent, name }) = (&mut self.burst, query) {
+            burst.note_lookup(*parent, name);
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.burst.iter_mut().for_each(Burst::tick);
+    }
+
+    pub fn allows_leases(&self) -> bool {
+        self.burst.as_ref().is_none_or(Burst::is_on)
+    }
+
     pub fn is_walking(&self, now: Instant) -> bool {
         self.walk.is_some_and(|(length, last)| length >= WALK_LENGTH && now - last < WALK_PAUSE_MAX)
     }
@@ -93,6 +115,9 @@ impl Demand {
 
     /// Counts a request that a lease would have saved, and says whether to ask for one now.
     pub fn earns(&mut self, inode: InodeId, mode: LeaseMode, is_eager: bool, now: Instant) -> bool {
+        if !self.allows_leases() {
+            return false;
+        }
         if self.records.len() >= RECORDS_MAX {
             self.records.clear();
         }

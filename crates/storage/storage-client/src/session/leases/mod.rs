@@ -2,6 +2,7 @@
 //!
 //! [`Holder`] has the rules. This file puts it in the way of a session's calls, and `tasks` sends what it has to say.
 
+mod burst;
 mod cache;
 mod credit;
 mod demand;
@@ -48,6 +49,15 @@ pub trait LeaseUser: Send + Sync {
 
     /// Steps taken from `since` on are lost. It is told before anybody who waits for them.
     fn lose(&self, loss: &Loss, since: Instant);
+}
+
+/// When a session takes leases. A silent holder holds others up until its session ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Leasing {
+    /// For a compute node, which is soon fenced.
+    Always,
+    /// For a login machine: only while it goes through many names.
+    InBursts,
 }
 
 pub(crate) struct Leases {
@@ -109,11 +119,14 @@ impl Leases {
 }
 
 impl Session {
-    /// From now on the session takes leases and delegations. Only a compute node's should, since a silent holder
-    /// holds others up until its session ends.
-    pub fn start_leasing(&self, user: Box<dyn LeaseUser>, unsaved_bytes_max: usize) {
+    /// From now on the session takes leases and delegations.
+    pub fn start_leasing(&self, leasing: Leasing, user: Box<dyn LeaseUser>, unsaved_bytes_max: usize) {
+        let demand = match leasing {
+            Leasing::Always => Demand::default(),
+            Leasing::InBursts => Demand::only_in_bursts(),
+        };
         let leases = Leases {
-            state: Mutex::default(),
+            state: Mutex::new(State { demand, ..State::default() }),
             user,
             unsaved_bytes_max,
             work: Notify::new(),
@@ -133,6 +146,11 @@ impl Session {
         };
         self.wait_for(leases, |holder| holder.has_settled(position)).await?;
         leases.check_no_loss(losses)
+    }
+
+    /// Whether programs have been told of changes that the names group may not have.
+    pub fn has_unsaved_steps(&self) -> bool {
+        self.leases().is_some_and(|leases| leases.state.lock().holder.unsaved_bytes() > 0)
     }
 
     /// Lets other nodes read what this one has made without recalling it, unless more changes are under way.
@@ -257,6 +275,7 @@ impl Session {
     }
 
     pub(crate) async fn query_leased(&self, leases: &Leases, query: Query) -> Result<NamesReply> {
+        leases.state.lock().demand.note_query(&query);
         let mut may_want = matches!(query, Query::Lookup { .. } | Query::List { .. });
         loop {
             let route = leases.state.lock().holder.route(&query);

@@ -65,7 +65,12 @@ async fn age(leases: &Leases) -> Result<()> {
     loop {
         for _ in 0..IDLE_TICKS {
             tokio::time::sleep(TICK).await;
-            let holder = &mut leases.state.lock().holder;
+            let super::State { holder, demand, .. } = &mut *leases.state.lock();
+            demand.tick();
+            if !demand.allows_leases() {
+                holder.release_idle(u64::MAX);
+                leases.work.notify_one();
+            }
             if std::mem::replace(&mut steps, holder.steps_ever()) == steps {
                 holder.downgrade();
                 leases.work.notify_one();
