@@ -8,6 +8,7 @@ mod job;
 mod logging;
 mod output;
 mod rack;
+mod storage;
 mod trust;
 mod users;
 

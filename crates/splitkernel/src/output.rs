@@ -47,6 +47,11 @@ pub fn print_json(value: &impl serde::Serialize) -> Result<()> {
     print(serde_json::to_string_pretty(value)?.chars().map(escape).collect::<String>())
 }
 
+/// Such as `3/8`, or `3` if there is no limit.
+pub fn out_of(held: impl Display, most: Option<impl Display>) -> String {
+    most.map_or(held.to_string(), |most| format!("{held}/{most}"))
+}
+
 pub fn print_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,

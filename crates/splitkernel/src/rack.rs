@@ -159,6 +159,10 @@ fn parse_config(text: &str) -> Result<RackConfig> {
     })?;
     ensure!(config.nodes_of(Role::Manager).next().is_some(), "it names no manager; add [nodes.manager-0]");
     ensure!(config.silence_ms > 0, "silence_ms must be above 0");
+    // The others are for commands, and for the new one that is taken before the oldest goes.
+    let most = sk_protocol::storage::SNAPSHOTS_MAX / 10 * 9;
+    let scheduled = usize::from(config.snapshots.hourly) + usize::from(config.snapshots.daily);
+    ensure!(scheduled <= most, "[snapshots] may keep at most {most} hourly and daily ones together");
     for (name, node) in &config.nodes {
         let port = node.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
         ensure!(port.is_some_and(|port| port > 0), "the address of {name} must be written as host:port");

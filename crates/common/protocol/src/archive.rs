@@ -190,6 +190,8 @@ pub enum Request {
         attempts: Vec<AttemptId>,
         uid: u32,
     },
+    /// Users cannot ask the names group themselves.
+    Inventory,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,6 +212,7 @@ pub enum Response {
         logs: Vec<LogFile>,
         next: Option<String>,
     },
+    Inventory(crate::storage::Inventory),
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]

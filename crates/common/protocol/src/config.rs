@@ -46,9 +46,19 @@ pub struct RackConfig {
     pub keep_records_days: Days,
     /// How long the logs of ended jobs stay, unless their records go sooner.
     pub keep_logs_days: Days,
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub snapshots: SnapshotSchedule,
     /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
     pub nodes: BTreeMap<NodeName, NodeConfig>,
+}
+
+/// How many snapshots of each kind the storage nodes take by themselves and keep.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SnapshotSchedule {
+    pub hourly: u16,
+    pub daily: u16,
 }
 
 impl Default for RackConfig {
@@ -68,6 +78,7 @@ impl Default for RackConfig {
             min_job_age_seconds: 300,
             keep_records_days: Days(1100.0),
             keep_logs_days: Days(180.0),
+            snapshots: SnapshotSchedule::default(),
             mounts: BTreeMap::new(),
             nodes: BTreeMap::new(),
         }

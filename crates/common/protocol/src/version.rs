@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 /// 11. Fields and variants are named, and the handshake has a range. Versions 1 to 10 were positional.
 /// 12. Suspending and moving jobs, shares and priorities, and credit for small files.
-/// 13. Checkpoints that outlive their compute node.
+/// 13. Checkpoints that outlive their compute node, snapshots and quotas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 

@@ -17,10 +17,12 @@ mod mount;
 mod move_job;
 mod node;
 mod nodes;
+mod quota;
 mod recover;
 mod run;
 mod shares;
 mod slurm;
+mod snapshot;
 mod start;
 mod status;
 mod submit;
@@ -82,6 +84,12 @@ pub enum Command {
     /// Serve a read-only web page, and Prometheus metrics at /metrics
     Dashboard(dashboard::Arguments),
 
+    // Files.
+    /// Take, list or delete read-only snapshots of the rack's files
+    Snapshot(snapshot::Arguments),
+    /// Show who uses the disks, or limit a user's bytes and files
+    Quota(quota::Arguments),
+
     // A real rack.
     /// Run one monitor in the foreground
     Node(node::Arguments),
@@ -132,6 +140,10 @@ impl Command {
             Self::Status(arguments) => block_on(status::execute(rack, arguments))?,
             Self::Shares(arguments) => block_on(shares::execute(rack, arguments))?,
             Self::Dashboard(arguments) => block_on(dashboard::execute(rack, arguments))?,
+
+            // Files.
+            Self::Snapshot(arguments) => block_on(snapshot::execute(rack, arguments))?,
+            Self::Quota(arguments) => block_on(quota::execute(rack, arguments))?,
 
             // A real rack.
             Self::Node(arguments) => node::execute(rack, arguments)?,

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::value_parser;
 use serde::Serialize;
 use sk_protocol::sharing::{Holder, Setting, ShareInfo};
 use sk_protocol::size::{ByteSize, MIB};
 
+use crate::job::syntax::{count, limit};
 use crate::job::{Queue, syntax};
+use crate::output::out_of;
 use crate::rack::Rack;
 use crate::{output, users};
 
@@ -116,16 +118,13 @@ impl Listing {
     }
 
     fn row(self) -> [String; 9] {
-        fn of(held: impl ToString, most: Option<impl ToString>) -> String {
-            held.to_string() + &most.map_or(String::new(), |most| format!("/{}", most.to_string()))
-        }
         [
             self.kind.into(),
             self.name,
             self.shares.to_string(),
-            of(self.cpus, self.cpus_max),
-            of(ByteSize(self.memory_bytes), self.memory_bytes_max.map(ByteSize)),
-            of(self.jobs, self.jobs_max),
+            out_of(self.cpus, self.cpus_max),
+            out_of(ByteSize(self.memory_bytes), self.memory_bytes_max.map(ByteSize)),
+            out_of(self.jobs, self.jobs_max),
             format!("{:.2}", self.recent_cpus),
             ByteSize(self.recent_memory_bytes / MIB * MIB).to_string(),
             if self.privileged { "privileged".into() } else { self.members.join(",") },
@@ -157,15 +156,6 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     };
     let account = || Holder::Account(named.account.unwrap_or_default().trim().into());
     Ok(manager.allow(named.user.map_or_else(account, Holder::User), settings).await?)
-}
-
-fn limit<T>(text: &str, parse: fn(&str) -> Result<T>) -> Result<Option<T>> {
-    let is_none = ["none", "unlimited"].contains(&&*text.trim().to_lowercase());
-    (!is_none).then(|| parse(text.trim())).transpose()
-}
-
-fn count(text: &str) -> Result<u64> {
-    text.parse().ok().context("write a whole number, or none")
 }
 
 fn members(text: &str) -> Result<Setting> {

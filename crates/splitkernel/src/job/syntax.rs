@@ -190,6 +190,16 @@ impl fmt::Display for JobName {
     }
 }
 
+/// A bound, or `none`.
+pub fn limit<T>(text: &str, parse: fn(&str) -> Result<T>) -> Result<Option<T>> {
+    let is_none = ["none", "unlimited"].contains(&&*text.trim().to_lowercase());
+    (!is_none).then(|| parse(text.trim())).transpose()
+}
+
+pub fn count(text: &str) -> Result<u64> {
+    text.parse().ok().context("write a whole number, or none")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

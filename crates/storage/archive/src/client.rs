@@ -14,7 +14,7 @@ use sk_protocol::codec;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, Role};
 use sk_protocol::job::{JobInfo, Timestamp};
-use sk_protocol::storage::FileError;
+use sk_protocol::storage::{FileError, Inventory};
 use sk_transport::{CallError, Client, Endpoint};
 
 use crate::Result;
@@ -159,6 +159,10 @@ impl ArchiveClient {
             ask!(self, Request::RemoveLogs { attempts: attempts.into(), uid: self.uid }, Response::Done => ())?;
         }
         Ok(())
+    }
+
+    pub async fn inventory(&self) -> Result<Inventory> {
+        ask!(self, Request::Inventory, Response::Inventory(found) => found)
     }
 
     async fn ask(&self, request: Request) -> Result<Response> {

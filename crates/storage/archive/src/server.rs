@@ -49,17 +49,24 @@ impl Archive {
     }
 
     async fn carry_out(self: &Arc<Self>, request: Request) -> Result<Response> {
-        let all_logs = Folder::of_logs(self.session().await?);
+        let all_logs = || async { self.session().await.map(Folder::of_logs) };
         Ok(match request {
             Request::Append { records, lost_until, managers } => {
-                upkeep::append(&all_logs, records, lost_until, managers, self.storage_epoch().await?).await?;
+                upkeep::append(
+                    &all_logs().await?,
+                    records,
+                    lost_until,
+                    managers,
+                    self.storage_epoch().await?,
+                )
+                .await?;
                 Response::Done
             }
             Request::Maintain { seen, elapsed, retention } => {
-                Response::Clock(self.maintain(all_logs, seen, elapsed, retention).await?)
+                Response::Clock(self.maintain(all_logs().await?, seen, elapsed, retention).await?)
             }
             Request::Segments { filter } => {
-                let catalog = upkeep::catalog_in(&all_logs).await?;
+                let catalog = upkeep::catalog_in(&all_logs().await?).await?;
                 // A loss has no end until a manager has given it a date.
                 let is_undated = catalog.is_below(Counter::StorageEpoch, self.storage_epoch().await?);
                 let lost_until = catalog.date(Counter::LostUntil).max(is_undated.then(Timestamp::now));
@@ -69,13 +76,16 @@ impl Archive {
                 Response::Segments { segments, missing_until, lost_until }
             }
             Request::Read { segment, filter, uid } => {
-                Response::Records(read(&all_logs, &segment, filter, uid).await?)
+                Response::Records(read(&all_logs().await?, &segment, filter, uid).await?)
             }
-            Request::LogFolders => Response::LogFolders(logs::folders(&all_logs).await?),
-            Request::Logs { folder, after, uid } => logs::list(&all_logs, folder, &after, uid).await?,
+            Request::Inventory => Response::Inventory(self.storage.inventory().await?),
+            Request::LogFolders => Response::LogFolders(logs::folders(&all_logs().await?).await?),
+            Request::Logs { folder, after, uid } => {
+                logs::list(&all_logs().await?, folder, &after, uid).await?
+            }
             Request::RemoveLogs { attempts, uid } => {
-                let recorded = recorded(&all_logs, &attempts).await?;
-                logs::remove(&all_logs, attempts, &recorded, uid).await?;
+                let recorded = recorded(&all_logs().await?, &attempts).await?;
+                logs::remove(&all_logs().await?, attempts, &recorded, uid).await?;
                 Response::Done
             }
         })

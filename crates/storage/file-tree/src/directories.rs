@@ -87,6 +87,7 @@ impl Tree {
         }
         let xattrs = self.inherit(parent, &mut new)?;
         self.last_inode = self.last_inode.max(id);
+        self.history.note_birth(id, parent);
         self.insert(Inode::new(id, parent, new, now));
         self.drop_link(id);
         self.replace_xattrs(id, xattrs).map(|()| id)
@@ -142,6 +143,7 @@ impl Tree {
         }
         self.inode(id)?.file()?;
         self.orphans.remove(&number);
+        self.history.note_birth(id, parent);
         self.named(id).attributes.links = 1;
         self.attach(parent, name, id, now);
         Ok(id)
@@ -262,6 +264,7 @@ impl Tree {
     ) -> InodeId {
         self.last_inode = self.last_inode.max(id);
         self.text_bytes += if new.kind == FileKind::Symlink { new.target.len() as u64 } else { 0 };
+        self.history.note_birth(id, parent);
         self.inodes.insert(id, Inode::new(id, parent, new, now).into());
         self.attach(parent, name, id, now);
         id
@@ -275,11 +278,13 @@ impl Tree {
             self.named(parent).attributes.links += 1;
         }
         self.text_bytes += entry_bytes(&name);
-        self.entries_to_change(parent, now).insert(name, id);
+        self.entries_to_change(parent, now).insert(name.clone(), id);
+        self.history.keep_name(parent, &name, None, Some(id));
     }
 
     fn detach(&mut self, parent: InodeId, name: &[u8], now: FileTime) {
         let id = self.entries_to_change(parent, now).remove(name).expect("the name was found");
+        self.history.keep_name(parent, name, Some(id), None);
         self.text_bytes = self.text_bytes.saturating_sub(entry_bytes(name));
         let child = self.named(id);
         child.mark_changed(now);

@@ -7,6 +7,7 @@ mod acl;
 mod contents;
 mod directories;
 mod extents;
+mod history;
 mod inode;
 mod permissions;
 mod saved;
@@ -25,12 +26,15 @@ use sk_protocol::storage::{
 
 pub use crate::acl::check_access;
 pub use crate::extents::{Extents, lines_up};
+use crate::history::History;
 use crate::inode::MODE_BITS;
 pub use crate::inode::{Body, Directory, File, Inode};
 pub use crate::saved::SavedInodes;
 pub use crate::stored::StoredTree;
 pub use crate::xattrs::xattr_bytes;
 
+/// What each takes in memory, roughly.
+pub const EXTENT_BYTES: u64 = 96;
 const INODE_BYTES: u64 = 320;
 
 type Outcome<T> = Result<T, FileError>;
@@ -45,6 +49,7 @@ pub struct Tree {
     orphans_ever: u64,
     /// What names and the targets of links take in memory. A part of a tree does not know.
     text_bytes: u64,
+    history: History,
 }
 
 impl Default for Tree {
@@ -56,6 +61,7 @@ impl Default for Tree {
             orphans: BTreeMap::new(),
             orphans_ever: 0,
             text_bytes: 0,
+            history: History::default(),
         }
     }
 }
@@ -67,7 +73,7 @@ impl Tree {
         if number.is_some_and(|number| self.inodes.contains_key(&number)) {
             return Err(FileError::Invalid);
         }
-        let number = number.unwrap_or(InodeId(self.last_inode.0 + 1));
+        let number = number.unwrap_or(self.next_number());
         match change {
             Change::Create { parent, name, inode } => self.create(parent, name, inode, number, now),
             Change::Link { inode, parent, name } => self.link(inode, parent, name, now),
@@ -90,15 +96,15 @@ impl Tree {
     pub fn query(&self, query: &Query) -> Outcome<NamesReply> {
         Ok(match query {
             Query::Lookup { parent, name } => {
-                let id = self.find(*parent, name)?.ok_or(FileError::NotFound)?;
-                NamesReply::Attributes(self.inode(id)?.attributes)
+                let id = self.find_any(*parent, name)?.ok_or(FileError::NotFound)?;
+                NamesReply::Attributes(self.attributes(id)?)
             }
-            Query::Attributes(id) => NamesReply::Attributes(self.inode(*id)?.attributes),
+            Query::Attributes(id) => NamesReply::Attributes(self.attributes(*id)?),
             Query::List { directory, after, limit } => {
                 NamesReply::Listing(self.list(*directory, after, *limit)?)
             }
             Query::Xattrs(id) => NamesReply::Xattrs(self.xattrs(*id)?),
-            Query::ReadLink(id) => match &self.inode(*id)?.body {
+            Query::ReadLink(id) => match &self.any_inode(*id)?.body {
                 Body::Symlink(target) => NamesReply::Target(target.clone()),
                 _ => return Err(FileError::Invalid),
             },
@@ -109,6 +115,10 @@ impl Tree {
     /// The answer to a change of this inode's, in this [directory](Change::directory).
     pub fn changed(&self, attributes: Attributes, directory: Option<InodeId>) -> Changed {
         Changed { attributes, directory: directory.and_then(|id| Some(self.inode(id).ok()?.attributes)) }
+    }
+
+    pub fn next_number(&self) -> InodeId {
+        InodeId(self.last_inode.0 + 1)
     }
 
     /// Numbers that the tree will never give out by itself.
@@ -123,7 +133,9 @@ impl Tree {
     }
 
     pub fn inode_mut(&mut self, id: InodeId) -> Outcome<&mut Inode> {
-        self.inodes.get_mut(&id).map(Arc::make_mut).ok_or(FileError::InodeGone)
+        let inode = self.inodes.get_mut(&id).ok_or(FileError::InodeGone)?;
+        self.history.keep_inode(inode);
+        Ok(Arc::make_mut(inode))
     }
 
     /// For a copy of part of a tree. The caller may leave out regular files, but must not change their names.
@@ -146,7 +158,7 @@ impl Tree {
 
     /// Roughly what a whole tree takes in memory, besides its files' extents. Its encoding takes less.
     pub fn bytes(&self) -> u64 {
-        self.inodes.len() as u64 * INODE_BYTES + self.text_bytes
+        self.inodes.len() as u64 * INODE_BYTES + self.text_bytes + self.history.bytes()
     }
 
     pub fn orphans_ever(&self) -> u64 {
@@ -163,6 +175,7 @@ impl Tree {
 
     pub fn remove_orphan(&mut self, number: u64) {
         let removed = self.orphans.remove(&number).and_then(|id| self.inodes.remove(&id));
+        removed.iter().for_each(|inode| self.history.note_death(inode.attributes.inode));
         self.text_bytes =
             self.text_bytes.saturating_sub(removed.as_ref().map_or(0, |inode| xattr_bytes(&inode.xattrs)));
         if let Some(Body::Symlink(target)) = removed.as_ref().map(|inode| &inode.body) {
@@ -190,6 +203,9 @@ impl Tree {
     }
 
     fn list(&self, id: InodeId, after: &[u8], limit: u32) -> Outcome<Listing> {
+        if let Some((_, own)) = id.split_snapshot() {
+            return self.list_snapshot(id, own, after, limit);
+        }
         let inode = self.inode(id)?;
         let directory = inode.directory()?;
         let mut rest = directory.entries.range::<[u8], _>((Bound::Excluded(after), Bound::Unbounded));

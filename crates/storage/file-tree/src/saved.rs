@@ -8,7 +8,7 @@ use sk_protocol::storage::{FileError, FileTime, InodeId, scratch_name};
 
 use crate::directories::entry_bytes;
 use crate::stored::{Inodes, read_rows, write_rows};
-use crate::{Body, INODE_BYTES, Inode, Outcome, Tree, xattr_bytes};
+use crate::{Body, EXTENT_BYTES, INODE_BYTES, Inode, Outcome, Tree, xattr_bytes};
 
 /// Each inode is shared with the tree until that changes it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -23,10 +23,16 @@ impl SavedInodes {
         self.iter().map(|inode| inode.attributes.inode)
     }
 
-    /// As [`Tree::bytes`] counts them.
     pub fn bytes(&self) -> u64 {
-        self.iter().map(|inode| INODE_BYTES + text_bytes(inode)).sum()
+        self.iter().map(saved_bytes).sum()
     }
+}
+
+/// Roughly what a copy of the inode takes in memory.
+pub fn saved_bytes(inode: &Inode) -> u64 {
+    INODE_BYTES
+        + text_bytes(inode)
+        + inode.file().map_or(0, |file| file.extents.count() as u64 * EXTENT_BYTES)
 }
 
 fn text_bytes(inode: &Inode) -> u64 {

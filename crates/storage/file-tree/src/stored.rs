@@ -4,15 +4,18 @@
 //! the end of its row, with a default that is not written.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sk_protocol::storage::{
-    Attributes, ChunkId, DataVersion, Extent, FileKind, FileTime, InodeId, Name, SessionId, Xattrs,
+    Attributes, ChunkId, DataVersion, Extent, FileKind, FileTime, InodeId, Name, SessionId, SnapshotNumber,
+    Xattrs,
 };
 
+use crate::directories::entry_bytes;
+use crate::history::{History, Pruning};
 use crate::{Body, Directory, File, Inode, Tree};
 
 /// It shares its inodes with the tree, and each becomes a row only as it is written.
@@ -24,6 +27,8 @@ pub struct StoredTree {
     orphans: BTreeMap<u64, InodeId>,
     orphans_ever: u64,
     text_bytes: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    history: Option<StoredHistory>,
 }
 
 pub type Inodes = OrdMap<InodeId, Arc<Inode>>;
@@ -74,15 +79,73 @@ enum StoredBody<'a> {
 #[derive(Serialize, Deserialize)]
 struct ExtentRow(u64, u32, SessionId, u64, u32);
 
+/// See [`History`].
+#[derive(Serialize, Deserialize)]
+struct StoredHistory {
+    snapshots: BTreeSet<SnapshotNumber>,
+    last: SnapshotNumber,
+    changed_after: Vec<(InodeId, SnapshotNumber)>,
+    inodes: Vec<OldInodeRow>,
+    names: Vec<((InodeId, Name, SnapshotNumber), Option<InodeId>)>,
+    pruning: Option<Pruning>,
+}
+
+/// The snapshots after the first number, and up to the second, show the inode so.
+#[derive(Serialize, Deserialize)]
+struct OldInodeRow(SnapshotNumber, SnapshotNumber, SharedInode);
+
+/// It is a row only while it is written or read, so that the tree is never in memory twice.
+#[derive(Deserialize)]
+#[serde(from = "InodeRow")]
+struct SharedInode(Arc<Inode>);
+
+impl From<InodeRow<'_>> for SharedInode {
+    fn from(row: InodeRow) -> Self {
+        Self(Arc::new(row.into()))
+    }
+}
+
+impl Serialize for SharedInode {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        InodeRow::from(&*self.0).serialize(serializer)
+    }
+}
+
 impl From<Tree> for StoredTree {
-    fn from(Tree { inodes, last_inode, orphans, orphans_ever, text_bytes }: Tree) -> Self {
-        Self { inodes, last_inode, orphans, orphans_ever, text_bytes }
+    fn from(Tree { inodes, last_inode, orphans, orphans_ever, text_bytes, history }: Tree) -> Self {
+        let history = (history.last.0 > 0).then(|| history.into());
+        Self { inodes, last_inode, orphans, orphans_ever, text_bytes, history }
     }
 }
 
 impl From<StoredTree> for Tree {
-    fn from(StoredTree { inodes, last_inode, orphans, orphans_ever, text_bytes }: StoredTree) -> Self {
-        Self { inodes, last_inode, orphans, orphans_ever, text_bytes }
+    fn from(
+        StoredTree { inodes, last_inode, orphans, orphans_ever, text_bytes, history }: StoredTree,
+    ) -> Self {
+        let history = history.map(History::from).unwrap_or_default();
+        let mut tree = Self { inodes, last_inode, orphans, orphans_ever, text_bytes, history };
+        tree.find_private_inodes();
+        tree
+    }
+}
+
+impl From<History> for StoredHistory {
+    fn from(History { snapshots, last, changed_after, inodes, names, pruning, .. }: History) -> Self {
+        let row = |((_, until), (after, old))| OldInodeRow(after, until, SharedInode(old));
+        let (changed_after, names) = (changed_after.into_iter().collect(), names.into_iter().collect());
+        Self { snapshots, last, changed_after, inodes: inodes.into_iter().map(row).collect(), names, pruning }
+    }
+}
+
+impl From<StoredHistory> for History {
+    fn from(StoredHistory { snapshots, last, changed_after, inodes, names, pruning }: StoredHistory) -> Self {
+        let bytes = names.iter().map(|((_, name, _), _)| entry_bytes(name)).sum();
+        let (changed_after, names) = (changed_after.into_iter().collect(), names.into_iter().collect());
+        let mut history = Self { snapshots, last, changed_after, names, pruning, bytes, ..Self::default() };
+        for OldInodeRow(after, until, SharedInode(old)) in inodes {
+            history.add_inode(after, until, old);
+        }
+        history
     }
 }
 
@@ -91,19 +154,8 @@ pub fn write_rows<S: Serializer>(inodes: &Inodes, serializer: S) -> Result<S::Ok
 }
 
 pub fn read_rows<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Inodes, D::Error> {
-    /// Each row becomes an inode as it is read, so that the tree is never in memory twice.
-    #[derive(Deserialize)]
-    #[serde(from = "InodeRow")]
-    struct Read(Arc<Inode>);
-
-    impl From<InodeRow<'_>> for Read {
-        fn from(row: InodeRow) -> Self {
-            Self(Arc::new(row.into()))
-        }
-    }
-
-    let inodes = Vec::<Read>::deserialize(deserializer)?;
-    Ok(inodes.into_iter().map(|Read(inode)| (inode.attributes.inode, inode)).collect())
+    let inodes = Vec::<SharedInode>::deserialize(deserializer)?;
+    Ok(inodes.into_iter().map(|SharedInode(inode)| (inode.attributes.inode, inode)).collect())
 }
 
 impl<'a> From<&'a Inode> for InodeRow<'a> {

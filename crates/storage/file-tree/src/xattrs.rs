@@ -34,7 +34,7 @@ pub(crate) fn inherit(folder: &Xattrs, new: &mut NewInode) -> Outcome<Xattrs> {
 
 impl Tree {
     pub(crate) fn xattrs(&self, id: InodeId) -> Outcome<Xattrs> {
-        let inode = self.inode(id)?;
+        let inode = self.any_inode(id)?;
         let mut xattrs = inode.xattrs.clone();
         if let Some(value) = xattrs.get_mut(ACCESS_ACL) {
             *value = Acl::parse(value)?.encode_with(inode.attributes.mode);

@@ -37,7 +37,7 @@ pub struct CheckpointSpec {
     pub locks: Vec<(InodeId, Lock)>,
     /// Whoever removes or replaces one of these voids it too, as when a dead job's lock file is cleared.
     pub made: MadeNames,
-    /// The job exists nowhere else, so the checkpoint does not give way when the disks are full.
+    /// The job exists nowhere else, so the checkpoint does not give way when the disks are full, and `made` is not watched.
     pub is_only_copy: bool,
     /// For the compute node that resumes the job.
     pub note: Bytes,
@@ -83,6 +83,8 @@ pub enum CheckpointChange {
     /// Makes the session the holder, puts the guarded files back, and restores the folders under these names. Fails with
     /// `Locked` while the last holder could still change anything.
     Claim { id: CheckpointId, folders: Vec<AttemptId> },
+    /// The job is about to run on from the checkpoint, which is then no longer its only copy.
+    Resume(CheckpointId),
     /// Nothing of the job is left on the holder's node.
     Leave(CheckpointId),
     /// Lets the node that rehearses this stay of a moving job take twins of the session's locks.

@@ -56,6 +56,10 @@ pub enum FileError {
     NoXattr,
     #[error("the rack's files do not have this feature, or not until every node has been upgraded")]
     Unsupported,
+    #[error("a snapshot cannot be changed")]
+    ReadOnly,
+    #[error("the user's disk quota is used up; see `splitkernel quota`")]
+    OverQuota,
 }
 
 impl FileError {
@@ -72,6 +76,8 @@ impl FileError {
             Self::Running => libc::ETXTBSY,
             Self::NoXattr => libc::ENODATA,
             Self::Unsupported => libc::EOPNOTSUPP,
+            Self::ReadOnly => libc::EROFS,
+            Self::OverQuota => libc::EDQUOT,
             Self::Exists => libc::EEXIST,
             Self::NotDirectory => libc::ENOTDIR,
             Self::IsDirectory => libc::EISDIR,

@@ -78,8 +78,12 @@ pub struct LeaseUpdate {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grants {
     pub grants: Vec<Grant>,
-    /// A nearly full rack takes no delegated changes, so that programs get `ENOSPC` from their own calls.
+    /// A nearly full rack takes no delegated changes, so that programs get `ENOSPC` from their own calls. Nor does
+    /// one that awaits a snapshot.
     pub has_room: bool,
+    /// The same for these users' new files and writes, and `EDQUOT`.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub users_near_quota: Vec<u32>,
     /// What the holder has after this update.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub credit_bytes: u64,

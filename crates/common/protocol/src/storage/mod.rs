@@ -23,6 +23,7 @@ mod nodes;
 mod queries;
 mod reports;
 mod sessions;
+mod snapshots;
 
 pub use changes::*;
 pub use checkpoints::*;
@@ -37,3 +38,4 @@ pub use nodes::*;
 pub use queries::*;
 pub use reports::*;
 pub use sessions::*;
+pub use snapshots::*;

@@ -83,6 +83,8 @@ pub enum NamesRequest {
     QueryCheckpoints(CheckpointQuery),
     /// From a manager, for jobs that have ended.
     ForgetCheckpoints(Vec<CheckpointId>),
+    Administer(AdminChange),
+    Inventory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +168,8 @@ impl NamesRequest {
             | Self::PollFeed { .. }
             | Self::QueryCheckpoints(_)
             | Self::ForgetCheckpoints(_)
+            | Self::Administer(_)
+            | Self::Inventory
             | Self::ConfirmLeader => None,
         }
     }
@@ -181,6 +185,9 @@ pub enum NamesReply {
         map: Option<DiskMap>,
         /// See [`Grants::has_room`].
         has_room: bool,
+        /// See [`Grants::users_near_quota`].
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        users_near_quota: Vec<u32>,
     },
     Attributes(Attributes),
     Changed(Changed),
@@ -223,6 +230,7 @@ pub enum NamesReply {
     Checkpoint(Box<CheckpointSpec>),
     Checkpoints(Vec<CheckpointId>),
     Locks(Vec<Lock>),
+    Inventory(Inventory),
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

@@ -13,7 +13,6 @@ use sk_protocol::storage::{FileError, InodeId, MadeNames, Place};
 
 use crate::callers::identity::thread_file;
 use crate::callers::quota::Quota;
-use crate::callers::standbys::Effect;
 
 /// A job that computes for hours after a loss, or writes to a full `/tmp` for ever, is not left to it.
 const UNHEARD_LOSS_AGE_MAX: Duration = Duration::from_secs(30);
@@ -208,6 +207,18 @@ pub enum Purpose {
     Change,
     /// One to names. The kernel then holds back no file's write-backs.
     Naming,
+}
+
+/// What a request means for its job's checkpoint.
+#[derive(Clone, Copy)]
+pub enum Effect {
+    None,
+    /// It changes a file's contents or times, which a guard can undo.
+    Write(InodeId),
+    /// It promises that the writes so far will last.
+    Sync,
+    /// It cannot be undone. Users are shown this reason.
+    Lasting(&'static str),
 }
 
 /// Who has sent a request. It counts as waiting until this is dropped.

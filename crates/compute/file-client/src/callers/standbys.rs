@@ -14,19 +14,7 @@ use sk_protocol::storage::{
 use sk_storage_client::Session;
 
 use crate::Result;
-use crate::callers::jobs::JobRecord;
-
-/// What a request means for its job's checkpoint.
-#[derive(Clone, Copy)]
-pub enum Effect {
-    None,
-    /// It changes a file's contents or times, which a guard can undo.
-    Write(InodeId),
-    /// It promises that the writes so far will last.
-    Sync,
-    /// It cannot be undone. Users are shown this reason.
-    Lasting(&'static str),
-}
+use crate::callers::jobs::{Effect, JobRecord};
 
 pub struct Standby {
     pub id: CheckpointId,

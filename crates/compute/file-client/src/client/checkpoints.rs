@@ -59,6 +59,8 @@ impl FileClient {
         let Client { session, standbys, .. } = &*self.0;
         session.check_has_checkpoints().await?;
         let shared = async {
+            // The job may have read what its neighbours have yet to save. A loss is for the jobs that it hits.
+            _ = self.0.files.save_all().await;
             job.check_saved().await?;
             self.publish().await
         };
@@ -100,7 +102,7 @@ impl FileClient {
         Ok(checkpoint)
     }
 
-    /// The executable files, each with the version that is being run.
+    /// The ELF programs, each with the version that is being run.
     async fn programs_among(&self, inodes: &[InodeId]) -> Result<Vec<(InodeId, DataVersion)>> {
         let mut programs = Vec::new();
         for inode in inodes.iter().filter_map(|&id| self.0.inodes.get(id).ok()) {
@@ -115,7 +117,7 @@ impl FileClient {
             };
             match running {
                 Some(version) => programs.push((inode.id, version)),
-                None if is_program => {
+                None if is_program && !self.0.files.is_interpreted(&inode).await => {
                     programs.push((inode.id, self.0.session.attributes(inode.id).await?.version))
                 }
                 None => {}
@@ -211,7 +213,8 @@ impl Checkpoint {
     /// For a job that has been rebuilt. Only after a success may it run, and the checkpoint is then its standby again.
     pub async fn resume(&self) -> Result<(), String> {
         self.standby.is_rehearsed.store(false, Ordering::SeqCst);
-        self.check().await
+        let resumed = self.client.session.change_checkpoint(CheckpointChange::Resume(self.standby.id)).await;
+        resumed.map_err(|_| self.standby.end.get().map_or(VOIDED_ELSEWHERE, String::as_str).into())
     }
 
     /// Removes the folders from this node, and lets any node claim the checkpoint. The job's processes must be gone, and its

@@ -1,12 +1,13 @@
 //! Guards a file, or voids a job's checkpoint, before one of the job's requests takes effect.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use sk_protocol::storage::{CheckpointChange, FileError, FileKind, GUARDS_MAX, InodeId};
 
 use crate::Result;
-use crate::callers::jobs::JobRecord;
-use crate::callers::standbys::{Effect, Standby};
+use crate::callers::jobs::{Effect, JobRecord};
+use crate::callers::standbys::Standby;
 use crate::client::Client;
 
 const HAS_SYNCED: &str = "it has synced what it wrote to the rack's files";
@@ -62,8 +63,11 @@ impl Client {
         let inode = inode.ok_or("it has changed the times of one of the rack's folders")?;
         // An `open` adds its handle and then looks for guards, so one of the two finds the other.
         self.standbys.begin_guard(standby, job, id);
-        let is_open_elsewhere = (self.files.all().iter())
-            .any(|file| file.inode.id == id && file.job().is_none_or(|user| !Arc::ptr_eq(&user, job)));
+        let is_open_elsewhere = (self.files.all().iter()).any(|file| {
+            file.inode.id == id
+                && !file.is_ours.load(Ordering::Relaxed)
+                && file.job().is_none_or(|user| !Arc::ptr_eq(&user, job))
+        });
         if is_open_elsewhere || !inode.state.lock().pending.is_empty() {
             return Err("it has written to a file that another job on its node has open".into());
         }

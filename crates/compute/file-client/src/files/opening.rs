@@ -30,6 +30,9 @@ impl OpenFiles {
         flags: OpenFlags,
         check: impl FnOnce(&Attributes, &Xattrs) -> Result<()>,
     ) -> Result<Arc<OpenFile>> {
+        if id.is_read_only() && flags.acc_mode() != OpenAccMode::O_RDONLY {
+            return Err(FileError::ReadOnly);
+        }
         let inode = self.inodes.get(id)?;
         let hold = self.session.hold(id);
         let was_held = inode.state.lock().lookups_hold.strong_count() > 0;
@@ -78,7 +81,7 @@ impl OpenFiles {
 
     /// Whether the file is known not to begin as ELF. The kernel runs none of such a file's pages: it only finds the
     /// interpreter, which opens the file like any reader.
-    async fn is_interpreted(&self, inode: &Inode) -> bool {
+    pub async fn is_interpreted(&self, inode: &Inode) -> bool {
         let (version, known) = {
             let state = inode.state.lock();
             (state.attributes.version, state.is_elf)

@@ -12,8 +12,7 @@ use sk_protocol::storage::{FileKind, Lock, LockFamily, LockMode};
 use sk_storage_client::Hold;
 use tokio::sync::watch;
 
-use crate::callers::jobs::JobRecord;
-use crate::callers::standbys::Effect;
+use crate::callers::jobs::{Effect, JobRecord};
 use crate::inode::{Inode, Sharing, State};
 
 /// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
@@ -37,6 +36,8 @@ pub struct OpenFile {
     pub are_locks_described: AtomicBool,
     /// It is a job's standard output or error.
     pub is_output: AtomicBool,
+    /// One of this process's threads has opened it, and will tell nobody what it reads.
+    pub is_ours: AtomicBool,
     pub reads: watch::Sender<Reads>,
     _hold: Hold,
 }
@@ -76,6 +77,7 @@ impl OpenFile {
             are_locks_described,
             is_output,
             reads,
+            is_ours: false.into(),
             _hold: hold,
         }
     }

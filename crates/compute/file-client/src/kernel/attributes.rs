@@ -6,11 +6,12 @@ use fuser::{FileHandle, OpenAccMode, ReplyAttr, Request};
 use sk_protocol::storage::{AttributeChanges, InodeId};
 
 use super::Volume;
-use crate::callers::standbys::Effect;
+use crate::callers::jobs::Effect;
 use crate::client::Client;
 use crate::inode::{Inode, directory};
 use crate::kernel::placement;
 use crate::kernel_cache::gate::Gate;
+use crate::names::namespace::ATTRIBUTE_LIFETIME;
 
 impl Volume {
     pub(super) fn serve_getattr(
@@ -41,6 +42,9 @@ impl Volume {
                 inode.state.lock().ceiling.note_reader(thread);
             }
             client.namespace.refresh_attributes(&inode).await?;
+            if id.split_snapshot().is_some() {
+                return Ok((inode.state.lock().attributes, ATTRIBUTE_LIFETIME));
+            }
             client.moved_folders.catch_up(thread, &inode).await;
             let answer = match client.loans.for_getattr(&inode, thread) {
                 Some(lent) => lent,
@@ -86,7 +90,6 @@ impl Volume {
         }
         let job = caller.job().cloned();
         self.serve_attr(caller, reply, async move |client| {
-            client.standbys.before_showing(inode, job.as_ref()).await?;
             if let Some(size) = changes.size.filter(|_| handle.is_some()) {
                 placement::refuse_rollback(&client, &*client.inodes.get(inode)?, size, thread).await?;
             }
@@ -111,6 +114,7 @@ impl Volume {
             };
             let current = client.inodes.get(inode).ok().filter(is_sole_change);
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
+            client.standbys.before_showing(inode, job.as_ref()).await?;
             if let Some(known) = current.filter(|_| client.session.is_delegated(inode)) {
                 // Only this call has changed the permissions, and the kernel takes them before it returns.
                 known.state.lock().kernel_copy.follow_permissions(&changed);

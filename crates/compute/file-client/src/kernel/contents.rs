@@ -15,8 +15,7 @@ use sk_protocol::storage::{AttributeChanges, InodeId};
 use super::Volume;
 use super::replies::fail;
 use crate::Result;
-use crate::callers::jobs::Caller;
-use crate::callers::standbys::Effect;
+use crate::callers::jobs::{Caller, Effect};
 use crate::client::Client;
 use crate::coherence::pinned_pages;
 use crate::coherence::resizer::{Growth, Resizer};
@@ -146,11 +145,13 @@ impl Volume {
         if write.source == Source::Direct {
             drop(Gate::note_locked(&file.inode));
         }
+        let known = file.inode.state.lock().attributes;
         // Many programs look at no later call's error, so a write that may well be lost waits to find out.
         let waits = caller.is_changing()
             && write.source != Source::WriteBack
-            && (self.misses_syncs || self.client.session.is_short_of_room());
-        let known = file.inode.state.lock().attributes;
+            && (self.misses_syncs
+                || self.client.session.is_short_of_room()
+                || self.client.session.is_near_quota(known.uid));
         let clears_set_id = clears_set_id && known.mode != known.mode_without_set_id();
 
         let length = data.len() as u32;

@@ -14,6 +14,7 @@ use crate::callers::jobs::Caller;
 use crate::client::Client;
 use crate::inode::directory;
 use crate::inode::lease_state::Lifetimes;
+use crate::names::namespace::ATTRIBUTE_LIFETIME;
 
 impl Volume {
     pub(super) fn serve_lookup(&self, caller: Caller, parent: InodeId, name: &OsStr, reply: ReplyEntry) {
@@ -36,6 +37,10 @@ impl Volume {
                 }
                 outcome => outcome?,
             };
+            if parent.split_snapshot().is_some() {
+                // Nothing in a snapshot changes, until it is deleted.
+                return Ok((found, Lifetimes { name: ATTRIBUTE_LIFETIME, attributes: ATTRIBUTE_LIFETIME }));
+            }
             client.inodes.note_parent(found.inode, parent);
             if found.kind == FileKind::Directory && !root.is_scratch() {
                 client.moved_folders.note_lookup(thread, found.inode, place.clone());
@@ -82,9 +87,9 @@ impl Volume {
         let caller = self.making(request, (parent, name.clone()));
         let job = caller.job().cloned();
         let work = async move |client: Arc<Client>| {
-            client.standbys.before_showing(inode, job.as_ref()).await?;
             let _locked = client.note_locked(inode);
             let linked = client.namespace.link(inode, parent, name, user.as_ref()).await?;
+            client.standbys.before_showing(inode, job.as_ref()).await?;
             client.loans.note_change(parent, thread);
             client.revalidator.for_change(linked, false, thread).await
         };

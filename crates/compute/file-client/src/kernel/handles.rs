@@ -14,8 +14,7 @@ use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 use super::{Volume, convert};
 use crate::Result;
 use crate::callers::identity::check_open;
-use crate::callers::jobs::JobRecord;
-use crate::callers::standbys::Effect;
+use crate::callers::jobs::{Effect, JobRecord};
 use crate::callers::system_calls;
 use crate::client::Client;
 use crate::files::WRITE_TIMEOUT;
@@ -37,7 +36,10 @@ impl Volume {
         let job = caller.job().cloned();
         let work = async move |client: Arc<Client>| {
             if is_probe {
-                return client.files.open_for_probe(inode);
+                return client
+                    .files
+                    .open_for_probe(inode)
+                    .inspect(|file| file.is_ours.store(true, Ordering::Relaxed));
             }
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 client.databases.claim_joined(thread).await?;
@@ -223,8 +225,9 @@ async fn note_opener(
     } else {
         client.loans.note_writer(&file.inode);
     }
-    let is_ours = || job.is_none() && system_calls::is_in_this_process(thread);
-    if client.standbys.is_guarded(file.inode.id) && !is_ours() {
+    let is_ours = job.is_none() && !client.jobs.all().is_empty() && system_calls::is_in_this_process(thread);
+    file.is_ours.store(is_ours, Ordering::Relaxed);
+    if !is_ours {
         client.standbys.before_showing(file.inode.id, job).await?;
     }
     Ok(())

@@ -34,8 +34,7 @@ use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
 
 use crate::callers::identity;
-use crate::callers::jobs::{Caller, Purpose};
-use crate::callers::standbys::Effect;
+use crate::callers::jobs::{Caller, Effect, Purpose};
 use crate::client::Client;
 use crate::inode::handles::OpenFile;
 use crate::inode::lease_state::Lifetimes;

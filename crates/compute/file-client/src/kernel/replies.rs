@@ -68,9 +68,10 @@ impl Volume {
                 client.files.end_writes_at(&caller.locked, caller.job()).await;
                 client.files.commit_stores_of(caller.job()).await;
             }
-            if let Some(job) =
-                caller.job().filter(|_| caller.is_changing() && client.session.is_short_of_room())
-            {
+            if let Some(job) = caller.job().filter(|job| {
+                caller.is_changing()
+                    && (client.session.is_short_of_room() || client.session.is_near_quota(job.uid))
+            }) {
                 // Stores to a mapping may be about to be lost.
                 if caller.purpose == Purpose::Naming {
                     client.files.collect_stores_of(job).await;

@@ -15,7 +15,7 @@ use sk_sys::stand_in::{self, Role};
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
 use super::{Volume, convert};
-use crate::callers::standbys::Effect;
+use crate::callers::jobs::Effect;
 use crate::client::Client;
 use crate::files::release_barrier::SENTINEL;
 

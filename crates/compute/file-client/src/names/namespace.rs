@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{
     AttributeChanges, Attributes, Change, Changed, FileError, FileKind, FileTime, Identity, InodeId, Name,
-    NewInode, Place, RenameMode, SetTime, Xattrs,
+    NewInode, Place, RenameMode, SNAPSHOTS_NAME, SetTime, Xattrs,
 };
 use sk_storage_client::Session;
 
@@ -21,7 +21,7 @@ use crate::lending::Loans;
 use crate::names::scratch::{ORPHAN_PREFIX, ScratchFolders};
 
 /// How old the attributes of an open file may be. A path always gives current ones.
-const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
+pub const ATTRIBUTE_LIFETIME: Duration = Duration::from_secs(1);
 /// Nobody else can change scratch names and attributes.
 pub const SCRATCH_LIFETIME: Duration = Duration::from_secs(3600);
 /// Generous: the kernel may ask for attributes in between, and a link may be getting worse.
@@ -59,7 +59,12 @@ impl Namespace {
         loop {
             let asked_at = Instant::now();
             let _orphans_kept = self.session.keep_new_orphans();
-            let attributes = self.session.lookup(parent, name).await?;
+            let attributes = match self.session.lookup(parent, name).await {
+                Err(FileError::NotFound) if (parent, name) == (InodeId::FILES, SNAPSHOTS_NAME.as_bytes()) => {
+                    self.session.attributes(InodeId::SNAPSHOTS).await
+                }
+                found => found,
+            }?;
             if attributes.inode == InodeId::SCRATCH {
                 // It has a mount of its own.
                 return Err(FileError::NotFound);

@@ -4,6 +4,7 @@ mod checkpoints;
 mod drafts;
 mod leases;
 mod prefetch;
+mod quotas;
 mod read;
 
 use std::ops::Range;
@@ -66,6 +67,7 @@ struct Shared {
     has_room: AtomicBool,
     /// The highest that the rack has been seen to have.
     rack_version: Mutex<Version>,
+    quotas: quotas::Quotas,
     last_heard: Mutex<Instant>,
     heartbeat_wanted: Arc<Notify>,
     prefetched: Mutex<Prefetched>,
@@ -92,6 +94,7 @@ impl Session {
             is_renewing: AtomicBool::new(false),
             has_room: AtomicBool::new(false),
             rack_version: Mutex::default(),
+            quotas: Default::default(),
             last_heard: Mutex::new(Instant::now()),
             heartbeat_wanted: Arc::default(),
             prefetched: Mutex::default(),
@@ -234,9 +237,15 @@ impl Session {
         if self.0.is_sealed.get().is_some_and(|is_sealed| is_sealed(change.subject())) {
             return Err(FileError::NotPermitted);
         }
+        if !matches!(change, Change::SetLock { .. })
+            && change.touched(|_, _| None).into_iter().any(InodeId::is_read_only)
+        {
+            return Err(FileError::ReadOnly);
+        }
         self.check_supported(&change).await?;
         if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
             self.0.client.expect_room();
+            self.0.quotas.expect_room();
         }
         if let Some(draft) = self.drafts().enter(change.subject()).await {
             return self.change_draft(draft, change, finish).await;
@@ -254,12 +263,20 @@ impl Session {
         user: Option<&Identity>,
         finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
+        let mut refused_at = None;
         loop {
             let under_way = self.0.ledger.begin_change();
             match self.ask(NamesRequest::Change(under_way.id, change.clone(), user.cloned())).await {
                 Err(FileError::Leased(inode)) => {
                     drop(under_way);
                     self.make_way(inode).await?
+                }
+                Err(FileError::OverQuota) => {
+                    // A change that is under way keeps removed files from being destroyed.
+                    drop(under_way);
+                    if !self.0.quotas.wait_for_room(*refused_at.get_or_insert_with(Instant::now)).await {
+                        return Err(FileError::OverQuota);
+                    }
                 }
                 reply => {
                     return expect_reply!(reply?, NamesReply::Changed(changed) => finish(changed));
@@ -508,8 +525,8 @@ impl Session {
     async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
         match (self.drafts().enter(query.subject()).await, self.leases()) {
             (Some(draft), _) => self.query_draft(&draft, query).await,
-            (None, Some(leases)) => self.query_leased(leases, query).await,
-            (None, None) => self.query_stored(query).await,
+            (None, Some(leases)) if !query.subject().is_read_only() => self.query_leased(leases, query).await,
+            (None, _) => self.query_stored(query).await,
         }
     }
 
@@ -552,7 +569,10 @@ impl Session {
             let (sent_at, wanted) = (Instant::now(), session.0.heartbeat_wanted.clone());
             let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
-            let (orphans, map, has_room) = expect_reply!(reply, NamesReply::Alive { orphans, map, has_room } => (orphans, map, has_room))?;
+            let NamesReply::Alive { orphans, map, has_room, users_near_quota } = reply else {
+                panic!("the names group gave the wrong kind of reply: {reply:?}")
+            };
+            session.0.quotas.set_near(users_near_quota);
             session.0.has_room.store(has_room, Ordering::Relaxed);
             *session.0.last_heard.lock() = sent_at;
             map.into_iter().for_each(|map| session.0.client.learn_map(map));

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sk_protocol::storage::{CHUNK_BYTES_MAX, ChunkId, ChunkKind, Extent, InodeId, PAGE_ITEMS_MAX};
 use sk_storage_client::Session;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use super::Replica;
@@ -95,17 +95,21 @@ async fn files_with_dead_bytes(replica: &Replica) -> Vec<InodeId> {
 }
 
 async fn compact_all(replica: &Replica, files: Vec<InodeId>, effort: &Effort) {
-    if files.is_empty() {
-        return;
-    }
-    let Ok(session) = open_session(replica).await else { return };
+    // A file that a snapshot keeps stays wasteful, and needs none.
+    let session = OnceCell::new();
     let turns = Semaphore::new(effort.steps_at_once);
     stream::iter(files)
         .for_each_concurrent(FILES_AT_ONCE, |inode| compact(replica, &session, inode, effort, &turns))
         .await;
 }
 
-async fn compact(replica: &Replica, session: &Session, inode: InodeId, effort: &Effort, turns: &Semaphore) {
+async fn compact(
+    replica: &Replica,
+    session: &OnceCell<Session>,
+    inode: InodeId,
+    effort: &Effort,
+    turns: &Semaphore,
+) {
     let (mut victims, mut next) = (Victims::default(), Some(0));
     while let Some(offset) = next {
         let note = |extent, used_share| {
@@ -118,6 +122,7 @@ async fn compact(replica: &Replica, session: &Session, inode: InodeId, effort: &
     }
     let step = |extents: Vec<Extent>| async move {
         let _turn = turns.acquire().await;
+        let Ok(session) = session.get_or_try_init(|| open_session(replica)).await else { return };
         match rewrite(replica, session, inode, &extents, ChunkKind::Compacted).await {
             Ok(()) => *replica.leadership.room_demand.freed_at.lock() = Some(Instant::now()),
             Err(error) => tracing::debug!(%inode, %error, "cannot compact a file"),

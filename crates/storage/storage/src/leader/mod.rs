@@ -15,6 +15,7 @@ mod rewrite;
 mod sessions;
 mod silence;
 pub mod silences_copy;
+pub(crate) mod snapshots;
 mod trash;
 
 use std::collections::HashMap;
@@ -133,6 +134,7 @@ pub async fn run(replica: Arc<Replica>) {
                 backlog::run(replica),
                 checkpoint::run(replica),
                 trash::run(replica),
+                snapshots::run(replica),
                 compaction::run(replica),
                 defragmentation::run(replica)
             )

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use imbl::OrdMap;
+use sk_file_tree::Inode;
 use sk_protocol::domains::Domains;
 use sk_protocol::storage::{
     ChunkId, ChunkLocation, Disk, DiskInfo, DiskMap, DiskState, FileError, Life, NewChunk, Receipt, Room,
@@ -21,7 +22,8 @@ pub struct Catalog {
     records: BTreeMap<Disk, DiskRecord>,
     chunks: OrdMap<ChunkId, Chunk>,
     /// How many saved extents name each chunk. Such a chunk stays though no file uses it.
-    pins: OrdMap<ChunkId, u64>,
+    pins: OrdMap<ChunkId, Pins>,
+    kept_bytes: BTreeMap<u32, u64>,
     /// These have no holders yet, and lack no copies: the names group's own disks have them.
     inline: InlineChunks,
     /// All chunks but the inline ones.
@@ -46,6 +48,17 @@ struct Chunk {
     length: u32,
     used_bytes: u64,
     holders: Holders,
+}
+
+#[derive(Clone)]
+struct Pins {
+    count: u64,
+    /// The file's owner when it was first saved. It is only for display, and replicas may differ in it.
+    uid: u32,
+}
+
+fn chunks_of(inode: &Inode) -> impl Iterator<Item = ChunkId> {
+    inode.file().into_iter().flat_map(|file| file.extents.iter()).map(|extent| extent.chunk)
 }
 
 impl Chunk {
@@ -170,25 +183,56 @@ impl Catalog {
             return 0;
         }
         let length = chunk.length;
+        self.count_if_only_kept(id, 1);
         self.remove_if_unused(id);
         length.into()
     }
 
     /// The opposite, for a pinned chunk.
     pub(super) fn use_again(&mut self, id: ChunkId, bytes: u32) {
+        self.count_if_only_kept(id, -1);
         self.chunks.get_mut(&id).expect("a pinned chunk stays in the catalog").used_bytes += u64::from(bytes);
     }
 
-    pub(super) fn pin(&mut self, id: ChunkId) {
-        *self.pins.entry(id).or_default() += 1;
+    /// Keeps the chunks of a saved copy of a file.
+    pub(super) fn pin(&mut self, saved: &Inode) {
+        for id in chunks_of(saved) {
+            let pins = self.pins.entry(id).or_insert(Pins { count: 0, uid: saved.attributes.uid });
+            pins.count += 1;
+            if pins.count == 1 {
+                self.count_if_only_kept(id, 1);
+            }
+        }
     }
 
-    pub(super) fn unpin(&mut self, id: ChunkId) {
-        let pins = self.pins.get_mut(&id).expect("it was pinned");
-        *pins -= 1;
-        if *pins == 0 {
-            self.pins.remove(&id);
-            self.remove_if_unused(id);
+    pub(super) fn unpin(&mut self, saved: &Inode) {
+        for id in chunks_of(saved) {
+            let pins = self.pins.get_mut(&id).expect("it was pinned");
+            pins.count -= 1;
+            if pins.count == 0 {
+                self.count_if_only_kept(id, -1);
+                self.pins.remove(&id);
+                self.remove_if_unused(id);
+            }
+        }
+    }
+
+    pub fn is_pinned(&self, id: ChunkId) -> bool {
+        self.pins.contains_key(&id)
+    }
+
+    /// For each user, the length of the chunks that only pins keep.
+    pub fn kept_bytes(&self) -> &BTreeMap<u32, u64> {
+        &self.kept_bytes
+    }
+
+    fn count_if_only_kept(&mut self, id: ChunkId, sign: i64) {
+        if let Some(pins) = self.pins.get(&id)
+            && let Chunk { used_bytes: 0, length, .. } = self.chunks[&id]
+        {
+            let bytes =
+                self.kept_bytes.remove(&pins.uid).unwrap_or(0).strict_add_signed(sign * i64::from(length));
+            self.kept_bytes.extend((bytes > 0).then_some((pins.uid, bytes)));
         }
     }
 
@@ -373,6 +417,7 @@ impl From<Catalog> for stored::Catalog {
             chunks,
             inline,
             pins: _,
+            kept_bytes: _,
             copysets: _,
             losses,
             trash: _,

@@ -98,9 +98,11 @@ impl Names {
 
     pub(super) fn destroy_orphan(&mut self, number: u64) {
         let Some(id) = self.tree.orphan(number) else { return };
-        self.edit_extents(id, |extents| extents.cut(0..u64::MAX));
         self.locks.forget_inode(id);
-        self.tree.remove_orphan(number);
+        self.counting(id, |names| {
+            names.edit_extents(id, |extents| extents.cut(0..u64::MAX));
+            names.tree.remove_orphan(number);
+        });
     }
 
     /// Counts the extents of a file that has been given them from a saved copy.
@@ -205,6 +207,9 @@ impl Names {
 
     /// `edit` returns the extents that it removed.
     fn edit_extents(&mut self, id: InodeId, edit: impl FnOnce(&mut Extents) -> Vec<Extent>) {
+        // A snapshot keeps the file at its first change, and its chunks must stay.
+        _ = self.tree.inode_mut(id);
+        self.pin_newly_kept();
         let inode = self.tree.inode_mut(id).expect("the caller found the inode");
         let Body::File(file) = &mut inode.body else { return };
         let stored = &mut inode.attributes.stored_bytes;

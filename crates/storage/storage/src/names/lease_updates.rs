@@ -93,7 +93,8 @@ impl Names {
         let grants = wants.iter().flat_map(|want| self.candidates(want)).filter_map(grant).collect();
         Grants {
             grants,
-            has_room: self.has_room(),
+            has_room: self.takes_steps(),
+            users_near_quota: self.users_near_quota(),
             credit_bytes: self.credit_of(session),
             allows_local_locks: self.rack_version() >= Version(12),
         }
@@ -115,7 +116,7 @@ impl Names {
         let Some(top) = self.tree.inode(want.inode).ok().filter(|top| self.may_lease(top)) else {
             return Vec::new();
         };
-        let mode = if self.has_room() { want.mode } else { LeaseMode::Shared };
+        let mode = if self.takes_steps() { want.mode } else { LeaseMode::Shared };
         let mut found = match want.has_entries {
             true => vec![Candidate { inode: top, place: None, mode, with_contents: false }],
             false => vec![Candidate::whole(top, None, mode)],

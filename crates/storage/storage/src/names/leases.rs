@@ -22,6 +22,7 @@ pub struct Leases {
     held: OrdMap<InodeId, Holders>,
     /// The same leases, so that the end of a session takes time only for its own.
     by_session: OrdSet<(SessionId, InodeId)>,
+    delegations: usize,
     recalled: BTreeMap<InodeId, Recall>,
     /// Sessions that have ended, but whose nodes may not know, and may still trust their leases.
     lapsing: BTreeSet<SessionId>,
@@ -34,7 +35,7 @@ struct Holders {
 }
 
 impl From<Leases> for stored::Leases {
-    fn from(Leases { held, by_session: _, recalled, lapsing }: Leases) -> Self {
+    fn from(Leases { held, by_session: _, delegations: _, recalled, lapsing }: Leases) -> Self {
         let row = |(&inode, holders): (_, &Holders)| LeaseRow(inode, holders.mode, holders.sessions.clone());
         Self { held: held.iter().map(row).collect(), recalled, lapsing }
     }
@@ -45,6 +46,7 @@ impl From<stored::Leases> for Leases {
         let mut leases = Self { recalled, lapsing, ..Self::default() };
         for LeaseRow(inode, mode, sessions) in held {
             leases.by_session.extend(sessions.iter().map(|&session| (session, inode)));
+            leases.delegations += usize::from(mode == LeaseMode::Exclusive);
             leases.held.insert(inode, Holders { mode, sessions });
         }
         leases
@@ -58,6 +60,10 @@ impl Leases {
 
     pub fn is_delegated(&self, inode: InodeId) -> bool {
         self.held.get(&inode).is_some_and(|holders| holders.mode == LeaseMode::Exclusive)
+    }
+
+    pub fn has_delegations(&self) -> bool {
+        self.delegations > 0
     }
 
     pub fn count(&self) -> usize {
@@ -122,6 +128,7 @@ impl Leases {
             }
             self.recalled.remove(&inode);
         }
+        let was_delegated = self.is_delegated(inode);
         let holders = self.held.entry(inode).or_insert(Holders { mode, sessions: vec![session] });
         match (mode, holders.mode) {
             (LeaseMode::Exclusive, _) if holders.sessions == [session] => holders.mode = mode,
@@ -130,6 +137,7 @@ impl Leases {
             }
             _ => {}
         }
+        self.delegations += usize::from(!was_delegated && holders.mode == LeaseMode::Exclusive);
         if holders.sessions.contains(&session) {
             self.by_session.insert((session, inode));
         }
@@ -137,6 +145,7 @@ impl Leases {
 
     pub(super) fn downgrade(&mut self, inode: InodeId, session: SessionId) {
         if let Some(holders) = self.held.get_mut(&inode).filter(|holders| holders.sessions == [session]) {
+            self.delegations -= usize::from(holders.mode == LeaseMode::Exclusive);
             holders.mode = LeaseMode::Shared;
         }
     }
@@ -146,6 +155,7 @@ impl Leases {
         holders.sessions.retain(|&holder| holder != session);
         self.by_session.remove(&(session, inode));
         if holders.sessions.is_empty() {
+            self.delegations -= usize::from(holders.mode == LeaseMode::Exclusive);
             self.held.remove(&inode);
         }
     }
@@ -203,7 +213,11 @@ impl Names {
             Query::TestLock { .. } => Ok(()),
             Query::Lookup { parent, name } => {
                 self.leases.check_not_delegated(*parent)?;
-                self.tree.find(*parent, name)?.map_or(Ok(()), |child| self.leases.check_not_delegated(child))
+                self.tree
+                    .find(*parent, name)
+                    .ok()
+                    .flatten()
+                    .map_or(Ok(()), |child| self.leases.check_not_delegated(child))
             }
             _ => self.leases.check_not_delegated(query.subject()),
         }

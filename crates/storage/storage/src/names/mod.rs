@@ -12,8 +12,10 @@ mod lease_updates;
 mod leases;
 mod locks;
 mod queries;
+mod quotas;
 mod room;
 mod sessions;
+mod snapshots;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -27,9 +29,9 @@ use sk_file_tree::Tree;
 use sk_protocol::codec;
 use sk_protocol::ids::{AttemptId, GroupId, JobId, LogMark, NodeId};
 use sk_protocol::storage::{
-    Attributes, Change, ChangeId, CheckpointChange, CheckpointId, ChunkId, Disk, DiskState, FileError,
-    FileTime, HighWater, Identity, InodeId, Introduction, LeaseUpdate, Life, NamesReply, NewChunk, Receipt,
-    Room, SessionHolder, SessionId, Step,
+    AdminChange, Attributes, Change, ChangeId, CheckpointChange, CheckpointId, ChunkId, Disk, DiskState,
+    FileError, FileTime, HighWater, Identity, InodeId, Introduction, LeaseUpdate, Life, NamesReply, NewChunk,
+    Quota, Receipt, Room, SessionHolder, SessionId, Step,
 };
 
 pub use self::catalog::Catalog;
@@ -38,6 +40,7 @@ use self::credit::{Credits, InlineRoom};
 use self::feed::Feed;
 use self::leases::Leases;
 pub use self::locks::Locks;
+use self::quotas::Usage;
 use self::sessions::Sessions;
 
 const INODES_RESERVED_AT_ONCE: u64 = 1 << 16;
@@ -65,6 +68,9 @@ pub struct Names {
     checkpoints: Checkpoints,
     /// By the stay that is being rehearsed.
     lock_offers: BTreeMap<AttemptId, stored::LockOffer>,
+    snapshots: stored::Snapshots,
+    quotas: BTreeMap<u32, Quota>,
+    usage: Usage,
     feed: Feed,
 }
 
@@ -124,6 +130,11 @@ pub enum Command {
     },
     ChangeCheckpoint(ChangeId, CheckpointChange, FileTime),
     ForgetCheckpoints(Vec<CheckpointId>),
+    Administer(AdminChange, FileTime),
+    /// Does nothing while anything is delegated.
+    TakeSnapshots(FileTime),
+    /// One step in freeing what only deleted snapshots showed.
+    PruneSnapshots,
 }
 
 impl StateMachine for Names {
@@ -165,6 +176,9 @@ impl StateMachine for Names {
             Command::ChangeCheckpoint(id, change, now) => {
                 self.once(id, |names| names.change_checkpoint(id.session, change, now))?;
             }
+            Command::Administer(change, now) => self.administer(change, now)?,
+            Command::TakeSnapshots(now) => self.take_snapshots(now),
+            Command::PruneSnapshots => self.prune_snapshots(),
             Command::ForgetCheckpoints(ids) => self.forget_checkpoints(ids),
             Command::UpdateLeases(id, update, now) => {
                 self.once(id, |names| names.update_leases(id.session, update, now))?;
@@ -231,6 +245,8 @@ impl From<Names> for stored::Snapshot {
             high_water: names.high_water,
             announced_job: names.announced_job,
             credits: names.credits,
+            snapshots: names.snapshots,
+            quotas: names.quotas,
             checkpoints: names.checkpoints.iter().cloned().collect(),
             lock_offers: names.lock_offers.into_iter().collect(),
         }
@@ -251,10 +267,15 @@ impl From<stored::Snapshot> for Names {
             high_water: stored.high_water,
             announced_job: stored.announced_job,
             credits: stored.credits,
+            snapshots: stored.snapshots,
+            quotas: stored.quotas,
+            usage: Usage::default(),
             checkpoints: Checkpoints::default(),
             lock_offers: stored.lock_offers.into_iter().collect(),
             feed: Feed::default(),
         };
+        names.usage = Usage::of(&names.tree);
+        names.pin_newly_kept();
         stored.checkpoints.into_iter().for_each(|checkpoint| names.add_checkpoint(checkpoint));
         names
     }
@@ -302,6 +323,7 @@ impl Names {
                 names.check_room(&change)?;
             }
             names.change_beside_checkpoints(id.session, change, |names, change| {
+                names.check_quota(&change)?;
                 if let Change::SetAttributes { inode, changes } = &change
                     && let Some(size) = changes.size
                     && size < names.tree.inode(*inode)?.attributes.size
@@ -337,7 +359,19 @@ impl Names {
         self.change_within(session, step, InlineRoom::IfFree)
     }
 
-    fn change_within(
+    fn change_within(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome {
+        let counted = match step.change {
+            Change::Create { .. } | Change::CreateUnnamed { .. } | Change::MakeScratch { .. } => {
+                step.number.unwrap_or(self.tree.next_number())
+            }
+            _ => step.change.subject(),
+        };
+        let outcome = self.counting(counted, |names| names.make_change(session, step, room));
+        self.pin_newly_kept();
+        outcome
+    }
+
+    fn make_change(
         &mut self,
         session: SessionId,
         Step { change, number, at: now }: Step,
@@ -364,7 +398,7 @@ impl Names {
             }
             Change::Extend { inode, size } => self.extend(inode, size, now)?,
             Change::SetLock { inode, lock } => {
-                self.tree.inode(inode)?;
+                self.tree.any_inode(inode)?;
                 self.locks.set(inode, session, lock)?;
                 inode
             }
@@ -385,7 +419,7 @@ impl Names {
                 folder
             }
         };
-        let attributes = self.tree.inode(inode)?.attributes;
+        let attributes = self.tree.attributes(inode)?;
         if is_write {
             self.feed.record(session, inode, attributes.version);
         }

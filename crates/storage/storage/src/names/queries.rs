@@ -15,6 +15,7 @@ impl Names {
         self.check_query(&query)?;
         self.check_contradicts_nothing(session, &query)?;
         Ok(match query {
+            _ if query.subject() == InodeId::SNAPSHOTS => self.query_snapshots(query)?,
             Query::Lookup { .. }
             | Query::Attributes(_)
             | Query::List { .. }
@@ -43,7 +44,7 @@ impl Names {
     }
 
     pub(super) fn layout(&self, id: InodeId, offset: u64, limit: u32) -> Outcome<Layout> {
-        let inode = self.tree.inode(id)?;
+        let inode = self.tree.any_inode(id)?;
         let mut rest = inode.file()?.extents.ending_after(offset);
         let extents: Vec<_> = rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
         let chunks: BTreeSet<_> = extents.iter().map(|extent| extent.chunk).collect();
@@ -52,7 +53,7 @@ impl Names {
             _ => next.offset.max(offset),
         };
         Ok(Layout {
-            attributes: inode.attributes,
+            attributes: self.tree.attributes(id)?,
             extents,
             chunks: chunks.into_iter().filter_map(|chunk| self.catalog.locate(chunk)).collect(),
             complete_until: rest.next().map_or(u64::MAX, end_before),

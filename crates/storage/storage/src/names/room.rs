@@ -3,12 +3,12 @@
 //! As the limit nears, first delegations end, since their steps cannot be refused. Then new names are refused, and last
 //! new extents and the logs of new jobs. Whatever frees room is always allowed.
 
+use sk_file_tree::EXTENT_BYTES;
 use sk_protocol::storage::{COPIES, Change, DiskState, FileError, InodeId};
 
 use super::{Names, Outcome};
 
 /// What each takes in memory, roughly. Its encoding takes less.
-pub const EXTENT_BYTES: u64 = 96;
 const CHUNK_BYTES: u64 = 128;
 const LEASE_BYTES: u64 = 96;
 
@@ -34,6 +34,10 @@ impl Names {
         self.has_room_besides(0)
     }
 
+    pub(super) fn takes_steps(&self) -> bool {
+        self.has_room() && !self.awaits_a_snapshot()
+    }
+
     pub(super) fn has_room_besides(&self, bytes: u64) -> bool {
         self.storable_bytes() >= FREE_BYTES_MIN
             && self.free_bytes() >= FREE_NAMES_BYTES_MIN + bytes
@@ -44,14 +48,15 @@ impl Names {
         self.free_bytes() > KEPT_BYTES && self.inode_count() < INODES_MAX
     }
 
+    pub(super) fn is_among_logs(&self, folder: InodeId) -> bool {
+        self.tree.inode(folder).is_ok_and(|inode| inode.is_directory() && inode.attributes.links > 0)
+            && self.tree.is_within(folder, InodeId::LOGS)
+    }
+
     pub(super) fn check_room(&self, change: &Change) -> Outcome<()> {
-        let is_among_logs = |folder| {
-            self.tree.inode(folder).is_ok_and(|inode| inode.is_directory() && inode.attributes.links > 0)
-                && self.tree.is_within(folder, InodeId::LOGS)
-        };
         let fits = match change {
             Change::Create { parent, .. } | Change::Link { parent, .. } => {
-                self.takes_new_names() || (self.free_bytes() > 0 && is_among_logs(*parent))
+                self.takes_new_names() || (self.free_bytes() > 0 && self.is_among_logs(*parent))
             }
             Change::CreateUnnamed { .. } | Change::LinkUnnamed { .. } => self.takes_new_names(),
             Change::SetXattr { change, .. } => change.value.is_none() || self.takes_new_names(),

@@ -11,7 +11,7 @@ use sk_file_tree::{SavedInodes, StoredTree};
 use sk_protocol::ids::{AttemptId, GroupId, Incarnation, JobId, LogMark, NodeName};
 use sk_protocol::storage::{
     Blocks, CheckpointSpec, ChunkId, DataVersion, Disk, DiskMap, FileTime, HighWater, InodeId, LeaseMode,
-    Life, Lock, Name, SessionHolder, SessionId,
+    Life, Lock, Name, Quota, Schedule, SessionHolder, SessionId, SnapshotInfo,
 };
 
 use super::Outcome;
@@ -35,6 +35,21 @@ pub struct Snapshot {
     pub checkpoints: Vec<Checkpoint>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lock_offers: Vec<(AttemptId, LockOffer)>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub snapshots: Snapshots,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub quotas: BTreeMap<u32, Quota>,
+}
+
+/// The snapshots of the users' files.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshots {
+    /// Oldest first.
+    pub list: Vec<SnapshotInfo>,
+    pub last_periods: BTreeMap<Schedule, i64>,
+    /// The version and the time of their folder.
+    pub changes: u64,
+    pub changed_at: FileTime,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,6 +59,9 @@ pub struct Checkpoint {
     pub holder: Option<SessionId>,
     /// The shared files that the job has written since, as they were before.
     pub guards: SavedInodes,
+    /// As in its spec, until the job runs again.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub is_only_copy: bool,
 }
 
 /// The part of a checkpoint that never changes.
@@ -56,7 +74,7 @@ pub struct SavedFiles {
     pub inodes: SavedInodes,
     /// Each folder must still have that name, for that inode.
     pub names: Vec<(InodeId, Name, InodeId)>,
-    /// And these must not have changed.
+    /// And these folders must not have changed.
     pub versions: Vec<(InodeId, DataVersion)>,
 }
 

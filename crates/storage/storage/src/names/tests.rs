@@ -3,6 +3,7 @@ mod copies;
 mod grants;
 mod inline;
 mod rules;
+mod snapshots;
 
 use proptest::prelude::*;
 use sk_protocol::ids::{AttemptId, Incarnation, JobId, NodeId, NodeName, Role};

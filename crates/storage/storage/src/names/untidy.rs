@@ -52,7 +52,9 @@ impl Names {
     /// Visits one page of a file's extents, each with the share of its chunk that is in use. Returns where the next begins.
     pub fn visit_extents(&self, id: InodeId, offset: u64, mut visit: impl FnMut(Extent, f64)) -> Option<u64> {
         let mut rest = self.extents_of(id)?.within(offset..u64::MAX);
-        for extent in rest.by_ref().take(PAGE_ITEMS_MAX as usize) {
+        for extent in
+            rest.by_ref().take(PAGE_ITEMS_MAX as usize).filter(|it| !self.catalog.is_pinned(it.chunk))
+        {
             visit(extent, self.catalog.used_share(extent.chunk));
         }
         rest.next().map(|extent| extent.offset)
@@ -71,6 +73,7 @@ impl Names {
         let is_well_used = |extent: &Extent| self.catalog.used_share(extent.chunk) >= TIDY_SHARE;
         let mut rest = (self.extents_of(id)?.ending_after(offset))
             .filter(|extent| extent.length < TIDY_EXTENT_BYTES || !is_well_used(extent))
+            .filter(|extent| !self.catalog.is_pinned(extent.chunk))
             .peekable();
         while let Some(&first) = rest.peek() {
             let (mut group, mut bytes) = (Vec::new(), 0);
@@ -87,7 +90,17 @@ impl Names {
         None
     }
 
+    /// Rewriting what a snapshot keeps would only take more room, so such files and chunks are left out.
     fn extents_of(&self, id: InodeId) -> Option<&Extents> {
-        Some(&self.tree.inode(id).ok()?.file().ok()?.extents)
+        Some(
+            &self
+                .tree
+                .inode(id)
+                .ok()
+                .filter(|inode| !self.tree.is_in_a_snapshot(inode))?
+                .file()
+                .ok()?
+                .extents,
+        )
     }
 }

@@ -62,6 +62,7 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
         (Peer::Node(NodeName { role: Role::Storage, .. }), _) => true,
         (_, NamesRequest::Disk(..) | NamesRequest::Silences) => false,
         (Peer::Admin, _) | (Peer::Node(_), NamesRequest::ConfirmLeader) => true,
+        (_, NamesRequest::Administer(_)) => false,
         (
             Peer::Node(node),
             NamesRequest::Fence(_)
@@ -113,13 +114,19 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
         NamesRequest::Introduce(introduction) => Command::Introduce(introduction),
         NamesRequest::AnnounceJob { last } => Command::AnnounceJob { last },
         NamesRequest::Fence(node) => Command::Fence(node, now),
-        NamesRequest::ChangeCheckpoint(..) | NamesRequest::ForgetCheckpoints(_)
+        NamesRequest::Administer(_)
+        | NamesRequest::ChangeCheckpoint(..)
+        | NamesRequest::ForgetCheckpoints(_)
             if replica.group.read_local(Names::rack_version) < Version(13) =>
         {
             return Ok(Err(FileError::Unsupported));
         }
         NamesRequest::ChangeCheckpoint(id, change) => Command::ChangeCheckpoint(id, change, now),
         NamesRequest::ForgetCheckpoints(ids) => Command::ForgetCheckpoints(ids),
+        NamesRequest::Administer(change) => Command::Administer(change, now),
+        NamesRequest::Inventory => {
+            return replica.group.read(|names| Ok(NamesReply::Inventory(names.inventory()))).await;
+        }
         NamesRequest::QueryCheckpoints(query) => {
             return replica.group.read(|names| names.query_checkpoints(query)).await;
         }
@@ -205,7 +212,12 @@ async fn hear(replica: &Replica, mut heartbeat: SessionHeartbeat) -> Answer {
     }
     Ok(Ok(group.read_local(|names| {
         let map = Some(names.catalog().map()).filter(|map| map.version > map_version).cloned();
-        NamesReply::Alive { orphans: names.tree().orphans_ever(), map, has_room: names.has_room() }
+        NamesReply::Alive {
+            orphans: names.tree().orphans_ever(),
+            map,
+            has_room: names.has_room(),
+            users_near_quota: names.users_near_quota(),
+        }
     })))
 }
 

@@ -159,7 +159,10 @@ impl Session {
             self.send_steps(&folder).await?;
         }
         drop(entered);
-        if self.drafts().is_too_large(&folder, self.is_short_of_room()) {
+        if self
+            .drafts()
+            .is_too_large(&folder, self.is_short_of_room() || self.is_near_quota(changed.attributes.uid))
+        {
             self.end_draft(&folder).await?;
         }
         Ok(outcome)

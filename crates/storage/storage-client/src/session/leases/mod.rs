@@ -198,7 +198,7 @@ impl Session {
         mode: LeaseMode,
         is_earned: impl FnOnce(&mut Demand) -> bool,
     ) -> Option<u64> {
-        let leases = self.leases()?;
+        let leases = self.leases().filter(|_| !inode.is_read_only())?;
         let mut state = leases.state.lock();
         // An appender does without the file's contents, which may be too large for a grant.
         let want =
@@ -258,6 +258,9 @@ impl Session {
             Commit { inode, mode, extents: extents.into(), chunks: vec![chunk.describe()], written_at };
         let step = Step { change: Change::Commit(commit), number: None, at: SystemTime::now().into() };
         let mut state = leases.state.lock();
+        if state.holder.cache.attributes(inode).is_some_and(|file| self.is_near_quota(file.uid)) {
+            return Err(chunk.into());
+        }
         let attributes = if may_join && let Some((_, attributes)) = state.holder.join_append(&step) {
             let replaced = state.newest_chunk.expect("the last step has a chunk");
             state.unsaved_chunks.remove(&replaced);
@@ -320,7 +323,9 @@ impl Session {
     ) -> Result<std::result::Result<T, F>> {
         let (losses, _) = *leases.progress.borrow();
         // Only `commit_later` makes a step of a commit.
-        let mut rounds = if matches!(change, Change::Commit(_)) { ROUNDS_OF_WANTS_MAX + 1 } else { 0 };
+        let is_remote = matches!(change, Change::Commit(_))
+            || matches!(change, Change::Create { inode, .. } if self.is_near_quota(inode.uid));
+        let mut rounds = if is_remote { ROUNDS_OF_WANTS_MAX + 1 } else { 0 };
         let number =
             if matches!(change, Change::Create { .. }) { Some(self.next_number().await?) } else { None };
         while rounds <= ROUNDS_OF_WANTS_MAX {

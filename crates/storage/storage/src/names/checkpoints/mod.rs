@@ -15,7 +15,6 @@ use sk_protocol::storage::{
 };
 
 pub use self::table::Checkpoints;
-use self::table::{extents_of, saved_bytes};
 use super::stored::{Checkpoint, SavedFiles};
 use super::{Names, Outcome};
 
@@ -50,6 +49,12 @@ impl Names {
             CheckpointChange::Void(id) => self.void(self.checkpoints.get(id)?.job()),
             CheckpointChange::Forget(job) => self.void(job),
             CheckpointChange::Claim { id, folders } => self.claim(session, id, folders, now)?,
+            CheckpointChange::Resume(id) => {
+                let checkpoint = Some(self.held_by(session, id)?)
+                    .filter(|it| self.is_intact(it))
+                    .ok_or(FileError::NotFound)?;
+                self.checkpoints.update(Checkpoint { is_only_copy: false, ..checkpoint })
+            }
             CheckpointChange::Leave(id) => self.leave(session, id)?,
             CheckpointChange::OfferLocks { stay, locks } => self.offer_locks(session, stay, locks)?,
             CheckpointChange::TwinLock { stay, inode, lock } => self.twin_lock(session, stay, inode, lock)?,
@@ -60,7 +65,7 @@ impl Names {
 
     pub fn query_checkpoints(&self, query: CheckpointQuery) -> Outcome<NamesReply> {
         let spec_of = |job| {
-            let found = self.checkpoints.of_job(job).filter(|found| self.is_intact(&found.saved));
+            let found = self.checkpoints.of_job(job).filter(|found| self.is_intact(found));
             found.map(|found| &found.saved.spec).ok_or(FileError::NotFound)
         };
         Ok(match query {
@@ -84,8 +89,7 @@ impl Names {
 
     /// The checkpoints that give way when the disks are full.
     pub fn standby_checkpoints(&self) -> Vec<CheckpointId> {
-        let specs = self.checkpoints.iter().map(|found| &found.saved.spec);
-        specs.filter(|spec| !spec.is_only_copy).map(|spec| spec.id).collect()
+        self.checkpoints.iter().filter(|found| !found.is_only_copy).map(|found| found.saved.spec.id).collect()
     }
 
     pub(super) fn forget_checkpoints(&mut self, ids: Vec<CheckpointId>) {
@@ -101,15 +105,21 @@ impl Names {
         self.forget_checkpoints(self.checkpoints.iter().map(|found| found.saved.spec.id).collect());
     }
 
+    /// For a snapshot, which shows the writes that these would undo.
+    pub(super) fn void_guarding(&mut self) {
+        let guarding = self.checkpoints.iter().filter(|found| found.guards.ids().len() > 0);
+        self.forget_checkpoints(guarding.map(|found| found.saved.spec.id).collect());
+    }
+
     pub(super) fn add_checkpoint(&mut self, checkpoint: Checkpoint) {
-        checkpoint.inodes().flat_map(extents_of).for_each(|extent| self.catalog.pin(extent.chunk));
+        checkpoint.inodes().for_each(|inode| self.catalog.pin(inode));
         self.void(checkpoint.job());
         self.checkpoints.insert(checkpoint);
     }
 
     fn void(&mut self, job: JobId) {
         if let Some(checkpoint) = self.checkpoints.remove(job) {
-            checkpoint.inodes().flat_map(extents_of).for_each(|extent| self.catalog.unpin(extent.chunk));
+            checkpoint.inodes().for_each(|inode| self.catalog.unpin(inode));
         }
     }
 
@@ -129,19 +139,21 @@ impl Names {
             .collect();
         let versions = (spec.made.folders.iter())
             .filter_map(|&folder| Some((folder, self.tree.inode(folder).ok()?.attributes.version)))
-            .chain(spec.programs.iter().copied())
             .collect();
         let saved = Arc::new(SavedFiles { spec, tops, inodes, names, versions });
         if saved.bytes() > SAVED_BYTES_MAX || !saved.spec.made.is_complete() {
             return Err(FileError::TooLarge);
         }
-        if !self.is_intact(&saved) {
+        let is_only_copy = saved.spec.is_only_copy;
+        let checkpoint =
+            Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), is_only_copy };
+        if !self.is_intact(&checkpoint) {
             return Err(FileError::Running);
         }
-        if !self.has_room_besides(saved.bytes()) {
+        if !self.has_room_besides(checkpoint.saved.bytes()) {
             return Err(FileError::NoSpace);
         }
-        self.add_checkpoint(Checkpoint { saved, holder: Some(session), guards: SavedInodes::default() });
+        self.add_checkpoint(checkpoint);
         Ok(())
     }
 
@@ -155,10 +167,14 @@ impl Names {
         watched.find(is_hidden).map_or(Ok(()), |id| Err(FileError::Leased(id)))
     }
 
-    fn is_intact(&self, saved: &SavedFiles) -> bool {
+    fn is_intact(&self, Checkpoint { saved, is_only_copy, .. }: &Checkpoint) -> bool {
         let version = |id| self.tree.inode(id).map(|inode| inode.attributes.version);
-        saved.names.iter().all(|(parent, name, inode)| self.tree.find(*parent, name) == Ok(Some(*inode)))
-            && saved.versions.iter().all(|&(id, then)| version(id) == Ok(then))
+        let are_unchanged = |files: &[_]| files.iter().all(|&(id, then)| version(id) == Ok(then));
+        let has_names = || {
+            saved.names.iter().all(|(parent, name, inode)| self.tree.find(*parent, name) == Ok(Some(*inode)))
+        };
+        are_unchanged(&saved.spec.programs)
+            && (*is_only_copy || (has_names() && are_unchanged(&saved.versions)))
     }
 
     fn held_by(&self, session: SessionId, id: CheckpointId) -> Outcome<Checkpoint> {
@@ -177,11 +193,11 @@ impl Names {
             return Err(FileError::Leased(inode));
         }
         self.tree.save(inode, &mut checkpoint.guards, GUARDS_MAX)?;
-        let bytes = saved_bytes(&checkpoint.guards);
+        let bytes = checkpoint.guards.bytes();
         if bytes > SAVED_BYTES_MAX || !self.has_room_besides(bytes) {
             return Err(FileError::NoSpace);
         }
-        extents_of(self.tree.inode(inode)?).for_each(|extent| self.catalog.pin(extent.chunk));
+        self.catalog.pin(self.tree.inode(inode)?);
         other.into_iter().for_each(|job| self.void(job));
         self.checkpoints.update(checkpoint);
         Ok(())
@@ -210,7 +226,7 @@ impl Names {
         names: Vec<AttemptId>,
         now: FileTime,
     ) -> Outcome<()> {
-        let Checkpoint { saved, holder, guards } = self.checkpoints.get(id)?.clone();
+        let Checkpoint { saved, holder, guards, is_only_copy } = self.checkpoints.get(id)?.clone();
         if names.len() != saved.tops.len() || (1..names.len()).any(|at| names[..at].contains(&names[at])) {
             return Err(FileError::Invalid);
         }
@@ -219,8 +235,11 @@ impl Names {
         let remains =
             self.tree.orphans_among(&saved.inodes).ok().filter(|_| !is_in_use).ok_or(FileError::Locked)?;
         self.check_watched_are_current(session, &saved.spec)?;
-        guards.ids().try_for_each(|inode| self.leases.check_free(inode))?;
-        if !self.is_intact(&saved) {
+        if guards.ids().any(|inode| self.leases.is_leased(inode)) {
+            // Only the last holder can have these, and they lapse by themselves. A recall would void the checkpoint.
+            return Err(FileError::Locked);
+        }
+        if !self.is_intact(self.checkpoints.get(id)?) {
             return Err(FileError::NotFound);
         }
 
@@ -228,9 +247,17 @@ impl Names {
         let folders: Vec<_> = names.iter().copied().zip(saved.tops.iter().copied()).collect();
         self.tree.restore_scratch(&saved.inodes, &folders, now);
         saved.inodes.ids().for_each(|inode| self.count_extents(inode));
+        saved.inodes.iter().for_each(|inode| self.usage.add(&inode.attributes));
         self.sessions.get_mut(session)?.scratch.extend(names);
-        guards.iter().for_each(|before| self.undo_writes(before, now));
-        self.add_checkpoint(Checkpoint { saved, holder: Some(session), guards: SavedInodes::default() });
+        guards.iter().for_each(|before| {
+            self.counting(before.attributes.inode, |names| names.undo_writes(before, now))
+        });
+        self.add_checkpoint(Checkpoint {
+            saved,
+            holder: Some(session),
+            guards: SavedInodes::default(),
+            is_only_copy,
+        });
         Ok(())
     }
 
@@ -276,7 +303,7 @@ impl Names {
     /// A query cannot void anything. So it is refused as if for a lease, and the client's recall does that.
     pub(super) fn check_contradicts_nothing(&self, session: SessionId, query: &Query) -> Outcome<()> {
         let inode = match query {
-            Query::Lookup { parent, name } => self.tree.find(*parent, name)?.unwrap_or(*parent),
+            Query::Lookup { parent, name } => self.tree.find(*parent, name).ok().flatten().unwrap_or(*parent),
             _ => query.subject(),
         };
         let finds_lock_free = matches!(query, Query::TestLock { lock, .. }

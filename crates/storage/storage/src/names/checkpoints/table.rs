@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use sk_protocol::ids::JobId;
-use sk_protocol::storage::{CheckpointId, Extent, FileError, InodeId};
+use sk_protocol::storage::{CheckpointId, FileError, InodeId};
 
 use crate::names::Outcome;
-use crate::names::room::EXTENT_BYTES;
 use crate::names::stored::{Checkpoint, SavedFiles};
 
 /// What each of a checkpoint's held files, locks and watched names takes in memory, roughly.
@@ -42,17 +41,8 @@ impl SavedFiles {
 
     pub fn bytes(&self) -> u64 {
         let items = self.held().count() + self.spec.locks.len() + self.names.len() + self.versions.len();
-        saved_bytes(&self.inodes) + items as u64 * ITEM_BYTES + self.spec.note.len() as u64
+        self.inodes.bytes() + items as u64 * ITEM_BYTES + self.spec.note.len() as u64
     }
-}
-
-pub fn extents_of(inode: &sk_file_tree::Inode) -> impl Iterator<Item = &Extent> {
-    inode.file().into_iter().flat_map(|file| file.extents.iter())
-}
-
-pub fn saved_bytes(saved: &sk_file_tree::SavedInodes) -> u64 {
-    let extents: usize = saved.iter().filter_map(|inode| Some(inode.file().ok()?.extents.count())).sum();
-    saved.bytes() + extents as u64 * EXTENT_BYTES
 }
 
 impl Checkpoints {
@@ -92,7 +82,7 @@ impl Checkpoints {
         self.guarded.extend(guards.ids().map(|inode| (inode, saved.spec.id.job)));
         self.locked.0.extend(saved.locked());
         self.held.0.extend(saved.held());
-        self.bytes += saved.bytes() + saved_bytes(guards);
+        self.bytes += saved.bytes() + guards.bytes();
         self.by_job.insert(saved.spec.id.job, checkpoint);
     }
 
@@ -102,7 +92,7 @@ impl Checkpoints {
         guards.ids().for_each(|inode| _ = self.guarded.remove(&inode));
         saved.locked().for_each(|entry| _ = self.locked.0.remove(&entry));
         saved.held().for_each(|entry| _ = self.held.0.remove(&entry));
-        self.bytes -= saved.bytes() + saved_bytes(guards);
+        self.bytes -= saved.bytes() + guards.bytes();
         Some(checkpoint)
     }
 
@@ -111,7 +101,7 @@ impl Checkpoints {
         let job = checkpoint.saved.spec.id.job;
         let old = &self.by_job[&job];
         assert!(Arc::ptr_eq(&old.saved, &checkpoint.saved));
-        self.bytes += saved_bytes(&checkpoint.guards) - saved_bytes(&old.guards);
+        self.bytes += checkpoint.guards.bytes() - old.guards.bytes();
         self.guarded.extend(checkpoint.guards.ids().map(|inode| (inode, job)));
         self.by_job.insert(job, checkpoint);
     }

@@ -233,6 +233,41 @@ fn a_standby_gives_way_before_a_name_is_refused_but_a_suspended_job_does_not() {
 }
 
 #[test]
+fn a_suspended_job_outlives_the_removal_of_its_results_and_is_a_standby_once_it_runs() {
+    let mut scene = Scene::new();
+    let (parent, name) = (InodeId::FILES, Name::from("file"));
+    scene.save_with(|spec| (spec.is_only_copy, spec.made.names) = (true, [(parent, name.clone())].into()));
+    scene.crash();
+    scene.rack.change(scene.other, Change::Unlink { parent, name }).unwrap();
+    scene.claim().unwrap();
+    scene.ask(scene.other, CheckpointChange::Resume(ID)).unwrap();
+    assert!(!scene.is_valid());
+}
+
+#[test]
+fn a_claim_waits_for_the_dead_holders_lease_on_a_guarded_file_without_a_recall() {
+    let mut scene = Scene::new();
+    scene.save();
+    scene.guard().unwrap();
+    scene.rack.lease(scene.holder, scene.shared, LeaseMode::Exclusive);
+    scene.crash();
+    assert_eq!(scene.claim(), Err(FileError::Locked));
+    scene.rack.apply(Command::EndLeases(scene.holder));
+    scene.claim().unwrap();
+}
+
+#[test]
+fn a_snapshot_voids_only_the_checkpoints_whose_guarded_writes_it_shows() {
+    let mut scene = Scene::new();
+    scene.save();
+    scene.rack.snapshot();
+    assert!(scene.is_valid());
+    scene.guard().unwrap();
+    scene.rack.snapshot();
+    assert!(!scene.is_valid());
+}
+
+#[test]
 fn a_log_that_may_have_lost_a_void_keeps_no_checkpoint() {
     let mut scene = Scene::new();
     scene.save();
@@ -301,6 +336,7 @@ proptest! {
         let (names, extents) = (&scene.rack.names, files.map(|file| scene.rack.extents(file)).concat());
         let used: BTreeSet<_> = extents.iter().map(|extent| extent.chunk).collect();
         prop_assert_eq!(used, names.catalog.chunks_after(None).map(|chunk| chunk.id).collect());
+        prop_assert_eq!(&names.usage, &crate::names::Usage::of(&names.tree));
         prop_assert_eq!((names.extents, names.checkpoints.bytes()), (extents.len() as u64, 0));
     }
 }

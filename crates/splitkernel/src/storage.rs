@@ -1,0 +1,34 @@
+//! How the commands for snapshots and quotas reach the storage nodes.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use sk_protocol::storage::AdminChange;
+use sk_protocol::version::Version;
+use sk_storage_client::StorageClient;
+use sk_transport::Peer;
+
+use crate::job::Queue;
+use crate::rack::Rack;
+
+/// An election takes far less.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub async fn connect(rack: &Rack, feature: &str) -> Result<Queue> {
+    let queue = Queue::connect(rack)?.with_timeout();
+    let view = queue.while_rack_is_up(queue.manager.view()).await??;
+    view.version.require(Version(13), feature).map_err(|refusal| anyhow!(refusal))?;
+    Ok(queue)
+}
+
+/// A refusal by the storage nodes comes as their `FileError`.
+pub async fn administer(queue: &Queue, change: AdminChange) -> Result<()> {
+    // The storage nodes would not even take the connection.
+    ensure!(
+        *queue.endpoint.identity() == Peer::Admin,
+        "only the rack's administrator may do that, and not in a job"
+    );
+    let storage = StorageClient::new(queue.endpoint.clone(), &queue.config);
+    let answer = tokio::time::timeout(TIMEOUT, storage.administer(change)).await;
+    Ok(answer.ok().context("the storage nodes do not answer; `splitkernel status` says why")??)
+}

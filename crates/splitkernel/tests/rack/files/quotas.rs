@@ -1,0 +1,79 @@
+//! Quotas stop only the user who goes over, and a full rack can be mended by what `quota` shows.
+
+use serde_json::Value;
+use sk_testkit::{Account, Rack, start, wait_until};
+
+const MIB: u64 = 1 << 20;
+
+fn usage(rack: &Rack, uid: u32, field: &str) -> u64 {
+    let users = rack.json("quota");
+    let found = users.as_array().unwrap().iter().find(|user| user["uid"] == uid);
+    found.map_or(&Value::from(0), |user| &user[field]).as_u64().unwrap()
+}
+
+fn open_rack(options: &str) -> Rack {
+    let rack = Rack::up(options);
+    rack.shell("", "mkdir -m 777 /rack/all");
+    rack
+}
+
+#[track_caller]
+fn assert_over_quota(user: &Account, script: &str) {
+    let ended = user.shell(script);
+    assert!(!ended.status.success() && ended.stderr.contains("quota"), "{script}: {ended:?}");
+}
+
+#[test]
+fn bytes_beyond_a_quota_are_refused_to_that_user_alone_wherever_they_are() {
+    let rack = open_rack("");
+    let (user, other) = (rack.account(1001), rack.account(1002));
+    assert!(user.cli("quota set --user 1001 --bytes 9G").refusal().contains("administrator"));
+    rack.cli("quota set --user 1001 --bytes 10M").succeeded();
+    let sum = user.shell("cd /rack/all; head -c 4M /dev/urandom > good; cksum good").succeeded();
+    for file in ["/rack/all/large", "/tmp/large"] {
+        assert_over_quota(&user, &format!("dd if=/dev/urandom of={file} bs=1M count=8 conv=fsync"));
+        assert!(usage(&rack, 1001, "bytes") <= 10 * MIB);
+    }
+    other.shell("head -c 20M /dev/urandom > /rack/all/theirs").succeeded();
+
+    let mut holder = start(
+        user.command("run -D /rack/all -- sh -c").arg("exec 3< large; rm large; echo removed; read line"),
+    );
+    holder.read_line();
+    assert_over_quota(&user, "dd if=/dev/urandom of=/rack/all/next bs=1M count=3 conv=fsync");
+    holder.write_line("");
+    holder.finish().succeeded();
+    wait_until("it no longer counts", || usage(&rack, 1001, "bytes") < 7 * MIB);
+    assert_eq!(user.shell("cd /rack/all; head -c 3M /dev/urandom > next && cksum good").succeeded(), sum);
+    assert!(user.cli("quota").succeeded().contains("7M/10M"));
+}
+
+#[test]
+fn files_beyond_a_quota_are_refused_and_their_user_can_still_run_a_job_to_delete_some() {
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    rack.cli("quota set --user 1001 --files 1500").succeeded();
+    assert_over_quota(
+        &user,
+        "mkdir /rack/all/many; cd /rack/all/many; for n in $(seq 3000); do : > $n; done",
+    );
+    assert!((1490..1700).contains(&std::fs::read_dir(rack.files().join("all/many")).unwrap().count()));
+    assert_over_quota(&user, "cd /tmp; for n in $(seq 300); do : > $n; done");
+    user.cli("submit --wait -D /rack -- rm -r /rack/all/many").succeeded();
+    user.shell("mkdir /rack/all/again").succeeded();
+    rack.cli("quota set --user 1001 --files none").succeeded();
+    assert!(!rack.cli("quota").succeeded().contains('/'));
+}
+
+#[test]
+fn a_rack_that_a_snapshot_has_filled_is_mended_by_deleting_it() {
+    let rack = open_rack("--node-disk 64M");
+    let write = "dd if=/dev/urandom of=/rack/all/data bs=1M count=40 conv=fsync";
+    let user = rack.account(1001);
+    user.shell(write).succeeded();
+    rack.cli("snapshot create old").succeeded();
+    assert!(user.shell(write).stderr.contains("No space left"));
+    assert_eq!(usage(&rack, 1001, "kept_bytes"), 40 * MIB);
+    rack.cli("snapshot delete old").succeeded();
+    user.shell(write).succeeded();
+}
