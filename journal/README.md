@@ -77,6 +77,8 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [leases-and-delegations](leases-and-delegations.md): small files without round trips, and without stale answers
 - [names-in-the-kernel](names-in-the-kernel.md): letting the kernel answer for leased names, and taking them back without a deadlock
 - [lending-to-the-kernel](lending-to-the-kernel.md): the second design for that, as a state machine with a simulator
+- [voiding-checkpoints](voiding-checkpoints.md): when a job may go on from an older state of its files, and how its locks move
+- [snapshots-and-quotas](snapshots-and-quotas.md): old values in place of copies, one instant among delegations, and limits that steps cannot break
 - [small-files-on-credit](small-files-on-credit.md): `close`, renames and locks that wait for no disk, and what each gained
 - [large-folders](large-folders.md): leasing a folder that is too large for a grant
 - [private-var-tmp](private-var-tmp.md): a job's own `/var/tmp`
