@@ -45,6 +45,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 
 - [supervising-calls](supervising-calls.md): how the pager learns of `munmap`, `fork` and their kin, and what a stop costs
 - [moving-jobs](moving-jobs.md): suspending in place, and handing a frozen job's pages, `/tmp` and right to run to another node
+- [standby-checkpoints](standby-checkpoints.md): pages that outlive their compute node, and suspensions that free it
 - [rebuilding-jobs](rebuilding-jobs.md): a new shim has the job's own unprivileged processes rebuild it from a manifest
 - [parking-and-freezing](parking-and-freezing.md): one way to keep a thread stopped, and holding a whole job still
 - [following-the-kernel](following-the-kernel.md): calls that fail halfway or race, and a fuzzer that needs no model
@@ -209,6 +210,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [store-beyond-the-size](bugs/store-beyond-the-size.md): open: in a memfd or `/dev/shm`, stores past the file's size in its last page turn to zeros
 - [layout-from-an-empty-replica](bugs/layout-from-an-empty-replica.md): `sbatch -n 4` during a restart of the managers got four nodes, and one CPU for its script
 - [replaced-node-vouched-for-its-jobs](bugs/replaced-node-vouched-for-its-jobs.md): a job could run again at once if its node, though only cut off, was started on another machine
+- [shim-died-in-mid-move](bugs/shim-died-in-mid-move.md): the pages of a job that was being moved could be freed before its new node had them
 - [requeue-at-the-time-limit](bugs/requeue-at-the-time-limit.md): a script that requeued itself on its time limit's `SIGTERM` ended as `TIMEOUT`
 - [afterok-gave-up-early](bugs/afterok-gave-up-early.md): a clean-up job ran beside an array's tasks, since the job between them was cancelled at the first failure
 - [cancelled-jobs-ran-on](bugs/cancelled-jobs-ran-on.md): jobs that were cancelled together started, or ended as `COMPLETED` without their steps

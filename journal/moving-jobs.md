@@ -53,5 +53,5 @@ The aim was 0.5 s, so three of four missed it. No quiet machine, larger job or C
 
 ## Not done
 
-- A suspension does not free the node, and a suspended job cannot be moved. It resumes on the CPUs that it had.
+- A suspension did not free the node. That came with [checkpoints](standby-checkpoints.md).
 - Locks in `/rack` and named sockets in `/tmp` keep a job where it is. Binding a socket again replaces its name, which would harm the original if the move then failed.

@@ -132,6 +132,10 @@ pub enum Request {
     Describe {
         attempt: AttemptId,
     },
+    /// Takes a standby checkpoint now. Since version 13.
+    Checkpoint {
+        attempt: AttemptId,
+    },
     /// The steps that `srun` is running in a job. This and the next two are since version 13.
     Steps {
         attempt: AttemptId,
@@ -162,6 +166,7 @@ pub enum Response {
     Frozen,
     Thawed,
     Described,
+    Checkpointed,
     Steps(Vec<LiveStep>),
     /// The file's path, as the job sees it.
     CoreFile(String),

@@ -1,6 +1,7 @@
 //! What the monitors say to each other, and the names they use for things.
 
 pub mod archive;
+pub mod checkpoints;
 pub mod codec;
 pub mod compute;
 pub mod config;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::domains::Domains;
 use crate::ids::{Epoch, Incarnation, NodeId, NodeName};
 pub use crate::member::{Member, MemberState};
+use crate::memory::JobKey;
 use crate::placement::PlacementMap;
 use crate::timestamp::Timestamp;
 use crate::version::Version;
@@ -25,6 +26,9 @@ pub struct RackView {
     pub version: Version,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub domains: Domains,
+    /// The stays that may have [checkpoints](crate::checkpoints). A key that has left this list never returns.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub checkpoints: BTreeSet<JobKey>,
     /// The members that are gone for good, and are no longer listed. They stay members, since that is what fences them.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub forgotten: BTreeSet<NodeName>,
@@ -41,6 +45,11 @@ impl RackView {
                 node.incarnation < member.incarnation
                     || (node.incarnation == member.incarnation && member.state == MemberState::Fenced)
             })
+    }
+
+    /// Whether nobody is left to use or to free the memory under this key.
+    pub fn is_abandoned(&self, job: JobKey) -> bool {
+        self.is_fenced(job.owner) && !self.checkpoints.contains(&job)
     }
 
     pub fn is_suspected(&self, name: NodeName) -> bool {

@@ -10,23 +10,27 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use sk_file_client::JobFiles;
 use sk_protocol::archive::log_path;
+use sk_protocol::checkpoints::Schedule;
+use sk_protocol::codec;
 use sk_protocol::compute::{Attach, WindowSize};
 use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
 use sk_protocol::storage::FileError;
 use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
 
 use crate::attach::{self, ATTACH_TIMEOUT, Pipes};
 use crate::bounds::Bounds;
 use crate::bounds::cgroup::JobGroup;
+use crate::checkpoints::{self, standby};
 use crate::control::{BatchOutput, Launch, ToInit};
-use crate::jobs::{Job, Links, Running};
+use crate::jobs::{Arrival, Job, Links, Running};
 use crate::monitor::Monitor;
 use crate::process::InitProcess;
 use crate::program::{FileNaming, describe_job};
 use crate::sandbox;
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{earlier_run, moving, self_fence, suspension, watch};
+use crate::{arriving, earlier_run, self_fence, suspension, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,7 +58,7 @@ impl Attempt {
     pub async fn run(self, attached: oneshot::Receiver<(Attach, Links)>) {
         let (tell_run, outcome_for_run) = oneshot::channel();
         let wired = match &self.spec.batch {
-            Some(batch) if self.job.earlier.is_some() => {
+            Some(batch) if !matches!(self.job.arrival, Arrival::Start) => {
                 Ok((batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
             }
             Some(batch) => {
@@ -76,8 +80,6 @@ impl Attempt {
 
         let (monitor, attempt) = (&self.monitor, self.job.node.attempt);
         if !self.is_this_nodes(&outcome).await {
-            monitor.jobs.remove(attempt);
-            _ = monitor.files.remove_scratch(attempt).await;
             return;
         }
         tracing::info!(job = %attempt.job, state = %outcome.state, reason = outcome.reason, "a job ended");
@@ -99,27 +101,60 @@ impl Attempt {
         _ = monitor.files.remove_scratch(attempt).await;
     }
 
-    /// Rehearses a job that another node has saved, and runs it to its end if the manager agrees.
-    pub async fn receive(self) {
+    pub fn of_arrival(monitor: Arc<Monitor>, job: Job, array_task: Option<ArrayTask>) -> Self {
+        Self { monitor, spec: job.spec.clone(), job: job.into(), array_task, may_have_run: false }
+    }
+
+    /// Rehearses a saved job in the background, and runs it to its end if the manager agrees.
+    pub fn receive(self) {
         let (monitor, job) = (self.monitor.clone(), self.job.clone());
-        // A job that comes back may find its last stay still ending. If that takes too long, its node calls the move off.
-        while !monitor.jobs.add(job.clone()) {
-            tokio::time::sleep(RETURN_POLL_PERIOD).await;
-        }
-        if let Err(error) = monitor.files.share_scratch(job.node.attempt).await {
-            monitor.jobs.remove(job.node.attempt);
-            let refusal = format!("its /tmp could not be taken over: {error}");
-            monitor.membership.manager().rehearsed(&job.node, Some(refusal)).await;
-            return;
-        }
-        self.run(oneshot::channel().1).await;
+        // The next order may be for this job.
+        monitor.jobs.add(job.clone());
+        tokio::spawn(async move {
+            // A job that comes back may find its last stay still ending.
+            while !monitor.jobs.add(job.clone()) {
+                tokio::time::sleep(RETURN_POLL_PERIOD).await;
+            }
+            if let Arrival::Move = job.arrival
+                && let Err(error) = monitor.files.share_scratch(job.node.attempt).await
+            {
+                monitor.jobs.remove(job.node.attempt);
+                let refusal = format!("its /tmp could not be taken over: {error}");
+                monitor.membership.manager().rehearsed(&job.node, Some(refusal), false).await;
+                return;
+            }
+            drop(job);
+            self.run(oneshot::channel().1).await;
+        });
+    }
+
+    fn start_trial(&self, job: Job) -> JoinHandle<Outcome> {
+        let trial = Self::of_arrival(self.monitor.clone(), job, self.array_task);
+        let batch = self.spec.batch.as_ref().expect("only batch jobs are stored");
+        let (program, wiring) = (batch.program.clone(), Wiring::Batch(self.batch_output(batch)));
+        tokio::spawn(async move { trial.execute(program, wiring).await })
     }
 
     /// For a job of which nothing is left here. A rehearsal may have failed just after the manager had moved the job.
     async fn is_this_nodes(&self, outcome: &Outcome) -> bool {
+        let (monitor, attempt) = (&self.monitor, self.job.node.attempt);
+        let mut presence = self.job.void_checkpoint("it has ended").await;
+        let (is_here, checkpoint) = (presence.is_here, presence.checkpoint.take());
+        drop(presence);
+        if is_here {
+            return true;
+        }
+        if let Some((checkpoint, _)) = checkpoint {
+            _ = checkpoint.leave().await;
+        }
+        // The manager may start the same attempt here again as soon as it has heard.
+        _ = monitor.files.remove_scratch(attempt).await;
+        monitor.jobs.remove(attempt);
         let refusal = outcome.reason.clone().unwrap_or("it ended".into());
-        let is_here = self.job.presence.lock().await.is_here;
-        is_here || self.monitor.membership.manager().rehearsed(&self.job.node, Some(refusal)).await
+        let is_lost =
+            matches!(self.job.arrival, Arrival::Restore { .. }) && outcome.state == JobState::NodeFail;
+        tracing::info!(job = %attempt.job, reason = refusal, "a job does not run here");
+        monitor.membership.manager().rehearsed(&self.job.node, Some(refusal), is_lost).await
     }
 
     async fn stop_if_it_has_run(&self) {
@@ -138,6 +173,10 @@ impl Attempt {
         // `recover` ends every session, and this node may not have heard yet. A job that has not begun outlives that.
         let leave = async {
             self.monitor.files.confirm_session().await;
+            if attempt.attempt > 0 {
+                // It fails only on a fenced node, which gets no leave.
+                _ = self.monitor.files.forget_checkpoint(attempt.job).await;
+            }
             manager.begin(node, attempt).await
         };
         // After a refusal comes an order to stop, or the news of a fence.
@@ -175,8 +214,9 @@ impl Attempt {
                 if delay.is_zero() { limit / 2 } else { delay }
             };
             self.job.clock.reaches_moment_of(&self.job.time_limit, moment).await;
-            let mut presence = self.job.presence.lock().await;
-            if !std::mem::replace(&mut presence.is_warned, true) {
+            if !self.job.earlier.get().is_some_and(|it| it.is_warned) {
+                let mut presence = self.job.void_checkpoint("it was warned of its time limit").await;
+                presence.is_warned = true;
                 self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
             }
         }
@@ -189,7 +229,7 @@ impl Attempt {
             attempt.job,
             &self.spec.name,
             self.array_task,
-            Some(self.job.earlier.as_ref().map_or(self.job.node.compute.name, |it| it.first_node)),
+            Some(self.job.earlier.get().map_or(self.job.node.compute.name, |it| it.first_node)),
         );
         naming.restarts = attempt.attempt;
         let expand = |pattern: &PathBuf| naming.expand(pattern);
@@ -224,10 +264,11 @@ impl Attempt {
     async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
         let (monitor, node) = (&self.monitor, &self.job.node);
         describe_job(&mut program, node, &self.spec, self.array_task);
-        let checkpoint = match moving::open_checkpoint(monitor, &self.job).await {
-            Ok(checkpoint) => checkpoint,
+        let (source, checkpoint) = match arriving::open_checkpoint(monitor, &self.job).await {
+            Ok(opened) => opened.unzip(),
             Err(error) => return self.outcome(Err(error), false),
         };
+        let has_standbys = self.spec.checkpoint_schedule() != Schedule::Never;
         let resumes = checkpoint.is_some();
         let Spare { process, socket, init_socket } = match monitor.spares.take().await {
             Ok(spare) => spare,
@@ -237,11 +278,11 @@ impl Attempt {
         let mut views = monitor.membership.watch();
         let admission = Admission {
             node: node.clone(),
-            cpus: monitor.cpus.lock().take(node.attempt, node.resources.cpus as usize),
+            cpus: monitor.cpus.lock().take(node.memory_id(), node.resources.cpus as usize),
             cache_bytes: monitor.cache.lock().add(node, Instant::now()),
             bounds: monitor.bounds.of_job(&node.resources),
             view: views.borrow_and_update().clone(),
-            checkpoint: resumes.then(|| moving::checkpoint_path(monitor, node.memory_id())),
+            checkpoint: source,
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());
@@ -280,8 +321,14 @@ impl Attempt {
                 script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
                 rack_dir: monitor.context.rack_dir.clone(),
                 resumes,
-                output_mark: None,
-                has_standbys: false,
+                output_mark: self
+                    .job
+                    .earlier
+                    .get()
+                    .and_then(|it| it.output_mark.as_deref())
+                    .map(codec::decode)
+                    .transpose()?,
+                has_standbys,
             };
             self.launch(&launch, streams, init_socket, &shim).await
         };
@@ -291,14 +338,18 @@ impl Attempt {
                 stop = self.job.stopped() => anyhow::bail!(stop.reason),
             };
             if let Some(_checkpoint) = checkpoint {
-                moving::take_over(monitor, &self.job, &mut init, &shim).await?;
+                arriving::take_over(monitor, &self.job, &mut init, &shim).await?;
                 self.start_clock();
             }
             let running = self.job.running.get().expect("it was launched");
+            if has_standbys {
+                tokio::spawn(standby::keep_protecting(monitor.clone(), self.job.clone()));
+            }
+            let rehearse = |job| self.start_trial(job);
             let grace = Duration::from_secs(monitor.context.config.grace_seconds);
             tokio::select! {
                 exit = init.run(&self.job, &shim) => exit,
-                () = suspension::follow_orders(monitor, &self.job, running) => anyhow::bail!("it has moved away"),
+                () = suspension::follow_orders(monitor, &self.job, running, &rehearse) => anyhow::bail!("it has left"),
                 never = watch::keep_watching(&self.job, running, bounds, &monitor.jobs, grace) => match never {},
             }
         };
@@ -308,9 +359,10 @@ impl Attempt {
             never = shim.keep_showing(views) => match never {},
             never = self.stop_if_isolated(&shim) => match never {},
         };
+        self.job.note_over();
         let outcome = self.conclude(exit, process, &shim, bounds).await;
-        monitor.cpus.lock().give_back(node.attempt);
-        monitor.cache.lock().remove(node.attempt);
+        monitor.cpus.lock().give_back(node.memory_id());
+        monitor.cache.lock().remove(node.memory_id());
         tokio::task::spawn_blocking(move || drop(machine_files));
         let saved = match self.job.running.get() {
             Some(running) => running.files.check_saved().await,
@@ -344,7 +396,7 @@ impl Attempt {
             shim: shim.clone(),
             since,
             clock: self.job.clock.clone(),
-            earlier_report: self.job.earlier.as_ref().map(|it| it.report.clone()),
+            earlier_report: self.job.earlier.get().map(|it| it.report.clone()),
             pid_namespace,
             files,
         });
@@ -386,13 +438,18 @@ impl Attempt {
         };
         outcome.report = self.job.running.get().map(Running::report);
 
-        let (memory, attempt) = (self.monitor.memory.clone(), self.job.node.memory_id());
+        let (monitor, job, attempt) = (self.monitor.clone(), self.job.clone(), self.job.node.memory_id());
         let ending = tokio::spawn(async move {
             let status = if has_exited { process.reap().await } else { process.kill_and_reap().await };
             if has_died {
                 tracing::error!(job = %attempt.job, ?status, "a job's shim died");
             }
-            memory.close_delegated(attempt, used_groups.as_deref());
+            tokio::spawn(async move {
+                let unneeded = checkpoints::pages_unneeded(&monitor, &job, &*job.presence.lock().await);
+                drop(job);
+                unneeded.await;
+                monitor.memory.close_delegated(attempt, used_groups.as_deref());
+            });
         });
         // Taking the namespaces down is slow, and after an exit nobody needs to wait for it.
         if !has_exited {
@@ -413,9 +470,14 @@ impl Attempt {
         let (job, membership) = (Arc::downgrade(&self.job), self.monitor.membership.clone());
         move |notice| match notice {
             Notice::Stop(Stop { state, reason }) => _ = job.upgrade().inspect(|job| job.stop(state, reason)),
-            Notice::MustVoid { number, .. } => {
-                let shim = job.upgrade().and_then(|job| job.shim.get().cloned());
-                _ = shim.map(|shim| tokio::spawn(async move { shim.voided(number).await }));
+            Notice::MustVoid { number, reason } => {
+                let Some(job) = job.upgrade() else { return };
+                // It must not wait for a checkpoint that is being taken, which waits for the parked thread.
+                tokio::spawn(async move {
+                    let running = job.running.get().expect("it has been saved");
+                    running.files.void_checkpoint(&reason).await;
+                    running.shim.voided(number).await
+                });
             }
             Notice::Unreachable(peer, error) => membership.unreachable(peer, &error),
         }

@@ -5,11 +5,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use sk_file_client::JobFiles;
+use sk_file_client::{Checkpoint, JobFiles};
+use sk_protocol::checkpoints::Generation;
+use sk_protocol::codec;
 use sk_protocol::compute::Attach;
-use sk_protocol::ids::AttemptId;
-use sk_protocol::job::{JobReport, JobState, OVER_ITS_TIME, Progress, VirtualNode};
+use sk_protocol::ids::{AttemptId, Epoch};
+use sk_protocol::job::{JobReport, JobSpec, JobState, OVER_ITS_TIME, Progress, Recipients, VirtualNode};
 use sk_protocol::manager::OrderNumber;
+use sk_protocol::memory::JobKey;
 use sk_transport::{AsyncLink, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -26,6 +29,8 @@ const WAITING_MESSAGES_MAX: usize = 64;
 
 pub struct Job {
     pub node: VirtualNode,
+    pub spec: Arc<JobSpec>,
+    pub arrival: Arrival,
     /// Taken by the first `run` command that attaches.
     pub attach: Mutex<Option<oneshot::Sender<(Attach, Links)>>>,
     /// It has one while it starts, too.
@@ -33,10 +38,10 @@ pub struct Job {
     pub running: OnceLock<Running>,
     pub clock: RunClock,
     pub wanted: watch::Sender<Wanted>,
-    /// A move holds the lock from before it freezes the job until it is over, so that no signal is left behind.
+    /// A move or a checkpoint holds the lock from before it freezes the job until it is over, so that no signal is left behind.
     pub presence: tokio::sync::Mutex<Presence>,
-    /// What it did before it was moved here.
-    pub earlier: Option<Box<Progress>>,
+    /// What it did before it came here.
+    pub earlier: OnceLock<Progress>,
     /// `scontrol update` can change it while the job runs.
     pub time_limit: watch::Sender<Option<Duration>>,
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
@@ -62,11 +67,51 @@ pub enum Wanted {
     },
 }
 
+/// How a job comes to this node.
+pub enum Arrival {
+    Start,
+    Move,
+    /// See [`sk_protocol::job::Order::Restore`].
+    Restore {
+        from: JobKey,
+        signals: Vec<(Recipients, i32)>,
+    },
+    /// A copy of a job of this node's, which only shows that the checkpoint in this folder can be rebuilt.
+    Trial {
+        folder: AttemptId,
+    },
+}
+
+#[derive(Default)]
 pub struct Presence {
     /// False while it is rehearsed, and once it has moved away. This node then does not speak for it.
     pub is_here: bool,
     /// It has been told that its time limit is near.
     pub is_warned: bool,
+    /// It is suspended in place, or its owner has frozen it.
+    pub is_paused: bool,
+    /// The stay of a move that another node may be rehearsing.
+    pub offered_for: Option<u16>,
+    /// A view that lists this stay among those that may have checkpoints.
+    pub listed_since: Option<Epoch>,
+    /// Its latest checkpoint, or the one from which it is being restored. It may be void.
+    pub checkpoint: Option<(Checkpoint, Generation)>,
+    pub tries: Tries,
+}
+
+impl Presence {
+    pub fn generation(&self) -> Option<Generation> {
+        self.checkpoint.as_ref().map(|&(_, generation)| generation)
+    }
+}
+
+/// How the latest try to take a standby checkpoint went.
+#[derive(Clone, Copy, Default)]
+pub struct Tries {
+    /// By the job's clock.
+    pub ended_at: Duration,
+    pub cost: Duration,
+    pub setbacks: u32,
 }
 
 #[derive(Default)]
@@ -75,6 +120,8 @@ struct Fate {
     termination: Option<Stop>,
     stop: Option<Stop>,
     has_exited: bool,
+    /// Nothing more runs here, for whatever reason.
+    is_over: bool,
 }
 
 pub struct Running {
@@ -108,31 +155,62 @@ impl Running {
 }
 
 impl Job {
-    pub fn new(
-        node: VirtualNode,
-        earlier: Option<Box<Progress>>,
-        attach: oneshot::Sender<(Attach, Links)>,
-    ) -> Self {
+    pub fn new(node: VirtualNode, spec: Arc<JobSpec>, arrival: Arrival) -> Self {
         let (to_init, for_init) = mpsc::channel(WAITING_MESSAGES_MAX);
         Self {
             node,
             for_init: for_init.into(),
             to_init,
             drainers: Mutex::default(),
-            attach: Mutex::new(Some(attach)),
+            attach: Mutex::default(),
             shim: OnceLock::new(),
             running: OnceLock::new(),
-            clock: RunClock::at(earlier.as_ref().map_or(Duration::ZERO, |it| it.time_run)),
-            presence: Presence {
-                is_here: earlier.is_none(),
-                is_warned: earlier.as_ref().is_some_and(|it| it.is_warned),
-            }
-            .into(),
-            earlier,
+            clock: RunClock::default(),
+            presence: Presence { is_here: matches!(arrival, Arrival::Start), ..Presence::default() }.into(),
+            earlier: OnceLock::new(),
             wanted: watch::Sender::default(),
-            time_limit: watch::Sender::default(),
+            time_limit: watch::Sender::new(spec.time_limit()),
             fate: watch::Sender::default(),
+            spec,
+            arrival,
         }
+    }
+
+    /// For a job that has yet to be rebuilt.
+    pub fn go_on_from(&self, progress: Progress) {
+        self.clock.set(progress.time_run);
+        _ = self.earlier.set(progress);
+    }
+
+    /// What a frozen job has done so far, without its orphans.
+    pub fn progress(
+        &self,
+        running: &Running,
+        presence: &Presence,
+        output_mark: Option<&OutputMark>,
+    ) -> Progress {
+        Progress {
+            first_node: self.earlier.get().map_or(self.node.compute.name, |it| it.first_node),
+            time_run: self.clock.elapsed(),
+            is_warned: presence.is_warned || self.earlier.get().is_some_and(|it| it.is_warned),
+            report: running.report(),
+            orphans: Default::default(),
+            generation: None,
+            made_names: Default::default(),
+            was_protected: presence.checkpoint.is_some()
+                || self.earlier.get().is_some_and(|it| it.was_protected),
+            output_mark: output_mark.map(|mark| codec::encode(mark).into()),
+        }
+    }
+
+    /// Call it before anything reaches the job from outside, which a resumed job would have missed. No checkpoint is taken
+    /// until the guard is dropped.
+    pub async fn void_checkpoint(&self, reason: &str) -> tokio::sync::MutexGuard<'_, Presence> {
+        let presence = self.presence.lock().await;
+        if let Some((checkpoint, _)) = presence.checkpoint.as_ref().filter(|_| presence.is_here) {
+            checkpoint.void(reason).await;
+        }
+        presence
     }
 
     /// Goes by this machine's monotonic clock, so it needs no manager, and no clock that is set can cut it short.
@@ -223,6 +301,17 @@ impl Job {
             fate.has_exited = true;
             fate.stop.take_if(|stop| stop.state == JobState::Failed);
         });
+    }
+
+    pub fn note_over(&self) {
+        self.fate.send_modify(|fate| fate.is_over = true);
+    }
+
+    /// Waits until the job has been told to end, has ended, or has left.
+    pub async fn ending(&self) {
+        let is_ending =
+            |it: &Fate| it.termination.is_some() || it.stop.is_some() || it.has_exited || it.is_over;
+        _ = self.fate.subscribe().wait_for(is_ending).await;
     }
 
     pub fn stop_reason(&self) -> Option<Stop> {
@@ -317,12 +406,14 @@ pub mod tests {
             resources: Resources::default(),
             is_need_known: false,
             stay: 0,
+            resumes: None,
         }
     }
 
     #[tokio::test]
     async fn a_job_that_hangs_as_it_ends_still_meets_its_time_limit() {
-        let job = Arc::new(Job::new(virtual_node(), None, oneshot::channel().0));
+        let spec = JobSpec::new(String::new(), virtual_node().user, Resources::default());
+        let job = Arc::new(Job::new(virtual_node(), spec.into(), Arrival::Start));
         job.time_limit.send_replace(Some(Duration::from_millis(1)));
         job.limit_time(Duration::from_millis(1), async {});
         job.note_exit();

@@ -4,10 +4,12 @@
 //! each job a shim to hold them, a sandbox and a pid 1, connects it to the `run` command or to a log, and says how it ended.
 
 mod announcements;
+mod arriving;
 mod attach;
 mod attempt;
 mod bounds;
 mod cache;
+mod checkpoints;
 mod control;
 mod cpus;
 mod curve;

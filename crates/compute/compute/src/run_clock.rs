@@ -5,13 +5,15 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-#[derive(Clone)]
+/// It stands still until it is set running.
+#[derive(Clone, Default)]
 pub struct RunClock(watch::Sender<Reading>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Reading {
     earlier: Duration,
     running_since: Option<Instant>,
+    has_started: bool,
 }
 
 impl Reading {
@@ -21,9 +23,13 @@ impl Reading {
 }
 
 impl RunClock {
-    /// It stands still until it is set running.
-    pub fn at(earlier: Duration) -> Self {
-        Self(watch::Sender::new(Reading { earlier, running_since: None }))
+    /// For a clock that has yet to start.
+    pub fn set(&self, time: Duration) {
+        self.0.send_modify(|it| it.earlier = time);
+    }
+
+    pub async fn has_started(&self) {
+        _ = self.0.subscribe().wait_for(|it| it.has_started).await;
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -32,7 +38,11 @@ impl RunClock {
 
     pub fn set_running(&self, is_running: bool) {
         self.0.send_modify(|it| {
-            *it = Reading { earlier: it.elapsed(), running_since: is_running.then(Instant::now) }
+            *it = Reading {
+                earlier: it.elapsed(),
+                running_since: is_running.then(Instant::now),
+                has_started: true,
+            }
         });
     }
 

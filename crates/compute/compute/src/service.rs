@@ -8,10 +8,11 @@ use sk_protocol::ids::{AttemptId, JobId};
 use sk_transport::Peer;
 use tokio::task::JoinSet;
 
+use crate::checkpoints::standby;
 use crate::control::ToInit;
 use crate::jobs::{Job, may_see};
 use crate::monitor::Monitor;
-use crate::shim::{FreezerOrder, Status};
+use crate::shim::{FreezerOrder, Shim, Status};
 
 const LOG_PIECE_BYTES: u32 = 1 << 20;
 
@@ -34,14 +35,18 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
         }
         Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
         Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
-        Request::Signal { .. } | Request::Freeze { .. } | Request::Thaw { .. } | Request::Describe { .. }
+        Request::Signal { .. }
+        | Request::Freeze { .. }
+        | Request::Thaw { .. }
+        | Request::Describe { .. }
+        | Request::Checkpoint { .. }
             if peer.node().is_some() =>
         {
             Err("a node's credential cannot signal jobs, nor freeze or thaw them".into())
         }
         Request::Signal { attempt, signal, recipients } => {
             let job = find(attempt)?;
-            let presence = job.presence.lock().await;
+            let presence = job.void_checkpoint("it was sent a signal").await;
             if !presence.is_here {
                 return Err(format!("job {} has moved to another node", attempt.job));
             }
@@ -55,15 +60,29 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
             Ok(()) => Ok(Response::Described),
             Err(error) => Err(format!("job {} cannot be moved: {error}", attempt.job)),
         },
-        Request::Freeze { attempt } => match shim_of(attempt)?.order(FreezerOrder::Freeze).await {
+        Request::Freeze { attempt } => match set_frozen(&*find(attempt)?, shim_of(attempt)?, true).await {
             Ok(()) => Ok(Response::Frozen),
             Err(error) => Err(format!("job {} could not be frozen: {error}", attempt.job)),
         },
-        Request::Thaw { attempt } => match shim_of(attempt)?.order(FreezerOrder::Thaw).await {
+        Request::Thaw { attempt } => match set_frozen(&*find(attempt)?, shim_of(attempt)?, false).await {
             Ok(()) => Ok(Response::Thawed),
             Err(error) => Err(format!("job {} could not be thawed: {error}", attempt.job)),
         },
+        Request::Checkpoint { attempt } => {
+            let taken = tokio::spawn(standby::take(monitor.clone(), find(attempt)?)).await;
+            match taken.unwrap_or_else(|error| Err(error.into())) {
+                Ok(()) => Ok(Response::Checkpointed),
+                Err(error) => Err(format!("job {} could not be given a checkpoint: {error:#}", attempt.job)),
+            }
+        }
     }
+}
+
+async fn set_frozen(job: &Job, shim: Shim, is_frozen: bool) -> anyhow::Result<()> {
+    let mut presence = job.presence.lock().await;
+    shim.order(if is_frozen { FreezerOrder::Freeze } else { FreezerOrder::Thaw }).await?;
+    presence.is_paused = is_frozen;
+    Ok(())
 }
 
 async fn describe(job: Arc<Job>) -> Option<LiveJob> {

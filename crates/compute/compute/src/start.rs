@@ -25,7 +25,7 @@ use crate::bounds::{Bounds, priority};
 use crate::cache::NodeCache;
 use crate::cpus::CpuPool;
 use crate::init::PidTable;
-use crate::jobs::{Job, Jobs, Wanted};
+use crate::jobs::{Arrival, Job, Jobs, Wanted};
 use crate::machine_files::MachineFiles;
 use crate::monitor::Monitor;
 use crate::node_names::NodeNames;
@@ -156,8 +156,8 @@ impl Monitor {
             match order {
                 Order::Start { virtual_node, spec, array_task, may_have_run } => {
                     let (attach, attached) = oneshot::channel();
-                    let job = Arc::new(Job::new(virtual_node, None, attach));
-                    job.time_limit.send_replace(spec.time_limit());
+                    let job = Arc::new(Job::new(virtual_node, spec.clone(), Arrival::Start));
+                    *job.attach.lock() = Some(attach);
                     if self.jobs.add(job.clone()) {
                         tokio::spawn(
                             Attempt { monitor: self.clone(), job, spec, array_task, may_have_run }
@@ -176,10 +176,13 @@ impl Monitor {
                 }
                 Order::Save { attempt, stay } => self.jobs.want(attempt, Wanted::Moved { stay }),
                 Order::Rehearse { virtual_node, spec, array_task, progress } => {
-                    let job = Arc::new(Job::new(virtual_node, Some(progress), oneshot::channel().0));
-                    job.time_limit.send_replace(spec.time_limit());
-                    let monitor = self.clone();
-                    tokio::spawn(Attempt { monitor, job, spec, array_task, may_have_run: false }.receive());
+                    let job = Job::new(virtual_node, spec, Arrival::Move);
+                    job.go_on_from(*progress);
+                    Attempt::of_arrival(self.clone(), job, array_task).receive();
+                }
+                Order::Restore { virtual_node, spec, array_task, from, signals } => {
+                    let job = Job::new(virtual_node, spec, Arrival::Restore { from, signals });
+                    Attempt::of_arrival(self.clone(), job, array_task).receive();
                 }
                 Order::LimitTime { attempt, seconds } => {
                     self.jobs

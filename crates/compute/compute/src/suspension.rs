@@ -1,10 +1,11 @@
-//! Carries out the manager's orders to suspend a job in place, and to resume it.
+//! Carries out the manager's orders to move, suspend or resume a job. One that cannot be stored is suspended in place.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use sk_protocol::manager::Request;
 
+use crate::checkpoints::storing::{self, Rehearse};
 use crate::jobs::{Job, Running, Wanted};
 use crate::monitor::Monitor;
 use crate::shim::FreezerOrder;
@@ -15,11 +16,24 @@ const ATTACH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Keeps the job as the manager wants it. While it runs, that includes keeping its cache at its share.
 ///
-/// Returns once the job has moved away. What is left of it here is frozen, and must be killed.
-pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running) {
+/// Returns once the job has left. What is left of it here is frozen, and must be killed.
+pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehearse: Rehearse<'_>) {
     let (mut orders, mut is_suspended) = (job.wanted.subscribe(), false);
     loop {
         let wanted = *orders.borrow_and_update();
+        if let (Wanted::Suspended { order, .. }, false) = (wanted, is_suspended) {
+            let stored = tokio::select! {
+                stored = storing::store(monitor, job, running, order, rehearse) => stored,
+                never = running.shim.keep_asking() => match never {},
+            };
+            match stored {
+                Ok(()) => return,
+                Err(_) if *orders.borrow() != wanted => continue,
+                Err(error) => {
+                    tracing::info!(job = %job.node.attempt.job, "a job is suspended in place: {error:#}")
+                }
+            }
+        }
         let (is_to_pause, mut refusal) = (matches!(wanted, Wanted::Suspended { .. }), None);
         if is_to_pause && !std::mem::replace(&mut is_suspended, true) {
             refusal = suspend(monitor, job, running, wanted).await.err().map(|error| error.to_string());
@@ -58,23 +72,26 @@ async fn suspend(monitor: &Monitor, job: &Job, running: &Running, wanted: Wanted
         if is_spared { running.check_holds_no_locks() } else { Ok(()) }
     };
     check_locks()?;
+    job.presence.lock().await.is_paused = true;
     running.shim.order(FreezerOrder::Suspend).await?;
     check_locks()?;
     // Only now, or a job that refuses to freeze could run on for nothing.
     job.clock.set_running(false);
     running.files.set_allowance(0);
-    monitor.cache.lock().remove(job.node.attempt);
-    monitor.cpus.lock().set_suspended(job.node.attempt, true);
+    monitor.cache.lock().remove(job.node.memory_id());
+    monitor.cpus.lock().set_suspended(job.node.memory_id(), true);
     running.shim.refresh().await
 }
 
 /// The shim's answer does not matter: if it has died, the job is ending anyway.
 async fn resume(monitor: &Monitor, job: &Job, running: &Running) {
-    monitor.cpus.lock().set_suspended(job.node.attempt, false);
+    monitor.cpus.lock().set_suspended(job.node.memory_id(), false);
     let cache_bytes = monitor.cache.lock().add(&job.node, Instant::now());
     running.shim.set_cache_bytes(cache_bytes).await;
     job.clock.set_running(true);
+    let mut presence = job.presence.lock().await;
     _ = running.shim.order(FreezerOrder::Resume).await;
+    presence.is_paused = false;
 }
 
 fn answer(monitor: &Monitor, job: &Job, wanted: Wanted, refusal: Option<String>) {

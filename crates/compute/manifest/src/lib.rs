@@ -12,6 +12,7 @@ mod files;
 mod memory;
 mod processes;
 mod stream;
+mod trial;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,10 +1,12 @@
-//! Moves a job that keeps rewriting all its memory, and reports the pauses that the job itself sees.
+//! Moves, saves or suspends a job that keeps rewriting all its memory, and reports the pauses that the job itself sees.
 
 use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use serde_json::Value;
 use sk_protocol::size::{ByteSize, MIB};
 
 use crate::harness::rack::{Rack, RackOptions, output_of};
@@ -35,7 +37,16 @@ with open("/rack/dump", "rb") as file: file.readinto(data)
 print(f"{time.time() - began:.3f}")
 "#;
 
-/// Times how long a move pauses a job, beside writing and reading its whole memory
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum Cause {
+    Move,
+    /// At the end, the job's node is killed
+    Checkpoint,
+    /// With a resume straight afterwards
+    Suspension,
+}
+
+/// Times how long a move or a checkpoint pauses a job, beside writing and reading its whole memory
 #[derive(clap::Args)]
 pub struct Options {
     /// The job's memory
@@ -45,7 +56,9 @@ pub struct Options {
     #[arg(long, default_value_t = 25)]
     cache: u64,
     #[arg(long, default_value_t = 5)]
-    moves: usize,
+    times: usize,
+    #[arg(long, default_value = "move")]
+    by: Cause,
     #[command(flatten)]
     rack: RackOptions,
 }
@@ -53,33 +66,78 @@ pub struct Options {
 pub fn run(options: Options) -> Result<()> {
     let (mib, cpus) = (options.memory.0.div_ceil(MIB), options.rack.compute_cpus(2)?);
     let (reserved, cache) = (mib + 256, mib * options.cache / 100);
-    let shape =
-        format!("--compute 2 --compute-cpus {cpus} --node-cache {cache}M --node-memory {}M", 2 * reserved);
+    // A checkpoint doubles the memory of this job.
+    let copies = if options.by == Cause::Checkpoint { 3 } else { 2 };
+    let shape = format!(
+        "--compute 2 --compute-cpus {cpus} --node-cache {cache}M --node-memory {}M",
+        copies * reserved
+    );
     let rack = Rack::up(&options.rack, &shape)?;
     let ask = |command: &str| output_of(&mut rack.command(command));
-    let submit =
-        format!("submit --parsable -D /rack --mem {reserved}M --cache {cache}M -- /usr/bin/python3 -c");
+    let requeue = if options.by == Cause::Checkpoint { "--requeue" } else { "--no-requeue" };
+    let submit = format!(
+        "submit --parsable {requeue} -D /rack --mem {reserved}M --cache {cache}M -- /usr/bin/python3 -c"
+    );
     let id = output_of(rack.command(&submit).args([JOB, &(mib * MIB).to_string()]))?;
     let id = id.trim();
     let line = |number: usize| loop {
-        let is_active = ask(&format!("jobs --active {id}"))?.contains("job");
-        if let Some(line) = ask(&format!("logs {id}")).unwrap_or_default().lines().nth(number) {
+        let job = listing(&rack, id)?;
+        if let Some(line) =
+            ask(&format!("logs --attempt {} {id}", job["attempt"])).unwrap_or_default().lines().nth(number)
+        {
             return line.parse::<f64>().with_context(|| format!("the job said: {line}"));
         }
-        ensure!(is_active, "the job has ended early");
+        ensure!(job["ended"].is_null(), "the job has ended early");
         sleep(Duration::from_millis(100));
     };
     line(0)?;
-    for number in 1..=options.moves {
+    for number in 1..=options.times {
         let began = Instant::now();
-        ask(&format!("move {id}"))?;
+        let commands: &[&str] = match options.by {
+            Cause::Move => &["move"],
+            Cause::Checkpoint => &["checkpoint"],
+            Cause::Suspension => &["suspend", "resume"],
+        };
+        commands.iter().try_for_each(|command| ask(&format!("{command} {id}")).map(drop))?;
         let command_seconds = began.elapsed().as_secs_f64();
         // Long enough for it to change its whole cache again.
         sleep(Duration::from_secs(2 + cache / 256));
         ask(&format!("scancel -b -s USR1 {id}"))?;
-        println!("move {number}: paused for {:.3} s; the command took {command_seconds:.3} s", line(number)?);
+        println!(
+            "{:?} {number}: paused for {:.3} s; the command took {command_seconds:.3} s",
+            options.by,
+            line(number)?
+        );
+    }
+    if options.by == Cause::Checkpoint {
+        time_recovery(&rack, id)?;
     }
     fs::write(rack.files().join("done"), "")?;
-    println!("writing and reading its whole memory: {:.3} s", line(options.moves + 1)?);
+    println!("writing and reading its whole memory: {:.3} s", line(options.times + 1)?);
     ask(&format!("wait {id}")).map(drop)
+}
+
+fn listing(rack: &Rack, id: &str) -> Result<Value> {
+    Ok(rack.json::<Value>(&format!("jobs {id}"))?[0].take())
+}
+
+fn time_recovery(rack: &Rack, id: &str) -> Result<()> {
+    output_of(&mut rack.command(&format!("checkpoint {id}")))?;
+    rack.node(listing(rack, id)?["node"].as_str().context("the job has no node")?)?.signal(Signal::KILL)?;
+    let killed = Instant::now();
+    let seconds_until = |is_reached: fn(&Value) -> bool| loop {
+        let job = listing(rack, id)?;
+        if is_reached(&job) {
+            return Ok(killed.elapsed().as_secs_f64());
+        }
+        ensure!(killed.elapsed() < Duration::from_secs(120), "the job has not resumed: {job}");
+        sleep(Duration::from_millis(20));
+    };
+    println!(
+        "after its node was killed: reported in {:.2} s, given a node in {:.2} s, running in {:.2} s",
+        seconds_until(|job| job["attempt"] == 1)?,
+        seconds_until(|job| job["state"] == "RUNNING")?,
+        seconds_until(|job| job["resumed"] == true)?,
+    );
+    Ok(())
 }

@@ -156,6 +156,13 @@ mod tests {
     }
 
     #[test]
+    fn no_sampled_fault_schedule_loses_or_leaks_a_page_of_a_checkpoint() {
+        let first = crate::world::FIRST_SEED_WITH_CHECKPOINTS;
+        let tally = run_seeds(Subject::Memory, first..first + 400).unwrap();
+        assert!(crate::world::checkpoints::RESUMED.iter().all(|what| tally[what] > 40), "{tally:?}");
+    }
+
+    #[test]
     fn no_sampled_fault_schedule_gives_a_stale_answer_or_saves_steps_out_of_order() {
         run_seeds(Subject::Files, 0..1000).unwrap();
     }

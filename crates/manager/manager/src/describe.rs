@@ -59,7 +59,7 @@ impl Queue {
     }
 
     pub fn running_jobs(&self) -> usize {
-        self.loads.values().map(|load| load.jobs.len()).sum()
+        self.loads.values().map(|load| load.jobs.len()).sum::<usize>() + self.stored.len()
     }
 
     pub fn pending_jobs(&self) -> usize {
@@ -82,7 +82,9 @@ impl Queue {
             let job = &self.jobs[&id];
             let Some(start) = job.start.as_ref().filter(|start| start.node == node) else { continue };
             let attempt = AttemptId { job: id, attempt: job.attempt };
-            if start.order > after {
+            if start.order > after && start.awaits_restoring() {
+                orders.extend(self.order_to_restore(attempt, node, start.stay).map(|it| (start.order, it)));
+            } else if start.order > after {
                 let (virtual_node, spec) = self.grant(attempt, node, start.stay);
                 let (array_task, may_have_run) = (job.array_task(), self.is_from_an_earlier_era(job));
                 orders.push((start.order, Order::Start { virtual_node, spec, array_task, may_have_run }));
@@ -133,6 +135,7 @@ impl Queue {
             resources,
             is_need_known,
             stay,
+            resumes: start.resumes,
         };
         (virtual_node, spec)
     }
@@ -148,8 +151,18 @@ impl Queue {
                 let (virtual_node, spec) = self.grant(attempt, node, stay);
                 Some((order, Order::Rehearse { virtual_node, spec, array_task: job.array_task(), progress }))
             }
+            MovePhase::Restoring if node == to.node => {
+                Some((order, self.order_to_restore(attempt, node, stay)?))
+            }
             _ => None,
         }
+    }
+
+    fn order_to_restore(&self, attempt: AttemptId, node: NodeId, stay: u16) -> Option<Order> {
+        let (job, listing) = (&self.jobs[&attempt.job], self.checkpoints.get(&attempt.job)?);
+        let (virtual_node, spec) = self.grant(attempt, node, stay);
+        let (array_task, signals) = (job.array_task(), job.start.as_ref()?.held_signals.clone());
+        Some(Order::Restore { virtual_node, spec, array_task, from: listing.key, signals })
     }
 
     pub fn end_of_forgotten(&self, job: JobId, uid: u32) -> Option<(JobState, Exit)> {
@@ -209,7 +222,11 @@ impl RackState {
             reason,
             hold: hold.flatten(),
             queueing: terms.queueing,
-            compute: job.start.as_ref().map(|start| (start.node, address(start.node))),
+            compute: job
+                .start
+                .as_ref()
+                .filter(|start| !start.is_stored || end.is_some())
+                .map(|start| (start.node, address(start.node))),
             other_nodes: job.other_nodes(),
             exit: end.map(|(_, outcome)| outcome.exit),
             report: end.and_then(|(_, outcome)| outcome.report.clone()),
@@ -219,6 +236,12 @@ impl RackState {
             suspended: job.start.as_ref().map(|start| start.suspended).unwrap_or_default(),
             stay: job.start.as_ref().map_or(0, |start| start.stay),
             last_move: job.start.as_ref().map_or(0, |start| start.last_move()),
+            resumes: job.start.as_ref().filter(|start| start.has_begun).and_then(|start| start.resumes),
+            protection: job
+                .start
+                .as_ref()
+                .filter(|_| end.is_none())
+                .and_then(|start| start.protection.clone()),
         })
     }
 

@@ -4,18 +4,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use sk_protocol::checkpoints;
 use sk_protocol::ids::{JobId, LogMark, NodeId, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::NodeStatus;
 use sk_protocol::storage::{Disk, HighWater, Introduction, NamesReply, NamesRequest};
+use sk_protocol::view::RackView;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use crate::leader::moving::next_for_a_drain;
+use crate::leader::resuming::has_retry_due;
 use crate::monitor::Monitor;
 use crate::state::{Command, MemberChange, Past, RackState};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const CHECKPOINT_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// Each report costs the names group a commit.
 const HIGH_WATER_PAUSE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -47,6 +51,7 @@ impl Monitor {
                 leading.spawn(self.clone().outwait_fenced_nodes());
                 leading.spawn(self.clone().cancel_abandoned_jobs());
                 leading.spawn(self.clone().retry_moves());
+                leading.spawn(self.clone().forget_checkpoints());
                 leading.spawn(self.clone().archive_ended_attempts());
                 leading.spawn(self.clone().maintain_archive());
                 leading.spawn(self.clone().raise_version());
@@ -222,13 +227,38 @@ impl Monitor {
         }
     }
 
-    /// The leader decides only when it makes an entry, so on a quiet rack a drain's next try needs an empty one.
+    /// The leader decides only when it makes an entry, so on a quiet rack the next try to move or resume a job needs an empty one.
     async fn retry_moves(self: Arc<Self>) {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
-            if self.read(|state| next_for_a_drain(state, Timestamp::now()).is_some()) {
+            let now = Timestamp::now();
+            if self.read(|state| next_for_a_drain(state, now).is_some() || has_retry_due(&state.queue, now)) {
                 _ = self.propose(Command::Members(Vec::new())).await;
             }
+        }
+    }
+
+    /// Removes from the names group the checkpoints that no job will go on from.
+    async fn forget_checkpoints(self: Arc<Self>) {
+        let (mut listed, mut views) = (None, self.news.view.subscribe());
+        loop {
+            // A node that has yet to hear of its job's end may still save one, so look now and then in any case.
+            let has_changed = |view: &Arc<RackView>| {
+                view.version >= checkpoints::SINCE && listed.as_ref() != Some(&view.checkpoints)
+            };
+            _ = tokio::time::timeout(CHECKPOINT_SWEEP_INTERVAL, views.wait_for(has_changed)).await;
+            let view = views.borrow().clone();
+            let sweep = async {
+                // A stay is listed before it saves anything, so this order of reads cannot catch a new one.
+                let mut found = self.storage.list_checkpoints().await.ok()?;
+                let is_listed = |state: &RackState, job| state.queue.checkpoints.contains_key(&job);
+                self.group.read(|it| found.retain(|id| !is_listed(&it.state, id.job))).await.ok()?;
+                if found.is_empty() { Some(()) } else { self.storage.forget_checkpoints(found).await.ok() }
+            };
+            if view.version >= checkpoints::SINCE {
+                listed = sweep.await.map(|()| view.checkpoints.clone());
+            }
+            sleep(MAINTENANCE_INTERVAL).await;
         }
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName};
-use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome, Timestamp, VirtualNode};
+use sk_protocol::ids::{AttemptId, Epoch, JobId, LogMark, NodeId, NodeName};
+use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome, Recipients, Timestamp, VirtualNode};
 use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Since, Token};
 use sk_protocol::sharing::{self, Holder, JobChange, Queueing, Setting, ShareInfo};
 use sk_protocol::version::Version;
@@ -299,9 +299,33 @@ impl ManagerClient {
     }
 
     /// Tries for as long as it takes, and says whether the job has moved to this virtual node.
-    pub async fn rehearsed(&self, job: &VirtualNode, refusal: Option<String>) -> bool {
-        let request = Request::Rehearsed { node: job.compute, attempt: job.attempt, stay: job.stay, refusal };
+    pub async fn rehearsed(&self, job: &VirtualNode, refusal: Option<String>, is_lost: bool) -> bool {
+        let VirtualNode { compute: node, attempt, stay, .. } = *job;
+        let request = Request::Rehearsed { node, attempt, stay, refusal, is_lost };
         Self { timeout: None, ..self.clone() }.ask(request).await.is_ok()
+    }
+
+    /// Tries for as long as it takes. Gives the fields of [`Response::Listed`].
+    pub async fn list_checkpoints(&self, job: &VirtualNode) -> Result<(Epoch, u16), ManagerError> {
+        let request = Request::ListCheckpoints { node: job.compute, attempt: job.attempt, stay: job.stay };
+        let client = Self { timeout: None, ..self.clone() };
+        ask!(client, request, Response::Listed { epoch, spare_stay } => (epoch, spare_stay))
+    }
+
+    /// Tries for as long as it takes, and says whether the job has left this virtual node.
+    pub async fn stored(&self, job: &VirtualNode, order: OrderNumber) -> bool {
+        let request = Request::Stored { node: job.compute, attempt: job.attempt, stay: job.stay, order };
+        Self { timeout: None, ..self.clone() }.ask(request).await.is_ok()
+    }
+
+    /// See [`Request::HoldSignal`].
+    pub async fn hold_signal(
+        &self,
+        job: JobId,
+        signal: i32,
+        recipients: Recipients,
+    ) -> Result<(), ManagerError> {
+        ask!(self, Request::HoldSignal { job, signal, recipients, uid: self.uid }, Response::Done => ())
     }
 
     /// Tells the manager how an order went. Tries for as long as it takes.

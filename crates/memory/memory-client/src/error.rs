@@ -34,6 +34,8 @@ pub enum MemoryLost {
     TooManyMappings,
     #[error("it went on changing its memory while no memory node could take the changes")]
     Backlog,
+    #[error("the pages of its checkpoint were lost, or were dropped by a full memory node")]
+    NotKept,
 }
 
 fn list(nodes: &[NodeName]) -> String {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId};
 use sk_protocol::memory::{Change, Edit, JobKey, MAX_PAGES, Sequence, Step, Upstream};
 use sk_protocol::page::{DigestKey, SpaceId};
@@ -59,7 +60,7 @@ struct Footprint {
 }
 
 /// What the log on a job's next node must know of its memory.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Inheritance {
     from: JobKey,
     spaces: BTreeMap<SpaceId, Footprint>,
@@ -127,12 +128,18 @@ impl<D> ChangeLog<D> {
         Some(Inheritance { from: JobKey { attempt, owner: self.me }, spaces: job.spaces.clone() })
     }
 
-    /// This must be the job's first change.
-    pub fn inherit(&mut self, attempt: AttemptId, Inheritance { from, spaces }: Inheritance) {
+    /// This must be the job's first change. With a `checkpoint`, the inheritance must date from when that was kept.
+    pub fn inherit(
+        &mut self,
+        attempt: AttemptId,
+        Inheritance { from, spaces }: Inheritance,
+        checkpoint: Option<Generation>,
+    ) {
         let Some(job) = self.jobs.get_mut(&attempt) else { return };
         assert!(job.groups.is_empty(), "a job inherits before it changes anything");
         job.spaces = spaces;
-        self.record(attempt, Edit::Inherit { from }, None);
+        let edit = checkpoint.map_or(Edit::Inherit { from }, |generation| Edit::Restore { from, generation });
+        self.record(attempt, edit, None);
     }
 
     pub fn used_groups(&self) -> Vec<GroupId> {
@@ -179,7 +186,10 @@ impl<D> ChangeLog<D> {
                 let (view, groups) = (self.view.clone(), BTreeSet::from_iter(groups));
                 self.resend(|id| groups.contains(&id) && view.placement.group(id).head() == Some(from));
             }
-            Upstream::OverReservation { job } | Upstream::Damaged { job } | Upstream::NoRoom { job, .. } => {
+            Upstream::OverReservation { job }
+            | Upstream::Damaged { job }
+            | Upstream::NoRoom { job, .. }
+            | Upstream::NotKept { job, .. } => {
                 // A job that has a writer of its own must stay open here, to be closed everywhere later.
                 if self.jobs.get(&job.attempt).is_some_and(|job| !job.groups.is_empty()) {
                     self.record(job.attempt, Edit::Close, None);
@@ -352,7 +362,10 @@ impl<D> JobLog<D> {
             Edit::DropSpace { space } => {
                 self.spaces.remove(space).as_ref().map(groups_of).unwrap_or_default()
             }
-            Edit::Inherit { .. } => self.spaces.values().flat_map(groups_of).collect(),
+            Edit::Inherit { .. } | Edit::Restore { .. } | Edit::Keep(_) => {
+                self.spaces.values().flat_map(groups_of).collect()
+            }
+            Edit::Forget { .. } => self.groups.keys().copied().collect(),
             Edit::KeepOnly { .. } => unreachable!("no job makes this change"),
             Edit::Close => {
                 self.groups.values_mut().for_each(|log| log.waiting.clear());

@@ -36,6 +36,10 @@ pub struct Listing {
     node: Option<NodeName>,
     /// Counts from 0.
     attempt: u32,
+    /// This attempt has gone on from a checkpoint of an earlier one.
+    resumed: bool,
+    /// When its present checkpoint was taken.
+    checkpoint: Option<Timestamp>,
     array_id: Option<JobId>,
     array_index: Option<u32>,
     cpus: u32,
@@ -62,9 +66,11 @@ impl Listing {
             name: job.name.clone(),
             uid: job.uid,
             state: job.state,
-            reason: job.reason.clone(),
+            reason: job.reason.clone().or_else(|| summary::lack_of_checkpoint(job)),
             node: job.compute.as_ref().map(|(node, _)| node.name),
             attempt: job.attempt.attempt,
+            resumed: job.resumes.is_some(),
+            checkpoint: job.protection.clone().and_then(Result::ok),
             array_id: job.array_task.map(|task| task.array),
             array_index: job.array_task.map(|task| task.index),
             cpus: job.resources.cpus,
@@ -118,6 +124,6 @@ fn row(job: &JobInfo) -> [String; 9] {
         job.resources.cpus.to_string(),
         job.resources.memory.to_string(),
         job.compute.as_ref().map(|(node, _)| node.name.to_string()).unwrap_or_default(),
-        summary::explanation(job).unwrap_or_default(),
+        summary::remark(job).unwrap_or_default(),
     ]
 }

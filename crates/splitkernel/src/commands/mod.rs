@@ -1,6 +1,7 @@
 //! One file a command. Each has its `Arguments` and an `execute`.
 
 mod cancel;
+mod checkpoint;
 mod completions;
 mod credentials;
 mod dashboard;
@@ -40,7 +41,7 @@ use crate::rack::Rack;
 #[derive(clap::Subcommand)]
 pub enum Command {
     // A rack on one host.
-    /// Run a real program on a temporary rack, and kill a memory node under it
+    /// Run a real program on a temporary rack, and kill nodes under it
     Demo(demo::Arguments),
     /// Start a rack on this host, or restart the one in the rack's folder
     Up(up::Arguments),
@@ -60,12 +61,14 @@ pub enum Command {
     Logs(logs::Arguments),
     /// Stop jobs, or take them out of the queue
     Cancel(cancel::Arguments),
-    /// Pause running jobs, and free their CPUs and cache; they keep their memory
+    /// Pause running jobs, and free their compute nodes; they keep their memory
     Suspend(suspend::Arguments),
     /// Let suspended jobs go on, as soon as there is room for them
     Resume(suspend::Arguments),
     /// Move a running batch job to another compute node
     Move(move_job::Arguments),
+    /// Give running --requeue jobs a checkpoint now, from which they go on if their node fails
+    Checkpoint(suspend::Arguments),
     /// List your jobs, and why they wait or were killed
     Jobs(jobs::Arguments),
     /// Show a running job's address spaces, as the memory nodes have them
@@ -131,6 +134,7 @@ impl Command {
             Self::Suspend(arguments) => block_on(suspend::suspend(rack, arguments))?,
             Self::Resume(arguments) => block_on(suspend::resume(rack, arguments))?,
             Self::Move(arguments) => block_on(move_job::execute(rack, arguments))?,
+            Self::Checkpoint(arguments) => block_on(checkpoint::execute(rack, arguments))?,
             Self::Inspect(arguments) => block_on(inspect::execute(rack, arguments))?,
             Self::Jobs(arguments) => block_on(jobs::execute(rack, arguments))?,
             Self::Slurm(command) => return block_on(command.execute(rack)),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use sk_protocol::checkpoints::{self, Schedule};
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, OpenMode};
@@ -59,6 +60,12 @@ pub struct Arguments {
     /// Do not
     #[arg(long)]
     no_requeue: bool,
+    /// Take a checkpoint this often, from which a requeued job goes on; write it as for --time
+    #[arg(long, value_name = "TIME", value_parser = syntax::seconds, overrides_with = "no_checkpoint")]
+    checkpoint_every: Option<u64>,
+    /// Take none, so that a requeued job always begins again
+    #[arg(long)]
+    no_checkpoint: bool,
     /// Take #PBS and #BSUB lines for comments
     #[arg(long, hide = true)]
     ignore_pbs: bool,
@@ -181,6 +188,7 @@ impl Arguments {
         let (output, error) = (output?, error?);
         // In `/tmp` instead, these would vanish.
         program.directory_is_required |= output.iter().chain(&error).any(|path| path.is_relative());
+        let requeue = self.requeue || (dialect == Dialect::Sbatch && !self.no_requeue);
         let batch = Batch {
             program,
             script: script.map(|script| script.0),
@@ -192,10 +200,29 @@ impl Arguments {
                 Some(true) => OpenMode::Append,
                 Some(false) => OpenMode::Truncate,
             },
-            requeue: self.requeue || (dialect == Dialect::Sbatch && !self.no_requeue),
+            requeue,
+            checkpoints: self.checkpoints(queue, requeue, spec.nodes()).await?,
             array: self.array.clone(),
         };
         Ok(JobSpec { batch: Some(batch), parent: None, ..spec })
+    }
+
+    async fn checkpoints(&self, queue: &Queue, requeue: bool, nodes: u32) -> Result<Schedule> {
+        let schedule = match self.checkpoint_every {
+            None if !self.no_checkpoint => return Ok(Schedule::Default),
+            None | Some(0) => Schedule::Never,
+            Some(seconds) => {
+                anyhow::ensure!(
+                    requeue,
+                    "only a job that is requeued can go on from a checkpoint; add --requeue"
+                );
+                anyhow::ensure!(nodes == 1, "a job on several nodes cannot have checkpoints");
+                Schedule::Every { seconds }
+            }
+        };
+        let version = queue.while_rack_is_up(queue.manager.view()).await??.version;
+        version.require(checkpoints::SINCE, "an option for checkpoints").map_err(anyhow::Error::msg)?;
+        Ok(schedule)
     }
 
     fn default_output(&self, paths: &Paths, directory: &Path) -> Option<PathBuf> {

@@ -1,7 +1,7 @@
 //! `splitkernel suspend` and `splitkernel resume`
 
 use anyhow::{Result, anyhow, bail};
-use sk_protocol::job::{BEING_SUSPENDED, JobInfo, JobState};
+use sk_protocol::job::{BEING_RESUMED, BEING_SUSPENDED, JobInfo, JobState};
 use sk_protocol::version::Version;
 
 use crate::job::syntax::JobName;
@@ -13,12 +13,12 @@ use crate::rack::Rack;
 pub struct Arguments {
     /// An array's id stands for all its tasks that have started, and 40_3 for one of them
     #[arg(required = true, value_name = "ID", value_delimiter = ',')]
-    jobs: Vec<JobName>,
+    pub jobs: Vec<JobName>,
 }
 
 /// Returns once every job is suspended, or is known to run on. All are suspended at the same time.
 pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = connect(rack, "suspending a job").await?;
+    let queue = connect(rack, Version(12), "suspending a job").await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     let mut under_way = Vec::new();
     for job in jobs {
@@ -33,28 +33,29 @@ pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 /// Does not wait for room.
 pub async fn resume(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = connect(rack, "suspending a job").await?;
+    let queue = connect(rack, Version(12), "suspending a job").await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
+    let mut under_way = Vec::new();
     for job in jobs {
-        match queue.manager.resume(job.attempt.job).await {
-            Ok(job) if job.state == JobState::Suspended => output::notice(news_of(&job)),
-            Ok(_) => {}
-            Err(error) => result = result.and(Err(error.into())),
-        }
+        let asked = queue.manager.resume(job.attempt.job).await;
+        result = result.and(asked.map(|job| under_way.push(job)).map_err(Into::into));
+    }
+    for job in under_way {
+        result = result.and(until_resumed(&queue, job).await);
     }
     result
 }
 
 /// A manager of the last release would not understand the request.
-pub async fn connect(rack: &Rack, feature: &str) -> Result<Queue> {
+pub async fn connect(rack: &Rack, since: Version, feature: &str) -> Result<Queue> {
     let queue = Queue::connect(rack)?.with_timeout();
     let view = queue.while_rack_is_up(queue.manager.view()).await??;
-    view.version.require(Version(12), feature).map_err(|refusal| anyhow!(refusal))?;
+    view.version.require(since, feature).map_err(|refusal| anyhow!(refusal))?;
     Ok(queue)
 }
 
 /// One bad id does not spare the other jobs, so its error is given beside them.
-async fn find_started(queue: &Queue, names: Vec<JobName>) -> (Vec<JobInfo>, Result<()>) {
+pub async fn find_started(queue: &Queue, names: Vec<JobName>) -> (Vec<JobInfo>, Result<()>) {
     let (mut jobs, mut result) = (Vec::new(), Ok(()));
     let has_started = |job: &JobInfo| matches!(job.state, JobState::Running | JobState::Suspended);
     for name in names {
@@ -80,6 +81,18 @@ async fn until_suspended(queue: &Queue, mut job: JobInfo) -> Result<()> {
         JobState::Running => bail!(news_of(&job)),
         state => bail!("job {} was not suspended: it is {state} now", JobName::of(&job)),
     }
+}
+
+async fn until_resumed(queue: &Queue, mut job: JobInfo) -> Result<()> {
+    while job.reason.as_deref() == Some(BEING_RESUMED) {
+        job = queue.manager.watch(&job).await?;
+    }
+    match job.state {
+        JobState::Suspended => output::notice(news_of(&job)),
+        JobState::NodeFail => bail!(news_of(&job)),
+        _ => {}
+    }
+    Ok(())
 }
 
 fn news_of(job: &JobInfo) -> String {

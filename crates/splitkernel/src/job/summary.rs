@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources};
+use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources, Timestamp};
 use sk_protocol::size::{ByteSize, MIB};
 
 use super::syntax::JobName;
@@ -46,10 +46,22 @@ fn round_up(bytes: u64) -> ByteSize {
 
 /// The state, and after it the reason or how the program ended.
 pub fn verdict(job: &JobInfo) -> String {
-    match explanation(job) {
+    match remark(job) {
         Some(explanation) => format!("{}: {explanation}", job.state),
         None => job.state.to_string(),
     }
+}
+
+/// The explanation, or else how the job stands with its checkpoints.
+pub fn remark(job: &JobInfo) -> Option<String> {
+    explanation(job).or_else(|| lack_of_checkpoint(job)).or_else(|| {
+        let taken = job.protection.clone()?.ok()?;
+        Some(format!("its checkpoint is {} s old", Timestamp::now().0.saturating_sub(taken.0) / 1000))
+    })
+}
+
+pub fn lack_of_checkpoint(job: &JobInfo) -> Option<String> {
+    Some(format!("it has no fresh checkpoint: {}", harmless(job.protection.as_ref()?.as_ref().err()?)))
 }
 
 pub fn explanation(job: &JobInfo) -> Option<String> {

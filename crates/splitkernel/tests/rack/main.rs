@@ -6,6 +6,7 @@ mod attached;
 mod attempts;
 mod batch;
 mod cache_sizing;
+mod checkpoints;
 mod compaction;
 mod compute_faults;
 mod containment;

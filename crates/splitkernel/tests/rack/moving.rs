@@ -19,7 +19,7 @@ fn assert_unharmed(rack: &Rack, id: &str) {
 
 /// Begins to move a job from compute-0 to compute-1, and holds it up once it has been saved. Gives the `move` command,
 /// and the stopped shim that is to rebuild the job.
-fn hold_up_a_move(rack: &Rack, id: &str) -> (Running, u32) {
+pub fn hold_up_a_move(rack: &Rack, id: &str) -> (Running, u32) {
     let saves = || rack.log("compute-0").matches("a job is ready to move").count();
     let (shim, before) = (wait_for("a shim is spare", || procfs::spare_shim(rack.pid("compute-1"))), saves());
     procfs::signal(shim, Signal::STOP);
@@ -168,6 +168,20 @@ fn a_job_that_is_cancelled_or_loses_its_node_in_mid_move_runs_nowhere() {
         wait_until("its memory is freed", || rack.used_bytes("memory") == 0);
     }
     assert!(!rack.log("compute-1").contains("a job has moved here"));
+}
+
+#[test]
+fn a_job_that_may_yet_move_keeps_its_pages_though_its_shim_has_died() {
+    let rack = Rack::up("--compute 2");
+    let id = start_holder(&rack, "-w compute-0 --cache 32M");
+    let (_command, _) = hold_up_a_move(&rack, &id);
+    wait_until("its pages have two copies", || rack.used_bytes("memory") > 128 << 20);
+    // Without the storage nodes, its node cannot report its end.
+    ["storage-0", "storage-1"].iter().for_each(|node| rack.kill(node));
+    procfs::signal(procfs::shims(rack.pid("compute-0"))[0], Signal::KILL);
+    wait_until("its node has noticed", || rack.log("compute-0").contains("a job's shim died"));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(rack.used_bytes("memory") > 128 << 20);
 }
 
 #[test]

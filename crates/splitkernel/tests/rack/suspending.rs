@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use sk_protocol::compute::JOB_COMMANDS_DIR;
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::{Rack, procfs, wait_until};
 
 use crate::batch::{field, submit};
 use crate::semantics;
@@ -60,15 +60,59 @@ fn a_suspended_job_frees_its_cpus_and_cache_and_goes_on_after_a_memory_node_and_
 }
 
 #[test]
-fn a_suspended_job_is_killed_by_cancel_and_dies_with_its_node() {
+fn a_suspended_job_is_killed_by_cancel_and_dies_with_its_node_if_it_could_not_leave() {
     let rack = Rack::up("--compute 1");
-    let [cancelled, lost] = [(); 2].map(|()| submit(&rack, "", "trap 'echo ran' TERM; sleep 1000 & wait"));
-    rack.cli(&format!("scontrol suspend {cancelled},{lost}")).succeeded();
-    rack.cli(&format!("cancel {cancelled}")).succeeded();
-    wait_until("it has ended", || field(&rack, &cancelled, "state") == "CANCELLED");
-    assert!(!log(&rack, &cancelled).contains("ran"));
+    // No checkpoint can hold an inotify descriptor.
+    let undescribable =
+        "python3 -uc 'import ctypes, time; print(ctypes.CDLL(None).inotify_init()); time.sleep(1000)'";
+    let [stored, in_place, lost] = ["echo; sleep 1000", undescribable, undescribable].map(|program| {
+        let id = submit(&rack, "", &format!("trap 'echo ran' TERM; {program} & wait"));
+        wait_until("it has begun", || !log(&rack, &id).is_empty());
+        rack.cli(&format!("scontrol suspend {id}")).succeeded();
+        id
+    });
+    assert_eq!(rack.cli("squeue -h -o %t:%N").succeeded(), "S:\nS:compute-0\nS:compute-0\n");
+    for id in [stored, in_place] {
+        rack.cli(&format!("cancel {id}")).succeeded();
+        wait_until("it has ended", || field(&rack, &id, "state") == "CANCELLED");
+        assert!(!log(&rack, &id).contains("ran"));
+    }
     rack.kill("compute-0");
     wait_until("it has ended", || field(&rack, &lost, "state") == "NODE_FAIL");
+    wait_until("their memory is freed", || rack.used_bytes("memory") == 0);
+}
+
+#[test]
+fn a_suspended_job_leaves_nothing_on_its_node_and_resumes_on_any() {
+    let rack = Rack::up("--compute 2");
+    let id = start_holder(&rack, "--cache 32M");
+    for _ in 0..2 {
+        let node = field(&rack, &id, "node");
+        rack.cli(&format!("suspend {id}")).succeeded();
+        wait_until("its shim has gone", || procfs::shims(rack.pid(&node)).is_empty());
+        rack.cli(&format!("drain {node}")).succeeded();
+        rack.kill(&node);
+        rack.wait_for_state(&node, "down");
+        rack.cli(&format!("resume {id}")).succeeded();
+        assert_eq!(field(&rack, &id, "state"), "RUNNING");
+        rack.start(&node);
+    }
+    fs::write(rack.files().join("go"), "").unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert_eq!(log(&rack, &id), "ready\nsame\n");
+    wait_until("its memory is freed", || rack.used_bytes("memory") == 0);
+}
+
+#[test]
+fn a_suspended_job_fails_with_the_reason_after_the_whole_rack_has_restarted() {
+    let rack = Rack::up("--compute 1");
+    let id = start_holder(&rack, "");
+    rack.cli(&format!("suspend {id}")).succeeded();
+    rack.cli("down").succeeded();
+    rack.cli("up").succeeded();
+    rack.cli(&format!("resume {id}"));
+    wait_until("it has ended", || field(&rack, &id, "state") == "NODE_FAIL");
+    assert!(field(&rack, &id, "reason").contains("lost"));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::outcome::{Exit, JobState};
 use super::report::JobReport;
 use super::spec::{ArrayTask, Labels, Resources, Tasks};
+use crate::checkpoints::Protection;
 use crate::ids::{AttemptId, JobId, NodeId, NodeName};
 use crate::sharing::{HeldBy, Limited, Queueing};
 use crate::timestamp::Timestamp;
@@ -16,6 +17,8 @@ use crate::timestamp::Timestamp;
 pub const BEING_SUSPENDED: &str = "it is being suspended";
 /// The reason of a running job that may yet move, or stay where it is.
 pub const BEING_MOVED: &str = "it is being moved";
+/// The reason of a job that a node is rebuilding from a checkpoint.
+pub const BEING_RESUMED: &str = "it is being resumed";
 
 /// What the manager tells of one job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +58,12 @@ pub struct JobInfo {
     /// The stay that its latest move has begun, or was to begin.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub last_move: u16,
+    /// See [`VirtualNode::resumes`](crate::job::VirtualNode::resumes).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub resumes: Option<AttemptId>,
+    /// `None` until its node has tried to take a checkpoint.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub protection: Option<Protection>,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub queueing: Queueing,
 }

@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::outcome::JobState;
 use super::report::JobReport;
-use super::spec::{ArrayTask, JobSpec, Resources, User};
+use super::spec::{ArrayTask, JobSpec, Recipients, Resources, User};
+use crate::checkpoints::Generation;
 use crate::ids::{AttemptId, NodeId, NodeName};
+use crate::memory::JobKey;
+use crate::storage::MadeNames;
 
 /// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +42,15 @@ pub enum Order {
         array_task: Option<ArrayTask>,
         progress: Box<Progress>,
     },
+    /// Like `Rehearse`, but the job has only the checkpoint of the stay `from`. Since version 13.
+    Restore {
+        virtual_node: VirtualNode,
+        spec: Arc<JobSpec>,
+        array_task: Option<ArrayTask>,
+        from: JobKey,
+        /// It gets these as it goes on.
+        signals: Vec<(Recipients, i32)>,
+    },
     /// Replaces the time limit that the attempt was started with.
     LimitTime { attempt: AttemptId, seconds: Option<u64> },
 }
@@ -57,11 +69,18 @@ pub struct VirtualNode {
     /// A *stay* is an attempt's time on one node. The first is 0, and each move takes a new number, even if it fails.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub stay: u16,
+    /// If the attempt goes on from a checkpoint: the earlier one that started the program, and so has placed its pages.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub resumes: Option<AttemptId>,
 }
 
 impl VirtualNode {
     pub fn memory_id(&self) -> AttemptId {
-        self.attempt.at_stay(self.stay)
+        self.resumes.unwrap_or(self.attempt).at_stay(self.stay)
+    }
+
+    pub fn key(&self) -> JobKey {
+        JobKey { attempt: self.memory_id(), owner: self.compute }
     }
 }
 
@@ -75,6 +94,18 @@ pub struct Progress {
     pub is_warned: bool,
     pub report: JobReport,
     pub orphans: Orphans,
+    /// It had a standby checkpoint, so it should get another at once. This and the rest need version 13.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub was_protected: bool,
+    /// That of its pages. Without one, they are its live spaces.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub generation: Option<Generation>,
+    /// How far its output had got, which only compute nodes read.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub output_mark: Option<bytes::Bytes>,
+    /// For its later checkpoints. In a checkpoint's own note this is empty.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub made_names: MadeNames,
 }
 
 /// The files that a job has open or mapped, and that have no name.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoints::Schedule;
 use crate::ids::{JobId, NodeName};
 use crate::sharing::Queueing;
 use crate::size::ByteSize;
@@ -121,6 +122,11 @@ impl JobSpec {
 
     pub fn time_limit(&self) -> Option<Duration> {
         time_limit(self.time_limit_seconds)
+    }
+
+    pub fn checkpoint_schedule(&self) -> Schedule {
+        let batch = self.batch.as_ref().filter(|batch| batch.requeue && self.nodes() == 1);
+        batch.map_or(Schedule::Never, |batch| batch.checkpoints)
     }
 
     pub fn nodes(&self) -> u32 {
@@ -239,6 +245,8 @@ pub struct Batch {
     /// Run again, a limited number of times, if a node fails.
     pub requeue: bool,
     pub array: Option<Array>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub checkpoints: Schedule,
 }
 
 /// What becomes of the contents that a job's output files have already.

@@ -9,8 +9,8 @@ pub use heartbeats::*;
 use serde::{Deserialize, Serialize};
 pub use status::*;
 
-use crate::ids::{AttemptId, Incarnation, JobId, LogMark, NodeId, NodeName};
-use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome, Progress, Timestamp};
+use crate::ids::{AttemptId, Epoch, Incarnation, JobId, LogMark, NodeId, NodeName};
+use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome, Progress, Recipients, Timestamp};
 use crate::rpc::Rpc;
 use crate::sharing::{Holder, JobChange, Setting, ShareInfo};
 use crate::typed_number;
@@ -193,12 +193,43 @@ pub enum Request {
         attempt: AttemptId,
         stay: u16,
     },
-    /// A compute node's answer to an order to rehearse. It is refused unless the attempt is that node's afterwards.
+    /// A compute node's answer to an order to rehearse or restore. It is refused unless the attempt is that node's afterwards.
     Rehearsed {
         node: NodeId,
         attempt: AttemptId,
         stay: u16,
         refusal: Option<String>,
+        /// The refusal is that the checkpoint is void or its pages are lost, so no other node need try.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        is_lost: bool,
+    },
+    /// Lets this stay's checkpoints outlive its node. Answered with [`Response::Listed`]. This and the next three need
+    /// version 13.
+    ListCheckpoints {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+    },
+    /// Says that the job has a new standby checkpoint, or why it has none. This is only shown, and decides nothing.
+    NoteCheckpoint {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        lack: Option<String>,
+    },
+    /// The node has a checkpoint of a job that it has suspended on this order. If this is granted, the job has left the node.
+    Stored {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        order: OrderNumber,
+    },
+    /// For a suspended job that has left its node. It gets the signal when it resumes.
+    HoldSignal {
+        job: JobId,
+        signal: i32,
+        recipients: Recipients,
+        uid: u32,
     },
     /// `run` cannot reach the job's node, and would like another, if the job has not begun.
     Move {
@@ -314,6 +345,12 @@ pub enum Response {
     View(RackView),
     /// Whether a saved job is still its old node's. `None` while it may yet move.
     MayThaw(Option<bool>),
+    Listed {
+        /// This view lists the stay, unless the stay is over.
+        epoch: Epoch,
+        /// A stay number that nothing else will have, for a rehearsal on the same node.
+        spare_stay: u16,
+    },
     /// Asking again will not help.
     Refused(String),
     /// Ask the leader, or if there is none, wait for the reason given.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{JobKey, MAX_MAPPINGS, MAX_PAGES};
+use crate::checkpoints::Generation;
 use crate::ids::{AttemptId, Epoch, NodeId, NodeName, Role};
 use crate::page::{Digest, DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
 use crate::placement::GroupId;
@@ -123,7 +124,10 @@ impl Change {
             Some("it has too many pages")
         } else if matches!(&self.edit, Edit::SetLayout { layout, .. } if layout.len() > MAX_MAPPINGS) {
             Some("it has too many mappings")
-        } else if matches!(&self.edit, Edit::Inherit { from } if from.attempt.at_stay(0) != self.job.attempt.at_stay(0))
+        } else if self
+            .edit
+            .source()
+            .is_some_and(|from| from.attempt.at_stay(0) != self.job.attempt.at_stay(0))
         {
             Some("it inherits from another job")
         } else {
@@ -172,9 +176,28 @@ pub enum Edit {
     Inherit {
         from: JobKey,
     },
+    /// Gives a checkpoint a copy of every live space. This and the next two need version 13.
+    Keep(Generation),
+    /// Drops the job's checkpoints.
+    Forget {
+        except: Option<Generation>,
+    },
+    /// Like `Inherit`, but the job gets the spaces of a checkpoint. A node that lacks that answers [`Upstream::NotKept`].
+    Restore {
+        from: JobKey,
+        generation: Generation,
+    },
 }
 
 impl Edit {
+    /// The earlier stay whose pages this gives to a job.
+    pub fn source(&self) -> Option<JobKey> {
+        match self {
+            Self::Inherit { from } | Self::Restore { from, .. } => Some(*from),
+            _ => None,
+        }
+    }
+
     pub fn pages(&self) -> &[PageVersion] {
         match self {
             Self::Write { pages, .. } => pages,
@@ -210,6 +233,11 @@ pub enum Upstream {
         group: GroupId,
         node: NodeName,
         overdraft: Option<Overdraft>,
+    },
+    /// A node of this group's chain has lost or dropped the checkpoint from which the job was to be restored.
+    NotKept {
+        job: JobKey,
+        group: GroupId,
     },
 }
 

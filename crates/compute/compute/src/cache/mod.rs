@@ -34,7 +34,7 @@ pub async fn keep_reviewing(cache: &Mutex<NodeCache>, node: &VirtualNode, job: &
         let cached = job.files.cached();
         let is_reading = std::mem::replace(&mut file_bytes, cached.bytes) < cached.bytes;
         let demand = FileDemand::new(cached, node.resources.memory.0, &status);
-        let share = cache.lock().review(node.attempt, &status, demand, Instant::now());
+        let share = cache.lock().review(node.memory_id(), &status, demand, Instant::now());
         if granted.replace(share.memory_bytes) != Some(share.memory_bytes) {
             job.shim.set_cache_bytes(share.memory_bytes).await;
         }
@@ -64,8 +64,8 @@ impl NodeCache {
 
     /// Returns the bytes that the job gets to begin with.
     pub fn add(&mut self, node: &VirtualNode, now: Instant) -> u64 {
-        self.tenants.insert(node.attempt, Tenant::new(node, now));
-        self.share_of(node.attempt)
+        self.tenants.insert(node.memory_id(), Tenant::new(node, now));
+        self.share_of(node.memory_id())
     }
 
     pub fn remove(&mut self, job: AttemptId) {

@@ -83,10 +83,12 @@ impl State {
                 self.on_its_cpus(move || saving::describe(&supervisor, None).map(drop)).await??
             }
             FreezerOrder::Save(path) => return self.save(path).await.map(Answer::Saved),
-            FreezerOrder::AwaitMemory => {
-                let pages = self.memory.pages().clone();
-                tokio::task::spawn_blocking(move || pages.flush()).await??
+            FreezerOrder::Keep(generation) => {
+                self.memory.pages().keep(generation);
+                self.await_memory().await?
             }
+            FreezerOrder::Forget { except } => self.memory.pages().forget_checkpoints(except),
+            FreezerOrder::AwaitMemory => self.await_memory().await?,
             FreezerOrder::AwaitRebuilding => {
                 tokio::task::spawn_blocking(move || supervisor.await_rebuilding())
                     .await?
@@ -99,6 +101,11 @@ impl State {
             }
         }
         Ok(Answer::Obeyed)
+    }
+
+    async fn await_memory(&self) -> anyhow::Result<()> {
+        let pages = self.memory.pages().clone();
+        Ok(tokio::task::spawn_blocking(move || pages.flush()).await??)
     }
 
     /// After a refusal the job runs on, unless it was suspended.

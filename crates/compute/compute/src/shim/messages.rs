@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sk_manifest::Refusal;
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::ids::NodeId;
 use sk_protocol::job::{JobReport, VirtualNode};
 use sk_protocol::placement::GroupId;
@@ -66,6 +67,11 @@ pub enum FreezerOrder {
     Describe,
     /// Freeze the job, and write its checkpoint to this file. It then stays frozen until it is resumed or killed.
     Save(PathBuf),
+    /// Have the memory nodes keep the pages of a job that has been saved, as they are now.
+    Keep(Generation),
+    Forget {
+        except: Option<Generation>,
+    },
     /// Wait until the memory nodes have given a job that was admitted with a checkpoint its pages.
     AwaitMemory,
     /// Wait until a job that was admitted with a checkpoint has been rebuilt. Pid 1 must have been told to go.
@@ -81,8 +87,18 @@ pub struct Admission {
     pub cache_bytes: u64,
     pub bounds: Bounds,
     pub view: Arc<RackView>,
-    /// The file, in the sandbox, from which the job is to be rebuilt.
-    pub checkpoint: Option<PathBuf>,
+    pub checkpoint: Option<Source>,
+}
+
+/// What a job is to be rebuilt from.
+#[derive(Serialize, Deserialize)]
+pub struct Source {
+    /// In the sandbox.
+    pub path: PathBuf,
+    /// Without this, its pages are the live ones of an original that has not run since.
+    pub generation: Option<Generation>,
+    /// The original is on this node, and the copy will never run.
+    pub is_trial: bool,
 }
 
 #[derive(Serialize, Deserialize)]

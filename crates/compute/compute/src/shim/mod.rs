@@ -21,6 +21,6 @@ mod start;
 mod zygote;
 
 pub use link::Shim;
-pub use messages::{Admission, FreezerOrder, Notice, Status};
+pub use messages::{Admission, FreezerOrder, Notice, Source, Status};
 pub use process::{ShimProcess, Spare, Spares};
 pub use zygote::job_shim;

@@ -12,7 +12,7 @@ use sk_protocol::codec;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Description, Hold, Supervisor};
 
-use super::messages::Saved;
+use super::messages::{Saved, Source};
 
 pub const FREEZE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -73,9 +73,9 @@ pub fn write(
     Ok(Saved { in_rack, in_tmp, standby_obstacle })
 }
 
-/// Asks the memory nodes for the pages of the job that was saved at `path`.
-pub fn inherit(memory: &JobMemory, path: &Path) -> anyhow::Result<()> {
-    memory.pages().inherit(codec::decode(&fs::read(inheritance_path(path))?)?);
+/// Asks the memory nodes for the pages of a saved job.
+pub fn inherit(memory: &JobMemory, Source { path, generation, .. }: &Source) -> anyhow::Result<()> {
+    memory.pages().inherit(codec::decode(&fs::read(inheritance_path(path))?)?, *generation);
     Ok(())
 }
 

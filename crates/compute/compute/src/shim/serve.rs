@@ -172,9 +172,9 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
 
 impl Tenant {
     fn admit(prepared: &Prepared, admission: Admission, outbox: &Outbox) -> anyhow::Result<Self> {
-        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: path } = admission;
+        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: source } = admission;
         let open = |path| Checkpoint::open(Reader::new(File::open(path)?)?);
-        let mut checkpoint = path.as_ref().map(open).transpose()?;
+        let mut checkpoint = source.as_ref().map(|it| open(&it.path)).transpose()?;
         rustix::thread::set_name(c"job-shim")?;
         name_job_in_panics(node.attempt.job);
         let (views, reports) = (watch::Sender::new(view), outbox.clone());
@@ -198,7 +198,7 @@ impl Tenant {
         let kill = Box::new(move |reason| stop_for_pager(stop_for(&reason)));
         let memory =
             Pager::start(client).admit(&node, cache_bytes, checkpoint.as_ref().map(|it| it.pager), kill);
-        path.iter().try_for_each(|path| saving::inherit(&memory, path))?;
+        source.iter().try_for_each(|source| saving::inherit(&memory, source))?;
         memory.run_on(&cpus);
         let init_account = memory.account();
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
@@ -209,7 +209,12 @@ impl Tenant {
         if let Some(checkpoint) = &mut checkpoint {
             checkpoint.restore_shared_tree(&shared_memory.files())?;
             // Pid 1 reads this only once it is launched, which waits for our answer.
-            let (init, seed) = (prepared.pid_requests.try_clone()?, checkpoint.manifest.seed());
+            let (init, mut seed) = (prepared.pid_requests.try_clone()?, checkpoint.manifest.seed());
+            if source.is_some_and(|it| it.is_trial) {
+                checkpoint.manifest.reduce_for_trial();
+                // The original holds them in the node's table.
+                seed.pids.clear();
+            }
             tokio::task::spawn_blocking(move || control::send(init, &seed));
         }
         let proc_folders = ProcFolders { jobs: in_image("/proc"), covers: PROCESS_FILES_DIR.into() };

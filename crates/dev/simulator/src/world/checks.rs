@@ -107,7 +107,7 @@ impl World {
             || (self.faults.only_victim.is_none() && self.history.corrupted.contains(&(job, page.digest.0)))
     }
 
-    fn lost_all_holders(&self, group: GroupId) -> bool {
+    pub fn lost_all_holders(&self, group: GroupId) -> bool {
         self.faults.only_victim.is_none() && !self.manager.view().placement.group(group).lost_with.is_empty()
     }
 
@@ -125,6 +125,7 @@ impl World {
                 "a node is not up",
             ),
             (self.moves.iter().all(BTreeMap::is_empty), "a job is being moved"),
+            (self.are_checkpoints_settled(), "a job is being saved or restored"),
             (self.memory.values().all(is_whole), "a node wants pages"),
             (view.placement.fully_replicated() && view.placement.is_settled(), "a group is being copied"),
             (self.compute.values().all(|machine| machine.is_idle()), "a change is unacknowledged"),
@@ -192,7 +193,15 @@ impl World {
                 return Err(format!("space {id} has the layout {layout:?} instead of {:?}", space.layout));
             }
         }
-        if usage.frames != versions.len() as u64 || usage.spaces.keys().any(|id| !job.spaces.contains_key(id))
+        // A full node may have dropped the checkpoint.
+        let live = versions.len() as u64;
+        let kept = self.checkpoints.of(key).into_iter().flat_map(|job| job.spaces.values());
+        let kept = kept.flat_map(|space| space.pages.values()).map(|page| page.version);
+        let is_here =
+            |page: &PageVersion| GroupId::of(key.attempt, page.number.region(), group_count) == group;
+        versions.extend(kept.filter(is_here).map(|page| page.digest.0));
+        if ![live, versions.len() as u64].contains(&usage.frames)
+            || usage.spaces.keys().any(|id| !job.spaces.contains_key(id))
         {
             return Err(format!("it keeps {usage:?} for {} versions", versions.len()));
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use sk_memory_client::log::{ChangeLog, Outgoing};
+use sk_memory_client::log::{ChangeLog, Inheritance, Outgoing};
 use sk_memory_client::search::{Next, Search};
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
 use sk_protocol::memory::{Downstream, Edit, JobKey, Writer};
@@ -149,7 +149,9 @@ impl World {
         let used = used.filter(|_| !job.attempt.job.0.is_multiple_of(3));
         self.note("changes", format_args!("{} {:?} {:?}", job.owner.name, job.attempt, Edit::Close));
         self.end_links_of(job.into());
-        self.act_on_log(job.owner.into(), |log| log.close_delegated(job.attempt, used.as_deref()));
+        if !self.defers_closing(job) {
+            self.act_on_log(job.owner.into(), |log| log.close_delegated(job.attempt, used.as_deref()));
+        }
     }
 
     fn pass_view_to_a_shim(&mut self, name: NodeName) {
@@ -174,7 +176,10 @@ impl World {
         }
         let shim = &machine.shims[&attempt];
         match &self.moves {
-            Some(moves) if moves.contains_key(&key) => return,
+            Some(moves) if moves.contains_key(&key) || self.checkpoints.has_frozen(key) => return,
+            _ if self.checkpoints.are_taken && shim.log.is_idle() && self.rng.random_ratio(1, 2) => {
+                return self.begin_checkpoint(key);
+            }
             Some(_) if shim.log.is_idle() && self.rng.random_ratio(1, 4) => return self.begin_job_move(key),
             _ => {}
         }
@@ -192,38 +197,56 @@ impl World {
 
     /// The job is frozen from now on, and its heir asks for its pages.
     fn begin_job_move(&mut self, from: JobKey) {
-        let inheritance = self.machine(from.owner.name).shims[&from.attempt].log.inheritance(from.attempt);
+        let inheritance = self.inheritance_of(from);
         let target =
             self.compute.keys().copied().filter(|&name| self.faults.is_running(name)).choose(&mut self.rng);
         let Some((inheritance, target)) = inheritance.zip(target) else { return };
-        self.note("moves begun", format_args!("{from:?} to {target}"));
-        let attempt = from.attempt.at_stay(self.tally["moves begun"] as u16);
+        let heir = self.start_heir(from, target);
+        self.moves.get_or_insert_default().insert(from, heir);
+        self.act_on_log(heir.into(), |log| log.inherit(heir.attempt, inheritance, None));
+    }
+
+    pub fn start_heir(&mut self, from: JobKey, target: NodeName) -> JobKey {
+        self.note("stays begun", format_args!("{from:?} to {target}"));
+        let attempt = from.attempt.at_stay(self.tally["stays begun"] as u16);
         let machine = self.machine(target);
         machine.start_shim(attempt);
-        let heir = JobKey { attempt, owner: machine.id };
-        self.moves.get_or_insert_default().insert(from, heir);
-        self.act_on_log(heir.into(), |log| log.inherit(attempt, inheritance));
+        JobKey { attempt, owner: machine.id }
+    }
+
+    pub fn go_on(&mut self, from: JobKey, heir: JobKey, job: Job) {
+        self.machine(heir.owner.name).jobs.insert(heir.attempt, job);
+        self.history.inherited(from, heir);
+    }
+
+    pub fn inheritance_of(&self, job: JobKey) -> Option<Inheritance> {
+        self.compute[&job.owner.name].shims[&job.attempt].log.inheritance(job.attempt)
+    }
+
+    pub fn has_shim(&self, job: JobKey) -> bool {
+        self.is_alive(job.owner) && self.compute[&job.owner.name].shims.contains_key(&job.attempt)
+    }
+
+    pub fn is_acknowledged(&self, job: JobKey) -> bool {
+        self.compute[&job.owner.name].shims[&job.attempt].log.is_idle()
     }
 
     /// As the manager does, it lets an heir go on only if the original has lasted until the heir had its pages.
     pub fn conclude_moves(&mut self) {
         for (from, heir) in self.moves.clone().unwrap_or_default() {
-            let exists = |job: JobKey| {
-                self.is_alive(job.owner) && self.compute[&job.owner.name].shims.contains_key(&job.attempt)
-            };
+            let exists = |job| self.has_shim(job);
             let loser = if !exists(heir) {
                 None
             } else if !exists(from) || self.manager.view().is_fenced(from.owner) {
                 Some(heir)
-            } else if !self.compute[&heir.owner.name].shims[&heir.attempt].log.is_idle() {
+            } else if !self.is_acknowledged(heir) {
                 continue;
             } else if self.rng.random_ratio(1, 4) {
                 Some(heir)
             } else {
                 self.note("moves completed", format_args!("{from:?} is now {heir:?}"));
                 let job = self.compute[&from.owner.name].jobs[&from.attempt].clone();
-                self.machine(heir.owner.name).jobs.insert(heir.attempt, job);
-                self.history.inherited(from, heir);
+                self.go_on(from, heir, job);
                 Some(from)
             };
             self.moves.get_or_insert_default().remove(&from);

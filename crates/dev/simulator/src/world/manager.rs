@@ -9,6 +9,7 @@ use sk_manager::state::{Application, Command, MemberChange, Members, RackState, 
 use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::{Heartbeat, NodeStatus, Token};
+use sk_protocol::memory::JobKey;
 use sk_protocol::placement::PlacementMap;
 use sk_protocol::view::RackView;
 
@@ -103,6 +104,15 @@ impl Manager {
             self.leader = (self.group.term, Leader::new(self.state.clone()));
         }
         self.leader.1.commit_to(&mut self.state, (self.wall_clock, 0), None, command.into())
+    }
+
+    /// The simulated jobs are in no queue, so this changes the view directly.
+    pub fn list(&mut self, job: JobKey, is_listed: bool) {
+        let view = Arc::make_mut(&mut self.state.members.view);
+        view.checkpoints.remove(&job);
+        view.checkpoints.extend(is_listed.then_some(job));
+        view.epoch.0 += 1;
+        self.leader.1 = Leader::new(self.state.clone());
     }
 
     fn replica(&mut self, name: NodeName) -> &mut Replica {

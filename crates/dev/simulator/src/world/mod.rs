@@ -1,6 +1,7 @@
 //! One seed's rack, and the loop that picks what happens next.
 
 mod bystanders;
+pub mod checkpoints;
 mod checks;
 mod compute;
 mod consensus;
@@ -26,6 +27,7 @@ use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::memory::JobKey;
 
 use self::bystanders::Bystanders;
+use self::checkpoints::Checkpoints;
 use self::checks::History;
 use self::compute::ComputeMachine;
 use self::faults::Faults;
@@ -42,6 +44,7 @@ pub const SECOND: u64 = 20;
 /// Short, so that it passes within a sickness.
 pub const GRACE_SECONDS: u64 = 8;
 pub const FIRST_SEED_WITH_MOVES: u64 = 2000;
+pub const FIRST_SEED_WITH_CHECKPOINTS: u64 = 4000;
 const STORMY_TICKS: u64 = 150;
 const SICK_TICKS: u64 = 14 * SECOND;
 /// The rack must be whole again this long after the last fault has healed, not counting the time that nodes are on probation.
@@ -98,6 +101,7 @@ pub struct World {
     pub history: History,
     /// Each job that is being moved, and its heir. `None` in a world where no job moves.
     pub moves: Option<BTreeMap<JobKey, JobKey>>,
+    pub checkpoints: Checkpoints,
     tally: Tally,
     is_traced: bool,
 }
@@ -127,6 +131,7 @@ impl World {
             stopped,
             history: History::default(),
             moves: (seed >= FIRST_SEED_WITH_MOVES).then(BTreeMap::new),
+            checkpoints: Checkpoints::new(seed >= FIRST_SEED_WITH_CHECKPOINTS),
             tally: Tally::new(),
             is_traced,
             rng,
@@ -207,6 +212,7 @@ impl World {
         self.start_machines();
         self.tend_links();
         self.conclude_moves();
+        self.tend_checkpoints()?;
         self.run_probes();
         self.run_manager()?;
         self.run_names()

@@ -91,6 +91,7 @@ impl World {
             let message = self.network.connections[index].up.pop_front().expect("it is not empty");
             self.trace(format_args!("{} <- {}: {message:?}", from.name, to.name));
             self.act_on_memory(from.name, |node| node.handle_reply(to, message.clone()));
+            self.note_missing_checkpoint(&message);
             self.end_job_without_room(from.name, &message);
             self.act_on_log(hello.writer(), |log| log.handle(to, message));
         }

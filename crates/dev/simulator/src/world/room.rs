@@ -19,6 +19,8 @@ use sk_protocol::placement::Room;
 use super::{Checked, World};
 use crate::model::Frame;
 
+pub const REFUSED_WRITES: &str = "writes refused for want of room";
+pub const PULLS_WITHOUT_ROOM: &str = "pulls without room";
 const GRACE: Duration = Duration::from_millis(1500);
 const PLENTY: u64 = 1 << 20;
 /// Every machine claims as much, so the small ones get more than they can hold, as survivors of several losses do.
@@ -152,7 +154,7 @@ impl World {
             return false;
         }
         let now = self.now();
-        self.note("writes refused for want of room", format_args!("{name}"));
+        self.note(REFUSED_WRITES, format_args!("{name}"));
         self.act_on_memory(name, |node| node.refuse(now, GRACE, from, change));
         true
     }
@@ -161,7 +163,7 @@ impl World {
         let has_room = self.sizes[&name].slots == PLENTY || self.has_frames(name, pages);
         if !has_room {
             let now = self.now();
-            self.count("pulls without room");
+            self.count(PULLS_WITHOUT_ROOM);
             self.act_on_memory(name, |node| node.lacks_room_to_repair(now, GRACE));
         }
         has_room

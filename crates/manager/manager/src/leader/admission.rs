@@ -1,5 +1,6 @@
 //! What the rack refuses outright, and when it holds all new work back.
 
+use sk_protocol::checkpoints::{self, Schedule};
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources};
@@ -35,6 +36,9 @@ pub fn admit(
 ) -> Result<Admitted, String> {
     let RackState { members, queue, .. } = state;
     check_spec(&spec)?;
+    if spec.batch.as_ref().is_some_and(|batch| batch.checkpoints != Schedule::Default) {
+        members.view.version.require(checkpoints::SINCE, "an option for checkpoints")?;
+    }
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
     }

@@ -20,7 +20,7 @@ mod limits;
 pub(crate) mod moving;
 mod pass;
 mod preemption;
-mod resuming;
+pub(crate) mod resuming;
 mod retries;
 mod rooms;
 mod schedule;
@@ -29,6 +29,7 @@ mod waiting;
 
 use std::time::Duration;
 
+use sk_protocol::checkpoints;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobReport, JobSpec, JobState, Outcome, Timestamp, Usage, shortened};
 use sk_protocol::manager::{Since, Token};
@@ -43,6 +44,10 @@ use crate::state::{Change, Command, Entry, RackState, Reply};
 
 /// Enough that a delayed copy of an old application cannot fence the incarnation that came after it.
 const TOKENS_PER_NODE: usize = 8;
+/// An attempt and its stay have 16 bits each in [`AttemptId::at_stay`]. These leave numbers for failures and retries.
+const ATTEMPTS_MAX: u32 = 60_000;
+const STAYS_MAX: u16 = 30_000;
+const SIGNAL_MAX: i32 = 64;
 
 #[derive(Clone, Debug)]
 pub enum Ask {
@@ -206,6 +211,25 @@ impl Leader {
             }
             Command::Allow { holder, settings } => {
                 limits::check_settings(self.draft.state(), holder, settings.as_deref())?
+            }
+            Command::Requeue { attempt, .. } if attempt.attempt >= ATTEMPTS_MAX => {
+                return Err(format!(
+                    "job {} has been requeued {ATTEMPTS_MAX} times; submit it again",
+                    attempt.job
+                ));
+            }
+            Command::ListCheckpoints { stay, .. } if *stay >= STAYS_MAX => {
+                return Err("it has been moved or suspended too often".into());
+            }
+            Command::HoldSignal { signal, .. } if !(0..=SIGNAL_MAX).contains(signal) => {
+                return Err(format!("there is no signal {signal}"));
+            }
+            Command::ListCheckpoints { .. }
+            | Command::NoteCheckpoint { .. }
+            | Command::Stored { .. }
+            | Command::HoldSignal { .. }
+            | Command::Rehearsed { is_lost: true, .. } => {
+                self.draft.state().members.view.version.require(checkpoints::SINCE, "a checkpoint")?;
             }
             Command::Requeue { .. } => forgetting::check_archive_keeps_up(&self.draft.state().queue)?,
             Command::Suspend { .. } | Command::Suspended { .. } | Command::Resume { .. } => {

@@ -9,7 +9,8 @@ use sk_protocol::version::Version;
 
 use super::capacity::suits;
 use super::draft::Draft;
-use crate::state::stored::{MovePhase, Share, Start, Target};
+use super::rooms::Room;
+use crate::state::stored::{Expectation, MovePhase, Share, Start, Target};
 use crate::state::{Change, Command, ROOT, RackState, Reply};
 
 /// Moves share their node's link, so more at once would only make each job's pause longer.
@@ -34,7 +35,8 @@ pub(super) fn begin(draft: &mut Draft, by: Option<AttemptId>, request: MoveReque
     let (state, job) = (draft.state(), request.attempt.job);
     check_version(state)?;
     let start = state.queue.check_movable(job, request.uid)?;
-    if (state.queue.jobs[&job].attempt, start.last_move()) != (request.attempt.attempt, request.last_move) {
+    let has_begun = start.moving.as_ref().map_or(start.stay, |it| it.stay) > request.last_move;
+    if state.queue.jobs[&job].attempt != request.attempt.attempt || has_begun {
         return Ok(Reply::Done);
     }
     let to = find_target(state, job, request.to)?;
@@ -69,9 +71,13 @@ pub(crate) fn why_not_moved(state: &RackState, job: JobId) -> String {
 }
 
 fn is_due(start: &Start, now: Timestamp) -> bool {
-    let failures = start.last_move() - start.stay;
+    has_backed_off(start, start.last_move() - start.stay, now)
+}
+
+pub(super) fn has_backed_off(start: &Start, failures: u16, now: Timestamp) -> bool {
     match start.moving.as_ref().map(|it| &it.phase) {
         None => true,
+        Some(MovePhase::Failed { .. }) if failures == 0 => true,
         // The leader's clock may have gone back.
         Some(MovePhase::Failed { at, .. }) => now.0.abs_diff(at.0) >= FIRST_RETRY_MS << (failures - 1).min(6),
         Some(_) => false,
@@ -96,24 +102,34 @@ fn find_target(state: &RackState, id: JobId, wanted: Option<NodeName>) -> Result
     rooms.retain(|room| {
         room.is_up() && room.node.name != start.node.name && suits(&resources, room.node.name, room.member)
     });
+    best_target(rooms.iter(), start, &resources, expected).ok_or_else(|| {
+        match (resources.node, rooms.is_empty()) {
+            (Some(node), true) => {
+                refusal(&format!("{node} is not a compute node that is up and could ever run it"))
+            }
+            (Some(node), false) => refusal(&format!("{node} has too few free CPUs, or too little cache")),
+            (None, true) => refusal("no other compute node that could run it is up"),
+            (None, false) => refusal("no other compute node has room for it"),
+        }
+    })
+}
+
+pub(super) fn best_target<'a>(
+    rooms: impl Iterator<Item = &'a Room<'a>>,
+    start: &Start,
+    resources: &Resources,
+    expected: Expectation,
+) -> Option<Target> {
     let last_tried = start.moving.as_ref().map(|it| it.to.node);
-    let fitting = rooms.iter().filter(|room| room.free.covers(Share::needed(&resources, room.member)));
+    let fitting = rooms.filter(|room| room.free.covers(Share::needed(resources, room.member)));
     // After a failure the nodes are tried in turn, so that a few that always decline cannot hide the rest.
     let best = match last_tried {
         Some(last) => fitting.min_by_key(|room| (room.node <= last, room.node)),
         None => fitting.min_by_key(|room| (room.shortfall(expected), Reverse(room.free.cpus), room.node)),
     };
-    let room = best.ok_or_else(|| match (resources.node, rooms.is_empty()) {
-        (Some(node), true) => {
-            refusal(&format!("{node} is not a compute node that is up and could ever run it"))
-        }
-        (Some(node), false) => refusal(&format!("{node} has too few free CPUs, or too little cache")),
-        (None, true) => refusal("no other compute node that could run it is up"),
-        (None, false) => refusal("no other compute node has room for it"),
-    })?;
-    Ok(Target {
+    best.map(|room| Target {
         node: room.node,
-        share: Share::needed(&resources, room.member),
+        share: Share::needed(resources, room.member),
         expected: room.share_of(expected),
     })
 }

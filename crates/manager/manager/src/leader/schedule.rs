@@ -359,12 +359,8 @@ impl Walk<'_> {
     /// Suspended jobs hold memory, so they go before all but urgent jobs.
     fn resume_those_that_fit(&mut self) {
         let queue = &self.pass.state.queue;
-        let fitting = queue
-            .resuming
-            .iter()
-            .copied()
-            .filter(|&id| resuming::claim_room(&mut self.pass.rooms, queue, id));
-        self.outcome.decisions.extend(fitting.map(Command::Wake));
+        let decide = |&id| resuming::decide(&mut self.pass.rooms, queue, id, self.now);
+        self.outcome.decisions.extend(queue.resuming.iter().filter_map(decide));
     }
 }
 

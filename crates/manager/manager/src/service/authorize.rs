@@ -22,6 +22,9 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Saved { node, .. }
             | Request::AwaitMove { node, .. }
             | Request::Rehearsed { node, .. }
+            | Request::ListCheckpoints { node, .. }
+            | Request::NoteCheckpoint { node, .. }
+            | Request::Stored { node, .. }
             | Request::Overdue { node, .. },
             _,
         ) if !is(node.name) => {
@@ -48,6 +51,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Update { .. }
             | Request::Suspend { .. }
             | Request::Resume { .. }
+            | Request::HoldSignal { .. }
             | Request::MoveRunning { .. }
             | Request::Move { .. },
             Peer::Node(_),
@@ -66,6 +70,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Shares { uid }
             | Request::Suspend { uid, .. }
             | Request::Resume { uid, .. }
+            | Request::HoldSignal { uid, .. }
             | Request::MoveRunning { uid, .. }
             | Request::Move { uid, .. }
             | Request::RequeuedAttempts { uid, .. }

@@ -113,7 +113,11 @@ impl Monitor {
             }
             Request::Orders { node, after, seen } => self.orders(node, after, seen).await,
             // A lost part of the log may have begun it already.
-            Request::Begin { .. } if !self.await_vouching().await => Err(GroupError::Uncertain),
+            Request::Begin { .. } | Request::Rehearsed { refusal: None, .. }
+                if !self.await_vouching().await =>
+            {
+                Err(GroupError::Uncertain)
+            }
             Request::Begin { node, attempt } => command(Command::Begin { node, attempt }, ROOT).await,
             Request::Ended { node, attempt, stay, .. }
                 if self.read(|state| state.queue.stay_on(node, attempt)) > Some(stay) =>
@@ -166,9 +170,22 @@ impl Monitor {
                 // A deposed leader may not even know that the move has begun.
                 self.group.read(|replicated| Response::MayThaw(verdict(&replicated.state))).await
             }
-            Request::Rehearsed { node, attempt, stay, refusal } => {
-                command(Command::Rehearsed { node, attempt, stay, refusal: refusal.map(shortened) }, ROOT)
+            Request::Rehearsed { node, attempt, stay, refusal, is_lost } => {
+                let refusal = refusal.map(shortened);
+                command(Command::Rehearsed { node, attempt, stay, refusal, is_lost }, ROOT).await
+            }
+            Request::ListCheckpoints { node, attempt, stay } => {
+                command(Command::ListCheckpoints { node, attempt, stay }, ROOT).await
+            }
+            Request::NoteCheckpoint { node, attempt, stay, lack } => {
+                command(Command::NoteCheckpoint { node, attempt, stay, lack: lack.map(shortened) }, ROOT)
                     .await
+            }
+            Request::Stored { node, attempt, stay, order } => {
+                command(Command::Stored { node, attempt, stay, order }, ROOT).await
+            }
+            Request::HoldSignal { job, signal, recipients, uid } => {
+                command(Command::HoldSignal { job, signal, recipients, uid }, uid).await
             }
             Request::Update { job, task_only, changes, uid } => {
                 command(Command::Update { job, task_only, changes, uid }, uid).await
@@ -259,6 +276,9 @@ impl Monitor {
             Reply::Refused(reason) => Response::Refused(reason),
             Reply::Submitted(job) | Reply::AwaitsChildren(job) => {
                 job_response(self.read(|state| state.job(job, uid)))
+            }
+            Reply::Listed { spare_stay } => {
+                Response::Listed { epoch: self.read(|state| state.members.view.epoch), spare_stay }
             }
             Reply::Joined(node) => {
                 Response::Joined { node, view: self.read(|state| (*state.members.view).clone()) }

@@ -34,6 +34,8 @@ impl Queue {
     }
 
     pub(crate) fn running(&self) -> impl Iterator<Item = (NodeName, JobId)> {
-        self.loads.iter().flat_map(|(&node, load)| load.jobs.iter().map(move |&id| (node, id)))
+        let stored =
+            self.stored.iter().filter_map(|&id| Some((self.jobs[&id].start.as_ref()?.node.name, id)));
+        self.loads.iter().flat_map(|(&node, load)| load.jobs.iter().map(move |&id| (node, id))).chain(stored)
     }
 }

@@ -25,16 +25,14 @@ impl Queue {
             if has_begun {
                 job.lost_on.add(node);
             }
-            let outcome = match &job.stop {
-                Some(stop) => Outcome::killed(stop.state, &stop.reason),
-                None if has_begun => node_failure(node.name),
+            match job.stop.as_ref().map(|stop| Outcome::killed(stop.state, &stop.reason)) {
+                Some(outcome) => self.program_ended(now, node, attempt, outcome),
+                None if has_begun => self.end_keeping_checkpoint(now, node, attempt, node_failure(node.name)),
                 None => {
                     self.vacate(id);
                     self.return_to_queue(id);
-                    continue;
                 }
-            };
-            self.program_ended(now, node, attempt, outcome);
+            }
         }
     }
 
@@ -72,6 +70,7 @@ impl Queue {
             return;
         }
         let id = attempt.job;
+        self.set_listing(id, None);
         let survives_a_failure = self.survives_a_failure(&self.jobs[&id]);
         if !outcome.state.has_ended() {
             outcome.state = JobState::Failed;
@@ -122,7 +121,7 @@ impl Queue {
         None
     }
 
-    fn return_to_queue(&mut self, id: JobId) {
+    pub(super) fn return_to_queue(&mut self, id: JobId) {
         let job = self.job_mut(id);
         (job.state, job.start) = (JobState::Pending, None);
         let array = job.submission;
@@ -161,6 +160,7 @@ impl Queue {
     fn record_end(&mut self, now: Timestamp, id: JobId, outcome: Outcome) -> Option<()> {
         self.jobs.get(&id).filter(|job| !job.state.has_ended())?;
         self.leave_runnable(id);
+        self.set_listing(id, None);
         let job = self.jobs.get_mut(&id)?;
         let array = job.submission;
         let submission = self.submissions.get_mut(&array).expect("only ended submissions are forgotten");

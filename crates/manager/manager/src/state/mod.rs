@@ -5,6 +5,7 @@
 //! may not change. Add a command or a field instead.
 
 mod allowances;
+mod checkpoints;
 mod claims;
 pub(crate) mod ending;
 pub(crate) mod environments;
@@ -27,7 +28,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
-use sk_protocol::job::{Outcome, Progress, Timestamp};
+use sk_protocol::job::{Outcome, Progress, Recipients, Timestamp};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::sharing::{Holder, JobChange, Setting};
@@ -126,6 +127,37 @@ pub enum Command {
         attempt: AttemptId,
         stay: u16,
         refusal: Option<String>,
+        #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+        is_lost: bool,
+    },
+    /// This and the next three are [requests](sk_protocol::manager::Request) of the same names.
+    ListCheckpoints {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+    },
+    NoteCheckpoint {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        lack: Option<String>,
+    },
+    Stored {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        order: OrderNumber,
+    },
+    HoldSignal {
+        job: JobId,
+        signal: i32,
+        recipients: Recipients,
+        uid: u32,
+    },
+    /// The leader has found a node for a stored job that is queued to resume.
+    Restore {
+        job: JobId,
+        to: Target,
     },
     /// Queued attached jobs whose `run` command has gone.
     Abandoned(Vec<JobId>),
@@ -222,6 +254,9 @@ pub enum Reply {
     Joined(NodeId),
     Submitted(JobId),
     AwaitsChildren(JobId),
+    Listed {
+        spare_stay: u16,
+    },
     /// Nothing was done, since the submission needs an id that the storage nodes have not been told of.
     NeedsIds,
     Refused(String),
@@ -260,6 +295,7 @@ impl RackState {
     pub(crate) fn apply(&mut self, now: Timestamp, Change { by, command }: Change) -> Reply {
         let reply = self.check_asker(by).and_then(|()| self.change(now, command));
         self.queue.complete_suspensions();
+        self.settle_checkpoints(now);
         reply.unwrap_or_else(Reply::Refused)
     }
 
@@ -337,9 +373,24 @@ impl RackState {
             Command::Saved { node, attempt, stay, outcome } => {
                 queue.note_saved(now, node, attempt, stay, outcome)
             }
-            Command::Rehearsed { node, attempt, stay, refusal } => {
+            Command::Rehearsed { node, attempt, stay, refusal, is_lost } => {
+                queue.note_restored(now, (node, attempt, stay), (refusal.clone(), is_lost), members);
                 queue.note_rehearsed(now, (node, attempt, stay), refusal, members)?;
             }
+            Command::ListCheckpoints { node, attempt, stay } => {
+                let spare_stay = queue.list_checkpoints((node, attempt, stay), members)?;
+                return Ok(Reply::Listed { spare_stay });
+            }
+            Command::NoteCheckpoint { node, attempt, stay, lack } => {
+                queue.note_checkpoint(now, (node, attempt, stay), lack)
+            }
+            Command::Stored { node, attempt, stay, order } => {
+                queue.note_stored(now, (node, attempt, stay), order, members)?
+            }
+            Command::HoldSignal { job, signal, recipients, uid } => {
+                queue.hold_signal(job, (recipients, signal), uid)?
+            }
+            Command::Restore { job, to } => queue.begin_restoring(job, to)?,
             Command::Wake(job) => queue.wake(now, job)?,
             Command::Abandoned(jobs) => jobs.into_iter().for_each(|job| queue.abandon(now, job)),
             Command::BeginEra(next) if next <= *era => {}

@@ -11,7 +11,7 @@
 //! So the job never runs on both, and until it runs on the target nothing that happens there can harm it.
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
-use sk_protocol::job::{BEING_MOVED, Progress, Timestamp};
+use sk_protocol::job::{BEING_MOVED, BEING_RESUMED, Progress, Timestamp};
 use sk_protocol::manager::OrderNumber;
 
 use super::Members;
@@ -24,13 +24,21 @@ impl Start {
     }
 
     pub fn last_move(&self) -> u16 {
-        self.moving.as_ref().map_or(self.stay, |it| it.stay)
+        self.moving.as_ref().map_or(self.stay, |it| it.stay).max(self.last_stay)
     }
 
     /// What `jobs` says of the latest move or suspension.
     pub fn reason(&self) -> Option<String> {
         let is_latest = |it: &&Move| self.suspension.as_ref().is_none_or(|other| other.order < it.order);
         match self.moving.as_deref().filter(is_latest).map(|it| &it.phase) {
+            _ if self.awaits_restoring() && self.suspension.is_none() && self.moving.is_none() => {
+                Some(BEING_RESUMED.into())
+            }
+            Some(MovePhase::Restoring) => Some(BEING_RESUMED.into()),
+            Some(MovePhase::Failed { reason, .. }) if self.is_stored => match self.phase() {
+                Phase::Queued => Some(format!("it could not be resumed yet: {reason}")),
+                _ => self.suspension.as_ref()?.reason(),
+            },
             Some(MovePhase::Failed { reason, .. }) => Some(format!("it could not be moved: {reason}")),
             Some(_) => Some(BEING_MOVED.into()),
             None => self.suspension.as_ref()?.reason(),
@@ -117,15 +125,18 @@ impl Queue {
                 self.switch(attempt.job, to, order, stay);
             }
         }
-        let has_begun = self.stay_on(node, attempt) == Some(stay);
+        let is_restored = || self.jobs[&attempt.job].start.iter().all(|start| !start.awaits_restoring());
+        let has_begun = self.stay_on(node, attempt) == Some(stay) && is_restored();
         if has_begun { Ok(()) } else { Err("it is not to run there".into()) }
     }
 
-    fn switch(&mut self, id: JobId, to: Target, order: OrderNumber, stay: u16) {
+    pub(super) fn switch(&mut self, id: JobId, to: Target, order: OrderNumber, stay: u16) {
         self.change_start(id, |start| {
             (start.node, start.share, start.expected) = (to.node, to.share, to.expected);
             (start.order, start.stay, start.moving, start.suspension) = (order, stay, None, None);
+            (start.is_stored, start.held_signals, start.protection) = Default::default();
         });
+        self.set_listing(id, None);
         let last_start = self.last_starts.entry(to.node.name).or_insert((to.node, order));
         *last_start = (to.node, order.max(last_start.1));
     }
@@ -180,6 +191,6 @@ impl Queue {
     /// The attempt's present stay, if that is on this node.
     pub fn stay_on(&self, node: NodeId, attempt: AttemptId) -> Option<u16> {
         self.node_of(attempt).filter(|&present| present == node)?;
-        Some(self.jobs[&attempt.job].start.as_ref()?.stay)
+        Some(self.jobs[&attempt.job].start.as_ref().filter(|start| !start.is_stored)?.stay)
     }
 }

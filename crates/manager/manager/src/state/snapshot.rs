@@ -41,6 +41,7 @@ impl RackState {
             experience: queue.experience.oldest_first().collect(),
             allowances: allowances.clone(),
             recent_use: recent_use.clone(),
+            checkpoints: queue.checkpoints.clone(),
         }
     }
 
@@ -51,6 +52,7 @@ impl RackState {
             last_of_earlier_eras: state.last_of_earlier_eras,
             last_order: state.last_order,
             last_starts: state.last_starts.into_iter().map(|start| (start.0.name, start)).collect(),
+            checkpoints: state.checkpoints,
             ..Queue::default()
         };
         state.experience.into_iter().for_each(|(kind, used)| queue.experience.learn(kind, used));

@@ -47,6 +47,7 @@ impl Queue {
         self.leave_runnable(id);
         self.last_order.0 += 1;
         self.last_starts.insert(node.name, (node, self.last_order));
+        let (resumes, stay) = self.next_try(id).unzip();
         let start = Start {
             order: self.last_order,
             at,
@@ -60,7 +61,12 @@ impl Queue {
             has_begun: false,
             ending: None,
             suspension: None,
-            stay: 0,
+            stay: stay.unwrap_or(0),
+            resumes,
+            last_stay: 0,
+            is_stored: false,
+            held_signals: Vec::new(),
+            protection: None,
             moving: None,
             suspended: Default::default(),
         };
@@ -83,13 +89,18 @@ impl Queue {
         }
     }
 
-    /// A suspended job is among its node's jobs, but takes nothing of any node.
+    /// A suspended job takes nothing of any node. It is among its node's jobs unless it is stored.
     pub(super) fn occupy_nodes(&mut self, id: JobId) {
         self.occupy_target(id);
         let start = self.jobs[&id].start.as_ref().expect("it was started");
+        self.resuming
+            .extend((start.phase() == Phase::Queued && start.move_under_way().is_none()).then_some(id));
+        if start.is_stored {
+            self.stored.insert(id);
+            return;
+        }
         let load = self.loads.entry(start.node.name).or_default();
         load.jobs.insert(id);
-        self.resuming.extend((start.phase() == Phase::Queued).then_some(id));
         if start.is_suspended() {
             return;
         }
@@ -104,6 +115,7 @@ impl Queue {
         self.vacate_target(id);
         let start = self.jobs[&id].start.as_ref().expect("it was started");
         self.resuming.remove(&id);
+        self.stored.remove(&id);
         let others = start.other_nodes.iter().map(|other| (other.name, other.share, Expectation::default()));
         for (name, share, expected) in others.chain([(start.node.name, start.share, start.expected)]) {
             let load = self.loads.entry(name).or_default();

@@ -128,6 +128,7 @@ impl Queue {
         self.last_order.0 += 1;
         stop.order = self.last_order;
         self.touched.jobs.push(id);
+        self.checkpoints_changed |= start.is_stored;
         self.touched.nodes.push(start.node.name);
         Some(stop)
     }

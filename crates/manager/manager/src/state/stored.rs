@@ -9,9 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::checkpoints::Protection;
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
-use sk_protocol::job::{Condition, Exit, JobSpec, JobState, Outcome, Progress, TimeSuspended, Timestamp};
+use sk_protocol::job::{
+    Condition, Exit, JobSpec, JobState, Outcome, Progress, Recipients, TimeSuspended, Timestamp,
+};
 use sk_protocol::manager::{OrderNumber, Token};
+use sk_protocol::memory::JobKey;
 use sk_protocol::sharing::{Allowance, Association, Queueing};
 use sk_protocol::view::RackView;
 
@@ -43,6 +47,17 @@ pub struct State {
     pub allowances: Allowances,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub recent_use: RecentUse,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub checkpoints: BTreeMap<JobId, Listing>,
+}
+
+/// The stay from whose checkpoint a job can go on. Only the names group knows whether a standby one exists and is valid.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listing {
+    pub key: JobKey,
+    /// Once its node has failed: the last stay number that the job has used, and how often it has been started since.
+    pub last_stay: u16,
+    pub tries: u8,
 }
 
 /// The operator's shares and limits.
@@ -183,6 +198,21 @@ pub struct Start {
     /// Its latest move, unless that has succeeded.
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub moving: Option<Box<Move>>,
+    /// See [`sk_protocol::job::VirtualNode::resumes`].
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub resumes: Option<AttemptId>,
+    /// Stay numbers up to this one are used, whatever `stay` and `moving` say.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub last_stay: u16,
+    /// It is suspended and has left `node`. All that it has is its checkpoint.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub is_stored: bool,
+    /// Those that were sent while it was stored.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub held_signals: Vec<(Recipients, i32)>,
+    /// What its node has last said.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub protection: Option<Protection>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -207,7 +237,12 @@ pub struct Target {
 pub enum MovePhase {
     Saving,
     Rehearsing(Box<Progress>),
-    Failed { at: Timestamp, reason: String },
+    /// A stored job is being rebuilt from its checkpoint.
+    Restoring,
+    Failed {
+        at: Timestamp,
+        reason: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -73,13 +73,16 @@ impl Queue {
             }
             (_, Cause::Preemption(_)) => {}
             // It now stays suspended until somebody resumes it. The owner cannot take over a suspension of root's.
-            (phase, Cause::User(_)) => self.change_suspension(id, |it| {
-                if phase == Phase::Queued {
-                    (it.phase, it.cause) = (Phase::Suspended, cause);
-                } else if it.cause != Cause::User(ROOT) {
-                    it.cause = cause;
-                }
-            }),
+            (phase, Cause::User(_)) => {
+                self.call_off_move(now, id, "it was suspended meanwhile".into());
+                self.change_suspension(id, |it| {
+                    if phase == Phase::Queued {
+                        (it.phase, it.cause) = (Phase::Suspended, cause);
+                    } else if it.cause != Cause::User(ROOT) {
+                        it.cause = cause;
+                    }
+                })
+            }
         }
         Ok(())
     }
@@ -168,7 +171,7 @@ impl Queue {
         family
     }
 
-    fn end_suspension(&mut self, now: Timestamp, head: JobId) {
+    pub(super) fn end_suspension(&mut self, now: Timestamp, head: JobId) {
         for member in self.family_of(head) {
             let order = self.next_order();
             self.change_start(member, |start| {

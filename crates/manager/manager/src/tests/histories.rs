@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use sk_protocol::job::Tasks;
+use sk_protocol::job::{Tasks, VirtualNode};
 
 use super::moving::Parties;
 use super::*;
@@ -72,11 +72,13 @@ impl History {
     fn step(&mut self) {
         let (jobs, random) = (self.jobs(), &mut self.random);
         let started: Vec<_> = jobs.iter().filter(|job| has_a_node(job)).collect();
-        let started = started.choose(random).map(|job| (job.compute.as_ref().unwrap().0, job.attempt));
+        let started = started.choose(random).and_then(|job| Some((job.compute.as_ref()?.0, job.attempt)));
         let (any, compute) =
             (jobs.choose(random).map(|job| job.attempt.job), *COMPUTE_NODES.choose(random).unwrap());
         let command = match (random.random_range(0..100), started, any, self.fenced.choose(random).copied()) {
-            (0..20, Some((node, attempt)), ..) => Command::Begin { node, attempt },
+            (0..20, Some((node, attempt)), ..) if self.rack.restorer_of(attempt.job).is_none() => {
+                Command::Begin { node, attempt }
+            }
             (20..35, Some((node, attempt)), ..) => {
                 let states = [JobState::Completed, JobState::Completed, JobState::Failed, JobState::NodeFail];
                 return self.rack.report(node, attempt, *states.choose(random).unwrap());
@@ -143,6 +145,25 @@ impl History {
         }
     }
 
+    /// Has a node save a job, or answer any order so far to restore one. No stay that was refused may run later.
+    fn step_of_a_checkpoint(&mut self, restorers: &mut Vec<(VirtualNode, bool)>) {
+        let started: Vec<_> = self.jobs().into_iter().filter(has_a_node).map(|job| job.attempt.job).collect();
+        restorers.extend(started.iter().filter_map(|&job| Some((self.rack.restorer_of(job)?, false))));
+        if let Some(&job) = started.choose(&mut self.random) {
+            self.rack.store(job).or_else(|| self.rack.list_checkpoints(job));
+        }
+        if let Some((node, was_refused)) = restorers.iter_mut().rev().nth(self.random.random_range(0..4)) {
+            let refusal = self.random.random_bool(0.3).then_some("no");
+            let may_run = self.rack.restored(node, refusal, refusal.is_some() && self.random.random());
+            assert!(!(may_run && *was_refused), "{node:?} runs after it was refused");
+            *was_refused = !may_run;
+            self.begun.extend(may_run.then_some((node.attempt, node.compute)));
+        }
+        for key in self.rack.state.members.view.checkpoints.iter() {
+            assert!(!self.rack.state_of(key.attempt.job).has_ended(), "{key:?} is never freed");
+        }
+    }
+
     fn submit(&mut self, by: Option<AttemptId>, submit: Submit) {
         let before = self.rack.state.high_water().job;
         if let Reply::Submitted(id) = self.rack.commit(by, submit.clone().into()) {
@@ -201,7 +222,10 @@ impl History {
         COMPUTE_NODES.into_iter().for_each(|node| self.restart(node));
         self.fenced.iter().for_each(|&node| _ = self.rack.apply(Command::FenceHolds(node)));
         while let Some(job) = self.jobs().into_iter().rfind(has_a_node) {
-            self.rack.end(job.attempt.job, JobState::Completed);
+            match job.compute {
+                Some(_) => self.rack.end(job.attempt.job, JobState::Completed),
+                None => _ = self.rack.apply(Command::CancelTask { job: job.attempt.job, uid: 0 }),
+            }
         }
         let left: Vec<_> = self.jobs().into_iter().filter(|job| !job.state.has_ended()).collect();
         let cannot_fit = |job: &JobInfo| {
@@ -216,7 +240,7 @@ impl History {
 #[test]
 fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
     let empty = Rack::new(3, &[12, 12, 12]).upgraded().state;
-    for seed in 0..440 {
+    for seed in 0..480 {
         println!("seed {seed}");
         let rack = Rack {
             nodes_are_deaf: true,
@@ -226,7 +250,7 @@ fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
         let (submissions, fenced, begun, requeued, ends) = Default::default();
         let mut history =
             History { random: StdRng::seed_from_u64(seed), rack, submissions, fenced, begun, requeued, ends };
-        let mut moves = Vec::new();
+        let (mut moves, mut restorers) = Default::default();
         for _ in 0..150 {
             history.step();
             if seed >= 300 {
@@ -234,6 +258,9 @@ fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
             }
             if seed >= 380 {
                 history.step_of_a_move(&mut moves);
+            }
+            if seed >= 440 {
+                history.step_of_a_checkpoint(&mut restorers);
             }
             history.check();
         }

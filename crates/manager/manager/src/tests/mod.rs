@@ -4,6 +4,7 @@ mod admission;
 mod archiving;
 mod attempts;
 mod bounds;
+mod checkpoints;
 mod decisions;
 mod dependencies;
 mod expectations;
@@ -132,6 +133,7 @@ impl Rack {
             for job in touched {
                 if let Ok(JobInfo { state: JobState::Running, attempt, compute: Some((node, _)), .. }) =
                     self.state.job(job, 0)
+                    && self.restorer_of(job).is_none()
                 {
                     self.commit(None, Command::Begin { node, attempt }.into());
                 }

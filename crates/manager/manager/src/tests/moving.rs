@@ -24,6 +24,10 @@ impl Parties {
             first_node,
             time_run: Duration::ZERO,
             is_warned: false,
+            was_protected: false,
+            output_mark: None,
+            generation: None,
+            made_names: Default::default(),
             report,
             orphans: Default::default(),
         };
@@ -33,7 +37,13 @@ impl Parties {
 
     pub fn rehearsed(self, refusal: Option<&str>) -> Command {
         let refusal = refusal.map(String::from);
-        Command::Rehearsed { node: self.target, attempt: self.attempt, stay: self.stay, refusal }
+        Command::Rehearsed {
+            node: self.target,
+            attempt: self.attempt,
+            stay: self.stay,
+            refusal,
+            is_lost: false,
+        }
     }
 
     pub fn may_thaw(self, rack: &Rack) -> Option<bool> {

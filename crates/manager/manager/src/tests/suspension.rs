@@ -11,7 +11,7 @@ use crate::state::stored::Cause;
 
 impl Rack {
     pub(super) fn upgraded(mut self) -> Self {
-        self.apply(Command::RaiseVersion { version: Version(12), as_of: self.state.members.view.epoch });
+        self.apply(Command::RaiseVersion { version: Version(13), as_of: self.state.members.view.epoch });
         self
     }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use sk_memory_link::PageSource;
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::memory::{Edit, MAX_MAPPINGS, MAX_PAGES};
 use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, SpaceId};
@@ -178,10 +179,19 @@ impl JobPages {
         self.0.client.log.lock().inheritance(self.0.attempt)
     }
 
-    /// Gives a job that has made no change yet all the spaces that it has on its last node. Read none before a flush.
-    pub fn inherit(&self, inheritance: Inheritance) {
+    /// Gives a job that has made no change yet the spaces of its last stay, or of a checkpoint. Read none before a flush.
+    pub fn inherit(&self, inheritance: Inheritance, checkpoint: Option<Generation>) {
         self.0.client.worker.start();
-        self.0.client.change(|log| log.inherit(self.0.attempt, inheritance));
+        self.0.client.change(|log| log.inherit(self.0.attempt, inheritance, checkpoint));
+    }
+
+    /// Gives a checkpoint a copy of every space as it is now. It has both its copies after the next flush.
+    pub fn keep(&self, generation: Generation) {
+        self.0.record(Edit::Keep(generation), None);
+    }
+
+    pub fn forget_checkpoints(&self, except: Option<Generation>) {
+        self.0.record(Edit::Forget { except }, None);
     }
 
     pub fn discard(&self, space: SpaceId, pages: Range<PageNumber>) {

@@ -158,8 +158,10 @@ impl Shared {
 
 impl LinkOwner for Shared {
     fn receive(&self, from: NodeId, message: Upstream) {
-        if let Upstream::OverReservation { job } | Upstream::Damaged { job } | Upstream::NoRoom { job, .. } =
-            &message
+        if let Upstream::OverReservation { job }
+        | Upstream::Damaged { job }
+        | Upstream::NoRoom { job, .. }
+        | Upstream::NotKept { job, .. } = &message
         {
             let job = self.jobs.lock().get(&job.attempt).and_then(Weak::upgrade);
             if let Some(job) = job {
@@ -172,6 +174,7 @@ impl LinkOwner for Shared {
                     Upstream::NoRoom { node, .. } => {
                         MemoryLost::NoRoom { node, seconds: self.connector.grace.as_secs() }
                     }
+                    Upstream::NotKept { .. } => MemoryLost::NotKept,
                     _ => MemoryLost::OverReservation { node, reservation },
                 });
             }

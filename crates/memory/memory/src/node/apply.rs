@@ -102,8 +102,9 @@ impl<F: Page> Node<F> {
         matches!(change.edit, Edit::Write { .. }) && self.holdings.get(&change.job).is_some_and(is_over)
     }
 
-    /// Returns whether the change has taken effect, now or earlier. If not, one before it is still missing.
-    fn apply(&self, change: &Change, step: Step, runs: &[Run<F>]) -> bool {
+    /// Returns whether the change has taken effect, now or earlier. If not, one before it is still missing,
+    /// or the checkpoint that it restores.
+    fn apply(&mut self, change: &Change, step: Step, runs: &[Run<F>]) -> bool {
         let mut shards = self.store.shards_mut(step.group);
         let is_over = |job: &JobKey| match &change.edit {
             Edit::KeepOnly { jobs } => job.owner == change.job.owner && !jobs.contains(&job.attempt),
@@ -119,12 +120,17 @@ impl<F: Page> Node<F> {
         if skips_some && !step.is_oldest {
             return false;
         }
-        if let Edit::Inherit { from } = &change.edit
-            && applied == 0
-            && let Some(copy) =
-                shards.get(from).filter(|it| it.digest_key == change.digest_key).map(Shard::copy)
-        {
-            shards.insert(change.job, copy);
+        if let Some(from) = change.edit.source().filter(|_| applied == 0) {
+            let checkpoint =
+                if let Edit::Restore { generation, .. } = change.edit { Some(generation) } else { None };
+            let source = shards.get(&from).filter(|it| it.digest_key == change.digest_key);
+            if let Some(heir) = source.and_then(|source| source.heir(checkpoint)) {
+                shards.insert(change.job, heir);
+            } else if checkpoint.is_some() {
+                drop(shards);
+                self.report_not_kept(change.job, step.group);
+                return false;
+            }
         }
         let shard = shards.entry(change.job).or_insert_with(|| Shard::new(change.digest_key));
         // Under another key its pages would later pass for the damage of a bad disk.
@@ -144,7 +150,9 @@ impl<F: Page> Node<F> {
                 Edit::Discard { space, pages } => shard.discard(*space, pages),
                 Edit::SetLayout { space, layout } => shard.set_layout(*space, layout.clone()),
                 Edit::DropSpace { space } => shard.drop_space(*space),
-                Edit::Inherit { .. } => {}
+                Edit::Keep(generation) => shard.keep(*generation),
+                Edit::Forget { except } => shard.forget_checkpoints(*except),
+                Edit::Inherit { .. } | Edit::Restore { .. } => {}
                 Edit::Close | Edit::KeepOnly { .. } => unreachable!("handled above"),
             }
         }

@@ -13,6 +13,7 @@ use sk_protocol::ids::{Epoch, NodeId};
 use sk_protocol::memory::{Downstream, JobKey, ShardImage};
 use sk_protocol::placement::GroupId;
 
+use super::checkpoints::has_died;
 use super::{Action, Node};
 use crate::store::{ImageCursor, Page, Shard};
 
@@ -114,11 +115,14 @@ impl<F: Page> Node<F> {
         let begun = self.arriving.remove(&(group, job)).filter(|begun| begun.next_part == tables.part);
         let first = || (tables.part == 0).then(|| Shard::new(tables.digest_key));
         let shard = begun.map(|begun| begun.shard).or_else(first);
-        let Some(mut shard) = shard.filter(|_| !self.view.is_fenced(job.owner)) else { return };
+        let Some(mut shard) = shard.filter(|_| !self.view.is_abandoned(job)) else { return };
         let (next_part, is_last) = (tables.part + 1, tables.is_last);
         let mut shards = self.store.shards_mut(group);
         shard.add_image_part(tables, shards.get(&job));
         if is_last {
+            if has_died(&self.view, job) {
+                shard.drop_live_spaces();
+            }
             let _freed = shards.insert(job, shard);
             drop(shards);
         } else {

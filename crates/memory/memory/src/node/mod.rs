@@ -9,6 +9,7 @@
 //! pass that back. After any failure the compute node sends again, and sequence numbers weed out repeats.
 
 mod apply;
+mod checkpoints;
 mod handover;
 mod repair;
 mod room;
@@ -101,14 +102,16 @@ impl<F: Page> Node<F> {
         if view.epoch <= self.view.epoch {
             return;
         }
-        let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
+        let earlier = std::mem::replace(&mut self.view, view.clone());
+        let known = earlier.placement.epoch;
+        self.free_jobs_that_have_died_since(&earlier);
         self.writers.forget(|node| view.is_fenced(node));
         self.arriving.retain(|&(group, job), _| {
-            view.placement.group(group).changed <= known && !view.is_fenced(job.owner)
+            view.placement.group(group).changed <= known && !view.is_abandoned(job)
         });
         for (id, group) in view.placement.iter() {
             let is_kept = group.keepers().any(|node| node == self.me);
-            let is_over = |job: &JobKey| !is_kept || view.is_fenced(job.owner);
+            let is_over = |job: &JobKey| !is_kept || view.is_abandoned(*job);
             // Frames are freed after the group's lock.
             let _freed: Vec<_> = self.store.shards_mut(id).extract_if(.., |job, _| is_over(job)).collect();
             if group.changed > known {
@@ -185,6 +188,11 @@ impl<F: Page> Node<F> {
             Upstream::NoRoom { job, group, node, overdraft } => {
                 if self.next_in(group) == Some(from) {
                     self.report_no_room(job, group, node, overdraft);
+                }
+            }
+            Upstream::NotKept { job, group } => {
+                if self.next_in(group) == Some(from) {
+                    self.report_not_kept(job, group);
                 }
             }
             Upstream::OverReservation { .. } | Upstream::Damaged { .. } | Upstream::Pong => {}

@@ -34,6 +34,7 @@ pub struct Shortage {
     /// As last reviewed.
     furthest_over: Option<Overdrawn>,
     last_kill: Option<Duration>,
+    dropped_checkpoints: Option<Duration>,
     /// When it last ceased to be full, and for how long it then takes no groups for balance.
     wariness: Option<(Duration, Duration)>,
 }
@@ -139,6 +140,10 @@ impl<F: Page> Node<F> {
 
     /// Ends a job if it is time to. `starved` is one whose write to a group has waited for the grace time or longer.
     fn note_lack(&mut self, now: Duration, grace: Duration, starved: Option<(JobKey, GroupId, Duration)>) {
+        if self.shortage.dropped_checkpoints.is_none_or(|last| now - last >= grace / 30) {
+            self.shortage.dropped_checkpoints = Some(now);
+            self.drop_checkpoints();
+        }
         let shortage = &mut self.shortage;
         let since = shortage.lacked.map_or(now, |(since, _)| since);
         shortage.lacked = Some((since, now));

@@ -108,7 +108,8 @@ async fn listen(monitor: Arc<Monitor>, from: Hello, mut receiver: Receiver) -> i
         catch_up(&mut map_epoch, message.epoch()).await?;
         let brings_work = matches!(
             message,
-            Downstream::TablesDone { .. } | Downstream::Change(Change { edit: Edit::Inherit { .. }, .. })
+            Downstream::TablesDone { .. }
+                | Downstream::Change(Change { edit: Edit::Inherit { .. } | Edit::Restore { .. }, .. })
         );
         let is_current = monitor
             .act_without_blocking(is_brief(&message), move |_, node| node.handle(from, message, frames));
@@ -145,7 +146,11 @@ async fn receive_pages(monitor: &Monitor, change: &Change, receiver: &mut Receiv
     // A discard gives its space tables of its own.
     let adds_records = matches!(
         change.edit,
-        Edit::Fork { .. } | Edit::Discard { .. } | Edit::SetLayout { .. } | Edit::Inherit { .. }
+        Edit::Fork { .. }
+            | Edit::Discard { .. }
+            | Edit::SetLayout { .. }
+            | Edit::Inherit { .. }
+            | Edit::Restore { .. }
     );
     if adds_records && monitor.pool.is_full_of_records() {
         return Ok(Arrival::NoRoom);

@@ -37,6 +37,7 @@ pub struct Census {
 /// What one job has on this node.
 #[derive(Clone, Copy, Default)]
 pub struct Holding {
+    /// Without those that only its checkpoints have.
     pub pages: u64,
     /// Tables, lists and layouts.
     pub records_bytes: u64,
@@ -78,7 +79,7 @@ impl<F: Page> Store<F> {
                         cold_reads: region.cold_reads.load(Ordering::Relaxed),
                         counts,
                     });
-                    holding.pages += u64::from(counts.all);
+                    holding.pages += region.live_pages() as u64;
                     holding.records_bytes += (region.heap_bytes() + PLANNING_BYTES) as u64;
                 }
             }

@@ -64,6 +64,12 @@ struct Table {
     slots: SlotMap,
 }
 
+impl Table {
+    fn live_spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.spaces.iter().copied().filter(|space| !space.is_kept())
+    }
+}
+
 impl<F> Default for Region<F> {
     fn default() -> Self {
         Self {
@@ -186,6 +192,31 @@ impl<F: Page> Region<F> {
         }
     }
 
+    /// Replaces each table's spaces with those that `rename` gives for them. A table that is left with none goes.
+    pub fn rename_spaces<I: IntoIterator<Item = SpaceId>>(&mut self, rename: impl Fn(SpaceId) -> I) {
+        self.tables.retain_mut(|table| {
+            table.spaces = table.spaces.iter().flat_map(|&space| rename(space)).collect();
+            if table.spaces.is_empty() {
+                table.slots.iter().for_each(|(_, version)| self.versions.release(version));
+            }
+            !table.spaces.is_empty()
+        });
+        if self.versions.is_mostly_vacant() {
+            self.compact();
+        }
+    }
+
+    /// Its pages, without those that only checkpoints have.
+    pub fn live_pages(&self) -> usize {
+        let live = || self.tables.iter().filter(|table| table.live_spaces().next().is_some());
+        let versions = live().flat_map(|table| table.slots.iter().map(|(_, version)| version));
+        match live().count() {
+            all if all == self.tables.len() => self.counts().all as usize,
+            0 | 1 => versions.count(),
+            _ => BTreeSet::from_iter(versions).len(),
+        }
+    }
+
     /// Gives up the room of records whose pages have gone.
     fn compact(&mut self) {
         let mut compact = Self::default();
@@ -253,13 +284,17 @@ impl<F: Page> Region<F> {
         Some(self.versions.get(table.slots.get(slot)?).digest)
     }
 
-    /// Each space, its pages here, and how many of them another space has too.
+    /// Each live space, its pages here, and how many of them another live space has too.
     pub fn usage(&self) -> impl Iterator<Item = (SpaceId, usize, usize)> {
-        self.tables.iter().flat_map(|table| {
-            let versions = table.slots.iter().map(|(_, version)| self.versions.get(version));
-            let pages = versions.clone().count();
-            let shared = versions.filter(|version| table.spaces.len() > 1 || version.tables > 1).count();
-            table.spaces.iter().map(move |&space| (space, pages, shared))
+        let kept: Vec<_> = self.tables.iter().filter(|table| table.live_spaces().next().is_none()).collect();
+        self.tables.iter().flat_map(move |table| {
+            let is_forked = table.live_spaces().count() > 1;
+            let is_shared = |&(slot, version): &(usize, Index)| {
+                let keepers = kept.iter().filter(|kept| kept.slots.get(slot) == Some(version)).count();
+                is_forked || self.versions.get(version).tables as usize > 1 + keepers
+            };
+            let (pages, shared) = (table.slots.iter().count(), table.slots.iter().filter(is_shared).count());
+            table.live_spaces().map(move |space| (space, pages, shared))
         })
     }
 

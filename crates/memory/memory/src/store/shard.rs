@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::memory::{Sequence, ShardImage, SharedLayout, Usage};
 use sk_protocol::page::{DigestKey, Mapping, PageNumber, PageVersion, REGION_PAGES, SpaceId};
 
@@ -54,7 +55,7 @@ impl<F: Page> Shard<F> {
     }
 
     /// It has tables of its own, shares every frame, and counts its changes afresh.
-    pub fn copy(&self) -> Self {
+    fn copy(&self) -> Self {
         let regions = self.regions().map(|(number, region)| (number, Box::new(region.copy()))).collect();
         Self { has_gaps: self.has_gaps, layouts: self.layouts.clone(), regions, ..Self::new(self.digest_key) }
     }
@@ -114,6 +115,51 @@ impl<F: Page> Shard<F> {
     pub fn drop_space(&mut self, space: SpaceId) {
         self.discard(space, &(PageNumber(0)..PageNumber(u64::MAX)));
         self.layouts.remove(&space);
+    }
+
+    pub fn keep(&mut self, generation: Generation) {
+        self.rename_spaces(|space| {
+            let own = generation.original_of(space).is_none().then_some(space);
+            own.into_iter().chain((!space.is_kept()).then(|| generation.copy_of(space)))
+        });
+        self.layouts.insert(generation.marker(), Arc::default());
+    }
+
+    pub fn forget_checkpoints(&mut self, except: Option<Generation>) {
+        let is_spared = |space| except.is_some_and(|generation| generation.original_of(space).is_some());
+        self.rename_spaces(|space| (!space.is_kept() || is_spared(space)).then_some(space));
+    }
+
+    pub fn drop_live_spaces(&mut self) {
+        self.rename_spaces(|space| space.is_kept().then_some(space));
+    }
+
+    pub fn has_standby_checkpoints(&self) -> bool {
+        let mut kept = self.layouts.keys().rev().take_while(|space| space.is_kept());
+        kept.any(|&space| Generation::PINNED.original_of(space).is_none())
+    }
+
+    /// The shard with which a later stay begins: a checkpoint's spaces if one is named, or else the live ones.
+    pub fn heir(&self, checkpoint: Option<Generation>) -> Option<Self> {
+        let mut heir = self.copy();
+        match checkpoint {
+            Some(generation) if !self.layouts.contains_key(&generation.marker()) => return None,
+            Some(generation) => heir.rename_spaces(|space| {
+                generation.original_of(space).filter(|_| space != generation.marker())
+            }),
+            None => heir.forget_checkpoints(None),
+        }
+        Some(heir)
+    }
+
+    fn rename_spaces<I: IntoIterator<Item = SpaceId>>(&mut self, rename: impl Fn(SpaceId) -> I) {
+        self.regions.retain(|_, region| {
+            region.rename_spaces(&rename);
+            !region.is_empty()
+        });
+        for (space, layout) in std::mem::take(&mut self.layouts) {
+            self.layouts.extend(rename(space).into_iter().map(|space| (space, layout.clone())));
+        }
     }
 
     pub fn frame_count(&self) -> usize {

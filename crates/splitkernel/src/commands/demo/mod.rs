@@ -2,23 +2,23 @@
 
 mod sample;
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::fs;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
 use std::process::{Child, Command, ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use sk_membership::ManagerClient;
-use sk_protocol::ids::{NodeName, Role};
-use sk_protocol::job::JobReport;
+use sk_protocol::ids::{JobId, NodeName, Role};
+use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::size::{ByteSize, GIB, MIB};
 
 use super::up::bring_up;
 use crate::host::{self, Host, Shape};
 use crate::interruptions::Interruptions;
+use crate::job::summary;
 use crate::rack::{Rack, observer};
 
 const MOST_CPUS: usize = 4;
@@ -64,13 +64,12 @@ async fn show_sort(stage: &Stage, cache: Option<ByteSize>) -> Result<ExitCode> {
     let native = sample::run_natively(dir, &program)?;
     eprintln!("On plain Linux it takes {:.1} s and {} of memory.", native.time.as_secs_f64(), native.peak);
 
-    let manager = stage.start_rack().await?;
+    let manager = stage.start_rack(2).await?;
     let files = stage.rack.files_dir();
     fs::copy(dir.join(sample::INPUT), files.join(sample::INPUT))
         .context("cannot copy the log into the rack")?;
     let cache = cache.unwrap_or(ByteSize(native.peak.0 / 4 / MIB * MIB));
-    let status = stage.run_and_kill(&manager, cache, &["-D", "/rack"], &program).await?;
-    ensure!(status.success(), "sort failed on the rack ({status})");
+    stage.submit_and_kill(&manager, cache, &program).await?;
     ensure!(
         fs::read(files.join(sample::OUTPUT))? == native.output,
         "the rack's output differs from the native one"
@@ -80,8 +79,8 @@ async fn show_sort(stage: &Stage, cache: Option<ByteSize>) -> Result<ExitCode> {
 }
 
 async fn show_command(stage: &Stage, cache: ByteSize, command: &[OsString]) -> Result<ExitCode> {
-    let manager = stage.start_rack().await?;
-    let status = stage.run_and_kill(&manager, cache, &[], command).await?;
+    let manager = stage.start_rack(1).await?;
+    let status = stage.run_and_kill(&manager, cache, command).await?;
     Ok(ExitCode::from(status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) as u8))
 }
 
@@ -103,27 +102,31 @@ impl Stage {
         Ok(Self { rack: Rack::locate(Some(folder.keep()))?, cpus, janitor })
     }
 
-    async fn start_rack(&self) -> Result<ManagerClient> {
-        bring_up(&self.rack, &Shape::default()).await?;
+    async fn start_rack(&self, compute: u16) -> Result<ManagerClient> {
+        bring_up(&self.rack, &Shape { compute: Some(compute), ..Shape::default() }).await?;
         eprintln!(
-            "Started a rack of separate processes: 1 compute, 3 memory and 3 storage nodes, and 3 managers."
+            "Started a rack of separate processes: {compute} compute, 3 memory and 3 storage nodes, and 3 managers."
         );
         let (config, endpoint) = self.rack.connect()?;
         Ok(observer(&config, &endpoint))
     }
 
-    async fn run_and_kill(
+    fn command(&self, name: &str) -> Result<tokio::process::Command> {
+        let mut command = tokio::process::Command::new(std::env::current_exe()?);
+        command.arg("--rack").arg(self.rack.dir()).arg(name).kill_on_drop(true);
+        Ok(command)
+    }
+
+    /// `run` or `submit`, with the job's resources.
+    async fn starter(
         &self,
+        name: &str,
         manager: &ManagerClient,
         cache: ByteSize,
-        options: &[&str],
-        program: &[impl AsRef<OsStr>],
-    ) -> Result<ExitStatus> {
-        let report = self.rack.dir().join("report.json");
+    ) -> Result<tokio::process::Command> {
         let memory = manager.status().await?.reservable_bytes.min(MOST_MEMORY) / MIB * MIB;
-        let mut run = tokio::process::Command::new(std::env::current_exe()?);
-        run.arg("--rack").arg(self.rack.dir()).arg("run").arg("--report").arg(&report).args(options);
-        run.args([
+        let mut command = self.command(name)?;
+        command.args([
             "-c",
             &self.cpus.to_string(),
             "--mem",
@@ -132,7 +135,55 @@ impl Stage {
             &cache.0.to_string(),
         ]);
         eprintln!("Running the job with only {cache} of its memory on the compute node.");
-        let mut job = run.arg("--").args(program).kill_on_drop(true).spawn()?;
+        Ok(command)
+    }
+
+    /// Kills a memory node under a batch job, and then its compute node.
+    async fn submit_and_kill(
+        &self,
+        manager: &ManagerClient,
+        cache: ByteSize,
+        program: &[String],
+    ) -> Result<()> {
+        let mut submit = self.starter("submit", manager, cache).await?;
+        submit.args(["--parsable", "--requeue", "-D", "/rack", "--"]).args(program);
+        let submitted = submit.stdout(Stdio::piped()).spawn()?.wait_with_output().await?;
+        let id =
+            JobId(String::from_utf8(submitted.stdout)?.trim().parse().context("the job was not accepted")?);
+        self.kill_a_memory_node(manager, cache).await?;
+
+        let is_saved = self.command("checkpoint")?.arg(id.to_string()).status().await?.success();
+        let mut job = manager.job(id).await?;
+        if let Some((node, _)) = job.compute.as_ref().filter(|_| is_saved && !job.state.has_ended()) {
+            self.kill(node.name)?;
+            eprintln!("Took a checkpoint, and killed the job's own node, {}, with SIGKILL.", node.name);
+            eprintln!(
+                "The rack waits some seconds, since that node might only be cut off and still be running the job."
+            );
+        }
+        while !job.state.has_ended() {
+            job = manager.watch(&job).await?;
+        }
+        ensure!(job.state == JobState::Completed, "sort has ended on the rack as {}", summary::verdict(&job));
+        match (&job.compute, job.resumes) {
+            (Some((node, _)), Some(_)) => eprintln!("The job went on from its checkpoint on {}.", node.name),
+            _ if job.attempt.attempt > 0 => eprintln!("The job had to begin again."),
+            _ => eprintln!("The job ended before it could lose its compute node."),
+        }
+        tell_report(job.report);
+        Ok(())
+    }
+
+    async fn run_and_kill(
+        &self,
+        manager: &ManagerClient,
+        cache: ByteSize,
+        program: &[OsString],
+    ) -> Result<ExitStatus> {
+        let report = self.rack.dir().join("report.json");
+        let mut run = self.starter("run", manager, cache).await?;
+        run.arg("--report").arg(&report);
+        let mut job = run.arg("--").args(program).spawn()?;
         tokio::select! {
             status = job.wait() => if status?.success() {
                 eprintln!("The job ended before a memory node could be killed under it.");
@@ -140,8 +191,15 @@ impl Stage {
             killed = self.kill_a_memory_node(manager, cache) => killed?,
         }
         let status = job.wait().await?;
-        tell_report(&report);
+        tell_report(fs::read(report).ok().and_then(|json| serde_json::from_slice(&json).ok()));
         Ok(status)
+    }
+
+    fn kill(&self, node: NodeName) -> Result<()> {
+        let process =
+            Host::process_of(&self.rack, &node.to_string()).with_context(|| format!("{node} has crashed"))?;
+        process.signal(Signal::KILL)?;
+        Ok(())
     }
 
     /// Waits until the node holds enough of the job to be missed.
@@ -156,9 +214,7 @@ impl Stage {
             }
             tokio::time::sleep(POLL).await;
         };
-        let process =
-            Host::process_of(&self.rack, &victim.to_string()).context("a memory node has crashed")?;
-        process.signal(Signal::KILL)?;
+        self.kill(victim)?;
         eprintln!("Killed {victim} with SIGKILL while it held {held} of the job's memory.");
         Ok(())
     }
@@ -171,8 +227,7 @@ impl Drop for Stage {
 }
 
 /// A job that never started has no report.
-fn tell_report(path: &Path) {
-    let report = fs::read(path).ok().and_then(|json| serde_json::from_slice::<JobReport>(&json).ok());
+fn tell_report(report: Option<JobReport>) {
     let Some(report) = report.filter(|report| report.peak_memory_bytes > 0) else { return };
     eprintln!(
         "On the rack it took {:.1} s and {} of memory, at most {} of it local; {} went to memory nodes and {} came back.",

@@ -57,10 +57,12 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     );
     let name = arguments.job;
     let running = queue.find(name).await?.into_iter().filter(|job| !job.state.has_ended());
-    let (attempt, stay, (owner, address)) = running
-        .filter_map(|job| Some((job.attempt, job.stay, job.compute?)))
+    let (attempt, memory_id, (owner, address)) = running
+        .filter_map(|job| {
+            Some((job.attempt, job.resumes.unwrap_or(job.attempt).at_stay(job.stay), job.compute?))
+        })
         .next()
-        .with_context(|| format!("job {name} is not running, so it has no memory"))?;
+        .with_context(|| format!("job {name} is not running on any node"))?;
     let compute = queue.endpoint.client::<ComputeRpc>(owner.name, address);
     if arguments.movable {
         queue
@@ -84,7 +86,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
             .map_err(|why| anyhow!(why))?;
     }
     let view = queue.manager.view().await?;
-    let memory = Memory::new(JobKey { attempt: attempt.at_stay(stay), owner }, view, &queue.endpoint);
+    let memory = Memory::new(JobKey { attempt: memory_id, owner }, view, &queue.endpoint);
     match arguments.read.zip(arguments.space) {
         Some((address, space)) => memory.copy_out(SpaceId(space), address, arguments.length.0).await,
         None if arguments.json => print::json(&memory.survey().await?),

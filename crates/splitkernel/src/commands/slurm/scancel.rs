@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use sk_membership::ManagerError;
 use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{CLUSTER_NAME, JobInfo, JobState, Recipients};
+use sk_protocol::job::{BEING_RESUMED, CLUSTER_NAME, JobInfo, JobState, Recipients};
 use sk_protocol::sharing::Qos;
 
 use super::selection::{Selection, split_ids};
@@ -128,12 +129,19 @@ async fn cancel(queue: &Queue, job: &JobInfo) -> Result<()> {
     Ok(queue.while_rack_is_up(queue.manager.cancel_task(job.attempt.job)).await??)
 }
 
-/// Follows a job that moves meanwhile.
+/// Follows a job that moves, or is suspended or resumed, meanwhile.
 async fn signal(queue: &Queue, job: &JobInfo, signal: i32, recipients: Recipients) -> Result<()> {
     let mut job = job.clone();
     while let Err(refusal) = ask_node(queue, &job, signal, recipients).await? {
-        let news = queue.manager.job(job.attempt.job).await?;
-        ensure!(news.attempt == job.attempt && news.stay != job.stay, refusal);
+        let mut news = queue.manager.job(job.attempt.job).await?;
+        while news.reason.as_deref() == Some(BEING_RESUMED) {
+            news = queue.manager.watch(&news).await?;
+        }
+        let place = |it: &JobInfo| (it.stay, it.last_move, it.compute.is_some(), it.reason.clone());
+        ensure!(
+            news.attempt == job.attempt && !news.state.has_ended() && place(&news) != place(&job),
+            refusal
+        );
         job = news;
     }
     Ok(())
@@ -146,6 +154,12 @@ async fn ask_node(
     signal: i32,
     recipients: Recipients,
 ) -> Result<Result<(), String>> {
+    if job.state == JobState::Suspended && job.compute.is_none() {
+        return match queue.manager.hold_signal(job.attempt.job, signal, recipients).await {
+            Err(ManagerError::Refused(refusal)) => Ok(Err(refusal)),
+            answer => Ok(Ok(answer?)),
+        };
+    }
     let running = job.compute.clone().filter(|_| job.state != JobState::Pending);
     let (node, address) = running.with_context(|| format!("job {} has not started", JobName::of(job)))?;
     let request = Request::Signal { attempt: job.attempt, signal, recipients };

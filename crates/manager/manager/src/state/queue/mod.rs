@@ -17,7 +17,7 @@ use super::experience::Experience;
 use super::history::History;
 use super::leap;
 use super::sizes::charged_bytes;
-use super::stored::{Environment, Expectation, Kind, LostOn, Share, Start, Stop, Terms, Unarchived};
+use super::stored::{Environment, Expectation, Kind, Listing, LostOn, Share, Start, Stop, Terms, Unarchived};
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -44,6 +44,11 @@ pub struct Queue {
     pub(crate) resuming: BTreeSet<JobId>,
     /// The jobs whose suspension the present command may have completed. Between commands it is empty.
     pub(super) nearly_suspended: Vec<JobId>,
+    /// The suspended jobs that have left their nodes. They are in no [`Load`].
+    pub(crate) stored: BTreeSet<JobId>,
+    pub(crate) checkpoints: BTreeMap<JobId, Listing>,
+    /// The view has yet to show `checkpoints`, or a stored job may have to end. Between commands it is false.
+    pub(super) checkpoints_changed: bool,
     pub(crate) loads: BTreeMap<NodeName, Load>,
     pub(crate) reserved_bytes: u64,
     pub(crate) environments: Environments,
@@ -334,6 +339,7 @@ impl Queue {
     /// The lost part of the log may have given out ids, and let jobs begin.
     pub(super) fn begin_era(&mut self, began: Timestamp) {
         self.last_of_earlier_eras = self.last_job;
+        self.forget_all_checkpoints();
         self.last_job.0 = leap(self.last_job.0, began);
         for (_, id) in self.running().collect::<Vec<_>>() {
             self.job_mut(id).start.iter_mut().for_each(|start| start.has_begun = true);

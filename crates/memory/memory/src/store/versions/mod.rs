@@ -14,7 +14,7 @@ use super::contents::Contents;
 const OTHER_BYTES: usize = 44;
 
 /// A version's place in [`Versions`].
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Index(std::num::NonZeroU32);
 
 /// A slot has more than one version only while spaces differ there, so most are found without a search.

@@ -1,0 +1,49 @@
+//! Takes over the checkpoint of a job that has no original any more.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use sk_protocol::codec;
+use sk_protocol::job::{JobState, Orphans, Progress};
+use sk_protocol::memory::JobKey;
+use sk_protocol::storage::FileError;
+
+use super::{Note, fresh_folder_name};
+use crate::jobs::Job;
+use crate::monitor::Monitor;
+use crate::moving::CheckpointFolder;
+
+/// The job's last node leaves the checkpoint within moments, or else is fenced.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(20);
+const IS_VOID: &str = "its checkpoint is void, perhaps because its program has been overwritten";
+
+/// Gives the folder with the manifest.
+pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result<CheckpointFolder> {
+    let (files, attempt) = (&monitor.files, job.node.attempt);
+    let Some(found) = files.find_checkpoint(attempt.job).await else {
+        // A node that is fenced finds nothing either.
+        monitor.publish_files().await;
+        return Err(give_up(job, IS_VOID));
+    };
+    let Note { key, progress } = codec::decode(&found.note).context("its checkpoint cannot be read")?;
+    if key != from {
+        return Err(give_up(job, IS_VOID));
+    }
+    let generation = progress.generation.context("its checkpoint names no pages")?;
+    let name = fresh_folder_name(attempt.job);
+    let checkpoint = match files.claim_checkpoint(&found, vec![attempt, name], CLAIM_PATIENCE).await {
+        Err(FileError::NotFound) => return Err(give_up(job, IS_VOID)),
+        claimed => claimed.context("its checkpoint could not be claimed")?,
+    };
+    job.presence.lock().await.checkpoint = Some((checkpoint, generation));
+    let (in_rack, in_tmp) =
+        tokio::join!(files.orphans_among(found.in_rack), files.orphans_among(found.in_tmp));
+    job.go_on_from(Progress { orphans: Orphans { in_rack, in_tmp }, ..progress });
+    Ok(CheckpointFolder::adopt(files, name))
+}
+
+/// Stops the rehearsal in the way that tells the manager that no other node need try.
+pub fn give_up(job: &Job, reason: &str) -> anyhow::Error {
+    job.stop(JobState::NodeFail, reason.into());
+    anyhow!("{reason}")
+}

@@ -1,0 +1,24 @@
+//! A *trial* rebuilds a job beside its frozen original, only to show that this can be done.
+
+use crate::{FileKind, Manifest, SocketState, State};
+
+const AF_UNIX: i32 = 1;
+
+impl Manifest {
+    /// Leaves out what the original holds, and what would let the copy's death change a file that both have mapped.
+    pub fn reduce_for_trial(&mut self) {
+        for process in &mut self.processes {
+            let State::Live(live) = &mut process.state else { continue };
+            live.descriptors.iter_mut().for_each(|descriptor| descriptor.locks.clear());
+            live.threads.iter_mut().for_each(|thread| (thread.robust_list, thread.tid_address) = (0, 0));
+        }
+        for file in &mut self.files {
+            file.flock_of_mapping = None;
+            if let FileKind::Socket(socket) = &mut file.kind
+                && (socket.family != AF_UNIX || socket.address.is_some())
+            {
+                (socket.address, socket.state) = (None, SocketState::Unconnected);
+            }
+        }
+    }
+}
