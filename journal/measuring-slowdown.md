@@ -9,6 +9,9 @@ A tree's plain PSS counts libraries and mapped input. That would enlarge every c
 its own, so the peak is `Pss_Anon + Pss_Shmem`. PSS and not RSS, because the forked pool shares most of its heap at
 first: its largest process is 0.5 GB, and the tree is 1.5 GB once reference counts have dirtied the workers' copies.
 
+We first read PSS while the job ran. A walk of five processes takes about 50 ms, which is as long as one of `reports`' workers lives, so its peak came out as little more than the
+parent's size. The processes are now stopped for each walk. That enlarges the caches of such jobs, and is no gain of the pager's: compare builds with one `sk-bench` and `--against`.
+
 Reading PSS walks page tables under the job's `mmap` lock. So the peak comes from an untimed run, and timed runs
 read the cheap RSS counters unless the job has several large address spaces. The pager's agent shares its process's
 address space and would count twice; `kcmp` tells them apart.

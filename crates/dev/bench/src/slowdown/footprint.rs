@@ -36,21 +36,21 @@ impl Pager {
     /// Memory that passes from one process to another during a walk is counted twice. With the monitor and its shims
     /// stopped none is evicted, so the job can only grow, and a walk gives at least what it held when they stopped.
     fn while_stopped(self, walk: impl FnOnce() -> u64) -> u64 {
-        let pagers = [vec![self.monitor], procfs::family_of(self.monitor).shims].concat();
-        let signal = |signal| {
-            pagers
-                .iter()
-                .filter_map(|&pid| Pid::from_raw(pid as i32))
-                .for_each(|pid| _ = kill_process(pid, signal));
-        };
-        signal(Signal::STOP);
-        while !pagers.iter().all(|&pid| procfs::is_still(pid)) {
-            std::thread::yield_now();
-        }
-        let bytes = walk();
-        signal(Signal::CONT);
-        bytes
+        while_stopped(&[vec![self.monitor], procfs::family_of(self.monitor).shims].concat(), walk)
     }
+}
+
+fn while_stopped(pids: &[u32], walk: impl FnOnce() -> u64) -> u64 {
+    let signal = |signal| {
+        pids.iter().filter_map(|&pid| Pid::from_raw(pid as i32)).for_each(|pid| _ = kill_process(pid, signal));
+    };
+    signal(Signal::STOP);
+    while !pids.iter().all(|&pid| procfs::is_still(pid)) {
+        std::thread::yield_now();
+    }
+    let bytes = walk();
+    signal(Signal::CONT);
+    bytes
 }
 
 impl TreeWatch {
@@ -67,11 +67,12 @@ impl TreeWatch {
         } else {
             // When a sharer exits midway, the others' shares grow and pages are counted twice.
             let walk = || spaces.iter().map(|&pid| procfs::proportional_bytes(pid)).sum::<u64>();
-            let first = walk();
-            match self.paged_by {
-                Some(pager) if first > pager.cache_bytes => pager.while_stopped(walk),
-                _ if first > self.peak_bytes() => first.min(walk()),
-                _ => first,
+            match self.paged_by.map(|pager| (pager, walk())) {
+                // A native job's short workers can be born and gone within one walk.
+                None => while_stopped(pids, walk),
+                Some((pager, first)) if first > pager.cache_bytes => pager.while_stopped(walk),
+                Some((_, first)) if first > self.peak_bytes() => first.min(walk()),
+                Some((_, first)) => first,
             }
         };
         self.samples.push((Instant::now(), bytes));
