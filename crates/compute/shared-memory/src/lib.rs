@@ -63,7 +63,8 @@ impl SharedMemory {
     /// If this process is killed, somebody else must abort [`SharedMemory::connection`].
     pub fn mount(directory: &Path) -> io::Result<Self> {
         let volumes = Volumes::default();
-        let mount = Mount::unwatched(Kernel { volumes: volumes.clone() }, directory, &SETTINGS)?;
+        let kernel = Kernel { volumes: volumes.clone(), colocation: Default::default() };
+        let mount = Mount::unwatched(kernel, directory, &SETTINGS)?;
         Ok(Self { page_cache: Arc::new(PageCache::of(&mount)?), mount, volumes, opened: AtomicU64::new(0) })
     }
 

@@ -39,6 +39,7 @@ impl Throttle {
         if was_off {
             self.set(Some((cache_bytes / SHARES).max(LEAST_BYTES)));
             let throttle = self.clone();
+            sk_colocation::unpin();
             // With no thread to be had it stays on, which is only slow.
             _ = std::thread::Builder::new().name("shm-throttle".into()).spawn(move || throttle.follow());
         }

@@ -10,6 +10,7 @@ use fuser::{
     Owner, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
 };
 use sk_sys::stand_in::Role;
+use sk_colocation::Colocation;
 
 use crate::Volumes;
 use crate::numbering::volume_of;
@@ -23,6 +24,7 @@ const WRITING: FileHandle = FileHandle(1);
 
 pub struct Kernel {
     pub volumes: Volumes,
+    pub colocation: Colocation,
 }
 
 impl Kernel {

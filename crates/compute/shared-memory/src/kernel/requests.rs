@@ -191,6 +191,8 @@ impl Filesystem for Kernel {
     fn read(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, length: u32, _: OpenFlags,
         _: Option<LockOwner>, reply: ReplyData) {
         self.submit(request, ino, |volume, asked| volume.read(asked, offset, length.into(), reply));
+        // Waking two idle CPUs costs a miss several times what its fetch does.
+        self.colocation.follow(request.pid());
     }
 
     fn write(&self, request: &Request, ino: INodeNo, _: FileHandle, offset: u64, data: &[u8], flags: WriteFlags,
