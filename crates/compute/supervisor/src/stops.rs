@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use sk_sys::alarm::Alarm;
@@ -9,17 +10,33 @@ use sk_sys::ptrace::{Stop, Tracee, wait_without_reaping};
 
 use crate::procfs;
 
+/// To find any thread's stop the kernel walks past them all, and takes about this long for each.
+const SEARCH_TIME: Duration = Duration::from_nanos(100);
+/// With more threads than this, it pays to ask the likeliest by name first.
+const FEW_THREADS: usize = 512;
+const MOST_LIKELY: usize = 4;
+/// After so many stops of likely threads, the others have their turn.
+const MOST_SHORTCUTS: u32 = 64;
+const NAP: Duration = Duration::from_micros(10);
+
 /// The stops of a job's threads, with room to put back those that were taken too early.
 ///
 /// Whoever handles a [`Stop::Dead`] must reap the thread.
 pub struct Stops {
     alarm: Alarm,
     backlog: VecDeque<(Tracee, Stop)>,
+    /// The threads that last stopped or were born, the latest first.
+    likely: VecDeque<Tracee>,
+    /// How many of their stops have been taken since the last search.
+    shortcuts: u32,
 }
 
 impl Stops {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { alarm: Alarm::for_this_thread()?, backlog: VecDeque::new() })
+        // A nap would otherwise last 50 µs longer than it was meant to.
+        rustix::thread::set_current_timer_slack(NonZero::new(1000))?;
+        let (backlog, likely) = Default::default();
+        Ok(Self { alarm: Alarm::for_this_thread()?, backlog, likely, shortcuts: 0 })
     }
 
     /// The next stop of any thread, or perhaps `None` once `deadline` has passed.
@@ -30,7 +47,37 @@ impl Stops {
         }
     }
 
-    /// The same, without waiting.
+    /// The same, for a job that has so many `threads`. It takes about as long however many of them sleep.
+    pub fn next_among(&mut self, threads: usize, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
+        let is_worthwhile =
+            threads > FEW_THREADS && self.backlog.is_empty() && self.shortcuts < MOST_SHORTCUTS;
+        let likely = is_worthwhile
+            .then(|| self.next_likely(deadline.min(Instant::now() + SEARCH_TIME * threads as u32)))
+            .flatten();
+        self.shortcuts = if likely.is_some() { self.shortcuts + 1 } else { 0 };
+        let found = if likely.is_some() { likely } else { self.next(deadline)? };
+        found.inspect(|&(tracee, _)| self.expect(tracee));
+        Ok(found)
+    }
+
+    /// The thread is likely to stop soon.
+    pub fn expect(&mut self, tracee: Tracee) {
+        self.likely.retain(|&other| other != tracee);
+        self.likely.push_front(tracee);
+        self.likely.truncate(MOST_LIKELY);
+    }
+
+    fn next_likely(&mut self, deadline: Instant) -> Option<(Tracee, Stop)> {
+        loop {
+            let found = self.likely.iter().find_map(|&it| wait_without_reaping(Some(it), false).ok()?);
+            if found.is_some() || Instant::now() >= deadline {
+                return found;
+            }
+            std::thread::sleep(NAP);
+        }
+    }
+
+    /// As [`Self::next`], without waiting.
     pub fn ready(&mut self) -> io::Result<Option<(Tracee, Stop)>> {
         self.backlog.pop_front().map_or_else(|| wait_without_reaping(None, false), |stop| Ok(Some(stop)))
     }

@@ -149,7 +149,8 @@ impl Tracer {
             let due = looks.fold(self.scan.due(), Instant::min);
             let has_more =
                 self.crashes.write_core_files(&mut self.tracees, self.remote_writes.is_under_way());
-            match if has_more { self.stops.ready() } else { self.stops.next(due) } {
+            match if has_more { self.stops.ready() } else { self.stops.next_among(self.tracees.count(), due) }
+            {
                 Ok(Some((tracee, stop))) => {
                     self.handle_with_followers(tracee, stop)?;
                     handled += 1;
@@ -436,6 +437,7 @@ impl Tracer {
         if lifecycle::add_child(&self.job, &mut self.tracees, parent, child, call)? {
             self.scan.look_soon();
         }
+        self.stops.expect(child);
         if let Some(stop) = self.unclaimed.claim(child) {
             self.stops.put_back(child, stop);
         }
