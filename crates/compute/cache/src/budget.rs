@@ -242,6 +242,11 @@ impl Budget {
         self.room() - self.headroom() as i64
     }
 
+    /// How many frames the job's pages can have before any is evicted.
+    pub(crate) fn capacity(&self) -> u64 {
+        self.counts().cached.saturating_sub(self.discount()).saturating_add_signed(self.spare_room())
+    }
+
     /// How many more pages should start to leave.
     pub fn shortfall(&self) -> u64 {
         (-self.spare_room() - self.leaving.get() as i64).max(0) as u64

@@ -10,6 +10,7 @@ use sk_protocol::page::{DigestKey, SpaceId};
 
 use crate::budget::Budget;
 use crate::buffers::{Bytes, Guarantee, Pool};
+use crate::fork_server::ForkServer;
 use crate::host::{Fatal, Host, PageStore, SpinLock};
 use crate::policy::Policies;
 use crate::policy::displacement::Displacement;
@@ -49,6 +50,7 @@ pub struct Cache {
     pub(crate) threads: Threads,
     pub(crate) displacement: Displacement,
     pub(crate) outcomes: Outcomes,
+    pub(crate) fork_server: ForkServer,
     pub(crate) fill_buffers: Arc<Pool>,
     pub(crate) eviction_buffers: Arc<Pool>,
     /// For dirty shared pages, which an eviction that has the others may be waiting for.
@@ -125,6 +127,7 @@ impl Cache {
             threads: Threads::new(),
             displacement: Displacement::default(),
             outcomes: Outcomes::default(),
+            fork_server: ForkServer::default(),
             fill_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::None),
             eviction_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::Prepaid),
             save_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::Overdraft),

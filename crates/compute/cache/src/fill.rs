@@ -82,6 +82,7 @@ impl Fill {
         pages: &[Page],
         reason: impl Fn(Page) -> Reason,
     ) {
+        cache.fork_server.note_fill(cache, locked, self.space.id, pages, self.missed.is_some());
         let (space, span) = (&locked.spaces[&self.space.id], pages[0]..pages[pages.len() - 1] + 1);
         let extent = space.layout.at(span.start).expect("the pages are mapped");
         let Shard { parts, ledger, outgoing, .. } = &mut *locked.shard;

@@ -19,7 +19,7 @@
 //! | `shard`, `shards` | A stripe's records, operations and waiters; the locks, and the barrier across them |
 //! | `cache` | One job's parts, together |
 //! | `fill`, `miss`, `lane` | Bringing pages in |
-//! | `sharing`, `banks`, `reclaim` | Making room |
+//! | `sharing`, `fork_server`, `banks`, `reclaim` | Making room |
 //! | `control` | Layout changes, forks and pins |
 //! | `footprint` | How large each space is |
 //! | `shared` | Shared memory, as one more space |
@@ -32,6 +32,7 @@ pub mod control;
 mod copies;
 mod fill;
 pub mod footprint;
+mod fork_server;
 mod host;
 mod lane;
 pub mod load;

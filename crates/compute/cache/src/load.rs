@@ -80,8 +80,10 @@ fn measure(cache: &Cache, scheduler: &dyn Scheduler) -> Measurement {
     Measurement {
         threads,
         limit: cache.budget.geometry().limit,
+        shared: cache.budget.counts().shared,
         cpus: scheduler.cpus(),
         fault_cost: scheduler.fault_cost(),
+        refault_chance: cache.displacement.chance(),
     }
 }
 

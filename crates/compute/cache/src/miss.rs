@@ -22,8 +22,8 @@ pub const SMALL_FILL: usize = Prefetch::MOST_SCATTERED;
 const MOST_STALE_FAULTS: u32 = 10_000;
 /// A fill this small is no evidence of a pattern, so the page that faulted is scored as if missed alone.
 const FEW_PAGES: usize = 16;
-/// When room is short, a store to a shared page is taken to be the first of this many.
-const UNSHARED_TOGETHER: u64 = 4;
+/// When room is short, a store to a shared page is taken to be the first of at most this many.
+const MOST_UNSHARED: u64 = 16;
 /// A store where none was expected outweighs this many pages that left unchanged.
 const UNEXPECTED_STORE: i8 = -128;
 /// Copying from a relative costs a system call a page, and one wrong page spoils them all.
@@ -138,7 +138,7 @@ impl Planner<'_, '_> {
         }
         // Neither can evict yet, and what they wait for is needed before they can.
         let is_urgent = space.is_forking() || !space.is_attached || space.is_in_hand(&here) || is_last_access;
-        match if is_urgent { Admission::AsUsual } else { self.admit() } {
+        match if is_urgent { Admission::AsUsual } else { self.admit(space) } {
             Admission::Later => Plan::Wait,
             admission if is_protected => self.unprotect(space, is_urgent, admission),
             admission => self.missing(space, is_urgent, admission),
@@ -155,15 +155,17 @@ impl Planner<'_, '_> {
         plan
     }
 
-    fn admit(&mut self) -> Admission {
+    fn admit(&mut self, space: &AddressSpace) -> Admission {
         let (cache, waiter) = (self.cache, &self.fault.waiter);
         let is_in_force = cache.is_in_force.load(Relaxed);
         let admission =
             if is_in_force { cache.active.lock(&*cache.host).admit(waiter) } else { Admission::AsUsual };
         if admission != Admission::Later {
             let (part, ledger) = self.locked.shard.part(waiter.space.id);
-            let owner = &mut part.table.region_mut(waiter.page, ledger).owner;
-            self.thread.count(waiter.page, *owner != 0 && *owner != waiter.thread);
+            let region = part.table.region_mut(waiter.page, ledger);
+            let is_servers = cache.fork_server.is_first_use(space, region, waiter.page);
+            let owner = &mut region.owner;
+            self.thread.count(waiter.page, is_servers || (*owner != 0 && *owner != waiter.thread));
             *owner = if admission == Admission::OnePage { *owner } else { waiter.thread };
         }
         admission
@@ -335,7 +337,16 @@ impl Planner<'_, '_> {
         } else if admission == Admission::InBulk {
             overlap(&aligned_around(page, geometry.batch), &whole)
         } else if is_shared(page) {
-            overlap(&aligned_around(page, UNSHARED_TOGETHER), &whole)
+            let is_fresh_copy = |page: &Page| {
+                let entry = part.table.entry(*page);
+                entry.has(Entry::CACHED)
+                    && !is_shared(*page)
+                    && entry.age(cache.budget.now()) < geometry.grace()
+            };
+            // Stores that have come this far in a row are likely to go on as far again.
+            let run =
+                (page.saturating_sub(MOST_UNSHARED)..page).rev().take_while(is_fresh_copy).count() as u64;
+            page..whole.end.min(page + run.max(1))
         } else {
             let start =
                 (whole.start..page).rfind(|&page| is_shared(page)).map_or(whole.start, |shared| shared + 1);
@@ -349,8 +360,10 @@ impl Planner<'_, '_> {
         if shared > 0 && !self.locked.take_room(shared, 0) && !is_urgent {
             return Plan::WaitForRoom(shared);
         }
+        // No census need check the one copy that the thread is about to make. Should it not, the page is only overcharged.
+        let doubt = if pages.end - pages.start == 1 { 0 } else { Entry::INHERITED };
         // With little room, copies are charged beforehand even if faults are metered.
-        cache.budget.copies.add(if is_roomy { 0 } else { shared });
+        cache.budget.copies.add(if is_roomy || doubt == 0 { 0 } else { shared });
         let (part, ledger) = self.locked.shard.part(id);
         let region = part.table.region_mut(page, ledger);
         if region.entry(page).has(Entry::CLEAN) {
@@ -359,7 +372,7 @@ impl Planner<'_, '_> {
         // The copies that follow are new pages of the cache, and must not look as old as what they copied.
         let now = cache.budget.advance(shared);
         part.table.update(&protected, ledger, |entry| match entry.has(Entry::SHARED) {
-            true => entry.without(Entry::PROTECTED).with(Entry::INHERITED).stamped(now),
+            true => entry.without(Entry::PROTECTED).with(doubt).stamped(now),
             false => entry.without(Entry::PROTECTED),
         });
         let protection = part.begin_protection(pages, false);

@@ -10,6 +10,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use sk_protocol::page::SpaceId;
 
+use crate::fork_server::Lineage;
 use crate::process::Process;
 use crate::table::{Layout, Page, overlaps};
 
@@ -81,6 +82,7 @@ pub struct AddressSpace {
     pub is_attached: bool,
     pub is_closing: bool,
     pub peak: Peak,
+    pub lineage: Lineage,
 }
 
 /// The most that a space has had, which is looked for just before it shrinks.
@@ -114,6 +116,7 @@ impl AddressSpace {
             is_attached,
             is_closing: false,
             peak: Peak::default(),
+            lineage: Lineage::default(),
         }
     }
 

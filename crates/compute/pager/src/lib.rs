@@ -14,6 +14,7 @@ mod bell;
 mod crowd;
 mod event_loop;
 mod flush;
+mod fork_delay;
 mod gauge;
 mod held_frames;
 mod housekeeping;

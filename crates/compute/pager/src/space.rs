@@ -4,8 +4,9 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_cache::control::{self, change, fork};
 use sk_cache::table::{ALL_PAGES, Entry, Inheritance, Origin, PAGE, Page, addresses_of, pages_of};
 use sk_cache::{Cache, sharing};
@@ -14,6 +15,7 @@ use sk_sys::agent::Agent;
 
 use crate::Gauge;
 use crate::event_loop::EventLoops;
+use crate::fork_delay::ForkDelay;
 use crate::job::Paged;
 
 /// Nothing is evicted during a fork, so each lets eviction catch up first. But that may be waiting for the supervisor.
@@ -26,6 +28,7 @@ pub struct Space(Arc<Handle>);
 struct Handle {
     loops: Arc<EventLoops>,
     paged: Paged,
+    fork_delay: Mutex<ForkDelay>,
 }
 
 /// Keeps a range's cached pages from being evicted.
@@ -44,7 +47,7 @@ pub struct Fork(Option<Space>);
 
 impl Space {
     pub(crate) fn new(loops: Arc<EventLoops>, paged: Paged) -> Self {
-        Self(Arc::new(Handle { loops, paged }))
+        Self(Arc::new(Handle { loops, paged, fork_delay: Mutex::default() }))
     }
 
     pub fn id(&self) -> SpaceId {
@@ -85,8 +88,14 @@ impl Space {
         Change(self.clone())
     }
 
+    /// Whether a `fork` had better wait for one of this space's children to end. It says no after half a second at the latest.
+    pub fn delays_fork(&self) -> bool {
+        self.0.fork_delay.lock().goes_on(Instant::now(), || fork::crowding(self.cache(), self.id()))
+    }
+
     /// Call this before the kernel runs a `fork`. A space has one fork at a time.
     pub fn begin_fork(&self) -> Fork {
+        self.0.fork_delay.lock().note_fork(Instant::now());
         self.0.loops.job.wait_for_room(ROOM_TIMEOUT);
         fork::begin(self.cache(), self.id());
         self.0.wait_for_quiet(&[ALL_PAGES]);

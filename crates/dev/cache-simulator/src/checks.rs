@@ -29,6 +29,9 @@ pub fn is_within_limit(world: &World) {
 pub fn audit(world: &World) {
     while !world.is_over() {
         tasks::sleep(200);
+        if sk_cache::control::fork::has_server(&world.cache) {
+            tasks::count("audits beside a fork server");
+        }
         let ids: Vec<SpaceId> = world.spaces.get().keys().copied().collect();
         for id in ids {
             let Some(_no_change) = world.cache.begin_reading(id) else { continue };

@@ -11,12 +11,16 @@ const CACHE_MIB: u64 = 320;
 
 /// The most MiB that each worker and its parent held, and the job's report.
 fn run(tasks: u32, at_once: u32, stores: u32) -> (Vec<u64>, Value) {
+    run_with_cache(CACHE_MIB, tasks, at_once, stores)
+}
+
+fn run_with_cache(cache_mib: u64, tasks: u32, at_once: u32, stores: u32) -> (Vec<u64>, Value) {
     let rack = Rack::up("");
     let program = rack.dir().join("forks");
     finish(Command::new("cc").args(["-O2", SOURCE, "-o"]).arg(&program)).succeeded();
     let [tasks, at_once, stores] = [tasks, at_once, stores].map(|number| number.to_string());
     let (job, report) = rack.run_with_report(
-        &format!("--mem 1G --cache {CACHE_MIB}M"),
+        &format!("--mem 1G --cache {cache_mib}M"),
         &[&rack.install(program), &tasks, &at_once, &stores],
     );
     (job.succeeded().lines().map(|line| line.parse().unwrap()).collect(), report)
@@ -39,4 +43,10 @@ fn a_worker_that_copies_more_than_fits_stays_within_the_cache() {
 fn a_worker_that_copies_with_no_fault_stays_within_the_cache() {
     let (held, report) = run(6, 1, 0);
     assert!(held.iter().all(|&mib| mib <= CACHE_MIB), "{held:?} {report}");
+}
+
+#[test]
+fn a_parent_keeps_most_of_its_pages_for_later_workers_although_it_never_uses_them() {
+    let (_, report) = run_with_cache(192, 24, 2, 2000);
+    assert!(report["fetched_bytes"].as_u64().unwrap() >> 20 < 24 * 192 / 2, "{report}");
 }

@@ -11,6 +11,7 @@ use sk_protocol::page::SpaceId;
 use crate::banks;
 use crate::cache::Cache;
 use crate::host::lock_events;
+use crate::policy::Heuristic;
 use crate::shard::Part;
 use crate::shards::Barrier;
 use crate::sharing;
@@ -21,6 +22,14 @@ use crate::trace::Event;
 /// A process forked without our being told, so its child's memory is unknown.
 #[derive(Debug)]
 pub struct Unseen;
+
+/// The pages that a child is expected to need, if the cache holds a parent and its present children, but not one more.
+pub fn crowding(cache: &Cache, id: SpaceId) -> Option<u64> {
+    let (lineage, budget) = (cache.shards.with_space(id, |space| space.lineage)?, &cache.budget);
+    let child = lineage.child_size.filter(|_| cache.policies().has(Heuristic::DelayedForks))?;
+    let fitting = budget.capacity().saturating_sub(lineage.size).checked_div(child)?;
+    (1..=lineage.children).contains(&fitting).then_some(child)
+}
 
 /// A space has one fork at a time.
 pub fn begin(cache: &Cache, id: SpaceId) {
@@ -51,6 +60,11 @@ pub fn end(cache: &Cache, parent: &Space) -> Option<SpaceId> {
     if let ForkState::Born(child) = state? { Some(child) } else { None }
 }
 
+/// Whether a parent's pages are being kept for its later workers.
+pub fn has_server(cache: &Cache) -> bool {
+    cache.fork_server.id().is_some()
+}
+
 /// Whether any space is forking, and so cannot be evicted from.
 pub fn is_any_under_way(cache: &Cache) -> bool {
     cache.shards.with(0, |locked| locked.spaces.values().any(AddressSpace::is_forking))
@@ -64,6 +78,8 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
         space.fork = ForkState::Born(child.id);
         cache.host.record(parent, &|| Event::Forked(child.id));
         let tables = all.shards.iter().map(|shard| &shard.parts[&parent].table);
+        let regions = tables.clone().flat_map(|table| table.regions.values());
+        let lineage = space.lineage.fork(parent, regions, cache.budget.now());
         let touched = BTreeSet::from_iter(tables.flat_map(|table| table.regions.keys().copied()));
         let (mut layout, grown) = (space.layout.fork(child.id, touched.into_iter()), space.grown.clone());
         let omitted: Vec<_> =
@@ -101,7 +117,8 @@ pub fn add_child(cache: &Cache, parent: SpaceId, child: Arc<Space>) -> Result<()
             cache.store.fork(parent, child.id);
             discards.into_iter().for_each(|numbers| cache.store.discard(child.id, numbers));
         }
-        all.spaces.insert(child.id, AddressSpace { grown, ..AddressSpace::new(child, layout, false) });
+        all.spaces
+            .insert(child.id, AddressSpace { grown, lineage, ..AddressSpace::new(child, layout, false) });
         Ok(())
     })?;
     release_waiters(cache, parent);

@@ -134,6 +134,7 @@ pub fn close(cache: &Cache, id: SpaceId) {
     let mut freed = 0;
     // Its layout may have the last descriptor of a shared file. Closing that waits for write-backs, which need the shards.
     let Some(AddressSpace { mut pins, .. }) = cache.shards.with_all(|all| {
+        crate::fork_server::note_end(all, id);
         let space = all.spaces.remove(&id)?;
         for shard in &mut all.shards {
             let before = shard.ledger.counts().cached;

@@ -3,6 +3,7 @@
 pub mod displacement;
 pub mod hit_density;
 pub mod load;
+pub mod partition;
 pub mod prefetch;
 pub mod replacement;
 
@@ -31,6 +32,10 @@ pub enum Heuristic {
     SiblingCopies,
     /// Forked processes copy shared pages unhindered, and are charged for their faults.
     MeteredCopies,
+    /// A parent that forks one worker after another keeps the pages that they use.
+    ForkServers,
+    /// It waits with a fork if the cache holds it and its workers, but not one more.
+    DelayedForks,
     Runahead,
     ContinuousRunahead,
     LoadControl,

@@ -6,6 +6,7 @@
 mod detach;
 mod evict;
 mod ranking;
+mod sharers;
 mod sweep;
 mod victims;
 

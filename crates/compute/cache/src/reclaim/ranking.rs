@@ -45,7 +45,7 @@ impl<'a> Ranking<'a> {
     pub fn of(&mut self, space: SpaceId, region: &Region, page: Page) -> Option<Rank> {
         let (entry, now) = (region.entry(page), self.now);
         may_go(entry, now).then(|| match &self.learner {
-            _ if entry.is_awaited(now) => Rank::Awaited,
+            _ if entry.is_awaited(now) || self.cache.fork_server.keeps(space, entry) => Rank::Awaited,
             _ if entry.age(now) < self.geometry.grace() => Rank::InGrace(entry.age(now) as u32),
             Some(learner) => {
                 Rank::Stale((-1024.0 * self.estimator.log_density(learner, space, region, page)) as i32)

@@ -5,9 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use sk_protocol::page::SpaceId;
 
 use super::ranking::{AboveThreshold, Rank, Ranking, YOUNGEST_VICTIM, may_go};
+use super::sharers::Sharers;
 use super::victims::{Batch, Judge, Search};
 use crate::buffers::Buffer;
 use crate::cache::Cache;
+use crate::fork_server::Excess;
 use crate::policy::Heuristic;
 use crate::policy::hit_density::Learner;
 use crate::space::AddressSpace;
@@ -26,6 +28,9 @@ pub struct Sweep {
     /// How many more pages may go before the next survey.
     survey_lasts: u64,
     pub probe: Option<(SpaceId, u64)>,
+    /// What a fork server has yet to give up, of the excess that the last survey found.
+    excess: Option<Excess>,
+    sharers: Sharers,
     /// Made at the first survey.
     learner: Option<Box<Learner>>,
 }
@@ -78,7 +83,7 @@ impl Sweep {
                 self.revolve(cache, &|(space, _), _| space == SHARED_SPACE, may_go)
             }
             Aim::Stale => match self.leavers(cache, &may_go) {
-                Ok(None) => self.stalest(cache),
+                Ok(None) => self.stalest_frames(cache),
                 found => found,
             },
         };
@@ -88,16 +93,35 @@ impl Sweep {
         found.ok()?
     }
 
+    /// A page that leaves one process for its staleness leaves all that share its frame.
+    fn stalest_frames(&mut self, cache: &Cache) -> Result<Found, NoBuffer> {
+        if let found @ Some(_) = self.sharers.next_batch(cache).map_err(|()| NoBuffer)? {
+            return Ok(found);
+        }
+        let found = self.trim_fork_server(cache).unwrap_or_else(|| self.stalest(cache))?;
+        found.iter().for_each(|(batch, _)| self.sharers.follow(cache, batch));
+        Ok(found)
+    }
+
+    /// A fork server gives up its stalest pages while it has more than its part of the cache.
+    fn trim_fork_server(&mut self, cache: &Cache) -> Option<Result<Found, NoBuffer>> {
+        let excess = self.excess.take().filter(|it| it.pages >= cache.budget.geometry().scattered_batch())?;
+        let found = self.revolve(cache, &|(space, _), _| space == excess.server, excess.judge(cache));
+        let taken = found.as_ref().map_or(Some(0), |found| Some(found.as_ref()?.0.len()))?;
+        self.excess = Some(Excess { pages: excess.pages.saturating_sub(taken), ..excess });
+        Some(found)
+    }
+
     /// During a quantum, the pages of threads that are held go first.
     fn leavers(&mut self, cache: &Cache, may_go: &impl Fn(Entry) -> bool) -> Result<Found, NoBuffer> {
         let active = cache.is_in_force.load(Relaxed).then(|| cache.active.lock(&*cache.host));
-        let Some(staying) = active.filter(|active| active.has_leavers).map(|active| active.staying()) else {
+        let Some(leavers) = active.filter(|active| active.has_leavers).map(|active| active.leavers()) else {
             return Ok(None);
         };
         if self.survey_lasts == 0 {
             self.take_survey(cache);
         }
-        let is_leaving = |_, region: &Region| region.owner != 0 && !staying.contains(&region.owner);
+        let is_leaving = |(space, _), region: &Region| leavers(space, region.owner);
         let found = self.revolve(cache, &is_leaving, may_go)?;
         if found.is_none() {
             cache.active.lock(&*cache.host).has_leavers = false;
@@ -163,10 +187,16 @@ impl Sweep {
         let others = samples.partition_point(|&(rank, _)| rank > Rank::Awaited);
         let threshold =
             samples.get((samples.len() / ELIGIBLE_SHARE).min(others / 2)).map_or(Rank::Awaited, |it| it.0);
-        let awaited = (samples.len() - others) as f32 / samples.len().max(1) as f32;
+        // A fork server's pages have the same rank, but are no part of the cache that runahead can use.
+        let awaited = samples[others..]
+            .iter()
+            .filter(|(_, entry)| entry.is_awaited(now) && !entry.has(Entry::SHARED))
+            .count();
+        let awaited = awaited as f32 / (awaited + others).max(1) as f32;
         cache.stream_life.store(stream_life(cache, samples.iter().map(|&(_, entry)| entry)), Relaxed);
         (self.survey, self.survey_lasts) = (Survey { threshold, awaited, stripes }, geometry.limit / 32);
         self.has_surveyed = true;
+        self.excess = cache.fork_server.excess(cache);
     }
 
     /// Looks once round all stripes, from the hand on. `in_scope` says whether victims may come from a region.

@@ -16,6 +16,8 @@ pub struct Region {
     frames: Option<Box<[u32; REGION_PAGES]>>,
     /// A bit for each page that [is exclusive](Self::is_exclusive).
     exclusive: [u64; REGION_PAGES / 64],
+    /// And for each that it [has lost itself](Self::has_lost_own).
+    lost_own: [u64; REGION_PAGES / 64],
     cached: u16,
     stored: u16,
     evicted: u16,
@@ -61,6 +63,7 @@ impl Default for Region {
             banks: None,
             frames: None,
             exclusive: Default::default(),
+            lost_own: Default::default(),
             cached: 0,
             stored: 0,
             evicted: 0,
@@ -126,6 +129,11 @@ impl Region {
         (self.cached - self.shared).into()
     }
 
+    /// Those of them that may share their frames all the same.
+    pub fn inherited(&self) -> u64 {
+        self.inherited.into()
+    }
+
     pub fn has_protected_pages(&self) -> bool {
         self.shared > 0 || self.clean > 0
     }
@@ -187,6 +195,11 @@ impl Region {
         self.exclusive = Default::default();
     }
 
+    /// Whether this space has had a frame of its own for a page, and lost that. A forked child begins with no such page.
+    pub fn has_lost_own(&self, page: Page) -> bool {
+        self.lost_own[slot(page) / 64] >> (page % 64) & 1 != 0
+    }
+
     /// The one place where an entry's flags change, so that every count follows.
     pub fn set(&mut self, page: Page, new: Entry, ledger: &mut Ledger) {
         match self.frame(page) {
@@ -217,6 +230,8 @@ impl Region {
         }
         if !new.has(Entry::CACHED) {
             self.exclusive[slot(page) / 64] &= !(1 << (page % 64));
+            let was_own = old.has(Entry::CACHED) && !old.has(Entry::SHARED | Entry::INHERITED);
+            self.lost_own[slot(page) / 64] |= u64::from(was_own) << (page % 64);
         }
         if self.shared == 0 {
             self.frames = None;

@@ -9,8 +9,8 @@ use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, OpenAccMode, OpenFlags,
     Owner, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
 };
-use sk_sys::stand_in::Role;
 use sk_colocation::Colocation;
+use sk_sys::stand_in::Role;
 
 use crate::Volumes;
 use crate::numbering::volume_of;

@@ -238,6 +238,7 @@ impl Tracer {
     fn holds(&self, reason: Reason) -> bool {
         match reason {
             Reason::LayoutCall(space) => self.tracees.has_layout_call(space),
+            Reason::RoomForChild(space) => self.tracees.delays_fork(space),
             Reason::RemoteWrite => self.remote_writes.is_taken(),
             Reason::Sealing => self.sealing.is_under_way(),
             Reason::Pause(process) => self.kills.is_victim(process) || self.freeze.is_on(),

@@ -104,6 +104,7 @@ impl Trap<'_> {
             return self.tracees.resume(tracee, 0);
         }
         let may_go_on = match call {
+            Call::Layout(LayoutCall::Fork) => self.tracees.admit_fork(tracee),
             // We use the caller's memory for the others, and a fault where a stack has grown waits for any change.
             Call::Layout(_) | Call::OpenHow(_) | Call::Submit { .. } | Call::ReceiveAll => {
                 self.tracees.admit(tracee, Stop::Trapped)

@@ -42,7 +42,9 @@ impl Pager {
 
 fn while_stopped(pids: &[u32], walk: impl FnOnce() -> u64) -> u64 {
     let signal = |signal| {
-        pids.iter().filter_map(|&pid| Pid::from_raw(pid as i32)).for_each(|pid| _ = kill_process(pid, signal));
+        pids.iter()
+            .filter_map(|&pid| Pid::from_raw(pid as i32))
+            .for_each(|pid| _ = kill_process(pid, signal));
     };
     signal(Signal::STOP);
     while !pids.iter().all(|&pid| procfs::is_still(pid)) {

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use sk_protocol::page::SpaceId;
+
 use crate::space::Waiter;
 
 /// How many faults a thread that was not thrashing may take during a quantum, before it has to queue too.
@@ -30,6 +32,8 @@ pub(super) struct Member {
     pub grace: u32,
     pub held_fault: Option<Waiter>,
     pub last_fault: Instant,
+    /// Where it has faulted during this quantum.
+    space: Option<SpaceId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +68,7 @@ impl ActiveSet {
             return Admission::AsUsual;
         }
         let member = self.members.entry(fault.thread).or_insert_with(|| Member::new(fault.since, MOST_GRACE));
-        member.last_fault = fault.since;
+        (member.last_fault, member.space) = (fault.since, Some(fault.space.id));
         if matches!(member.standing, Standing::Bystander | Standing::Held) {
             let Some(grace) = member.grace.checked_sub(1) else {
                 member.standing = Standing::Held;
@@ -91,13 +95,22 @@ impl ActiveSet {
         self.moved += pages;
     }
 
-    /// The threads whose regions should stay. All others are held, or have not faulted for long.
-    pub fn staying(&self) -> Vec<u32> {
-        self.members
+    /// Says whether a region of some space, with some owner, should make way for the runners.
+    ///
+    /// Its owner is then held, or has not faulted for long. One with no owner, as after a fork, goes if all of its process is held.
+    pub fn leavers(&self) -> impl Fn(SpaceId, u32) -> bool + use<> {
+        let (held, staying): (Vec<_>, Vec<_>) = self
+            .members
             .iter()
-            .filter(|(_, member)| member.standing != Standing::Held)
-            .map(|(&id, _)| id)
-            .collect()
+            .map(|(&thread, member)| (thread, member.space))
+            .partition(|&(thread, _)| self.is_held(thread));
+        move |space, owner| {
+            let is_in_space = |&(_, home): &(u32, Option<SpaceId>)| home == Some(space);
+            match owner {
+                0 => held.iter().any(is_in_space) && !staying.iter().any(is_in_space),
+                _ => staying.iter().all(|&(thread, _)| thread != owner),
+            }
+        }
     }
 
     pub fn is_held(&self, thread: u32) -> bool {
@@ -130,6 +143,6 @@ impl ActiveSet {
 
 impl Member {
     pub fn new(now: Instant, grace: u32) -> Self {
-        Self { standing: Standing::Bystander, grace, held_fault: None, last_fault: now }
+        Self { standing: Standing::Bystander, grace, held_fault: None, last_fault: now, space: None }
     }
 }

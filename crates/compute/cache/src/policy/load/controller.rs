@@ -83,7 +83,7 @@ impl Controller {
         for id in self.queue.threads().filter(|&id| active.standing(id) != Some(Standing::Held)) {
             let cpu_time = |measurement: &Measurement| measurement.threads.get(&id)?.cpu_time;
             if let Some((before, after)) = cpu_time(&before).zip(cpu_time(&self.last)) {
-                effort.add(after.saturating_sub(before), self.last.threads[&id].faults);
+                effort.add(after.saturating_sub(before), &self.last.threads[&id]);
             }
         }
         effort.fault_cost = self.last.fault_cost;
@@ -101,7 +101,8 @@ impl Controller {
             1 => Occupancy { runners: thread.process, limit }.vacancy() > 0,
             _ => thread.own < 3 * limit,
         };
-        if self.history.favour_quantum(&together, limit)
+        if self.last.shared < limit / 3 * 2
+            && self.history.favour_quantum(&together, limit)
             && self.queue.threads().any(|id| may_fit(&self.last.threads[&id]))
         {
             self.quantum = Some(self.history.begin_quantum(&together, threads));
@@ -155,6 +156,7 @@ impl Controller {
         let round = Round {
             contenders: self.queue.threads().filter(is_running).count() + active.held_faults(),
             moved: std::mem::take(&mut active.moved),
+            refault_chance: measurement.refault_chance,
             effort: self.measure(now, measurement, active),
             occupancy: self.occupancy(active),
         };

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::ThreadUse;
+
 /// What a fault costs is only an estimate, so at least this share of CPU time is taken to be work.
 const LEAST_WORK: f64 = 0.1;
 /// Runahead fetches this many pages in the time of one miss.
@@ -10,6 +12,10 @@ const PREDICTED_PER_MISS: u64 = 4;
 pub const BULK_DISCOUNT: u64 = 16;
 /// Fewer moves than this say nothing.
 const FEW_MOVES: u64 = 16;
+/// With less CPU time than this for each fault, the error in a fault's cost can be larger than the work.
+const LEAST_MEASURABLE_WORK: Duration = Duration::from_micros(40);
+/// A thread is taken to lack at least this share of its pages.
+const LEAST_ABSENT: f64 = 1.0 / 16.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Faults {
@@ -39,10 +45,13 @@ pub struct Effort {
     /// What a fault costs its own thread in CPU time.
     pub fault_cost: Duration,
     pub faults: Faults,
+    /// How many pages they used, if each thread uses its pages at random: its faults, over the share of them that it lacks.
+    pub references: f64,
 }
 
 impl Effort {
-    pub fn add(&mut self, cpu: Duration, faults: Faults) {
+    pub fn add(&mut self, cpu: Duration, &ThreadUse { faults, cached, own, .. }: &ThreadUse) {
+        self.references += faults.all as f64 / (1.0 - cached as f64 / own.max(1) as f64).max(LEAST_ABSENT);
         self.threads += 1;
         self.cpu += cpu;
         self.faults.all += faults.all;
@@ -55,6 +64,12 @@ impl Effort {
     pub fn progress(&self) -> f64 {
         let work = self.cpu.saturating_sub(self.fault_cost * self.faults.all as u32);
         work.max(self.cpu.mul_f64(LEAST_WORK)).div_duration_f64(self.time)
+    }
+
+    /// Another measure of progress, in references a second, for threads that do so little between faults that CPU time cannot tell.
+    pub fn reference_rate(&self) -> Option<f64> {
+        (self.cpu < LEAST_MEASURABLE_WORK * self.faults.all as u32)
+            .then(|| self.references / self.time.as_secs_f64())
     }
 
     /// Near 0 when each thread has memory of its own, and near 1 when many share theirs.

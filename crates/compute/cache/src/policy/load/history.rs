@@ -38,7 +38,7 @@ impl History {
     }
 
     pub fn begin_quantum(&self, together: &Effort, threads: usize) -> Quantum {
-        Quantum::new(together.progress(), threads, self.concurrency)
+        Quantum::new(together, threads, self.concurrency)
     }
 
     pub fn end_quantum(&mut self, quantum: &Quantum) {

@@ -43,8 +43,12 @@ pub struct Measurement {
     /// Of the threads that have faulted lately.
     pub threads: BTreeMap<u32, ThreadUse>,
     pub limit: u64,
+    /// The frames that forked processes share. Holding some of them frees none of those.
+    pub shared: u64,
     pub cpus: usize,
     pub fault_cost: Duration,
+    /// How likely an evicted page is to be missed soon.
+    pub refault_chance: f32,
 }
 
 /// A region belongs to the thread that last faulted in it.

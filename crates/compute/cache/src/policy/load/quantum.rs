@@ -12,6 +12,10 @@ const AT_EASE: f64 = 0.75;
 const SHARING: f64 = 0.5;
 /// So many poor rounds in a row are not by chance.
 const POOR_ROUNDS: u32 = 2;
+/// Pages are being used at random, and not in a cycle, if evicted ones are this likely to be missed soon.
+const AT_RANDOM: f32 = 0.25;
+/// A larger cache lacks colder pages, so the same reference rate stands for about this much more work.
+const SKEW: f64 = 1.75;
 /// A quantum lasts this many times as long as its runners took to move in, within these bounds.
 const STAY: u32 = 12;
 const SHORTEST_QUANTUM: Duration = Duration::from_secs(2);
@@ -25,6 +29,7 @@ pub struct Round {
     pub occupancy: Occupancy,
     /// How many threads run or would like to.
     pub contenders: usize,
+    pub refault_chance: f32,
 }
 
 impl Round {
@@ -62,6 +67,7 @@ pub struct Quantum {
     /// The progress to beat, and of how many threads.
     together: f64,
     threads: usize,
+    together_reference_rate: Option<f64>,
     pub(super) concurrency: Concurrency,
     time: Duration,
     moving_in: Duration,
@@ -77,10 +83,11 @@ pub struct Quantum {
 }
 
 impl Quantum {
-    pub(super) fn new(together: f64, threads: usize, concurrency: Concurrency) -> Self {
+    pub(super) fn new(together: &Effort, threads: usize, concurrency: Concurrency) -> Self {
         let concurrency =
             Concurrency { extra: concurrency.extra.min(threads.saturating_sub(2)), ..concurrency };
-        Self { together, threads, concurrency, ..Self::default() }
+        let (together, together_reference_rate) = (together.progress(), together.reference_rate());
+        Self { together, threads, together_reference_rate, concurrency, ..Self::default() }
     }
 
     pub fn runners(&self) -> usize {
@@ -95,7 +102,7 @@ impl Quantum {
     pub fn goes_on(&mut self, round: &Round) -> bool {
         let (progress, runners) = (round.effort.progress(), self.runners().min(round.contenders.max(1)));
         self.time += round.effort.time;
-        self.work += progress * round.effort.time.as_secs_f64();
+        self.work += self.credit(round) * round.effort.time.as_secs_f64();
         // After a change of phase, running together may be far better than it was.
         if round.effort.sharing() > SHARING || round.contenders > 2 * self.threads {
             return false;
@@ -117,6 +124,14 @@ impl Quantum {
         self.time < (STAY * self.moving_in).clamp(SHORTEST_QUANTUM, LONGEST_QUANTUM)
     }
 
+    /// A round's progress, by whichever measure compares it better with running together.
+    fn credit(&self, round: &Round) -> f64 {
+        let rates = round.effort.reference_rate().zip(self.together_reference_rate);
+        let gain =
+            rates.filter(|_| round.refault_chance > AT_RANDOM).map_or(0.0, |(now, then)| SKEW * now / then);
+        round.effort.progress().max(gain * self.together)
+    }
+
     /// Runs as many as seem to fit, unless that many failed and the runners have not shrunk since.
     fn add_runners(&mut self, round: &Round, runners: usize) {
         let footprint = *self.footprint.insert((round.occupancy.runners / runners as u64).max(1));
@@ -134,9 +149,10 @@ impl Quantum {
         let is_crowded =
             occupancy.vacancy() < occupancy.limit / 8 && progress * MARGIN < (runners - 1) as f64;
         // A quantum that ends has wasted its moving in, so a few unlucky rounds must not end one that has done well.
+        let credit = self.credit(round);
         let steady =
-            *self.steady.insert(self.steady.map_or(progress, |steady| steady + (progress - steady) / 8.0));
-        let is_poor = is_crowded || progress.max(steady) < self.together;
+            *self.steady.insert(self.steady.map_or(credit, |steady| steady + (credit - steady) / 8.0));
+        let is_poor = is_crowded || credit.max(steady) < self.together;
         self.poor_rounds = if is_poor { self.poor_rounds + 1 } else { 0 };
         if self.poor_rounds >= POOR_ROUNDS && is_crowded {
             self.concurrency.crowd =

@@ -16,6 +16,7 @@ fn effort(threads: usize, progress: f64, sharing: f64) -> Effort {
         cpu: ROUND.mul_f64(progress) + Duration::from_millis(5),
         fault_cost: Duration::from_micros(5),
         faults,
+        references: 0.0,
     }
 }
 
@@ -35,7 +36,9 @@ fn quantum(history: &mut History, pages: u64, effort: impl Fn(usize) -> Effort) 
         let runners = quantum.runners();
         rounds.push(runners);
         let occupancy = Occupancy { runners: LIMIT.min(runners as u64 * pages), limit: LIMIT };
-        if !quantum.goes_on(&Round { effort: effort(runners), moved: 0, occupancy, contenders: 4 }) {
+        let round =
+            Round { effort: effort(runners), moved: 0, occupancy, contenders: 4, refault_chance: 0.0 };
+        if !quantum.goes_on(&round) {
             history.end_quantum(&quantum);
             return rounds;
         }
@@ -79,4 +82,19 @@ fn quanta_that_do_not_pay_are_cut_short_and_tried_ever_less_often() {
 #[test]
 fn a_quantum_ends_as_soon_as_threads_begin_to_share() {
     assert_eq!(quantum(&mut History::default(), LIMIT, |runners| effort(runners, 0.5, 0.7)).len(), 1);
+}
+
+#[test]
+fn a_runner_that_nearly_fits_keeps_its_quantum_although_its_cpu_time_is_all_faults() {
+    let goes_on = |references, refault_chance| {
+        let together = Effort { references: 1200.0, ..thrashing() };
+        let (effort, occupancy) =
+            (Effort { references, ..effort(1, 0.1, 0.0) }, Occupancy { runners: LIMIT, limit: LIMIT });
+        let round = Round { effort, moved: 0, occupancy, contenders: 4, refault_chance };
+        let mut quantum = History::default().begin_quantum(&together, 4);
+        (0..100).all(|_| quantum.goes_on(&round)) && quantum.has_paid()
+    };
+    assert!(goes_on(1500.0, 0.5));
+    assert!(!goes_on(500.0, 0.5), "it lacks too much");
+    assert!(!goes_on(1500.0, 0.0), "it goes round its pages in a cycle, and so misses them all");
 }

@@ -174,6 +174,18 @@ impl Tracees {
         self.admit_unless(self.has_layout_call(key), tracee, stop, Reason::LayoutCall(key))
     }
 
+    /// The space may be gone.
+    pub fn delays_fork(&self, key: SpaceKey) -> bool {
+        self.spaces.get(&key).and_then(AddressSpace::space).is_some_and(|space| space.delays_fork())
+    }
+
+    /// As [`Self::admit`], for a fork. That may also have to wait for room in the cache.
+    pub fn admit_fork(&mut self, tracee: Tracee) -> bool {
+        let key = self.task(tracee).space;
+        self.admit_unless(self.delays_fork(key), tracee, Stop::Trapped, Reason::RoomForChild(key))
+            && self.admit(tracee, Stop::Trapped)
+    }
+
     /// Parks the thread if it `must_wait`, and otherwise returns true.
     pub fn admit_unless(&mut self, must_wait: bool, tracee: Tracee, stop: Stop, reason: Reason) -> bool {
         if must_wait {

@@ -14,6 +14,8 @@ use super::SpaceKey;
 pub enum Reason {
     /// The end of the layout call that is under way in this space.
     LayoutCall(SpaceKey),
+    /// Room in the cache for one more child of this space.
+    RoomForChild(SpaceKey),
     /// The end of a piece of a `process_vm_writev`, or of a shared file's change of size.
     RemoteWrite,
     /// The end of another thread's `F_ADD_SEALS`.
