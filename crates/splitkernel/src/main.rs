@@ -49,6 +49,9 @@ fn main() -> ExitCode {
         logging::start();
         sk_compute::job_shim();
     }
+    if std::env::args_os().nth(1).is_some_and(|command| command == "job-visit") {
+        sk_compute::job_visit();
+    }
     let arguments = match Arguments::try_parse_from(command_line()) {
         Ok(arguments) => arguments,
         Err(error) => return refuse_usage(&error),

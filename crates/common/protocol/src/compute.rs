@@ -14,7 +14,8 @@ pub const PRIVATE_FOLDERS: [&str; 4] = ["/tmp", "/var/tmp", "/dev/shm", "/run"];
 pub const RELAY_SOCKET: &str = "relay.sock";
 /// Where a job finds its node's binary, as `splitkernel` and under each of Slurm's names.
 pub const JOB_COMMANDS_DIR: &str = "/run/splitkernel-bin";
-pub const SLURM_COMMANDS: [&str; 7] = ["sacct", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun"];
+pub const SLURM_COMMANDS: [&str; 8] =
+    ["sacct", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun", "sstat"];
 pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
 
 /// The service of the link between `run` and its job. `run` sends an [`Attach`], and gets a receipt for nothing
@@ -168,7 +169,7 @@ pub enum Response {
     Described,
     Checkpointed,
     Steps(Vec<LiveStep>),
-    /// The file's path, as the job sees it.
+    /// The file's name.
     CoreFile(String),
 }
 

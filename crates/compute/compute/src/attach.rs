@@ -82,7 +82,7 @@ impl Attachments {
         if attach.incarnation != job.node.compute.incarnation {
             return None;
         }
-        if bytes_to_execute(&attach.program) > PROGRAM_BYTES_MAX {
+        if !can_be_executed(&attach.program) {
             // Decoded, it may be many times its size, and from here on nobody is charged for it.
             job.stop(JobState::Failed, "its arguments and environment are too long".into());
             return None;
@@ -127,13 +127,13 @@ impl Attachments {
 }
 
 /// Each string takes a pointer and a zero besides.
-fn bytes_to_execute(Program { arguments, environment, limits, .. }: &Program) -> usize {
+pub fn can_be_executed(Program { arguments, environment, limits, .. }: &Program) -> bool {
     let variables = environment.iter().map(|(key, value)| key.len() + 1 + value.len());
     let strings = arguments.iter().map(|argument| argument.len()).chain(variables);
-    strings.map(|length| length + 9).sum::<usize>() + size_of_val(&limits[..])
+    strings.map(|length| length + 9).sum::<usize>() + size_of_val(&limits[..]) <= PROGRAM_BYTES_MAX
 }
 
-fn prepare(link: Link) -> Option<AsyncLink> {
+pub fn prepare(link: Link) -> Option<AsyncLink> {
     _ = sk_sys::socket::limit_backoff(&link, ATTACH_BACKOFF_MAX);
     link.into_async().ok()
 }
@@ -163,9 +163,25 @@ impl Pipes {
     }
 }
 
+/// What a command is attached to: a job, or a visitor in one.
+pub trait Attached {
+    fn stop(&self, state: JobState, reason: String);
+    fn tell(&self, message: ToInit);
+}
+
+impl Attached for Job {
+    fn stop(&self, state: JobState, reason: String) {
+        Job::stop(self, state, reason);
+    }
+
+    fn tell(&self, message: ToInit) {
+        self.tell_init(message);
+    }
+}
+
 /// Carries streams, signals and the outcome until `run` closes the link. That cancels a job which still runs.
 pub async fn serve(
-    job: Arc<Job>,
+    job: Arc<impl Attached>,
     links: Links,
     Pipes { input, output, error }: Pipes,
     mut outcome: oneshot::Receiver<Outcome>,
@@ -182,7 +198,7 @@ pub async fn serve(
     }
     tokio::select! {
         _ = use_links(&conversation, links) => {}
-        _ = listen_to_run(&conversation, &streams, &job) => {}
+        _ = listen_to_run(&conversation, &streams, &*job) => {}
         never = talk_to_run(&conversation, outbox, &mut outcome) => match never {},
     }
     job.stop(JobState::Cancelled, "its `run` command went away".into());
@@ -229,7 +245,11 @@ async fn use_links(conversation: &Conversation, mut links: Links) -> Option<()> 
     }
 }
 
-async fn listen_to_run(conversation: &Conversation, streams: &Streams, job: &Job) -> io::Result<()> {
+async fn listen_to_run(
+    conversation: &Conversation,
+    streams: &Streams,
+    job: &impl Attached,
+) -> io::Result<()> {
     while let Some(message) = conversation.receive().await {
         match message {
             ToJob::Stream(Stream::Output | Stream::Error, Flow::Data(_)) => break,
@@ -240,8 +260,8 @@ async fn listen_to_run(conversation: &Conversation, streams: &Streams, job: &Job
                 break;
             }
             ToJob::Stream(stream, flow) => streams.handle(stream, flow)?,
-            ToJob::Signal(signal) => job.tell_init(ToInit::Signal(signal)),
-            ToJob::Resize(size) => job.tell_init(ToInit::Resize(size)),
+            ToJob::Signal(signal) => job.tell(ToInit::Signal(signal)),
+            ToJob::Resize(size) => job.tell(ToInit::Resize(size)),
         }
     }
     Ok(())

@@ -330,7 +330,7 @@ impl Attempt {
                     .transpose()?,
                 has_standbys,
             };
-            self.launch(&launch, streams, init_socket, &shim).await
+            self.launch(launch.into(), streams, init_socket, &shim).await
         };
         let run = async {
             let mut init = tokio::select! {
@@ -381,7 +381,7 @@ impl Attempt {
     /// Returns once the job's first process is traced, and waits to be let go.
     async fn launch(
         &self,
-        launch: &Launch,
+        launch: Arc<Launch>,
         streams: Vec<OwnedFd>,
         init_socket: UnixStream,
         shim: &Shim,
@@ -389,7 +389,7 @@ impl Attempt {
         let since = Instant::now();
         let mut init = InitProcess::new(init_socket, &streams.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
         drop(streams);
-        init.prepare(launch, self.monitor.logs.as_fd()).await?;
+        init.prepare(&launch, self.monitor.logs.as_fd()).await?;
         let pid_namespace = shim.trace().await?;
         let files = self.admit_to_files(pid_namespace);
         _ = self.job.running.set(Running {
@@ -398,6 +398,7 @@ impl Attempt {
             clock: self.job.clock.clone(),
             earlier_report: self.job.earlier.get().map(|it| it.report.clone()),
             pid_namespace,
+            launch,
             files,
         });
         self.monitor.jobs_started.inc();

@@ -17,6 +17,7 @@ use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rustix::net::{
@@ -68,6 +69,16 @@ pub struct Launch {
     pub has_standbys: bool,
 }
 
+/// What the monitor sends to a `job-visit`, after the three standard streams. The answer is the visitor's pid in the job.
+/// Then come [`ToInit::Go`] and any [`ToInit::Resize`], and a second answer says how the visitor has ended.
+#[derive(Serialize, Deserialize)]
+pub struct Visit {
+    pub pid_namespace: u64,
+    pub job: Arc<Launch>,
+    pub program: Program,
+    pub terminal: Option<WindowSize>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BatchOutput {
     /// Below the folder of logs.
@@ -110,6 +121,15 @@ pub enum ToInit {
     /// One that `run` has caught.
     Signal(i32),
     SignalTo(Recipients, i32),
+    SignalStep {
+        step: u32,
+        signal: i32,
+    },
+    /// One that the `srun` of this visitor has caught.
+    SignalVisitor {
+        pid: i32,
+        signal: i32,
+    },
     Resize(WindowSize),
     /// The job is frozen. Save all that it has printed, and answer `Drained`.
     Drain {

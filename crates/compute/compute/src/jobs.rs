@@ -10,13 +10,15 @@ use sk_protocol::checkpoints::Generation;
 use sk_protocol::codec;
 use sk_protocol::compute::Attach;
 use sk_protocol::ids::{AttemptId, Epoch};
-use sk_protocol::job::{JobReport, JobSpec, JobState, OVER_ITS_TIME, Progress, Recipients, VirtualNode};
+use sk_protocol::job::{
+    JobReport, JobSpec, JobState, OVER_ITS_TIME, Progress, Recipients, Usage, VirtualNode,
+};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::memory::JobKey;
 use sk_transport::{AsyncLink, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use crate::control::{OutputMark, ToInit};
+use crate::control::{Launch, OutputMark, ToInit};
 use crate::run_clock::RunClock;
 use crate::sandbox::pid_namespace_of;
 use crate::shim::{Shim, Status};
@@ -129,6 +131,8 @@ pub struct Running {
     pub since: Instant,
     pub clock: RunClock,
     pub pid_namespace: u64,
+    /// A visitor is started much as the job was.
+    pub launch: Arc<Launch>,
     pub files: JobFiles,
     /// For its stays on other nodes.
     pub earlier_report: Option<JobReport>,
@@ -143,11 +147,13 @@ impl Running {
     pub fn report(&self) -> JobReport {
         let wall_seconds = self.clock.elapsed().as_secs_f64();
         let Status { report, delays, largest_cache_bytes, .. } = self.shim.last_status();
+        let (file_read_bytes, file_written_bytes) = self.files.bytes_read_and_written();
         let here = JobReport {
             delay_seconds: delays.delay_with(0).min(wall_seconds),
             miss_curve: delays.points_from(largest_cache_bytes),
             wall_seconds,
             file_wait_seconds: self.files.waited().as_secs_f64(),
+            usage: report.usage.map(|usage| Usage { file_read_bytes, file_written_bytes, ..usage }),
             ..report
         };
         self.earlier_report.iter().fold(here, JobReport::after)

@@ -35,13 +35,15 @@ mod status;
 mod stop;
 pub mod streams;
 mod suspension;
+mod visits;
 mod watch;
 
 use std::io;
 
 pub use bounds::cgroup::delegated_cgroup;
 pub use bounds::priority::may_raise_priority;
-pub use init::{check_outlasts_job, is_job_terminating};
+pub use bounds::process_table::STEP_THREAD_PREFIX;
+pub use init::{check_outlasts_job, is_job_terminating, job_visit};
 pub use program::{FileNaming, inherit_from_caller};
 pub use shim::job_shim;
 use sk_protocol::job::User;

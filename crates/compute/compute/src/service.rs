@@ -36,6 +36,8 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
         Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
         Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
         Request::Signal { .. }
+        | Request::SignalStep { .. }
+        | Request::DumpCore { .. }
         | Request::Freeze { .. }
         | Request::Thaw { .. }
         | Request::Describe { .. }
@@ -45,16 +47,25 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
             Err("a node's credential cannot signal jobs, nor freeze or thaw them".into())
         }
         Request::Signal { attempt, signal, recipients } => {
-            let job = find(attempt)?;
-            let presence = job.void_checkpoint("it was sent a signal").await;
+            send(&*find(attempt)?, ToInit::SignalTo(recipients, signal)).await
+        }
+        Request::SignalStep { attempt, step, signal } => {
+            send(&*find(attempt)?, ToInit::SignalStep { step, signal }).await
+        }
+        Request::Steps { attempt } => {
+            let _turn = monitor.log_reads.of(&peer).acquire_owned().await;
+            shim_of(attempt)?.steps().await.map(Response::Steps).map_err(|error| error.to_string())
+        }
+        Request::DumpCore { attempt, pid } => {
+            let (job, shim) = (find(attempt)?, shim_of(attempt)?);
+            let presence = job.void_checkpoint("a core file was asked for").await;
             if !presence.is_here {
                 return Err(format!("job {} has moved to another node", attempt.job));
             }
-            job.tell_init(ToInit::SignalTo(recipients, signal));
-            Ok(Response::Signalled)
-        }
-        Request::Steps { .. } | Request::SignalStep { .. } | Request::DumpCore { .. } => {
-            Err("this node's build does not offer that".into())
+            match shim.order(FreezerOrder::DumpCore(pid as i32)).await {
+                Ok(()) => Ok(Response::CoreFile(format!("core.{pid}"))),
+                Err(error) => Err(format!("no core file of process {pid} could be written: {error}")),
+            }
         }
         Request::Describe { attempt } => match shim_of(attempt)?.order(FreezerOrder::Describe).await {
             Ok(()) => Ok(Response::Described),
@@ -83,6 +94,15 @@ async fn set_frozen(job: &Job, shim: Shim, is_frozen: bool) -> anyhow::Result<()
     shim.order(if is_frozen { FreezerOrder::Freeze } else { FreezerOrder::Thaw }).await?;
     presence.is_paused = is_frozen;
     Ok(())
+}
+
+async fn send(job: &Job, signal: ToInit) -> Result<Response, String> {
+    let presence = job.void_checkpoint("it was sent a signal").await;
+    if !presence.is_here {
+        return Err(format!("job {} has moved to another node", job.node.attempt.job));
+    }
+    job.tell_init(signal);
+    Ok(Response::Signalled)
 }
 
 async fn describe(job: Arc<Job>) -> Option<LiveJob> {

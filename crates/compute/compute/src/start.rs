@@ -145,6 +145,7 @@ impl Monitor {
         self.context
             .listener
             .serve::<ComputeRpc, _>(move |peer, request| service::answer(monitor.clone(), peer, request));
+        crate::visits::offer(&self.context.listener, self.jobs.clone());
         attach::offer(&self.context.listener, self.jobs.clone(), self.attachments.clone());
     }
 

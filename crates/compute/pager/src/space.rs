@@ -72,6 +72,11 @@ impl Space {
         control::paged_within(self.cache(), self.id(), &pages_of(range)).iter().map(addresses_of).collect()
     }
 
+    /// Whether the page at `address` is in the cache, or has a version on the memory nodes.
+    pub fn has_contents(&self, address: u64) -> bool {
+        self.cache().entry(self.id(), address / PAGE).has(Entry::CACHED | Entry::BUSY | Entry::STORED)
+    }
+
     /// Stops evictions from `range`. It fetches nothing: touch the pages afterwards to bring them in.
     pub fn pin(&self, range: Range<u64>) -> Pin {
         let pages = pages_of(&range);

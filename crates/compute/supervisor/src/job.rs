@@ -1,6 +1,7 @@
 //! What all of a job's address spaces have in common.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use rustix::thread::CpuSet;
 use sk_pager::{JobMemory, KillReason};
 use sk_shared_memory::SharedFiles;
+use sk_sys::ptrace::Tracee;
 use sk_sys::seccomp::{Instruction, NotificationFd};
 
 use crate::Machine;
@@ -44,6 +46,8 @@ pub struct Job {
     pub agent_filter: Vec<Instruction>,
     /// Passes descriptors to agents. Taken from the first process when it has installed the filter.
     pub notification_fd: OnceCell<NotificationFd>,
+    /// The visitors that have yet to install the filter, which gives each a listener of its own.
+    pub unfiltered_visitors: RefCell<HashSet<Tracee>>,
 }
 
 impl Job {
@@ -81,6 +85,7 @@ impl Job {
             userfaultfd_device,
             agent_filter,
             notification_fd,
+            unfiltered_visitors: RefCell::default(),
         })
     }
 

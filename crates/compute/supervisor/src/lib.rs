@@ -22,6 +22,7 @@ mod futex_words;
 mod identity;
 mod inject;
 mod job;
+mod live_core;
 mod opens;
 mod output_files;
 mod paged;
@@ -170,6 +171,20 @@ impl Supervisor {
     /// Lets a rebuilt job run, and says whether that was done within `timeout`.
     pub fn release(&self, timeout: Duration) -> bool {
         self.requests.hold(Purpose::Release, timeout).is_some()
+    }
+
+    /// Traces a *visitor*: a process that was forked into the job's namespaces from outside, and has yet to call [`enter`].
+    pub fn admit_visitor(&self, visitor: Tracee, timeout: Duration) -> io::Result<()> {
+        let (reply, admitted) = mpsc::sync_channel(1);
+        self.requests.hold(Purpose::Visit(visitor, reply), timeout);
+        admitted.try_recv().map_err(|_| io::Error::other("it has ended, or its supervisor is too busy"))?
+    }
+
+    /// Writes `core.PID` to the process's working directory. The job must be frozen and paged.
+    pub fn dump_core(&self, process: Tracee, timeout: Duration) -> io::Result<()> {
+        live_core::write(process, timeout, |core| {
+            self.requests.hold(Purpose::WriteCore(core), timeout).is_some()
+        })
     }
 
     /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.

@@ -4,10 +4,13 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_manifest::Refusal;
 use sk_sys::alarm::Waker;
+use sk_sys::ptrace::Tracee;
 
 use crate::description::Description;
+use crate::live_core::LiveCore;
 
 const REQUESTS_MAX: usize = 4;
 /// A wake-up that comes just before the tracer goes to sleep is lost, so it is repeated.
@@ -19,6 +22,10 @@ pub enum Purpose {
     Freeze,
     /// The job is frozen already. Its description is sent here before the request is granted.
     Describe(SyncSender<Result<Description, Refusal>>),
+    /// This process is to be traced too. The answer is sent before the request is granted.
+    Visit(Tracee, SyncSender<std::io::Result<()>>),
+    /// The job is frozen already, and a little more of this core file is to be written.
+    WriteCore(Arc<Mutex<LiveCore>>),
     /// A job that has been rebuilt may run.
     Release,
 }

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use serde::Serialize;
+use sk_protocol::compute::LiveJob;
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Timestamp};
 use sk_protocol::manager::JobFilter;
@@ -14,7 +15,7 @@ use crate::rack::Rack;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Sum up these jobs, instead of listing all
+    /// Sum up these jobs, also while they run, instead of listing all
     #[arg(value_name = "ID")]
     jobs: Vec<JobName>,
     /// Leave out the jobs that have ended
@@ -52,6 +53,8 @@ pub struct Listing {
     ended: Option<Timestamp>,
     report: Option<JobReport>,
     advice: Option<Advice>,
+    /// The figures so far of a running job that was named.
+    live: Option<LiveJob>,
 }
 
 impl Listing {
@@ -83,6 +86,7 @@ impl Listing {
             ended: job.ended,
             report: job.report.clone(),
             advice: Advice::of(job),
+            live: None,
         }
     }
 }
@@ -103,13 +107,19 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         let filter = JobFilter { active_only: arguments.active, ..JobFilter::default() };
         jobs = queue.while_rack_is_up(queue.manager.jobs(filter)).await??;
     }
+    let live = if arguments.jobs.is_empty() { Default::default() } else { queue.live_figures(&jobs).await };
     if arguments.json {
-        output::print_json(&jobs.iter().map(Listing::of).collect::<Vec<_>>())
+        let listing = |job: &JobInfo| Listing { live: live.get(&job.attempt).cloned(), ..Listing::of(job) };
+        output::print_json(&jobs.iter().map(listing).collect::<Vec<_>>())
     } else if arguments.jobs.is_empty() {
         let header = ["JOBID", "NAME", "UID", "STATE", "TIME", "CPUS", "MEM", "NODE", "REASON"];
         output::print_table(header, jobs.iter().map(row))
     } else {
-        jobs.iter().try_for_each(|job| output::print(summary::describe(job)))
+        let describe = |job: &JobInfo| match live.get(&job.attempt) {
+            Some(live) => summary::describe_live(job, live),
+            None => summary::describe(job),
+        };
+        output::print_lines(jobs.iter().map(describe))
     }
 }
 

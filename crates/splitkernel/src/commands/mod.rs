@@ -52,9 +52,9 @@ pub enum Command {
 
     // Jobs.
     /// Run a command on the rack, attached to this terminal or pipeline
-    Run(run::Arguments),
+    Run(Box<run::Arguments>),
     /// Queue a batch script or a command
-    Submit(submit::Arguments),
+    Submit(Box<submit::Arguments>),
     /// Wait for jobs to end, and sum them up; succeeds only if they all did
     Wait(wait::Arguments),
     /// Print what a batch job wrote
@@ -124,9 +124,9 @@ impl Command {
             Self::Down => block_on(down::execute(rack))?,
 
             // Jobs.
-            Self::Run(arguments) => return block_on(run::execute(rack, arguments)),
+            Self::Run(arguments) => return block_on(run::execute(rack, *arguments)),
             Self::Submit(arguments) => {
-                return block_on(submit::execute(rack, arguments, submit::Dialect::Submit));
+                return block_on(submit::execute(rack, *arguments, submit::Dialect::Submit));
             }
             Self::Wait(arguments) => return block_on(wait::execute(rack, arguments)),
             Self::Logs(arguments) => block_on(logs::execute(rack, arguments))?,

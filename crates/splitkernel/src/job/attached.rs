@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use sk_protocol::compute::{
     ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, FromJob, REATTACH_SERVICE, Reattach,
+    VISIT_SERVICE,
 };
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{Exit, JobInfo, JobState, Outcome, Program};
@@ -145,6 +146,30 @@ pub async fn follow(
         told = over_the_link => if let Some(outcome) = told { return Ok(outcome) },
     }
     outcome_without_link(queue, &job, verdict, signals).await
+}
+
+/// Runs one more program in a job that runs already, and gives how it ended.
+pub async fn visit(queue: &Queue, job: &JobInfo, program: Program, has_terminal: bool) -> Result<Exit> {
+    let link =
+        dial(queue, job, VISIT_SERVICE).await.with_context(|| format!("{} does not answer", node_of(job)))?;
+    let ignored_signals = program.ignored_signals;
+    let link = introduce(link, job, program, has_terminal).await.ok();
+    let mut link =
+        link.context("it has ended or moved, or you have too many such commands on its node")?.split();
+    let (mut signals, _raw) = (Signals::catch(ignored_signals)?, has_terminal.then(terminal::Raw::enter));
+    let (to_job, silence_ticks) = (ToItsJob::default(), || queue.config.grace_seconds.max(DRAIN_TICKS));
+    let mut talk = std::pin::pin!(converse(&to_job, &mut signals, has_terminal, silence_ticks));
+    let outcome = tokio::select! {
+        outcome = &mut talk => outcome,
+        _ = to_job.carry(&mut link) => {
+            to_job.end();
+            talk.await
+        }
+    };
+    match outcome.unwrap_or_else(|| broken_link(job)) {
+        Outcome { reason: Some(reason), .. } => Err(anyhow::anyhow!(reason)),
+        Outcome { exit, .. } => Ok(exit),
+    }
 }
 
 async fn is_node_fenced(queue: &Queue, job: &JobInfo) -> bool {

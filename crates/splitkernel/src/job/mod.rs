@@ -5,6 +5,7 @@ pub mod attached;
 mod conversation;
 mod dependency;
 pub mod environment;
+pub mod live;
 pub mod moments;
 pub mod option_variables;
 mod options;

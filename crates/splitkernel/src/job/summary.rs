@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use sk_protocol::compute::LiveJob;
 use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources, Timestamp};
 use sk_protocol::size::{ByteSize, MIB};
 
@@ -81,7 +82,7 @@ pub fn describe(job: &JobInfo) -> String {
     };
     format!(
         "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  \
-         paging delayed it by {:.1} s, and it waited for files for {:.1} s\n  peak memory {}, peak cache {}\n  \
+         paging delayed it by {:.1} s, and it waited for files for {:.1} s\n  peak memory {}, peak cache {}{}\n  \
          next time ask for --mem {} --cache {}M, {why}",
         report.wall_seconds,
         report.stall_seconds,
@@ -89,8 +90,39 @@ pub fn describe(job: &JobInfo) -> String {
         report.file_wait_seconds,
         ByteSize(report.peak_memory_bytes),
         ByteSize(report.peak_cache_bytes),
+        usage_line(report),
         advice.mem,
         advice.cache.0 / MIB
+    )
+}
+
+/// For a job that runs, with what its node has just told.
+pub fn describe_live(job: &JobInfo, LiveJob { used_bytes, cached_bytes, report, .. }: &LiveJob) -> String {
+    format!(
+        "{}\n  has run for {:.1} s, and its threads together have stalled on faults for {:.1} s\n  \
+         paging has delayed it by {:.1} s, and it has waited for files for {:.1} s\n  \
+         memory {} of {} (peak {}), cache {}{}",
+        describe(job),
+        report.wall_seconds,
+        report.stall_seconds,
+        report.delay_seconds,
+        report.file_wait_seconds,
+        ByteSize(*used_bytes),
+        job.resources.memory,
+        ByteSize(report.peak_memory_bytes),
+        ByteSize(*cached_bytes),
+        usage_line(report),
+    )
+}
+
+fn usage_line(report: &JobReport) -> String {
+    let Some(usage) = report.usage else { return String::new() };
+    format!(
+        "\n  CPU time {:.1} s user and {:.1} s system; files {} read and {} written",
+        usage.user_cpu_seconds,
+        usage.system_cpu_seconds,
+        ByteSize(usage.file_read_bytes),
+        ByteSize(usage.file_written_bytes),
     )
 }
 

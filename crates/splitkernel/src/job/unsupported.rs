@@ -97,7 +97,7 @@ impl OwnOptions for Srun {
         (
             NOT_SUPPORTED,
             "async bcast? bcast-exclude= send-libs? prolog= epilog= task-prolog= task-epilog= external-launcher \
-             het-group= ignore-signals= immediate/I? jobid= multi-prog no-allocate/Z parsable preserve-env/E \
+             het-group= ignore-signals= immediate/I? multi-prog no-allocate/Z parsable preserve-env/E \
              step-dependency= wait-for-children x11?",
         ),
     ];

@@ -34,6 +34,7 @@ mod large_messages;
 mod lifecycle;
 mod load_control;
 mod long_queues;
+mod looking_inside;
 mod manager_loss;
 mod memory_disks;
 mod memory_faults;

@@ -5,28 +5,28 @@ use std::fs;
 use sk_testkit::{Account, Finished, Rack, finish, wait_until};
 
 /// With `--exclusive`, its jobs run one at a time.
-fn shared_rack() -> Rack {
+pub fn shared_rack() -> Rack {
     let rack = Rack::up("--compute 1 --memory 2");
     rack.shell("", "mkdir -m 777 /rack/all; install -m 666 /dev/null /rack/all/order");
     rack
 }
 
 #[track_caller]
-fn submit(user: &Account, options: &str, script: &str) -> String {
+pub fn submit(user: &Account, options: &str, script: &str) -> String {
     let mut submit = user.command(&format!("submit --parsable --mem 32M -D /rack/all {options} --wrap"));
     finish(submit.arg(script)).succeeded().trim().into()
 }
 
 /// A script that ends once [`open`] has been called with that name.
-fn gate(name: &str) -> String {
+pub fn gate(name: &str) -> String {
     format!("touch {name}.reached; until [ -e {name} ]; do sleep 0.1; done")
 }
 
-fn await_gate(rack: &Rack, name: &str) {
+pub fn await_gate(rack: &Rack, name: &str) {
     wait_until("the job runs", || rack.files().join(format!("all/{name}.reached")).exists());
 }
 
-fn open(rack: &Rack, name: &str) {
+pub fn open(rack: &Rack, name: &str) {
     fs::write(rack.files().join("all").join(name), "").unwrap();
 }
 

@@ -50,7 +50,7 @@ impl Usage {
     /// No log may hold one before the rack has this version.
     pub const SINCE: Version = Version(13);
 
-    fn plus(self, other: Self) -> Self {
+    pub fn plus(self, other: Self) -> Self {
         Self {
             user_cpu_seconds: self.user_cpu_seconds + other.user_cpu_seconds,
             system_cpu_seconds: self.system_cpu_seconds + other.system_cpu_seconds,

@@ -88,6 +88,18 @@ impl Cgroups {
     }
 }
 
+/// Moves the calling process to the cgroup of another.
+pub fn join_that_of(pid: u32) -> io::Result<()> {
+    let group = |pid| {
+        let listed = fs::read_to_string(format!("/proc/{pid}/cgroup"))?;
+        io::Result::Ok(
+            listed.lines().find_map(|line| line.strip_prefix("0::/")).map(|it| Path::new(HIERARCHY).join(it)),
+        )
+    };
+    let own = group(std::process::id())?;
+    group(pid)?.filter(|other| Some(other) != own.as_ref()).map_or(Ok(()), |other| join(&other))
+}
+
 /// Moves the calling process.
 pub fn join(group: &Path) -> io::Result<()> {
     fs::write(group.join("cgroup.procs"), "0")

@@ -9,6 +9,7 @@ pub mod descriptors;
 mod folder_locks;
 pub mod limits;
 pub mod priority;
+pub mod process_table;
 pub mod procfs;
 pub mod sampler;
 pub mod stalls;

@@ -10,12 +10,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_pager::JobMemory;
+use sk_protocol::job::Usage;
 use sk_sys::maps::Maps;
 use sk_sys::measuring::compare_address_spaces;
 
 use super::Bounds;
 use super::descriptors;
 use super::folder_locks::FolderLockFinder;
+use super::process_table;
 use super::procfs::{distinct, job_threads, numbers_in, read, sum_of};
 use super::stalls::{StallFinder, Stalls};
 use super::starvation::Starvation;
@@ -51,6 +53,7 @@ struct Process {
 pub struct Sampler {
     survey: Mutex<Survey>,
     stalls: Mutex<Stalls>,
+    cpu_time: Mutex<Usage>,
     memory_was_slow: AtomicBool,
 }
 
@@ -72,6 +75,18 @@ impl Sampler {
 
     pub fn stalls(&self) -> Stalls {
         *self.stalls.lock()
+    }
+
+    /// As of the last survey, or the last call of [`Self::measure_cpu_time`].
+    pub fn cpu_time(&self) -> Usage {
+        *self.cpu_time.lock()
+    }
+
+    pub fn measure_cpu_time(&self) {
+        let (found, mut known) = (process_table::cpu_time(), self.cpu_time.lock());
+        // A process that is reaped during the count is missed.
+        known.user_cpu_seconds = known.user_cpu_seconds.max(found.user_cpu_seconds);
+        known.system_cpu_seconds = known.system_cpu_seconds.max(found.system_cpu_seconds);
     }
 
     pub fn note_slow_memory_node(&self) {
@@ -120,6 +135,7 @@ impl Sampler {
                 let held = descriptors::count(&threads, uid);
                 let bytes = mappings * MAPPING_BYTES + held.bytes;
                 *sampler.survey.lock() = Survey { began: Some(began), bytes, ports: held.ports };
+                sampler.measure_cpu_time();
                 let pause = began.elapsed() * SURVEY_TIME_SHARE;
                 std::thread::park_timeout(pause.clamp(LONGEST_INTERVAL, LONGEST_SURVEY_INTERVAL));
             }

@@ -17,6 +17,7 @@ mod replay;
 mod root;
 mod signals;
 mod terminal;
+mod visitor;
 
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -42,6 +43,7 @@ use self::pids::{PidAllocator, PidFiles};
 use self::replay::Replay;
 pub use self::signals::is_job_terminating;
 use self::terminal::Terminal;
+pub use self::visitor::job_visit;
 use crate::announcements::Announcer;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, OutputMark, ToInit};
@@ -197,6 +199,12 @@ impl Init {
                         shim.announce(signal, || signals::pass_on(self.first_process, signal))
                     }
                     ToInit::SignalTo(recipients, signal) => self.send(shim, recipients, signal),
+                    ToInit::SignalStep { step, signal } => {
+                        shim.announce(signal, || signals::send_to_step(step, signal))
+                    }
+                    ToInit::SignalVisitor { pid, signal } => {
+                        shim.announce(signal, || signals::pass_on(pid, signal))
+                    }
                     ToInit::Resize(size) => {
                         _ = self
                             .terminal

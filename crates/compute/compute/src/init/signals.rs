@@ -6,6 +6,8 @@ use std::fs;
 use sk_protocol::job::Recipients;
 use sk_sys::launch::send_signal;
 
+use crate::bounds::process_table::{Process, processes};
+
 /// What a terminal sends to its whole foreground group.
 const GROUP_SIGNALS: [i32; 6] =
     [libc::SIGINT, libc::SIGQUIT, libc::SIGHUP, libc::SIGTSTP, libc::SIGCONT, libc::SIGWINCH];
@@ -41,10 +43,15 @@ pub fn send(first_process: i32, runs_script: bool, recipients: Recipients, signa
     pids.into_iter().for_each(|pid| _ = send_signal(pid, signal));
 }
 
-struct Process {
-    pid: i32,
-    name: String,
-    parent: i32,
+/// Each of a step's tasks leads a process group.
+pub fn send_to_step(number: u32, signal: i32) {
+    let processes = processes();
+    for srun in processes.iter().filter(|process| process.step() == Some(number)) {
+        processes
+            .iter()
+            .filter(|task| task.parent == srun.pid)
+            .for_each(|task| _ = send_signal(-task.pid, signal));
+    }
 }
 
 /// An `srun` that has tasks is left out. It would pass the signal on, and they would get it twice.
@@ -57,15 +64,4 @@ fn choose(processes: &[Process], recipients: Recipients) -> Vec<i32> {
         is_jobs && (recipients == Recipients::All || sruns.contains(&process.parent))
     };
     processes.iter().filter(is_wanted).map(|process| process.pid).collect()
-}
-
-fn processes() -> Vec<Process> {
-    let describe = |entry: fs::DirEntry| {
-        let pid = entry.file_name().to_str()?.parse().ok()?;
-        let stat = fs::read(entry.path().join("stat")).ok()?;
-        let stat = String::from_utf8_lossy(&stat);
-        let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
-        Some(Process { pid, name: name.into(), parent: rest.split_whitespace().nth(1)?.parse().ok()? })
-    };
-    fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(describe).collect()
 }

@@ -9,6 +9,7 @@ use sk_manifest::Refusal;
 use sk_pager::JobMemory;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Hold, Supervisor};
+use sk_sys::ptrace::Tracee;
 use tokio::sync::{mpsc, oneshot};
 
 use super::messages::{Answer, FreezerOrder, FromShim, Saved};
@@ -16,12 +17,14 @@ use super::saving::{self, FREEZE_TIMEOUT};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(10);
+const CORE_PIECE_TIMEOUT: Duration = Duration::from_secs(60);
 const ORDERS_MAX: usize = 8;
 
 /// It works beside the shim's main loop, which must go on hearing that the job may run.
 pub struct Freezer(mpsc::Sender<(u64, FreezerOrder)>);
 
 struct State {
+    init: Tracee,
     supervisor: Arc<Supervisor>,
     memory: JobMemory,
     shared_memory: JobFolder,
@@ -32,13 +35,15 @@ struct State {
 
 impl Freezer {
     pub fn start(
+        init: i32,
         supervisor: Arc<Supervisor>,
         memory: JobMemory,
         shared_memory: JobFolder,
         outbox: mpsc::Sender<FromShim>,
     ) -> Self {
         let (orders, mut received) = mpsc::channel(ORDERS_MAX);
-        let mut state = State { supervisor, memory, shared_memory, hold: None, is_suspended: false };
+        let mut state =
+            State { init: Tracee(init), supervisor, memory, shared_memory, hold: None, is_suspended: false };
         tokio::spawn(async move {
             while let Some((number, order)) = received.recv().await {
                 let answer = state.obey(order).await.map_err(|it| format!("{it:#}"));
@@ -50,8 +55,11 @@ impl Freezer {
 
     /// The answer goes to the outbox, with this `number`.
     pub fn order(&self, number: u64, order: FreezerOrder) -> anyhow::Result<()> {
-        // Users can ask for these two, and must leave room for the manager's orders, which come one at a time.
-        let kept_free = usize::from(matches!(order, FreezerOrder::Freeze | FreezerOrder::Thaw));
+        // Users can ask for these, and must leave room for the manager's orders, which come one at a time.
+        let kept_free = usize::from(matches!(
+            order,
+            FreezerOrder::Freeze | FreezerOrder::Thaw | FreezerOrder::DumpCore(_)
+        ));
         let is_queued = self.0.capacity() > kept_free && self.0.try_send((number, order)).is_ok();
         ensure!(is_queued, "too many such orders are waiting; try again");
         Ok(())
@@ -83,6 +91,7 @@ impl State {
                 self.on_its_cpus(move || saving::describe(&supervisor, None).map(drop)).await??
             }
             FreezerOrder::Save(path) => return self.save(path).await.map(Answer::Saved),
+            FreezerOrder::DumpCore(pid) => self.dump_core(pid).await?,
             FreezerOrder::Keep(generation) => {
                 self.memory.pages().keep(generation);
                 self.await_memory().await?
@@ -126,6 +135,20 @@ impl State {
             (self.hold, self.is_suspended) = (self.hold.take().or(hold), true);
             saved
         }))
+    }
+
+    async fn dump_core(&mut self, pid: i32) -> anyhow::Result<()> {
+        ensure!(!self.is_suspended, "its job is suspended");
+        let process = Tracee(self.init.resolve(pid).ok().context("the job has no such process")?);
+        let (supervisor, was_frozen) = (self.supervisor.clone(), self.hold.is_some());
+        let hold = self.freeze().await?;
+        let work = move || {
+            ensure!(supervisor.page_every_process(ADOPTION_TIMEOUT), "its job could not be paged");
+            Ok(supervisor.dump_core(process, CORE_PIECE_TIMEOUT)?)
+        };
+        let written = self.on_its_cpus(work).await;
+        self.hold = was_frozen.then_some(hold);
+        written?
     }
 
     async fn freeze(&mut self) -> anyhow::Result<Hold> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use parking_lot::Mutex;
 use sk_manifest::Refusal;
+use sk_protocol::compute::LiveStep;
 use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
 use tokio::io::AsyncWriteExt;
@@ -66,6 +67,17 @@ impl Shim {
     pub async fn trace(&self) -> anyhow::Result<u64> {
         match self.ask(Question::Trace).await? {
             Answer::Tracing { pid_namespace } => Ok(pid_namespace),
+            _ => bail!(DIED),
+        }
+    }
+
+    pub async fn admit_visitor(&self, pid: i32) -> anyhow::Result<()> {
+        self.ask(Question::Visit(pid)).await.map(drop)
+    }
+
+    pub async fn steps(&self) -> anyhow::Result<Vec<LiveStep>> {
+        match self.ask(Question::Steps).await? {
+            Answer::Steps(steps) => Ok(steps),
             _ => bail!(DIED),
         }
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sk_manifest::Refusal;
 use sk_protocol::checkpoints::Generation;
+use sk_protocol::compute::LiveStep;
 use sk_protocol::ids::NodeId;
 use sk_protocol::job::{JobReport, VirtualNode};
 use sk_protocol::placement::GroupId;
@@ -48,6 +49,9 @@ pub enum Question {
     Trace,
     Status,
     Flush,
+    /// This process, by its pid in the job, waits to be traced as a visitor.
+    Visit(i32),
+    Steps,
     Freezer(FreezerOrder),
     /// The job's processes are gone. The shim gives its last status, and exits.
     Finish,
@@ -78,6 +82,8 @@ pub enum FreezerOrder {
     AwaitRebuilding,
     /// Let that job run.
     Release,
+    /// Write a core file of this process, by its pid in the job, and leave the job as it was.
+    DumpCore(i32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +123,8 @@ pub enum Answer {
     },
     Status(Box<Status>),
     Flushed,
+    Visited,
+    Steps(Vec<LiveStep>),
     /// To a [`FreezerOrder`].
     Obeyed,
     Saved(Result<Saved, Refusal>),

@@ -12,6 +12,7 @@
 //! `start` and `serve` run in the shim. `process` and `link` are the monitor's side. The `zygote` forks shims.
 
 mod freezer;
+mod inspection;
 mod link;
 mod messages;
 mod process;

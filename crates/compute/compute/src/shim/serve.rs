@@ -25,9 +25,11 @@ use tokio::net::unix::OwnedReadHalf;
 use tokio::sync::{mpsc, watch};
 
 use super::freezer::Freezer;
+use super::inspection::{admit_visitor, answer_later};
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
 use super::saving;
 use crate::announcements::Announcements;
+use crate::bounds::process_table;
 use crate::bounds::sampler::Sampler;
 use crate::curve::{Curve, Mean};
 use crate::sandbox::{PROCESS_FILES_DIR, in_image, pid_namespace_of};
@@ -140,6 +142,15 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
             Question::Admit(_) => bail!("a shim serves one job"),
             Question::Trace => tenant.trace(prepared, outbox.clone()),
             Question::Status => Ok(Answer::Status(tenant.status().into())),
+            Question::Visit(pid) => {
+                let (supervisor, init) = (tenant.supervisor.clone(), tenant.init);
+                answer_later(number, outbox.clone(), move || admit_visitor(supervisor.as_deref(), init, pid));
+                continue;
+            }
+            Question::Steps => {
+                answer_later(number, outbox.clone(), || Ok(Answer::Steps(process_table::steps())));
+                continue;
+            }
             Question::Flush => match tenant.start_flush(number, outbox.clone()) {
                 Ok(()) => continue,
                 Err(error) => Err(error),
@@ -158,6 +169,7 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
             Question::Finish => {
                 // So that nothing is sent after we have said where anything was.
                 tenant.memory.close();
+                tenant.sampler.measure_cpu_time();
                 if tenant.memory.report().fetched_bytes > 0 {
                     let rows = serde_json::to_string(&sk_time_budget::rows())?;
                     tracing::info!("{}{rows}", sk_time_budget::LOG_LABEL);
@@ -255,8 +267,13 @@ impl Tenant {
         );
         let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
         tokio::spawn(prepared.announcements.serve(supervisor.clone())?);
-        self.freezer =
-            Some(Freezer::start(supervisor.clone(), self.memory.clone(), self.shared_memory.clone(), outbox));
+        self.freezer = Some(Freezer::start(
+            self.init,
+            supervisor.clone(),
+            self.memory.clone(),
+            self.shared_memory.clone(),
+            outbox,
+        ));
         self.supervisor = Some(supervisor);
         Ok(Answer::Tracing { pid_namespace: pid_namespace_of(self.init)? })
     }
@@ -278,7 +295,11 @@ impl Tenant {
             delays: self.delays.clone(),
             largest_cache_bytes: self.largest_cache_bytes,
             is_paging: demand.is_paging,
-            report: JobReport { mean_memory_bytes: mean_bytes.min(report.peak_memory_bytes), ..report },
+            report: JobReport {
+                mean_memory_bytes: mean_bytes.min(report.peak_memory_bytes),
+                usage: Some(self.sampler.cpu_time()),
+                ..report
+            },
         }
     }
 

@@ -30,6 +30,8 @@ pub struct JobRecord {
     on_loss: Box<dyn Fn(FileError) + Send + Sync>,
     activity: Mutex<Activity>,
     pub record_bytes: AtomicU64,
+    pub read_bytes: AtomicU64,
+    pub written_bytes: AtomicU64,
     /// The inodes that it has looked up or made, and since when, until they are found to be forgotten.
     pub inodes: Mutex<HashMap<InodeId, Instant>>,
     pub parked_writes: Arc<Quota>,
@@ -136,6 +138,8 @@ impl Jobs {
             record_bytes: 0.into(),
             parked_writes: Arc::default(),
             mappable_files: Mutex::default(),
+            read_bytes: AtomicU64::new(0),
+            written_bytes: AtomicU64::new(0),
             printed_bytes: Mutex::default(),
             made_names: Mutex::default(),
             rehearsed_stay: Mutex::default(),

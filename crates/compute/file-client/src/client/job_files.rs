@@ -76,6 +76,11 @@ impl JobFiles {
         self.record.printed_bytes.lock().clone()
     }
 
+    /// Reads that the kernel's cache has answered are not counted.
+    pub fn bytes_read_and_written(&self) -> (u64, u64) {
+        (self.record.read_bytes.load(Ordering::Relaxed), self.record.written_bytes.load(Ordering::Relaxed))
+    }
+
     /// The time during which at least one of its requests was unanswered.
     pub fn waited(&self) -> Duration {
         self.record.waited()

@@ -3,6 +3,7 @@
 use std::io::IoSlice;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use fuser::{
@@ -95,8 +96,11 @@ impl Volume {
         if into_cache {
             self.run_ahead(&file, range.clone());
         }
-        let answer = |contents: Result<Vec<Bytes>>| match contents {
+        let job = caller.job().cloned().or_else(|| file.job());
+        let answer = move |contents: Result<Vec<Bytes>>| match contents {
             Ok(pieces) => {
+                let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
+                job.inspect(|job| _ = job.read_bytes.fetch_add(bytes, Relaxed));
                 reply.data_vectored(&pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
             }
             Err(error) => fail(reply, error),
@@ -154,6 +158,8 @@ impl Volume {
                 || self.client.session.is_near_quota(known.uid));
         let clears_set_id = clears_set_id && known.mode != known.mode_without_set_id();
 
+        let job = caller.job().cloned().or_else(|| file.job());
+        job.inspect(|job| _ = job.written_bytes.fetch_add(data.len() as u64, Relaxed));
         let length = data.len() as u32;
         let growth = (write.source != Source::WriteBack).then_some(Growth {
             size: write.offset + u64::from(length),

@@ -29,9 +29,13 @@ impl Pattern {
         Self::new(setting("core_pattern").trim_end(), setting("core_uses_pid").trim() == "1")
     }
 
+    pub fn in_working_directory() -> Self {
+        Self { text: FALLBACK.into(), is_kernels: false }
+    }
+
     fn new(text: &str, uses_pid: bool) -> Self {
         if text.is_empty() || text.starts_with(['|', '@']) {
-            return Self { text: FALLBACK.into(), is_kernels: false };
+            return Self::in_working_directory();
         }
         let letters = text.replace("%%", "");
         let is_kernels =

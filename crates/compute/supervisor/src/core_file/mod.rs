@@ -21,7 +21,10 @@ use crate::addresses::{PAGE, overlap};
 use crate::procfs::{self, Details, Mapping};
 use crate::thread_memory::ThreadMemory;
 
-/// A process whose threads are all stopped at their exits.
+/// The tracer attends to other things after looking at so much.
+const SKIPPED_BYTES_MAX: u64 = 256 << 20;
+
+/// A process whose threads are all stopped: at their exits, or in a freeze.
 pub struct CrashedProcess<'a> {
     /// The one that got the signal comes first.
     pub threads: &'a [Tracee],
@@ -81,6 +84,19 @@ impl CoreFile {
     /// It ends with what has been copied.
     pub fn cut_short(&mut self) {
         self.left.clear();
+    }
+
+    /// Leaves a hole for the pages that come next and are known to be zeros. Gives how much to copy before the next such.
+    pub fn skip_untouched(&mut self, most_bytes: u64, is_untouched: impl Fn(u64) -> bool) -> u64 {
+        let Some(range) = self.left.front_mut() else { return most_bytes };
+        let run_bytes = |range: &Range<u64>, most: u64, wanted: bool| {
+            let pages = range.clone().step_by(PAGE as usize).take((most / PAGE) as usize);
+            pages.take_while(|&page| is_untouched(page) == wanted).count() as u64 * PAGE
+        };
+        let skipped = run_bytes(range, SKIPPED_BYTES_MAX, true);
+        range.start += skipped;
+        self.length += skipped;
+        run_bytes(range, most_bytes, false)
     }
 
     /// Copies up to `most_bytes` more, and gives those of its parts that held only zeros. `None` at the end.

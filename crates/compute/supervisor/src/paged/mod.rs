@@ -92,6 +92,11 @@ impl Paged {
             .collect()
     }
 
+    /// Whether the page is anonymous and has no contents yet. No thread may be running.
+    pub fn is_untouched(&self, page: u64) -> bool {
+        self.layout.at(page).is_some_and(|traits| traits.file.is_none()) && !self.space.has_contents(page)
+    }
+
     /// As `MADV_DONTNEED` on the paged parts of `range`. No thread may be running.
     pub fn discard(&self, range: &Range<u64>) -> io::Result<()> {
         for part in self.space.paged_within(range) {

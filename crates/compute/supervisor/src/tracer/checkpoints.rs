@@ -15,6 +15,9 @@ impl Tracer {
         if !self.freeze.is_complete() || self.job.notification_fd.get().is_none() || !self.has_begun {
             return Ok(Err(Refusal::NotNow("it has yet to start, or is not frozen".into())));
         }
+        if !self.visitors.is_empty() {
+            return Ok(Err(Refusal::NotNow("a program of `srun --jobid` runs in it".into())));
+        }
         self.handle_ready_stops()?;
         self.tracees.spaces_mut().for_each(|(_, space)| space.want_adopted());
         self.freeze

@@ -155,9 +155,7 @@ impl Crashes {
     /// Returns false at the end.
     fn write_some(&self, tracees: &Tracees, crash: &mut Crash, has_remote_write: bool) -> io::Result<bool> {
         let Some((faulting, status)) = crash.faulting_thread() else { return Ok(false) };
-        // We must not wait for room that only we can free.
-        let may_wait = !has_remote_write && !tracees.spaces().any(may_hold_up_eviction);
-        let most_bytes = if may_wait { PIECE_BYTES } else { MOST_WITHOUT_WAITING };
+        let most_bytes = piece_bytes(tracees, has_remote_write);
         let (memory, space) = (tracees.memory_of(faulting), tracees.space_of(faulting));
         let Some(paged) = space.paged() else { return Ok(false) };
         let Some(file) = &mut crash.file else {
@@ -198,6 +196,12 @@ impl Crashes {
         }
         Ok(true)
     }
+}
+
+/// How much to copy at once. We must not wait for room that only we can free.
+pub fn piece_bytes(tracees: &Tracees, has_remote_write: bool) -> u64 {
+    let may_wait = !has_remote_write && !tracees.spaces().any(may_hold_up_eviction);
+    if may_wait { PIECE_BYTES } else { MOST_WITHOUT_WAITING }
 }
 
 /// Whether some of its pages cannot leave until we have handled another stop.

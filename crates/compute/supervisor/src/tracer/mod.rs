@@ -26,6 +26,7 @@ mod file_mappings;
 mod former_sockets;
 mod freeze;
 mod ignored_signals;
+mod inspection;
 mod killed_writes;
 mod kills;
 mod late_exits;
@@ -82,6 +83,8 @@ pub struct Tracer {
     first: Tracee,
     /// That process has executed a program. Until then it is a copy of pid 1.
     has_begun: bool,
+    /// The other processes whose parents are outside the job.
+    visitors: Vec<Tracee>,
     stops: Stops,
     requests: Receiver<Request>,
     colocation: Colocation,
@@ -111,6 +114,7 @@ impl Tracer {
         Ok(Self {
             first,
             has_begun: false,
+            visitors: Vec::new(),
             stops,
             requests,
             colocation: Colocation::default(),
@@ -199,6 +203,14 @@ impl Tracer {
                 Purpose::Freeze => self.freeze = Freeze::Freezing(claim, granted),
                 Purpose::Describe(reply) => {
                     _ = reply.send(self.describe()?);
+                    _ = granted.send(());
+                }
+                Purpose::Visit(visitor, reply) => {
+                    _ = reply.send(self.admit_visitor(visitor));
+                    _ = granted.send(());
+                }
+                Purpose::WriteCore(core) => {
+                    self.advance_live_core(&mut core.lock());
                     _ = granted.send(());
                 }
                 Purpose::Release => {
@@ -330,6 +342,7 @@ impl Tracer {
             Stop::Executed => self.on_exec(tracee),
             Stop::Exiting => self.on_exit(tracee),
             Stop::Dead => {
+                self.forget_if_visitor(tracee);
                 self.remove(tracee)?;
                 self.job.sizes.borrow_mut().peaks.note_death(tracee);
                 self.job.sizes.borrow_mut().counters.forget(tracee);

@@ -99,6 +99,7 @@ impl Scan {
         let (mut lights, mut wanted) = (Vec::new(), Vec::new());
         for space in tracees.spaces() {
             match (&space.memory, tracees.running_user(space)) {
+                (_, Some(user)) if self.job.unfiltered_visitors.borrow().contains(&user) => {}
                 (Memory::Light(light), Some(user)) => lights.push((light.resident_bytes, user)),
                 (Memory::Forked(_), Some(user)) => wanted.push(user),
                 _ => {}

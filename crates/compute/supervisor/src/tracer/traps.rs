@@ -60,6 +60,10 @@ pub fn entry(job: &Job, tracee: Tracee) -> io::Result<Registers> {
         };
         job.streams.get_or_init(|| [0, 1, 2].map(stream));
     }
+    if job.unfiltered_visitors.borrow().contains(&tracee) {
+        job.notification_fd()?.add_listener(tracee.descriptor(procfs::seccomp_listener(tracee.0)?)?);
+        job.unfiltered_visitors.borrow_mut().remove(&tracee);
+    }
     let mut registers = tracee.registers()?;
     if registers.orig_rax as i64 == libc::SYS_clone && registers.rdi as i32 & libc::CLONE_UNTRACED != 0 {
         registers.rdi &= !(libc::CLONE_UNTRACED as u64);

@@ -17,7 +17,7 @@ use super::waiting::{InTurn, Line, OpenLane};
 use crate::state::stored::Allowances;
 
 /// How much the recent mean counts for, beside what is held now.
-const WEIGHT_OF_THE_PAST: f64 = 32.0;
+const WEIGHT_OF_THE_PAST: f64 = 256.0;
 
 /// Everybody's use, with the jobs that one pass has started or kept room for.
 pub(super) struct Standings<'a> {

@@ -10,10 +10,10 @@ use sk_protocol::sharing::{Association, Holder, ShareInfo};
 use crate::state::stored::{MeanUse, RecentUse};
 use crate::state::{ROOT, RackState};
 
-/// Use that is this old counts for half.
-const HALF_LIFE: Duration = Duration::from_secs(6 * 3600);
+/// Use that is this old counts for half. With a few hours, much of a flood would be forgiven on the same day.
+const HALF_LIFE: Duration = Duration::from_secs(48 * 3600);
 /// An association that holds nothing is dropped once its mean is under this.
-const NEGLIGIBLE_CPUS: f64 = 1e-7;
+const NEGLIGIBLE_CPUS: f64 = 1e-8;
 
 /// What some jobs that have started hold together.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

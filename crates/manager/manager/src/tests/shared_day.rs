@@ -148,13 +148,7 @@ fn shares_are_kept_within_a_tenth_for_at_most_3_percent_of_the_jobs() {
     assert!(shared.jobs * 100 >= in_order.jobs * 97, "{shared:?} against {in_order:?}");
 }
 
-mod limits {
-    use super::*;
-
-    #[test]
-    fn a_flood_of_the_smallest_jobs_gets_no_more_than_its_share() {
-        let day = run(&arrivals(seed(), true), true);
-        assert!(day.of_their_part.iter().all(|&it| it > 0.9), "{day:?}");
-        sk_testkit::must_fail_with("a share is missed", || assert_shares_are_kept(&day));
-    }
+#[test]
+fn a_flood_of_the_smallest_jobs_gets_no_more_than_its_share() {
+    assert_shares_are_kept(&run(&arrivals(seed(), true), true));
 }

@@ -12,10 +12,12 @@ use sk_protocol::compute::{ComputeRpc, LiveJob, Request, Response};
 use sk_protocol::ids::{JobId, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::{JobFilter, RackStatus};
+use sk_protocol::sharing::{self, ShareInfo};
 use sk_transport::Endpoint;
 
 use super::clients::Clients;
 use super::jobs::{Filter, Jobs, Selection};
+use crate::commands::shares;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A longer job's samples are thinned out, so that they always span all of it.
@@ -26,6 +28,7 @@ const ENDED_JOBS_SAMPLED: usize = 100;
 #[derive(Serialize)]
 pub struct Overview {
     status: Option<RackStatus>,
+    shares: Vec<shares::Listing>,
     #[serde(flatten)]
     jobs: Selection,
     /// The browser's clock may differ from the rack's.
@@ -47,6 +50,7 @@ pub struct Sample {
 pub struct History {
     status: Mutex<Option<RackStatus>>,
     jobs: Mutex<Jobs>,
+    shares: Mutex<Vec<ShareInfo>>,
     error: Mutex<Option<String>>,
     samples: Mutex<BTreeMap<JobId, Vec<Sample>>>,
 }
@@ -67,7 +71,8 @@ impl History {
 
     pub fn overview(&self, filter: &Filter) -> Overview {
         let (status, error) = (self.status.lock().clone(), self.error.lock().clone());
-        Overview { status, jobs: self.jobs.lock().select(filter), now: Timestamp::now(), error }
+        let shares = self.shares.lock().iter().cloned().map(shares::Listing::of).collect();
+        Overview { status, shares, jobs: self.jobs.lock().select(filter), now: Timestamp::now(), error }
     }
 
     pub fn samples(&self, job: JobId) -> Vec<Sample> {
@@ -84,6 +89,9 @@ impl History {
             }
         }
 
+        if status.version >= sharing::SINCE {
+            *self.shares.lock() = manager.shares().await?;
+        }
         let active = manager.jobs(JobFilter { active_only: true, ..JobFilter::default() }).await?;
         let after = self.jobs.lock().settled_up_to(&active);
         let changed = manager.jobs(JobFilter { after, ..JobFilter::default() }).await?;

@@ -96,7 +96,8 @@ impl Row {
     fn group(&self) -> &'static str {
         match self.job.state {
             JobState::Running | JobState::Completing => "running",
-            JobState::Pending | JobState::Suspended => "waiting",
+            JobState::Pending => "waiting",
+            JobState::Suspended => "suspended",
             JobState::Completed => "completed",
             JobState::Cancelled => "cancelled",
             _ => "failed",

@@ -1,4 +1,4 @@
-//! `splitkernel inspect`. It asks the job's compute node only for `--flush` and `--movable`.
+//! `splitkernel inspect`. It asks the job's compute node only for `--flush`, `--movable` and `--core`.
 
 mod memory;
 mod print;
@@ -6,7 +6,7 @@ mod print;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use sk_protocol::compute::{ComputeRpc, Request};
+use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::memory::JobKey;
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_protocol::size::ByteSize;
@@ -19,6 +19,7 @@ use crate::job::syntax::JobName;
 use crate::rack::Rack;
 
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(600);
+const CORE_TIMEOUT: Duration = Duration::from_secs(3 * 3600);
 const PAGE: u64 = PAGE_BYTES as u64;
 
 #[derive(clap::Args)]
@@ -31,6 +32,9 @@ pub struct Arguments {
     /// Only say whether the job's processes could be moved to another compute node, and if not, why. It pauses them for a moment
     #[arg(long, conflicts_with_all = ["flush", "json", "read"])]
     movable: bool,
+    /// Only write core.PID, a core file of this process, to its working directory. The job is paused meanwhile, and then runs on
+    #[arg(long, value_name = "PID", conflicts_with_all = ["flush", "json", "read", "movable"])]
+    core: Option<u32>,
     /// Print JSON, with every mapping
     #[arg(long)]
     json: bool,
@@ -51,6 +55,9 @@ fn hexadecimal(text: &str) -> Result<u64, std::num::ParseIntError> {
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.with_timeout();
+    if let Some(pid) = arguments.core {
+        return dump_core(&queue, arguments.job, pid).await;
+    }
     ensure!(
         arguments.movable || *queue.endpoint.identity() == Peer::Admin,
         "memory nodes answer only the rack's administrator; `splitkernel jobs` shows what your jobs use"
@@ -91,5 +98,17 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         Some((address, space)) => memory.copy_out(SpaceId(space), address, arguments.length.0).await,
         None if arguments.json => print::json(&memory.survey().await?),
         None => print::tables(&memory.survey().await?),
+    }
+}
+
+async fn dump_core(queue: &Queue, name: JobName, pid: u32) -> Result<()> {
+    queue.require(Version(13), "--core").await?;
+    let job = queue.find(name).await?.pop().expect("at least one is found");
+    match queue.ask_node(&job, Request::DumpCore { attempt: job.attempt, pid }, CORE_TIMEOUT).await? {
+        Ok(Response::CoreFile(file)) => {
+            crate::output::print(format_args!("wrote {file} in that process's working directory"))
+        }
+        Ok(other) => Err(anyhow!("its node answered {other:?}")),
+        Err(refusal) => Err(anyhow!(refusal)),
     }
 }

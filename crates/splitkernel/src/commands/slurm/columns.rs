@@ -62,6 +62,19 @@ impl<Row> Column<Row> {
     }
 }
 
+/// By `-o` if that is given, or else by `-O`.
+pub fn chosen<Row>(
+    fields: &'static [Field<Row>],
+    letters: Option<String>,
+    names: Option<String>,
+    usual_letters: &str,
+) -> Result<Vec<Column<Row>>> {
+    match (letters, names) {
+        (None, Some(names)) => by_names(fields, &names),
+        (letters, _) => by_letters(fields, letters.as_deref().unwrap_or(usual_letters)),
+    }
+}
+
 /// As in `-o "%.10i %j"`.
 pub fn by_letters<Row>(fields: &'static [Field<Row>], format: &str) -> Result<Vec<Column<Row>>> {
     ensure!(!format.eq_ignore_ascii_case("%all"), "the format %all is not supported; name the fields");
@@ -99,7 +112,8 @@ pub fn for_accounting<Row>(fields: &'static [Field<Row>], format: &str) -> Resul
             "ExitCode" => 8,
             _ => 10,
         };
-        let width: i16 = width.parse().unwrap_or(usual);
+        let width: i16 = if width.is_empty() { Ok(usual) } else { width.parse() }
+            .with_context(|| format!("`{item}` has no width after its %"))?;
         let (aligns_right, width) = (width > 0, Some(width.unsigned_abs().into()).filter(|&width| width > 0));
         Ok(Column { field, title, width, aligns_right, before: String::new(), after: " ".into() })
     };

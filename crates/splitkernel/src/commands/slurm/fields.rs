@@ -6,11 +6,12 @@ use anyhow::{Result, ensure};
 use chrono::format::StrftimeItems;
 use chrono::{DateTime, Local};
 use sk_protocol::ids::NodeName;
-use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp};
+use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp, Usage};
 use sk_protocol::sharing::{HeldBy, Limited, Qos, Queueing};
 use sk_protocol::size::ByteSize;
 
 use super::columns::{Field, field};
+use crate::job::paths::output_paths;
 use crate::job::summary;
 use crate::job::syntax::{JobName, NodeList};
 use crate::users;
@@ -40,6 +41,7 @@ pub struct Row {
     pub id: String,
     /// `sacct` writes `00:01:05` and nothing, where `squeue` writes `1:05` and `(null)`.
     pub is_for_accounting: bool,
+    pub units: Option<Units>,
 }
 
 pub const FIELDS: &[Field<Row>] = &[
@@ -90,21 +92,42 @@ pub const FIELDS: &[Field<Row>] = &[
         (false, _) => row.node(),
         (true, started) => started.map_or(0, |_| row.tasks().nodes).to_string(),
     }),
-    field(' ', &["ReqNodes"], "REQ_NODES", |row| match row.is_for_accounting {
+    field('n', &["ReqNodes"], "REQ_NODES", |row| match row.is_for_accounting {
         true => row.tasks().nodes.to_string(),
         false => NodeList(row.job.resources.node.into_iter().collect()).to_string(),
     }),
     field(' ', &["NTasks", "NumTasks"], "TASKS", |row| row.tasks().count.to_string()),
     field('C', &["NCPUS", "NumCPUs", "AllocCPUS", "ReqCPUS"], "CPUS", |row| row.cpus().to_string()),
     field('c', &["MinCpus", "cpus-per-task"], "MIN_CPUS", |row| row.tasks().cpus_each.to_string()),
-    field('m', &["MinMemory"], "MIN_MEMORY", |row| exact(row.job.resources.memory)),
-    field(' ', &["ReqMem"], "REQ_MEM", |row| exact(row.memory())),
+    field('m', &["MinMemory"], "MIN_MEMORY", |row| row.requested(row.job.resources.memory)),
+    field(' ', &["ReqMem"], "REQ_MEM", |row| row.requested(row.memory())),
     field(' ', &["ReqTRES", "tres-alloc"], "TRES_ALLOC", Row::resources),
     field(' ', &["AllocTRES"], "TRES_ALLOC", |row| {
         row.job.started.map_or(String::new(), |_| row.resources())
     }),
-    field(' ', &["MaxRSS"], "MAX_RSS", |row| {
-        row.job.report.as_ref().map_or(String::new(), |report| format!("{}K", report.peak_memory_bytes >> 10))
+    field(' ', &["MaxRSS"], "MAX_RSS", |row| row.peak_memory(1)),
+    field(' ', &["AveRSS"], "AVE_RSS", |row| row.peak_memory(row.tasks().count)),
+    field(' ', &["MaxPages"], "MAX_PAGES", |row| {
+        row.job.report.as_ref().map_or(String::new(), |it| it.misses.to_string())
+    }),
+    field(' ', &["TotalCPU"], "TOTAL_CPU", |row| {
+        row.cpu_time(|it| it.user_cpu_seconds + it.system_cpu_seconds)
+    }),
+    field(' ', &["UserCPU"], "USER_CPU", |row| row.cpu_time(|it| it.user_cpu_seconds)),
+    field(' ', &["SystemCPU"], "SYSTEM_CPU", |row| row.cpu_time(|it| it.system_cpu_seconds)),
+    field(' ', &["AveCPU"], "AVE_CPU", |row| {
+        let seconds = row
+            .usage()
+            .map(|it| (it.user_cpu_seconds + it.system_cpu_seconds) / f64::from(row.tasks().count));
+        seconds.map_or(String::new(), |seconds| duration(seconds as u64, true))
+    }),
+    field(' ', &["MaxDiskRead"], "MAX_DISK_READ", |row| row.traffic(|it| it.file_read_bytes, 1)),
+    field(' ', &["MaxDiskWrite"], "MAX_DISK_WRITE", |row| row.traffic(|it| it.file_written_bytes, 1)),
+    field(' ', &["AveDiskRead"], "AVE_DISK_READ", |row| {
+        row.traffic(|it| it.file_read_bytes, row.tasks().count)
+    }),
+    field(' ', &["AveDiskWrite"], "AVE_DISK_WRITE", |row| {
+        row.traffic(|it| it.file_written_bytes, row.tasks().count)
     }),
     field('M', &["Elapsed", "TimeUsed"], "TIME", |row| row.duration(Some(row.elapsed()))),
     field(' ', &["ElapsedRaw"], "TIME", |row| row.elapsed().to_string()),
@@ -133,18 +156,69 @@ pub const FIELDS: &[Field<Row>] = &[
     field('Z', &["WorkDir"], "WORK_DIR", |row| {
         row.or_null(row.job.output.as_ref().map(|files| files.directory.display().to_string()))
     }),
-    // The rack does not measure these.
-    field(
-        ' ',
-        &["TotalCPU", "UserCPU", "SystemCPU", "AveCPU", "AveRSS", "MaxVMSize", "MaxDiskRead", "MaxDiskWrite"],
-        "",
-        |_| String::new(),
-    ),
+    field(' ', &["StdOut"], "STDOUT", |row| row.output_file(false)),
+    field(' ', &["StdErr"], "STDERR", |row| row.output_file(true)),
+    field(' ', &["BatchFlag"], "BATCH_FLAG", |row| u8::from(row.job.output.is_some()).to_string()),
+    field(' ', &["PendingTime"], "PENDING_TIME", |row| {
+        row.seconds_waited_since(row.job.submitted).to_string()
+    }),
+    field(' ', &["Planned", "Reserved"], "PLANNED", |row| {
+        let eligible = row.job.submitted.max(row.job.queueing.begin.unwrap_or_default());
+        row.duration(Some(row.seconds_waited_since(eligible)))
+    }),
+    field(' ', &["TimelimitRaw"], "TIME_LIMIT", |row| {
+        row.job.time_limit_seconds.map_or("UNLIMITED".into(), |seconds| seconds.div_ceil(60).to_string())
+    }),
+    field('x', &["ExcNodes"], "EXC_NODES", |row| NodeList(row.job.resources.excluded.clone()).to_string()),
+    // No job has any of these.
+    field('Y', &["SchedNodes"], "SCHEDNODES", |row| row.or_null(None)),
+    field('f', &["Feature", "Constraints"], "FEATURES", |row| row.or_null(None)),
+    field('v', &["Reservation"], "RESERVATION", |row| row.or_null(None)),
+    field('W', &["Licenses"], "LICENSES", |row| row.or_null(None)),
+    field('w', &["WCKey"], "WCKEY", |row| row.or_null(None)),
+    // The rack does not measure these, but many formats name them.
+    field(' ', &["MaxVMSize", "AveVMSize"], "", |_| String::new()),
 ];
+
+/// Those that count what a job's steps have used on other nodes.
+pub const USAGE_FIELDS: [&str; 8] = [
+    "TotalCPU",
+    "UserCPU",
+    "SystemCPU",
+    "AveCPU",
+    "MaxDiskRead",
+    "MaxDiskWrite",
+    "AveDiskRead",
+    "AveDiskWrite",
+];
+
+/// Each has its power of 1024.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Units {
+    #[value(skip)]
+    Unconverted = 0,
+    K = 1,
+    M = 2,
+    G = 3,
+    T = 4,
+    P = 5,
+}
+
+impl Units {
+    fn express(self, bytes: u64) -> String {
+        let unit = 1u64 << (10 * self as u32);
+        match self {
+            Self::Unconverted => bytes.to_string(),
+            _ if bytes == 0 => "0".into(),
+            _ if bytes.is_multiple_of(unit) => format!("{}{self:?}", bytes / unit),
+            _ => format!("{:.2}{self:?}", bytes as f64 / unit as f64),
+        }
+    }
+}
 
 impl Row {
     pub fn new(job: JobInfo, is_for_accounting: bool) -> Self {
-        Self { id: JobName::of(&job).to_string(), job, is_for_accounting }
+        Self { id: JobName::of(&job).to_string(), job, is_for_accounting, units: None }
     }
 
     fn raw_id(&self) -> String {
@@ -158,7 +232,7 @@ impl Row {
     }
 
     fn resources(&self) -> String {
-        format!("cpu={},mem={},node={}", self.cpus(), exact(self.memory()), self.tasks().nodes)
+        format!("cpu={},mem={},node={}", self.cpus(), self.requested(self.memory()), self.tasks().nodes)
     }
 
     /// What `squeue -S` sorts a field by, before its text.
@@ -205,15 +279,49 @@ impl Row {
     }
 
     fn duration(&self, seconds: Option<u64>) -> String {
-        let Some(all) = seconds else { return "UNLIMITED".into() };
-        match (all / 86_400, all / 3600 % 24, all / 60 % 60, all % 60) {
-            (0, hours, minutes, seconds) if self.is_for_accounting => {
-                format!("{hours:02}:{minutes:02}:{seconds:02}")
-            }
-            (0, 0, minutes, seconds) => format!("{minutes}:{seconds:02}"),
-            (0, hours, minutes, seconds) => format!("{hours}:{minutes:02}:{seconds:02}"),
-            (days, hours, minutes, seconds) => format!("{days}-{hours:02}:{minutes:02}:{seconds:02}"),
+        seconds.map_or("UNLIMITED".into(), |seconds| duration(seconds, self.is_for_accounting))
+    }
+
+    fn seconds_waited_since(&self, since: Timestamp) -> u64 {
+        self.job.started.or(self.job.ended).unwrap_or_else(Timestamp::now).0.saturating_sub(since.0) / 1000
+    }
+
+    fn usage(&self) -> Option<Usage> {
+        self.job.report.as_ref()?.usage
+    }
+
+    /// Under an hour, Slurm gives milliseconds in place of the hours.
+    fn cpu_time(&self, seconds_of: fn(Usage) -> f64) -> String {
+        match self.usage().map(|usage| (seconds_of(usage) * 1000.0).round() as u64) {
+            None => String::new(),
+            Some(ms @ 1..3_600_000) => format!("{:02}:{:02}.{:03}", ms / 60_000, ms / 1000 % 60, ms % 1000),
+            Some(ms) => duration(ms / 1000, true),
         }
+    }
+
+    fn peak_memory(&self, tasks: u32) -> String {
+        let kib =
+            self.job.report.as_ref().map(|report| (report.peak_memory_bytes >> 10) / u64::from(tasks.max(1)));
+        kib.map_or(String::new(), |kib| self.units.unwrap_or(Units::K).express(kib << 10))
+    }
+
+    fn traffic(&self, bytes_of: fn(Usage) -> u64, tasks: u32) -> String {
+        let bytes = self.usage().map(|usage| bytes_of(usage) / u64::from(tasks.max(1)));
+        bytes.map_or(String::new(), |bytes| self.units.unwrap_or(Units::M).express(bytes))
+    }
+
+    fn requested(&self, ByteSize(bytes): ByteSize) -> String {
+        let units = match self.units {
+            None if bytes.is_multiple_of(1 << 30) => Units::G,
+            None | Some(Units::Unconverted) => Units::M,
+            Some(units) => units,
+        };
+        units.express(bytes.div_ceil(1 << 20).saturating_mul(1 << 20))
+    }
+
+    fn output_file(&self, of_errors: bool) -> String {
+        let [output, error] = output_paths(&self.job);
+        self.or_null(error.filter(|_| of_errors).or(output).map(|path| path.display().to_string()))
     }
 
     fn moment(&self, at: Option<Timestamp>) -> String {
@@ -281,10 +389,11 @@ fn reason(job: &JobInfo) -> &'static str {
     }
 }
 
-fn exact(ByteSize(bytes): ByteSize) -> String {
-    if bytes.is_multiple_of(1 << 30) {
-        format!("{}G", bytes >> 30)
-    } else {
-        format!("{}M", bytes.div_ceil(1 << 20))
+pub fn duration(all_seconds: u64, always_has_hours: bool) -> String {
+    match (all_seconds / 86_400, all_seconds / 3600 % 24, all_seconds / 60 % 60, all_seconds % 60) {
+        (0, hours, minutes, seconds) if always_has_hours => format!("{hours:02}:{minutes:02}:{seconds:02}"),
+        (0, 0, minutes, seconds) => format!("{minutes}:{seconds:02}"),
+        (0, hours, minutes, seconds) => format!("{hours}:{minutes:02}:{seconds:02}"),
+        (days, hours, minutes, seconds) => format!("{days}-{hours:02}:{minutes:02}:{seconds:02}"),
     }
 }

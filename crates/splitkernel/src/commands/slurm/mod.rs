@@ -1,5 +1,6 @@
 //! Slurm's commands. The binary is also each of them when it is called by that name.
 
+mod accounting;
 mod columns;
 mod fields;
 mod hostlist;
@@ -11,6 +12,8 @@ mod selection;
 mod sinfo;
 mod squeue;
 mod srun;
+mod sstat;
+mod steps;
 mod updating;
 
 use std::process::ExitCode;
@@ -28,10 +31,10 @@ const SLURM_VERSION: &str = "24.05.0";
 pub enum Command {
     /// As Slurm's: queue a batch script
     #[command(display_name = "slurm", version = SLURM_VERSION, mut_args = with_slurms_sizes)]
-    Sbatch(submit::Arguments),
+    Sbatch(Box<submit::Arguments>),
     /// As Slurm's: run tasks, as a job of their own or as a step of this one
     #[command(display_name = "slurm", version = SLURM_VERSION, mut_args = with_slurms_sizes)]
-    Srun(srun::Arguments),
+    Srun(Box<srun::Arguments>),
     /// As Slurm's: list the jobs that wait or run
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Squeue(squeue::Arguments),
@@ -41,6 +44,9 @@ pub enum Command {
     /// As Slurm's: list jobs, and how they ended
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sacct(sacct::Arguments),
+    /// As Slurm's: show what running jobs have used so far
+    #[command(display_name = "slurm", version = SLURM_VERSION)]
+    Sstat(sstat::Arguments),
     /// As Slurm's: show the compute nodes
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sinfo(sinfo::Arguments),
@@ -53,12 +59,13 @@ impl Command {
     pub async fn execute(self, rack: &Rack) -> Result<ExitCode> {
         match self {
             Self::Sbatch(arguments) => {
-                return submit::execute(rack, arguments, submit::Dialect::Sbatch).await;
+                return submit::execute(rack, *arguments, submit::Dialect::Sbatch).await;
             }
-            Self::Srun(arguments) => return srun::execute(rack, arguments).await,
+            Self::Srun(arguments) => return srun::execute(rack, *arguments).await,
             Self::Squeue(arguments) => squeue::execute(rack, arguments).await?,
             Self::Scancel(arguments) => scancel::execute(rack, arguments).await?,
             Self::Sacct(arguments) => sacct::execute(rack, arguments).await?,
+            Self::Sstat(arguments) => sstat::execute(rack, arguments).await?,
             Self::Sinfo(arguments) => sinfo::execute(rack, arguments).await?,
             Self::Scontrol(arguments) => scontrol::execute(rack, arguments).await?,
         }

@@ -4,13 +4,14 @@ use std::cmp::Reverse;
 
 use anyhow::{Result, anyhow, bail};
 use sk_protocol::archive::RecordFilter;
-use sk_protocol::job::{JobInfo, Timestamp};
+use sk_protocol::job::{JobInfo, Timestamp, Usage};
 use sk_protocol::sharing::Qos;
 
-use super::columns::{self, Column};
-use super::fields::{FIELDS, Row, check_time_format, local_time};
+use super::accounting::{Style, list_fields};
+use super::columns;
+use super::fields::{FIELDS, Row, USAGE_FIELDS, check_time_format, local_time};
 use super::period::Period;
-use super::selection::{Selection, states_among};
+use super::selection::{Selection, split_ids, states_among};
 use crate::job::syntax::NodeList;
 use crate::job::{Queue, moments};
 use crate::output;
@@ -25,13 +26,13 @@ const LONG_FORMAT: &str =
 #[command(args_override_self = true, infer_long_args = true)]
 pub struct Arguments {
     /// Only these jobs
-    #[arg(short, long, value_delimiter = ',', value_name = "IDS")]
+    #[arg(short, long, value_name = "IDS")]
     jobs: Vec<String>,
     /// Only those of these users; only root sees other users' jobs
     #[arg(short, long = "user", alias = "uid", value_delimiter = ',')]
     users: Vec<String>,
     /// Only those with these names
-    #[arg(long = "name", value_delimiter = ',')]
+    #[arg(short = 'J', long = "name", alias = "job-name", value_delimiter = ',')]
     names: Vec<String>,
     /// Only those that were in these states during the period, such as F,TO
     #[arg(short, long = "state", value_delimiter = ',')]
@@ -63,47 +64,34 @@ pub struct Arguments {
     /// The columns, such as JobID%20,State,MaxRSS
     #[arg(short = 'o', long, alias = "fields", env = "SACCT_FORMAT")]
     format: Vec<String>,
-    /// List the columns that there are
-    #[arg(short = 'e', long)]
-    helpformat: bool,
     /// Show less
     #[arg(short, long)]
     brief: bool,
     /// Show more
     #[arg(short, long)]
     long: bool,
-    /// Print no header
-    #[arg(short, long)]
-    noheader: bool,
-    /// End each value with a |
-    #[arg(short, long)]
-    parsable: bool,
-    /// Put a | between values
-    #[arg(short = 'P', long)]
-    parsable2: bool,
-    /// Use this for the |
-    #[arg(long, default_value = "|", hide_default_value = true)]
-    delimiter: String,
+    #[command(flatten)]
+    style: Style,
     /// These ask for what is so anyway.
-    #[arg(short = 'X', long, short_alias = 'a', aliases = ["allusers", "array", "noconvert"], hide = true)]
+    #[arg(short = 'X', long, short_aliases = ['a', 'L'], aliases = ["allusers", "allclusters", "array", "expand-patterns", "federation", "local", "use-local-uid"], hide = true)]
     allocations: bool,
     #[arg(short = 'M', long, hide = true)]
     clusters: Option<String>,
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    if arguments.helpformat {
-        return FIELDS.iter().flat_map(|field| field.names).try_for_each(output::print);
+    if arguments.style.helpformat {
+        return list_fields();
     }
-    let Arguments { mut jobs, users, names, states, partitions, accounts, qos, nodelist: nodes, .. } =
-        arguments;
+    let Arguments { jobs, users, names, states, partitions, accounts, qos, nodelist: nodes, .. } = arguments;
+    let mut jobs = split_ids(&jobs);
     let format = match (&arguments.format[..], arguments.brief, arguments.long) {
         (_, true, _) => BRIEF_FORMAT.into(),
         (_, _, true) => LONG_FORMAT.into(),
         ([], ..) => USUAL_FORMAT.into(),
         (given, ..) => given.join(","),
     };
-    let mut columns = columns::for_accounting(FIELDS, &format)?;
+    let columns = columns::for_accounting(FIELDS, &format)?;
     check_time_format()?;
     let period = Period::new(arguments.starttime, arguments.endtime, !jobs.is_empty())?;
     // The job's line has what Slurm gives for its script. Other steps are not recorded.
@@ -134,18 +122,49 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     if arguments.truncate {
         attempts.iter_mut().for_each(|job| period.truncate(job));
     }
-    let rows: Vec<_> = attempts.into_iter().map(|job| Row::new(job, true)).collect();
-
-    if arguments.parsable || arguments.parsable2 {
-        columns
-            .iter_mut()
-            .for_each(|column| (column.width, column.after) = (None, arguments.delimiter.clone()));
-        columns.last_mut().filter(|_| arguments.parsable2).into_iter().for_each(|last| last.after.clear());
-        columns::print(&columns, &rows, !arguments.noheader)?;
-    } else {
-        print_table(&columns, &rows, !arguments.noheader)?;
+    if columns.iter().any(|column| USAGE_FIELDS.contains(&column.field.names[0])) {
+        is_whole = is_whole.and(complete_usage(&queue, &mut attempts).await);
     }
+    let rows = attempts.into_iter().map(|job| Row::new(job, true)).collect();
+    arguments.style.print(columns, rows)?;
     is_whole.map_err(|error| anyhow!("jobs may be missing from this list: {error:#}"))
+}
+
+/// Gives running jobs their figures so far, and adds to each job on several nodes what its steps have used on the others.
+pub async fn complete_usage(queue: &Queue, attempts: &mut Vec<JobInfo>) -> Result<()> {
+    let wide = attempts.iter().filter(|job| !job.other_nodes.is_empty());
+    let since = wide.clone().filter_map(|job| job.started).min();
+    let until = wide.map(|job| job.ended.unwrap_or(Timestamp(u64::MAX))).max();
+    let (mut steps, mut is_whole) = (Vec::new(), Ok(()));
+    if since.is_some() {
+        let all = Selection::default();
+        steps = all.find(queue).await?.jobs;
+        is_whole = add_archived(queue, &all, &Period::new(since, until.max(since), false)?, &mut steps).await;
+        steps.retain(|job| job.step_of.is_some());
+        steps.sort_by_key(|step| step.attempt);
+        steps.dedup_by_key(|step| step.attempt);
+    }
+    let listed = attempts.len();
+    attempts.append(&mut steps);
+    let live = queue.live_figures(attempts).await;
+    for job in attempts.iter_mut().filter(|job| job.report.is_none()) {
+        job.report = live.get(&job.attempt).map(|live| live.report.clone());
+    }
+    let mut steps = attempts.split_off(listed);
+    steps.sort_by_key(|step| step.step_of);
+    for job in attempts {
+        let (id, run) = (Some(job.attempt.job), job.started..=job.ended.or(Some(Timestamp(u64::MAX))));
+        let own = steps[steps.partition_point(|step| step.step_of < id)..]
+            .iter()
+            .take_while(|step| step.step_of == id);
+        let used = own
+            .filter(|step| run.contains(&Some(step.submitted)))
+            .filter_map(|step| step.report.as_ref()?.usage);
+        if let Some(usage) = job.report.as_mut().and_then(|report| report.usage.as_mut()) {
+            *usage = used.fold(*usage, Usage::plus);
+        }
+    }
+    is_whole
 }
 
 /// An attempt leaves the managers only once it is in the archive, so the archive is asked last.
@@ -181,23 +200,4 @@ async fn add_archived(
         ));
     }
     found.unreadable.into_iter().next().map_or(Ok(()), |why| Err(anyhow!(why)))
-}
-
-fn print_table(columns: &[Column<Row>], rows: &[Row], with_header: bool) -> Result<()> {
-    if with_header {
-        columns::print(columns, &[], true)?;
-        output::print(
-            columns.iter().map(|it| it.cell(&"-".repeat(it.width.unwrap_or(1)))).collect::<String>(),
-        )?;
-    }
-    output::print_lines(rows.iter().map(|row| columns.iter().map(|column| cell(column, row)).collect()))
-}
-
-/// A value that is cut short ends in `+`.
-fn cell(column: &Column<Row>, row: &Row) -> String {
-    let value = (column.field.value)(row);
-    match column.width.filter(|&width| value.chars().count() > width) {
-        Some(width) => column.cell(&value.chars().take(width - 1).chain(['+']).collect::<String>()),
-        None => column.cell(&value),
-    }
 }

@@ -1,27 +1,26 @@
 //! `scancel`
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sk_membership::ManagerError;
-use sk_protocol::compute::{ComputeRpc, Request};
+use sk_protocol::compute::Request;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{BEING_RESUMED, CLUSTER_NAME, JobInfo, JobState, Recipients};
 use sk_protocol::sharing::Qos;
 
 use super::selection::{Selection, split_ids};
+use super::steps;
+use crate::job::live::NODE_TIMEOUT;
 use crate::job::syntax::{self, JobName, NodeList};
 use crate::job::{Queue, option_variables, turn_to_be_cancelled};
 use crate::rack::Rack;
-
-const SIGNAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(args_override_self = true, infer_long_args = true)]
 #[command(group(clap::ArgGroup::new("which").required(true).multiple(true)))]
 pub struct Arguments {
-    /// An array's id stands for all its tasks, and 40_3 or 40_[1-5] for some
+    /// An array's id stands for all its tasks, and 40_3 or 40_[1-5] for some. 40.2 is a step
     #[arg(value_name = "ID", group = "which")]
     jobs: Vec<String>,
     /// Only the jobs of this user
@@ -33,7 +32,7 @@ pub struct Arguments {
     /// Only those with this name
     #[arg(short, long, short_alias = 'J', aliases = ["jobname", "job-name"], group = "which")]
     name: Option<String>,
-    /// Only those in this state: PENDING or RUNNING
+    /// Only those in this state: PENDING, RUNNING or SUSPENDED
     #[arg(short = 't', long, group = "which")]
     state: Option<String>,
     /// Only those that named this partition
@@ -60,6 +59,9 @@ pub struct Arguments {
     /// Do not complain of unknown jobs
     #[arg(short = 'Q', long)]
     quiet: bool,
+    /// These ask for what is so anyway.
+    #[arg(short, long, short_alias = 'H', aliases = ["ctld", "hurry"], hide = true, action = clap::ArgAction::Count)]
+    verbose: u8,
     /// Another cluster's job may have the id of one of ours.
     #[arg(short = 'M', long, hide = true, value_parser = ["all", CLUSTER_NAME])]
     clusters: Option<String>,
@@ -75,7 +77,8 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
     let Arguments { user, name, state, partition, account, nodelist: nodes, .. } = arguments;
     let [users, names, states, partitions, accounts] =
         [user, name, state, partition, account].map(Vec::from_iter);
-    let ids = split_ids(&arguments.jobs);
+    let (steps, ids): (Vec<_>, Vec<_>) =
+        split_ids(&arguments.jobs).into_iter().partition(|id| id.contains('.'));
     let is_filtered = nodes.is_some()
         || arguments.qos.is_some()
         || [&users, &names, &states, &partitions, &accounts].iter().any(|it| !it.is_empty());
@@ -93,7 +96,24 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
         active_only: true,
     };
     let queue = Queue::connect(rack)?.with_timeout();
-    let found = selection.and_me(arguments.me).find(&queue).await?;
+    let (selection, mut result) = (selection.and_me(arguments.me), Ok(()));
+    if !steps.is_empty() {
+        let (filters, signal) =
+            (Selection { jobs: Vec::new(), ..selection.clone() }, arguments.signal.unwrap_or(libc::SIGKILL));
+        result = steps::signal(&queue, filters, &steps, signal).await.and_then(|unknown| {
+            ensure!(
+                unknown.is_empty() || arguments.quiet,
+                "you have no running step {}",
+                unknown.join(" or ")
+            );
+            Ok(())
+        });
+        // With no ids, the selection would be of all jobs.
+        if ids.is_empty() {
+            return result;
+        }
+    }
+    let found = selection.find(&queue).await?;
     let recipients = match (arguments.full, arguments.batch) {
         (true, _) => Recipients::All,
         (_, true) => Recipients::FirstProcess,
@@ -106,7 +126,6 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
         |job: &JobInfo| Some(JobName::of(job).id).filter(|id| takes_whole_arrays && named.contains(id));
     let mut groups: Vec<_> = found.jobs.chunk_by(|a, b| whole(a).is_some() && whole(a) == whole(b)).collect();
     groups.sort_by_cached_key(|tasks| turn_to_be_cancelled(tasks));
-    let mut result = Ok(());
     for job in groups.into_iter().map(|tasks| &tasks[0]) {
         let outcome = match arguments.signal {
             None if let Some(id) = whole(job) => queue.cancel(JobName { id, array_index: None }).await,
@@ -160,9 +179,6 @@ async fn ask_node(
             answer => Ok(Ok(answer?)),
         };
     }
-    let running = job.compute.clone().filter(|_| job.state != JobState::Pending);
-    let (node, address) = running.with_context(|| format!("job {} has not started", JobName::of(job)))?;
     let request = Request::Signal { attempt: job.attempt, signal, recipients };
-    let answer = queue.endpoint.client::<ComputeRpc>(node.name, address).call(request, SIGNAL_TIMEOUT).await;
-    Ok(answer.with_context(|| format!("{} does not answer", node.name))?.map(drop))
+    Ok(queue.ask_node(job, request, NODE_TIMEOUT).await?.map(drop))
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use sk_protocol::ids::Role;
 use sk_protocol::job::{CLUSTER_NAME, DEFAULT_PARTITION, JobInfo};
+use sk_protocol::manager::RackStatus;
 use sk_protocol::sharing::HeldBy;
 
 use super::fields::{FIELDS, Row, check_time_format};
@@ -66,6 +67,10 @@ enum Command {
     Suspend(suspend::Arguments),
     /// Let suspended jobs go on, as soon as there is room for them
     Resume(suspend::Arguments),
+    /// Say whether the managers have a leader
+    Ping,
+    /// Print the version of Slurm that these commands imitate
+    Version,
     /// Show jobs, nodes, settings or a list of names
     #[command(subcommand)]
     Show(Show),
@@ -79,6 +84,9 @@ enum Show {
     /// Some compute nodes, or all
     #[command(alias = "nodes")]
     Node { nodes: Option<NodeList> },
+    /// The whole rack, which is the one partition
+    #[command(alias = "partitions")]
+    Partition { name: Option<String> },
     /// The settings that have a name in Slurm
     #[command(alias = "configuration")]
     Config,
@@ -102,6 +110,15 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         Command::Suspend(jobs) => return suspend::suspend(rack, jobs).await,
         Command::Resume(jobs) => return suspend::resume(rack, jobs).await,
         Command::Show(Show::Hostnames { list }) => return output::print_lines(hostlist::expand(&list)?),
+        Command::Version => return output::print(format_args!("slurm {SLURM_VERSION}")),
+        Command::Ping => {
+            let leader = status_of(rack)
+                .await?
+                .leader
+                .context("Slurmctld(primary) is DOWN: the managers have no leader")?;
+            return output::print(format_args!("Slurmctld(primary) at {leader} is UP"));
+        }
+        Command::Show(Show::Partition { name }) => vec![partition(rack, name).await?],
         Command::Show(Show::Config) => return print_config(rack),
         Command::Show(Show::Job { job }) => jobs(rack, job).await?,
         Command::Show(Show::Node { nodes }) => self::nodes(rack, nodes).await?,
@@ -141,10 +158,30 @@ fn describe(job: JobInfo) -> Result<Vec<String>> {
     Ok(lines)
 }
 
-async fn nodes(rack: &Rack, names: Option<NodeList>) -> Result<Vec<Vec<String>>> {
+/// With only the compute nodes.
+async fn status_of(rack: &Rack) -> Result<RackStatus> {
     let (config, endpoint) = rack.connect()?;
     let mut status = observer(&config, &endpoint).status().await?;
     status.nodes.retain(|node| node.name.role == Role::Compute);
+    Ok(status)
+}
+
+async fn partition(rack: &Rack, name: Option<String>) -> Result<Vec<String>> {
+    let nodes = status_of(rack).await?.nodes;
+    Ok(vec![
+        output::harmless(&format!("PartitionName={}", name.as_deref().unwrap_or(DEFAULT_PARTITION))),
+        "Default=YES DefaultTime=NONE MaxTime=UNLIMITED".into(),
+        format!("Nodes={}", NodeList(nodes.iter().map(|node| node.name).collect())),
+        format!(
+            "State=UP TotalCPUs={} TotalNodes={}",
+            nodes.iter().map(|node| node.cpus).sum::<u32>(),
+            nodes.len()
+        ),
+    ])
+}
+
+async fn nodes(rack: &Rack, names: Option<NodeList>) -> Result<Vec<Vec<String>>> {
+    let status = status_of(rack).await?;
     let names = names.map_or_else(|| status.nodes.iter().map(|node| node.name).collect(), |list| list.0);
     let describe = |name| {
         let node = status.nodes.iter().find(|node| node.name == name);

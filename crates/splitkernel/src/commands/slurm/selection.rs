@@ -15,7 +15,7 @@ use crate::job::syntax::{self, JobName, NodeList};
 use crate::users;
 
 /// An empty list allows everything.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Selection {
     /// Such as `40`, `40_3` or `40_[1-5]`.
     pub jobs: Vec<String>,
@@ -142,8 +142,8 @@ fn parse_jobs(text: &str) -> Result<(JobId, Option<Vec<u32>>)> {
 }
 
 fn states_called(name: &str) -> Result<Vec<JobState>> {
-    const NEVER_REACHED: &str =
-        "CF CONFIGURING PR PREEMPTED RQ REQUEUED RS RESIZING BF BOOT_FAIL DL DEADLINE";
+    const NEVER_REACHED: &str = "CF CONFIGURING PR PREEMPTED RQ REQUEUED RS RESIZING BF BOOT_FAIL DL DEADLINE RD RESV_DEL_HOLD \
+         RF REQUEUE_FED RH REQUEUE_HOLD RV REVOKED SI SIGNALING SE SPECIAL_EXIT SO STAGE_OUT ST STOPPED";
     let name = name.to_uppercase();
     let is_meant =
         |(state, code): &(JobState, &str)| name == "ALL" || name == *code || name == state.to_string();

@@ -16,8 +16,9 @@ const USUAL_FORMAT: &str = "%9P %.5a %.10l %.6D %.6t %N";
 const SUMMARY_FORMAT: &str = "%9P %.5a %.10l %.16F %N";
 const NODE_FORMAT: &str = "%12N %.6D %9P %6t";
 const LONG_FORMAT: &str = "%12N %.6D %9P %11T %.4c %.8m %E";
+const REASONS_FORMAT: &str = "%20E %9u %19H %N";
 /// These describe a line's nodes together. Nodes share a line if they agree in all other columns.
-const SUMS: &str = "NDCF";
+const SUMS: &str = "NDCFA";
 
 #[derive(clap::Args)]
 #[command(disable_help_flag = true, args_override_self = true, infer_long_args = true)]
@@ -37,6 +38,15 @@ pub struct Arguments {
     /// The columns by name, such as NodeList,CPUsState
     #[arg(short = 'O', long = "Format", value_name = "FIELDS")]
     fields: Option<String>,
+    /// Only nodes that take no jobs, and why
+    #[arg(short = 'R', long)]
+    list_reasons: bool,
+    /// Only nodes that do not answer
+    #[arg(short, long)]
+    dead: bool,
+    /// Only nodes that answer
+    #[arg(short, long)]
+    responding: bool,
     /// Show one line
     #[arg(short, long)]
     summarize: bool,
@@ -49,7 +59,7 @@ pub struct Arguments {
     /// Every name stands for the whole rack.
     #[arg(short, long, hide = true)]
     partition: Option<String>,
-    #[arg(short, long, short_alias = 'e', alias = "exact", hide = true)]
+    #[arg(short, long, short_alias = 'e', aliases = ["exact", "federation", "hide", "local", "noconvert"], hide = true)]
     all: bool,
     /// Print help
     #[arg(long, action = ArgAction::Help)]
@@ -84,12 +94,18 @@ const FIELDS: &[Field<Row>] = &[
     field('c', &["CPUs"], "CPUS", |row| row.nodes[0].cpus.to_string()),
     field('C', &["CPUsState"], "CPUS(A/I/O/T)", |row| tally(row, |node| (node.allocated_cpus, node.cpus))),
     field('F', &["NodeAIOT"], "NODES(A/I/O/T)", |row| tally(row, |node| (node.jobs, 1))),
+    field('A', &["NodeAI"], "NODES(A/I)", |row| {
+        tally(row, |node| (node.jobs, 1)).split('/').take(2).collect::<Vec<_>>().join("/")
+    }),
+    field('u', &["User"], "USER", |_| "Unknown".into()),
+    field('H', &["TimeStamp"], "TIMESTAMP", |_| "Unknown".into()),
     field('m', &["Memory"], "MEMORY", |row| (row.memory_bytes >> 20).to_string()),
     field('e', &["FreeMem"], "FREE_MEM", |row| (row.free_bytes >> 20).to_string()),
 ];
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let usual = match (arguments.long, arguments.each, arguments.summarize) {
+        _ if arguments.list_reasons => REASONS_FORMAT,
         (true, ..) => LONG_FORMAT,
         (_, true, _) => NODE_FORMAT,
         (.., true) => SUMMARY_FORMAT,
@@ -107,6 +123,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         let is_in = |states: &&[&str]| states.contains(&states_of(node)[0]);
         node.name.role == Role::Compute
             && arguments.nodes.as_ref().is_none_or(|list| list.0.contains(&node.name))
+            && !(arguments.list_reasons && node.state == NodeState::Up)
+            && !(if node.state == NodeState::Down { arguments.responding } else { arguments.dead })
             && (arguments.states.is_empty() || arguments.states.iter().any(is_in))
     };
 

@@ -5,22 +5,29 @@ use clap::ArgAction;
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::sharing::Qos;
 
-use super::columns;
 use super::fields::{FIELDS, Row, check_time_format};
-use super::selection::Selection;
+use super::selection::{Selection, split_ids};
+use super::{columns, steps};
 use crate::job::Queue;
 use crate::job::syntax::{self, NodeList};
 use crate::rack::Rack;
 
 const USUAL_FORMAT: &str = "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R";
+const START_FORMAT: &str = "%.18i %.9P %.8j %.8u %.2t %.19S %.6D %20Y %R";
 const LONG_FORMAT: &str = "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R";
 
 #[derive(clap::Args)]
 #[command(disable_help_flag = true, args_override_self = true, infer_long_args = true)]
 pub struct Arguments {
     /// Only these jobs
-    #[arg(short, long, value_delimiter = ',', num_args = 0..=1, value_name = "IDS")]
+    #[arg(short, long, num_args = 0..=1, value_name = "IDS")]
     jobs: Vec<String>,
+    /// List the steps of running jobs, or only these, such as 40.2
+    #[arg(short, long, value_delimiter = ',', num_args = 0..=1, value_name = "IDS")]
+    steps: Option<Vec<String>>,
+    /// List the waiting jobs, with the times that they have asked to begin at
+    #[arg(long, conflicts_with = "steps")]
+    start: bool,
     /// Only those of these users; only root sees other users' jobs
     #[arg(short, long = "user", alias = "users", env = "SQUEUE_USERS", value_delimiter = ',')]
     users: Vec<String>,
@@ -28,7 +35,14 @@ pub struct Arguments {
     #[arg(long)]
     me: bool,
     /// Only those with these names
-    #[arg(short, long = "name", env = "SQUEUE_NAMES", value_delimiter = ',')]
+    #[arg(
+        short,
+        long = "name",
+        short_alias = 'J',
+        alias = "job-name",
+        env = "SQUEUE_NAMES",
+        value_delimiter = ','
+    )]
     names: Vec<String>,
     /// Only those in these states, such as PD,R or all [default: those that have not ended]
     #[arg(short = 't', long, env = "SQUEUE_STATES", value_delimiter = ',')]
@@ -70,7 +84,8 @@ pub struct Arguments {
     /// Print no header
     #[arg(short = 'h', long)]
     noheader: bool,
-    #[arg(short, long, hide = true)]
+    /// These ask for what is so anyway.
+    #[arg(short, long, aliases = ["federation", "hide", "local", "sibling", "expand-patterns"], hide = true)]
     all: bool,
     #[arg(short = 'M', long, hide = true)]
     clusters: Option<String>,
@@ -80,21 +95,28 @@ pub struct Arguments {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let Arguments { jobs, users, names, states, partitions, accounts, qos, nodelist: nodes, .. } = arguments;
+    let Arguments { jobs, users, names, mut states, partitions, accounts, qos, nodelist: nodes, .. } =
+        arguments;
     let (letters, fields) = match (arguments.format, arguments.fields) {
+        (None, None) if arguments.start => (Some(START_FORMAT.into()), None),
+        (None, None) if arguments.steps.is_some() => (None, None),
         (None, None) if arguments.long => (Some(LONG_FORMAT.into()), None),
         (None, None) => (std::env::var("SQUEUE_FORMAT").ok(), std::env::var("SQUEUE_FORMAT2").ok()),
         (letters, fields) => (letters.filter(|_| fields.is_none()), fields),
     };
-    let columns = match (letters, fields) {
-        (None, Some(fields)) => columns::by_names(FIELDS, &fields)?,
-        (letters, _) => columns::by_letters(FIELDS, letters.as_deref().unwrap_or(USUAL_FORMAT))?,
-    };
     check_time_format()?;
     let lists_tasks = arguments.array || std::env::var_os("SQUEUE_ARRAY").is_some();
+    states.extend((arguments.start && states.is_empty()).then(|| "PENDING".into()));
+    let jobs = split_ids(&jobs);
     let (active_only, named) = (states.is_empty(), jobs.len());
     let selection = Selection { jobs, users, names, states, partitions, accounts, qos, nodes, active_only };
-    let mut found = selection.and_me(arguments.me).find_recent(&Queue::connect(rack)?.with_timeout()).await?;
+    let (selection, queue) = (selection.and_me(arguments.me), Queue::connect(rack)?.with_timeout());
+    if let Some(ids) = arguments.steps {
+        let columns = columns::chosen(steps::FIELDS, letters, fields, steps::USUAL_FORMAT)?;
+        return columns::print(&columns, &steps::find(&queue, selection, &ids).await?, !arguments.noheader);
+    }
+    let columns = columns::chosen(FIELDS, letters, fields, USUAL_FORMAT)?;
+    let mut found = selection.find_recent(&queue).await?;
     ensure!(named != 1 || found.unknown.is_empty(), "Invalid job id specified");
 
     found.jobs.sort_by_key(|job| job.state != JobState::Pending);

@@ -8,6 +8,9 @@ use super::Login;
 
 /// Made by `workloads/setup`.
 const VENV: &str = "/opt/splitkernel-workloads/slurm-clients";
+/// These two are installed by `scripts/setup --tests`.
+const OPEN_MPI: &str = "/opt/splitkernel-workloads/openmpi";
+const CROMWELL: &str = "/opt/splitkernel-workloads/cromwell/share/cromwell/cromwell.jar";
 
 fn run(login: &Login, name: &str, text: &str, line: &str) -> String {
     fs::write(login.path(name), text).unwrap();
@@ -41,4 +44,41 @@ fn dask_jobqueue_starts_workers_computes_and_cancels_them() {
         "328350 ['1', '2']"
     );
     sk_testkit::wait_until("the workers are gone", || login.shell("squeue -h").is_empty());
+}
+
+#[test]
+fn open_mpi_starts_a_rank_for_each_task_on_one_node() {
+    // `mpirun` keeps to the loopback interface only where there is no other.
+    sk_sys::tunnel::unshare_network().unwrap();
+    sk_testkit::finish(std::process::Command::new("ip").args(["link", "set", "lo", "up"])).succeeded();
+    let login = Login::up("--compute 1");
+    fs::write(login.path("sum.c"), include_str!("with_mpi.c")).unwrap();
+    login.shell(&format!("OMPI_CC=cc {OPEN_MPI}/bin/mpicc -Wl,--allow-shlib-undefined sum.c -o sum"));
+    // The test's CPUs may be two threads of one core.
+    let mpirun = "mpirun --allow-run-as-root --bind-to none";
+    let output = login.output_of("-n 2", &format!("{OPEN_MPI}/bin/{mpirun} ./sum"));
+    assert_eq!(super::sorted(&output), ["rank 0 of 2 has 3", "rank 1 of 2 has 3"]);
+}
+
+#[test]
+fn batchtools_maps_a_function_over_jobs_and_kills_one() {
+    let login = Login::up("--compute 1");
+    let output = run(&login, "workflow.R", include_str!("with_batchtools.R"), "Rscript workflow.R");
+    assert_eq!(output, "TRUE 1 4\nkilled 1");
+    sk_testkit::wait_until("the last job has ended", || login.shell("squeue -h").is_empty());
+    assert_eq!(login.shell("sacct -nP -o State"), "COMPLETED\nCOMPLETED\nCANCELLED");
+}
+
+#[test]
+fn cromwell_runs_a_workflow_with_its_slurm_backend() {
+    let login = Login::up("--compute 1");
+    // Its own settings for logs name services elsewhere.
+    fs::write(login.path("quiet.xml"), "<configuration/>").unwrap();
+    fs::write(login.path("slurm.conf"), include_str!("cromwell.conf")).unwrap();
+    let line = format!(
+        "java -XX:TieredStopAtLevel=1 -Dlogback.configurationFile=quiet.xml -Dconfig.file=slurm.conf -jar {CROMWELL} run workflow.wdl"
+    );
+    let output = run(&login, "workflow.wdl", include_str!("workflow.wdl"), &line);
+    assert!(output.contains(r#""squares.results": [9, 16]"#), "{output}");
+    assert_eq!(login.shell("sacct -nP -o ReqMem,Timelimit"), ["200M|00:10:00"; 2].join("\n"));
 }

@@ -4,6 +4,7 @@ mod accounts;
 mod cancelling;
 mod clients;
 mod commands;
+mod manuals;
 mod output_files;
 mod scripts;
 mod signals;

@@ -15,15 +15,20 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
-use sk_protocol::job::{Program, Tasks};
+use sk_protocol::job::{Exit, JobState, Program, Tasks};
+use sk_protocol::version::Version;
 
 use self::step::{OWN_ERRORS, Step, ThisJob};
 use crate::commands::run;
 use crate::job::environment::{self, StreamOptions};
 use crate::job::paths::{self, Paths};
+use crate::job::syntax::JobName;
 use crate::job::unsupported::{Srun, Unsupported};
-use crate::job::{JobOptions, Queue, TaskOptions};
+use crate::job::{JobOptions, Queue, TaskOptions, attached, terminal};
 use crate::rack::Rack;
+use crate::users;
+
+const PTY_MUST_BE_PLAIN: &str = "inside a job, --pty takes no time limit and no other node; leave it out";
 
 #[derive(clap::Args)]
 #[command(args_override_self = true, infer_long_args = true)]
@@ -51,6 +56,9 @@ pub struct Arguments {
     /// Share CPUs with the job's other steps, instead of waiting for them
     #[arg(long, short_alias = 'O', alias = "overcommit")]
     overlap: bool,
+    /// Run a step in this job of yours, as to look into it. Add --overlap if its steps use all its CPUs
+    #[arg(long, value_name = "ID", conflicts_with_all = ["test_only", "report"])]
+    jobid: Option<JobName>,
     /// Only say whether a job of its own would be accepted
     #[arg(long)]
     test_only: bool,
@@ -77,6 +85,12 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
              if it is an argument, run the program with `sh -c`"
         );
     }
+    let own = ThisJob::from_environment().filter(|_| rack.is_seen_from_a_job());
+    if let Some(name) = arguments.jobid
+        && own.as_ref().is_none_or(|own| own.id != name.id || name.array_index.is_some())
+    {
+        return visit(rack, name, arguments).await;
+    }
     if !rack.is_seen_from_a_job() || arguments.test_only {
         return start_job(rack, arguments).await;
     }
@@ -88,17 +102,14 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
     }
     let mut program = Program { arguments: arguments.command.clone(), ..sk_compute::inherit_from_caller() };
     arguments.streams.export(&mut program);
-    let job = ThisJob::from_environment().context("the job's SPLITKERNEL_ variables are gone")?;
+    let job = own.context("the job's SPLITKERNEL_ variables are gone")?;
     let step = match arguments.planned_step.take() {
         Some(step) => step,
         None => arguments.step_within(&job)?,
     };
     if arguments.pty {
         arguments.check_pty(step.tasks)?;
-        ensure!(
-            step.is_plain_on(&job),
-            "inside a job, --pty takes no time limit and no other node; leave it out"
-        );
+        ensure!(step.is_plain_on(&job), PTY_MUST_BE_PLAIN);
         let mut command = std::process::Command::new(&program.arguments[0]);
         let error = command.args(&program.arguments[1..]).env_clear().envs(program.environment).exec();
         return Err(error).with_context(|| format!("cannot run {}", arguments.command[0].display()));
@@ -107,27 +118,40 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
 }
 
 async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { options, streams, pty, command, .. } = &arguments;
+    let Arguments { options, pty, command, .. } = &arguments;
     let queue = Queue::connect(rack)?;
     let paths = Paths::new(rack, &queue.config, options.chdir.as_deref())?;
     let spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
     if arguments.test_only {
         return queue.test(spec).await.map(|()| ExitCode::SUCCESS);
     }
-    let mut program = options.program(&paths, command.clone());
-    streams.export(&mut program);
-    environment::describe_submission(&mut program, &paths, options, &arguments.tasks, streams);
-    if *pty {
-        arguments.check_pty(spec.tasks.expect("it was laid out"))?;
-    } else {
-        let mut step = arguments.step(spec.tasks.expect("it was laid out"))?;
-        for pattern in [&mut step.output, &mut step.error].into_iter().flatten() {
-            *pattern = paths.output_file(&program.directory, pattern)?;
-            program.directory_is_required |= pattern.is_relative();
-        }
-        program.arguments = command_for(&Step { seconds: None, ..step }, command)?;
-    }
+    let tasks = spec.tasks.expect("it was laid out");
+    let program = arguments.program(&paths, Step { seconds: None, ..arguments.step(tasks)? })?;
     run::attach(queue, spec, program, *pty, options.report.as_deref()).await
+}
+
+/// Runs a step in a job from outside it.
+async fn visit(rack: &Rack, name: JobName, arguments: Arguments) -> Result<ExitCode> {
+    let queue = Queue::connect(rack)?.with_timeout();
+    queue.require(Version(13), "--jobid").await?;
+    // As under Slurm, an array's id means the task that has it.
+    let job = queue.find(name).await?.pop().expect("at least one is found");
+    ensure!(
+        job.uid == users::caller()?.uid,
+        "job {name} is {}'s, and only its owner may run a program in it",
+        users::name_of(job.uid)
+    );
+    let visited = ThisJob::visited(&job).filter(|_| job.state == JobState::Running);
+    let visited = visited.with_context(|| format!("job {name} is {}, and must be running", job.state))?;
+    let step = Step { overlaps: arguments.overlap, ..arguments.step_within(&visited)? };
+    ensure!(!arguments.pty || step.is_plain_on(&visited), PTY_MUST_BE_PLAIN);
+    let program =
+        arguments.program(&Paths::new(rack, &queue.config, arguments.options.chdir.as_deref())?, step)?;
+    let exit = attached::visit(&queue, &job, program, arguments.pty).await;
+    match exit.with_context(|| format!("cannot run it in job {name}"))? {
+        Exit::Code(code) => Ok(ExitCode::from(code as u8)),
+        Exit::Signal(signal) => terminal::die_of(signal),
+    }
 }
 
 fn command_for(step: &Step, command: &[OsString]) -> Result<Vec<OsString>> {
@@ -140,6 +164,21 @@ fn command_for(step: &Step, command: &[OsString]) -> Result<Vec<OsString>> {
 }
 
 impl Arguments {
+    /// What a compute node is to start, for a step that is asked for from outside its job.
+    fn program(&self, paths: &Paths, mut step: Step) -> Result<Program> {
+        let mut program = self.options.program(paths, self.command.clone());
+        self.streams.export(&mut program);
+        environment::describe_submission(&mut program, paths, &self.options, &self.tasks, &self.streams);
+        if self.pty {
+            return self.check_pty(step.tasks).map(|()| program);
+        }
+        for pattern in [&mut step.output, &mut step.error].into_iter().flatten() {
+            *pattern = paths.output_file(&program.directory, pattern)?;
+            program.directory_is_required |= pattern.is_relative();
+        }
+        Ok(Program { arguments: command_for(&step, &self.command)?, ..program })
+    }
+
     /// Only the task with the terminal runs. That changes nothing for a shell, whose other tasks would end for lack of input.
     fn check_pty(&self, tasks: Tasks) -> Result<()> {
         const SHELLS: [&str; 8] = ["sh", "bash", "dash", "zsh", "ksh", "csh", "tcsh", "fish"];

@@ -12,10 +12,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use sk_compute::FileNaming;
+use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
 use sk_protocol::compute::{ComputeRpc, JOB_COMMANDS_DIR};
 use sk_protocol::ids::{JobId, NodeName};
-use sk_protocol::job::{ArrayTask, Program, Tasks};
+use sk_protocol::job::{ArrayTask, JobInfo, Program, Tasks};
 use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_transport::Service;
@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use self::streams::Streams;
 use self::tasks::Children;
 use super::cpus::{self, Claim};
+use crate::commands::slurm::fields::nodes_of;
 use crate::job::Queue;
 use crate::job::syntax::NodeList;
 use crate::output;
@@ -70,7 +71,7 @@ pub struct Part {
 
 /// From our own variables, since some tools remove Slurm's.
 pub struct ThisJob {
-    id: JobId,
+    pub id: JobId,
     node: NodeName,
     /// All the nodes that it holds, beginning with this one.
     nodes: Vec<NodeName>,
@@ -80,6 +81,21 @@ pub struct ThisJob {
 }
 
 impl ThisJob {
+    /// For an `srun` outside the job. As under Slurm, its step has a task on each node unless it asks for others.
+    pub fn visited(job: &JobInfo) -> Option<Self> {
+        let (nodes, cpus): (Vec<_>, _) = (nodes_of(job).collect(), job.resources.cpus);
+        let count = nodes.len() as u32;
+        let tasks = Tasks { count, nodes: count, ..job.tasks.unwrap_or(Tasks::one(cpus)) };
+        Some(Self {
+            id: job.attempt.job,
+            node: *nodes.first()?,
+            nodes,
+            tasks,
+            cpus,
+            memory: job.resources.memory,
+        })
+    }
+
     pub fn from_environment() -> Option<Self> {
         fn fact<T: FromStr>(name: &str) -> Option<T> {
             std::env::var(format!("SPLITKERNEL_{name}")).ok()?.parse().ok()
@@ -139,6 +155,7 @@ impl Step {
             let arguments = self.child_job(job, &part, number, node, &program)?;
             children.start_child_job(&Program { arguments, ..program.clone() })?;
         }
+        show_step_number(part.number)?;
         let kill_wait = Duration::from_secs(rack.config()?.kill_wait_seconds);
         Ok(children.wait(self.seconds.map(Duration::from_secs), kill_wait, self.ends_on_failure).await)
     }
@@ -276,6 +293,18 @@ impl Step {
             .chain(super::command_for(&step, &program.arguments)?)
             .collect())
     }
+}
+
+/// This is how `squeue -s` and `scancel` find the step.
+fn show_step_number(number: u32) -> std::io::Result<()> {
+    let thread = std::thread::Builder::new().name(format!("{STEP_THREAD_PREFIX}{number}")).stack_size(0);
+    thread
+        .spawn(|| {
+            loop {
+                std::thread::park()
+            }
+        })
+        .map(drop)
 }
 
 /// Makes up the count with nodes that do not answer, if too few do.

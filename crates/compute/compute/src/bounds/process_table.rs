@@ -1,0 +1,80 @@
+//! A job's processes, as its pid 1 or its shim finds them in `/proc`. Neither sees any others there, but for the shim itself.
+
+use std::time::Duration;
+
+use nix::time::ClockId;
+use sk_protocol::compute::LiveStep;
+use sk_protocol::job::Usage;
+
+use super::procfs::{numbers_in, read};
+
+/// An `srun` has a thread with this name, followed by its step's number.
+pub const STEP_THREAD_PREFIX: &str = "step-";
+/// The unit of times in `/proc` (`USER_HZ`).
+const TICKS_A_SECOND: u64 = 100;
+
+pub struct Process {
+    pub pid: i32,
+    pub name: String,
+    pub parent: i32,
+    /// In user mode and in the kernel, with the children that it has waited for.
+    cpu_ticks: [u64; 2],
+    start_ticks: u64,
+}
+
+impl Process {
+    /// The number of the step that it runs, if it is an `srun`.
+    pub fn step(&self) -> Option<u32> {
+        let number = |thread| {
+            read(self.pid as u32, &format!("task/{thread}/comm"))
+                .trim()
+                .strip_prefix(STEP_THREAD_PREFIX)?
+                .parse()
+                .ok()
+        };
+        (self.name == "srun").then(|| numbers_in(&format!("/proc/{}/task", self.pid)).find_map(number))?
+    }
+}
+
+/// It may wait for a process that is in `execve`.
+pub fn processes() -> Vec<Process> {
+    let describe = |pid: u32| {
+        let stat = read(pid, "stat");
+        let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
+        let rest: Vec<_> = rest.split_whitespace().collect();
+        // The fields are numbered as in proc_pid_stat(5).
+        let field = |number: usize| rest.get(number - 3)?.parse::<u64>().ok();
+        Some(Process {
+            pid: pid as i32,
+            name: name.into(),
+            parent: field(4)? as i32,
+            cpu_ticks: [field(14)? + field(16)?, field(15)? + field(17)?],
+            start_ticks: field(22)?,
+        })
+    };
+    numbers_in("/proc").filter_map(describe).collect()
+}
+
+/// The steps that have a task running.
+pub fn steps() -> Vec<LiveStep> {
+    let (processes, uptime) =
+        (processes(), ClockId::CLOCK_BOOTTIME.now().map_or(Duration::ZERO, Duration::from));
+    let describe = |srun: &Process| {
+        let (number, task) = (srun.step()?, processes.iter().find(|task| task.parent == srun.pid)?);
+        let began = Duration::from_millis(task.start_ticks * (1000 / TICKS_A_SECOND));
+        Some(LiveStep {
+            number,
+            name: task.name.clone(),
+            seconds_run: uptime.saturating_sub(began).as_secs(),
+        })
+    };
+    processes.iter().filter_map(describe).collect()
+}
+
+/// Of all but the calling process. As in `time`, it lacks the processes that nobody waited for.
+pub fn cpu_time() -> Usage {
+    let others: Vec<_> = processes().into_iter().filter(|it| it.pid as u32 != std::process::id()).collect();
+    let seconds =
+        |mode: usize| others.iter().map(|it| it.cpu_ticks[mode]).sum::<u64>() as f64 / TICKS_A_SECOND as f64;
+    Usage { user_cpu_seconds: seconds(0), system_cpu_seconds: seconds(1), ..Usage::default() }
+}

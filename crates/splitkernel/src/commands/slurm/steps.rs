@@ -1,0 +1,104 @@
+//! The steps of running jobs, for `squeue -s` and `scancel ID.STEP`. Only their compute nodes know of them.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use sk_protocol::compute::{LiveStep, Request};
+use sk_protocol::job::{JobInfo, Recipients};
+use sk_protocol::version::Version;
+
+use super::columns::{Field, field};
+use super::fields::{duration, partition_of};
+use super::selection::Selection;
+use crate::job::Queue;
+use crate::job::live::{NODE_TIMEOUT, is_on_a_node};
+use crate::job::syntax::{JobName, NodeList};
+use crate::users;
+
+pub const USUAL_FORMAT: &str = "%.15i %.8j %.9P %.8u %.9M %N";
+const QUESTIONS_AT_ONCE: usize = 16;
+
+pub struct Row {
+    job: JobInfo,
+    /// `None` for the job's script.
+    step: Option<LiveStep>,
+    nodes: NodeList,
+}
+
+pub const FIELDS: &[Field<Row>] = &[
+    field('i', &["StepID"], "STEPID", |row| format!("{}.{}", JobName::of(&row.job), row.number())),
+    field(' ', &["JobID"], "JOBID", |row| row.job.attempt.job.to_string()),
+    field('j', &["StepName"], "NAME", |row| row.step.as_ref().map_or("batch", |step| &step.name).into()),
+    field(' ', &["StepState"], "STATE", |row| row.job.state.to_string()),
+    field('P', &["Partition"], "PARTITION", |row| partition_of(&row.job).into()),
+    field('u', &["UserName"], "USER", |row| users::name_of(row.job.uid)),
+    field('U', &["UserID"], "UID", |row| row.job.uid.to_string()),
+    field('M', &["TimeUsed"], "TIME", |row| {
+        duration(row.step.as_ref().map_or(row.job.seconds_run(), |step| step.seconds_run), false)
+    }),
+    field('N', &["Nodes"], "NODELIST", |row| row.nodes.to_string()),
+];
+
+impl Row {
+    fn number(&self) -> String {
+        self.step.as_ref().map_or("batch".into(), |step| step.number.to_string())
+    }
+
+    fn is_called(&self, id: &str) -> bool {
+        let (job, number) = id.split_once('.').map_or((id, None), |(job, number)| (job, Some(number)));
+        let name = JobName::of(&self.job);
+        [name.to_string(), name.id.to_string(), self.job.attempt.job.to_string()].iter().any(|own| own == job)
+            && number.is_none_or(|number| number == self.number())
+    }
+}
+
+/// With `ids` such as `40.2` or `40.batch`, only those steps.
+pub async fn find(queue: &Queue, mut selection: Selection, ids: &[String]) -> Result<Vec<Row>> {
+    for id in ids {
+        let (job, number) = id.split_once('.').unwrap_or((id, "batch"));
+        ensure!(number == "batch" || number.parse::<u32>().is_ok(), "`{id}` is no step");
+        selection.jobs.push(job.into());
+    }
+    queue.require(Version(13), "asking after steps").await?;
+    let (is_wanted, mut jobs) = (
+        selection.filter()?,
+        Selection { active_only: true, ..Selection::default() }.find(queue).await?.jobs,
+    );
+    jobs.retain(is_on_a_node);
+    let rows_of = async |job: &JobInfo| {
+        let mut steps = queue.steps_of(job).await?;
+        steps.sort_by_key(|step| step.number);
+        let row = |step: Option<LiveStep>| {
+            // A step's tasks on each other node are a job of their own, which has the step's name.
+            let name = step.as_ref().map(|step| format!("{}.{}", job.attempt.job, step.number));
+            let parts = jobs
+                .iter()
+                .filter(|it| it.step_of == Some(job.attempt.job) && Some(&it.name) == name.as_ref());
+            // Its first child is such a job's `run` command only if it has no task here.
+            let own = Some(job).filter(|_| {
+                parts.clone().next().is_none() || step.as_ref().is_none_or(|it| it.name != "splitkernel")
+            });
+            let nodes = own.into_iter().chain(parts).filter_map(|it| Some(it.compute.as_ref()?.0.name));
+            Row { job: job.clone(), nodes: NodeList(nodes.collect()), step }
+        };
+        let script = job.output.as_ref().map(|_| None);
+        anyhow::Ok(script.into_iter().chain(steps.into_iter().map(Some)).map(row).collect::<Vec<_>>())
+    };
+    let wanted = jobs.iter().filter(|job| job.step_of.is_none() && is_wanted(job));
+    let mut rows = stream::iter(wanted).map(rows_of).buffered(QUESTIONS_AT_ONCE).try_concat().await?;
+    rows.retain(|row| ids.is_empty() || ids.iter().any(|id| row.is_called(id)));
+    Ok(rows)
+}
+
+/// Gives the ids of the steps that do not run.
+pub async fn signal(queue: &Queue, selection: Selection, ids: &[String], signal: i32) -> Result<Vec<String>> {
+    let rows = find(queue, selection, ids).await?;
+    for Row { job, step, .. } in &rows {
+        let request = match step {
+            Some(step) => Request::SignalStep { attempt: job.attempt, step: step.number, signal },
+            None => Request::Signal { attempt: job.attempt, signal, recipients: Recipients::FirstProcess },
+        };
+        let answer = queue.ask_node(job, request, NODE_TIMEOUT).await?;
+        answer.map_err(|why| anyhow!(why)).context("a step could not be signalled")?;
+    }
+    Ok(ids.iter().filter(|id| !rows.iter().any(|row| row.is_called(id))).cloned().collect())
+}

@@ -1,0 +1,10 @@
+options(batchtools.verbose = FALSE, batchtools.progress = FALSE)
+library(batchtools)
+Sys.setenv(USER = Sys.info()[["user"]])
+
+registry <- makeRegistry("registry", conf.file = NA)
+registry$cluster.functions <- makeClusterFunctionsSlurm("slurm-simple", scheduler.latency = 0)
+jobs <- batchMap(function(x) if (x < 3) x^2 else Sys.sleep(1000), x = 1:3)
+submitJobs(jobs, resources = list(ncpus = 1, walltime = 600, memory = 512))
+writeLines(paste(c(as.character(waitForJobs(1:2, sleep = 0.5)), unlist(reduceResultsList(1:2))), collapse = " "))
+writeLines(paste("killed", sum(killJobs(3)$killed)))
