@@ -22,7 +22,8 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [sharing-a-trip](sharing-a-trip.md): using the CPUs that a scout leaves idle
 - [a-grid-of-layouts](a-grid-of-layouts.md): plain passes over memory that the prefetchers did not follow
 - [looking-far-ahead](looking-far-ahead.md): following a long loop, so that the cache keeps just what it will want
-- [compiling-slices](compiling-slices.md): runahead by dataflow graphs, which gained too little to ship
+- [compiling-slices](compiling-slices.md): runahead by dataflow graphs, which gained little by themselves
+- [forecasts](forecasts.md): lock-free look-ups and nearly optimal eviction in long loops, and what bounds sort and PageRank
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [holding-frames](holding-frames.md): evicting with no write protection, a little at a time, and what else a page costs
 - [rebuilding-the-pager](rebuilding-the-pager.md): shards, event loops, and what a miss must cost

@@ -1,6 +1,6 @@
 # Compiling slices
 
-**This was built and timed, and is not shipped.** [The patch](compiling-slices.patch) has it. Runahead costs about 6 µs for each page that sort, DuckDB and PageRank fetch, and we wanted 2.
+**This first try was not shipped.** [The patch](compiling-slices.patch) has it. Its compiler came later, with [forecasts](forecasts.md). Runahead costs about 6 µs for each page that sort, DuckDB and PageRank fetch, and we wanted 2.
 We took the interpreter's steps to be most of that, and removing most of them saved little.
 
 ## The choice of compiler

@@ -67,7 +67,7 @@ impl Geometry {
     }
 
     fn least_headroom(&self) -> u64 {
-        (self.batch + self.scattered_batch()).max(self.limit / 64)
+        (2 * self.scattered_batch()).max(self.limit / 128)
     }
 
     fn most_headroom(&self) -> u64 {

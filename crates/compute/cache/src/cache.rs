@@ -17,6 +17,7 @@ use crate::policy::displacement::Displacement;
 use crate::policy::hit_density::Outcomes;
 use crate::policy::load::ActiveSet;
 use crate::policy::prefetch::Prefetcher;
+use crate::policy::windows::Windows;
 use crate::refaults::Refaults;
 use crate::shard::Traffic;
 use crate::shards::Shards;
@@ -51,6 +52,7 @@ pub struct Cache {
     pub(crate) displacement: Displacement,
     pub(crate) outcomes: Outcomes,
     pub(crate) fork_server: ForkServer,
+    pub(crate) windows: Arc<Windows>,
     pub(crate) fill_buffers: Arc<Pool>,
     pub(crate) eviction_buffers: Arc<Pool>,
     /// For dirty shared pages, which an eviction that has the others may be waiting for.
@@ -128,6 +130,7 @@ impl Cache {
             displacement: Displacement::default(),
             outcomes: Outcomes::default(),
             fork_server: ForkServer::default(),
+            windows: Arc::default(),
             fill_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::None),
             eviction_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::Prepaid),
             save_buffers: Pool::new(budget.clone(), settings.allocate, Guarantee::Overdraft),
@@ -197,6 +200,10 @@ impl Cache {
         self.prefetches.len() > 0
     }
 
+    pub fn queued_prefetches(&self) -> usize {
+        self.prefetches.len()
+    }
+
     pub fn is_short_of_room(&self) -> bool {
         self.waiting_for_room.len() > 0
     }
@@ -221,15 +228,6 @@ impl Cache {
             .unwrap_or_default()
     }
 
-    /// Which of `pages` the kernel has, with no operation under way on them.
-    pub fn are_settled(&self, space: SpaceId, pages: &[Page]) -> Vec<bool> {
-        let mut are_settled = vec![false; pages.len()];
-        self.visit(space, pages, |_, region, group| {
-            group.iter().for_each(|&(page, index)| are_settled[index] = region.entry(page).is_settled());
-        });
-        are_settled
-    }
-
     /// Visits each known region that has some of `pages`, with those and their places.
     fn visit(
         &self,
@@ -251,24 +249,17 @@ impl Cache {
         }
     }
 
-    /// Takes word that a thread will use `pages` after `lead` more fills, and reports what the cache has of each.
+    /// Takes word that a thread is about to use `pages`, and reports what the cache has of each.
     ///
-    /// We seldom get to know that a cached page is in use, so these count as used, and with a lead they leave last.
-    pub fn foresee(
-        &self,
-        space: SpaceId,
-        pages: &[Page],
-        lead: u64,
-        mut report: impl FnMut(usize, Presence),
-    ) {
-        let (now, geometry) = (self.budget.now(), self.budget.geometry());
-        let (used, horizon) = (Tick(now.0 + lead.min(Entry::FARTHEST_USE)), self.stream_horizon());
+    /// We seldom get to know that a cached page is in use, so these count as used.
+    pub fn foresee(&self, space: SpaceId, pages: &[Page], mut report: impl FnMut(usize, Presence)) {
+        let (now, geometry, horizon) = (self.budget.now(), self.budget.geometry(), self.stream_horizon());
         self.visit(space, pages, |prefetchers, region, group| {
             for &(page, index) in group {
                 let entry = region.entry(page);
                 let presence = match entry.has(Entry::CACHED) {
                     true if entry.has(Entry::BUSY) => Presence::Busy,
-                    true if region.whole && lead == 0 => Presence::Other,
+                    true if region.whole => Presence::Other,
                     true => Presence::Cached { is_recent: entry.age(now) < geometry.grace() },
                     false if !entry.has_been_cached() => Presence::Other,
                     false if prefetchers.iter().any(|it| it.expects_batch_at(page, horizon)) => {
@@ -276,9 +267,8 @@ impl Cache {
                     }
                     false => Presence::Absent,
                 };
-                let is_used_now = matches!(presence, Presence::Cached { .. }) && !entry.is_awaited(now);
-                if presence != Presence::Other && (lead > 0 || is_used_now) {
-                    region.stamp(page, used);
+                if matches!(presence, Presence::Cached { .. }) {
+                    region.stamp(page, now);
                 }
                 report(index, presence);
             }

@@ -121,12 +121,9 @@ impl Fill {
                 None => Source::Zero,
             };
             self.pages.push((page, source));
-            let mut entry = region.entry(page);
-            if !entry.is_awaited(now) {
-                let score = cache.settings.policies.replacement.score(entry, now, &geometry, reason(page));
-                entry = entry.with_score(score).stamped(now);
-            }
-            region.set(page, entry.with(flags), ledger);
+            let entry = region.entry(page);
+            let score = cache.settings.policies.replacement.score(entry, now, &geometry, reason(page));
+            region.set(page, entry.with_score(score).stamped(now).with(flags), ledger);
             if space.fork == ForkState::None {
                 region.mark_exclusive(page);
             }

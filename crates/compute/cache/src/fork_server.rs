@@ -103,8 +103,6 @@ impl ForkServer {
         let (entry, birth) = (region.entry(pages[0]), locked.spaces[&id].lineage.birth);
         let cause = match birth.filter(|birth| is_serving(&birth.parent) && !region.has_lost_own(pages[0])) {
             Some(Birth { parent, lacking }) => Cause::FirstUse { parent, lacking },
-            // The stamp of a page whose use has been foreseen no longer says when it left.
-            None if entry.is_awaited(now) => Cause::Refault { space: id, absence: geometry.limit },
             None => Cause::Refault { space: id, absence: entry.age(now) },
         };
         let mut state = self.state.lock(&*cache.host);

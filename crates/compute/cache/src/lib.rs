@@ -18,6 +18,7 @@
 //! | `policy` | Advice on prefetch, replacement and load. It decides speed, never correctness |
 //! | `shard`, `shards` | A stripe's records, operations and waiters; the locks, and the barrier across them |
 //! | `cache` | One job's parts, together |
+//! | `forecast` | The uses that runahead has foreseen, and when to fetch their pages |
 //! | `fill`, `miss`, `lane` | Bringing pages in |
 //! | `sharing`, `fork_server`, `banks`, `reclaim` | Making room |
 //! | `control` | Layout changes, forks and pins |
@@ -32,6 +33,7 @@ pub mod control;
 mod copies;
 mod fill;
 pub mod footprint;
+pub mod forecast;
 mod fork_server;
 mod host;
 mod lane;

@@ -454,6 +454,7 @@ pub fn claim_scattered(cache: &Cache, id: SpaceId, pages: &[Page]) -> Result<Opt
     pages.sort_unstable();
     pages.dedup();
     let (mut fill, may_grow) = (None::<Fill>, cache.budget.may_grow_on_a_guess());
+    let mut left = Vec::new();
     for stripe in pages.chunk_by(|a, b| a / STRIPE == b / STRIPE) {
         cache.shards.with(stripe[0], |locked| {
             let Some(space) = locked.spaces.get(&id).filter(|space| space.takes_background_work()) else {
@@ -469,13 +470,20 @@ pub fn claim_scattered(cache: &Cache, id: SpaceId, pages: &[Page]) -> Result<Opt
                     && !space.is_changing(&(page..page + 1))
             };
             let wanted: Vec<Page> = stripe.iter().copied().filter(is_wanted).collect();
-            if !wanted.is_empty() && locked.take_room(wanted.len() as u64, 0) {
+            if !wanted.is_empty() && !locked.take_room(wanted.len() as u64, 0) {
+                left.extend(wanted);
+            } else if !wanted.is_empty() {
                 let fill = fill.get_or_insert_with(|| Fill::new(space, true));
                 let before = fill.wanted.len();
                 wanted.iter().for_each(|&page| fill.claim(cache, locked, &[page], |_| Reason::Miss));
                 locked.shard.traffic.fetched_pages += (fill.wanted.len() - before) as u64;
             }
         });
+    }
+    // Other lanes have taken the room since it was looked at. The thread would miss these pages one by one.
+    if !left.is_empty() {
+        fill.as_ref().ok_or(NoRoom)?;
+        cache.defer_prefetch(Prefetch::Scattered(id, left));
     }
     Ok(fill)
 }

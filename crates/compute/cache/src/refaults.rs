@@ -49,8 +49,7 @@ impl Refaults {
         let (size, weight) = if limit == 0 {
             return;
         } else if entry.has(Entry::STORED) {
-            let absence = if entry.is_awaited(now) { u64::MAX } else { entry.age(now) };
-            (limit + absence.min(most.saturating_sub(limit)), pages + FILL_WEIGHT)
+            (limit + entry.age(now).min(most.saturating_sub(limit)), pages + FILL_WEIGHT)
         } else if budget.spare_room() <= pages as i64 {
             // Growth costs an eviction and no fetch, unless the cache holds all of the job.
             (budget.limit_to_fit().max(limit), pages.div_ceil(2))

@@ -250,7 +250,7 @@ impl Inside {
     pub fn read_words(
         &self,
         addresses: &[u64],
-        are_resident: impl Fn(&[Page]) -> Vec<bool>,
+        mut are_resident: impl FnMut(&[Page]) -> Vec<bool>,
     ) -> Vec<Option<u64>> {
         let mut words = vec![None; addresses.len()];
         for (addresses, words) in addresses.chunks(MAX_WORDS).zip(words.chunks_mut(MAX_WORDS)) {

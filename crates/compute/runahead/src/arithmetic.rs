@@ -2,7 +2,7 @@
 
 use iced_x86::ConditionCode;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Function {
     And,
     AndNot,
@@ -67,7 +67,7 @@ impl Function {
                 self.apply_to_bytes(left, right, constant)
             }
             Self::TrailingZeros => right.trailing_zeros().min(bits).into(),
-            Self::LeadingZeros => (right.leading_zeros() - (64 - bits)).into(),
+            Self::LeadingZeros => right.leading_zeros().saturating_sub(64 - bits).into(),
             Self::HighestBit => right.max(1).ilog2().into(),
             Self::CountOnes => right.count_ones().into(),
             Self::ClearLowestBit => right & right.wrapping_sub(1),
@@ -147,7 +147,7 @@ impl Flags {
 }
 
 /// A truth table, with a bit for each value of [`Flags`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Condition(u16);
 
 impl Condition {
@@ -175,6 +175,10 @@ impl Condition {
             ConditionCode::p => 0,
             ConditionCode::np | ConditionCode::None => !0,
         })
+    }
+
+    pub fn inverse(self) -> Self {
+        Self(!self.0)
     }
 
     #[inline(always)]

@@ -1,10 +1,14 @@
 //! One episode: which step comes next.
 
 use crate::code::Code;
+use crate::dataflow::{Graph, ROUNDS, Scratch};
 use crate::machine::Machine;
 use crate::slice::{Event, Progress, Recording, Slice};
 use crate::step::NOWHERE;
-use crate::{Program, SliceRunner};
+use crate::{Program, Prospect, SliceRunner};
+
+/// Compiling a slice costs about as much as interpreting so many rounds of it, so it waits until the loop has lasted that long.
+const ROUNDS_BEFORE_COMPILING: u32 = 12;
 
 /// How an interpreter goes through the code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -15,12 +19,17 @@ pub enum Mode {
     Slice,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 enum Stage {
     #[default]
     Walking,
     Recording,
-    Repeating,
+    /// With how many more rounds come before it is compiled, unless that has failed.
+    Repeating(Option<u32>),
+    Compiled {
+        graph: Graph,
+        next_round: u64,
+    },
 }
 
 /// Runs ahead of one thread at a time.
@@ -37,6 +46,10 @@ pub struct Interpreter {
     slice: Slice,
     /// The index of the next step in the code.
     next: usize,
+    /// Runners may borrow it between episodes.
+    pub scratch: Scratch,
+    /// For measuring what compiling gains.
+    pub never_compiles: bool,
 }
 
 impl Interpreter {
@@ -59,12 +72,16 @@ impl Interpreter {
 
     /// Takes about `count` steps, each about an instruction. Returns how many, unless the episode has come to an end.
     pub fn advance(&mut self, program: &mut impl Program, count: u32) -> Option<u32> {
-        let taken = match self.stage {
+        let taken = match &mut self.stage {
             Stage::Walking => (0..count).all(|_| self.walk(program)).then_some(count),
             Stage::Recording => self.record(program, count).then_some(count),
-            Stage::Repeating => {
-                let rounds = self.slice.rounds_in(count);
-                self.slice.repeat(&mut self.machine, program, rounds)
+            Stage::Repeating(_) => self.repeat(program, count),
+            Stage::Compiled { graph, next_round } => {
+                // More rounds at once are cheaper, but overshoot more.
+                let rounds = (*next_round / 4).clamp(*ROUNDS.start(), graph.most_rounds());
+                *next_round += rounds;
+                let prospect = graph.run(program, *next_round - rounds..*next_round, &mut self.scratch);
+                (prospect == Prospect::GoesOn).then(|| graph.steps_in(rounds))
             }
         };
         if let Some(step) = self.code.steps.get_mut(self.machine.take_regret()) {
@@ -77,10 +94,37 @@ impl Interpreter {
         taken
     }
 
-    /// One who can go on from here, if the interpreter is in the middle of a slice.
-    pub fn runner(&self) -> Option<SliceRunner> {
-        let is_repeating = matches!(self.stage, Stage::Repeating);
-        is_repeating.then(|| SliceRunner::new(self.machine.clone(), self.slice.clone()))
+    /// A runner for each strand of the loop, if the interpreter is in the middle of a slice. They can go on from here.
+    pub fn runners(&mut self, program: &mut impl Program) -> Vec<SliceRunner> {
+        if let Stage::Repeating(Some(_)) = self.stage {
+            self.compile(program);
+        }
+        match &self.stage {
+            Stage::Walking | Stage::Recording => Vec::new(),
+            Stage::Repeating(_) => vec![SliceRunner::interpreted(self.machine.clone(), self.slice.clone())],
+            Stage::Compiled { graph, next_round } => {
+                graph.strands().into_iter().map(|strand| SliceRunner::compiled(strand, *next_round)).collect()
+            }
+        }
+    }
+
+    fn repeat(&mut self, program: &mut impl Program, count: u32) -> Option<u32> {
+        let rounds = self.slice.rounds_in(count);
+        let steps = self.slice.repeat(&mut self.machine, program, rounds)?;
+        match self.stage {
+            Stage::Repeating(Some(left)) if left > rounds => {
+                self.stage = Stage::Repeating(Some(left - rounds))
+            }
+            Stage::Repeating(Some(_)) => self.compile(program),
+            _ => {}
+        }
+        Some(steps)
+    }
+
+    fn compile(&mut self, program: &mut impl Program) {
+        let graph = if self.never_compiles { None } else { self.slice.compile(&mut self.machine, program) };
+        self.stage = graph.map_or(Stage::Repeating(None), |graph| Stage::Compiled { graph, next_round: 0 });
+        self.scratch.clear();
     }
 
     /// Takes the next step. Says whether there is one after it.
@@ -124,7 +168,7 @@ impl Interpreter {
                 Progress::Recording => {}
                 Progress::NoLoop => return false,
                 Progress::Complete => {
-                    self.stage = Stage::Repeating;
+                    self.stage = Stage::Repeating(Some(ROUNDS_BEFORE_COMPILING));
                     return self.slice.renew(&self.recording, &self.code.steps);
                 }
             }

@@ -11,10 +11,12 @@
 //! - `machine` takes those steps, on `registers` and on a `shadow` of the program's memory. Each step keeps a
 //!   `predictor`, by which the machine guesses its branch or leaves out its load.
 //! - `slice` records some laps of a loop, and keeps only the steps that lead to new pages.
+//! - `dataflow` compiles a slice that goes on for long.
 //! - `interpreter` drives all of these through one episode, and a `slice_runner` carries a long loop on from there.
 
 mod arithmetic;
 mod code;
+mod dataflow;
 mod interpreter;
 mod machine;
 mod predictor;
@@ -25,8 +27,9 @@ mod slice_runner;
 mod step;
 mod translate;
 
+pub use dataflow::Scratch;
 pub use interpreter::{Interpreter, Mode};
-pub use slice_runner::{Chunk, SliceRunner};
+pub use slice_runner::SliceRunner;
 
 /// The size of the pages that [`Program::touch`] counts in.
 pub const PAGE_BYTES: u64 = 4096;
@@ -43,6 +46,27 @@ pub trait Program {
     fn read_array(&mut self, address: u64, into: &mut [u8]) -> bool {
         self.read(address, into)
     }
+
+    /// The word at `address`, as far as it lies within its page.
+    fn read_word(&mut self, address: u64) -> Option<u64> {
+        let (mut word, in_page) = ([0; 8], (PAGE_BYTES - address % PAGE_BYTES).min(8));
+        self.read(address, &mut word[..in_page as usize]).then(|| u64::from_le_bytes(word))
+    }
+
+    /// Many such words, which may be far cheaper to read at once.
+    fn gather(&mut self, addresses: &[u64]) -> Vec<Option<u64>> {
+        addresses.iter().map(|&address| self.read_word(address)).collect()
+    }
+}
+
+/// Whether a loop goes on after a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prospect {
+    GoesOn,
+    /// It ends here if its strands keep the pace that they were recorded at.
+    MayEnd,
+    /// It ends, or no longer comes to new pages.
+    Ends,
 }
 
 /// Known bits, or why they are not.

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Interpreter, Mode, PAGE_BYTES, Program, SliceRunner};
+use crate::{Interpreter, Mode, PAGE_BYTES, Program, Prospect, Scratch, SliceRunner};
 
 /// Nothing is mapped here, so to an interpreter it is all absent.
 const TABLE: u64 = 0x1000_0000_0000;
@@ -32,6 +32,14 @@ impl Program for ThisProcess {
         assert!(address % PAGE_BYTES + into.len() as u64 <= PAGE_BYTES);
         self.reads += 1;
         self.memory.read_exact_at(into, address).is_ok()
+    }
+
+    /// It counts as one read.
+    fn gather(&mut self, addresses: &[u64]) -> Vec<Option<u64>> {
+        let reads = self.reads;
+        let words = addresses.iter().map(|&address| self.read_word(address)).collect();
+        self.reads = reads + 1;
+        words
     }
 }
 
@@ -158,37 +166,137 @@ fn with_runner(check: impl FnOnce(SliceRunner, ThisProcess, Vec<u64>)) {
     let (code, mut interpreter) = (TWO_LEVEL_LOOP.concat(), Interpreter::default());
     let (mut process, _) =
         episode(&mut interpreter, code.as_ptr() as u64, [pointers.as_ptr() as u64, 100], Mode::Full);
-    assert!(interpreter.runner().is_none());
+    assert!(interpreter.runners(&mut process).is_empty());
 
     let mut registers = [0; 16];
     (registers[RDI], registers[RSI]) = (pointers.as_ptr() as u64, LONG_LOOP as u64);
     interpreter.begin(&mut process, code.as_ptr() as u64, &registers, Mode::Slice);
-    while interpreter.runner().is_none() {
-        interpreter.advance(&mut process, 16).unwrap();
-    }
+    let [runner] = runners(&mut interpreter, &mut process);
     (process.table_pages, process.reads) = Default::default();
     let wanted = places[100..].iter().map(|&place| pages[place as usize]);
-    check(interpreter.runner().unwrap(), process, wanted.collect());
+    check(runner, process, wanted.collect());
+}
+
+/// Goes on until there is a slice, which must have so many strands.
+fn runners<const STRANDS: usize>(
+    interpreter: &mut Interpreter,
+    process: &mut ThisProcess,
+) -> [SliceRunner; STRANDS] {
+    loop {
+        interpreter.advance(process, 16).unwrap();
+        let runners = interpreter.runners(process);
+        if !runners.is_empty() {
+            return runners.try_into().unwrap_or_else(|all: Vec<_>| panic!("{} strands", all.len()));
+        }
+    }
+}
+
+/// Runs one chunk.
+fn goes_on(runner: &mut SliceRunner, program: &mut impl Program) -> bool {
+    runner.run_chunk(program, &mut Scratch::default()).1 == Prospect::GoesOn
+}
+
+/// Begins a sliced episode of `code`, with these first two arguments.
+fn sliced(code: &[u8], arguments: [u64; 2]) -> (Interpreter, ThisProcess) {
+    let (mut interpreter, mut registers) = (Interpreter::default(), [0; 16]);
+    let (mut process, _) = episode(&mut interpreter, 0, [0; 2], Mode::Full);
+    [registers[RDI], registers[RSI]] = arguments;
+    interpreter.begin(&mut process, code.as_ptr() as u64, &registers, Mode::Slice);
+    (interpreter, process)
 }
 
 #[test]
-fn chunks_that_are_split_off_a_long_loop_find_all_its_pages_and_stop_at_its_end() {
+fn the_chunks_of_a_long_loop_find_all_its_pages_and_stop_at_its_end() {
     with_runner(|mut runner, mut process, wanted| {
-        let mut run_chunk = || {
-            let (chunk, mut word) = (runner.split_chunk(&mut process), [0; 8]);
-            let reads = process.reads;
-            let words = chunk
-                .loads
-                .iter()
-                .map(|&at| process.read(at, &mut word).then(|| u64::from_le_bytes(word)))
-                .collect();
-            process.reads = reads;
-            chunk.run(&mut process, words)
-        };
-        while run_chunk().is_some() {}
+        assert!(runner.is_compiled());
+        while goes_on(&mut runner, &mut process) {}
         assert!(process.reads < LONG_LOOP as u32 / 8, "{} reads", process.reads);
+        assert_eq!(process.table_pages.last(), wanted.last());
         assert!(BTreeSet::from_iter(process.table_pages).is_superset(&wanted.into_iter().collect()));
     });
+}
+
+/// Goes up through the addresses at `rdi` and down through those at `rsi`, for ever. It uses each a lap after loading it.
+const TWO_SIDED_LOOP: &[&[u8]] = &[
+    &[0x48, 0x8b, 0x10],       // mov rdx, [rax]
+    &[0x48, 0x8b, 0x11],       // mov rdx, [rcx]
+    &[0x48, 0x8b, 0x07],       // mov rax, [rdi]
+    &[0x48, 0x8b, 0x0e],       // mov rcx, [rsi]
+    &[0x48, 0x83, 0xc7, 0x08], // add rdi, 8
+    &[0x48, 0x83, 0xee, 0x08], // sub rsi, 8
+    &[0xeb, -22i8 as u8],      // jmp start
+    &[0xcc; 16],
+];
+
+#[test]
+fn each_side_of_a_loop_over_two_arrays_can_be_followed_by_itself() {
+    let pages: Vec<u64> = (0..20_000).map(|index| index * 7919 % TABLE_PAGES).collect();
+    let addresses: Vec<u64> = pages.iter().map(|page| TABLE + page * PAGE_BYTES).collect();
+    let code = TWO_SIDED_LOOP.concat();
+    let (mut interpreter, mut process) = sliced(&code, [0, 19_999].map(|at| &raw const addresses[at] as u64));
+    let sides = [pages.clone(), pages.iter().rev().copied().collect()];
+    for (mut runner, side) in runners::<2>(&mut interpreter, &mut process).into_iter().zip(sides) {
+        process.table_pages.clear();
+        assert!(goes_on(&mut runner, &mut process));
+        let found = &process.table_pages;
+        assert!(found.len() > 500 && side.windows(found.len()).take(50).any(|it| it == found), "{found:?}");
+    }
+}
+
+/// Loads from pages of the table at `rsi` that a random generator in `rdi` picks.
+const RANDOM_LOOP: &[&[u8]] = &[
+    &[0x48, 0x8b, 0x14, 0x06],                   // mov rdx, [rsi + rax]
+    &[0x48, 0x69, 0xff, 0x6d, 0x4e, 0xc6, 0x41], // imul rdi, rdi, 0x41c64e6d
+    &[0x89, 0xf8],                               // mov eax, edi
+    &[0xeb, -15i8 as u8],                        // jmp start
+    &[0xcc; 16],
+];
+
+#[test]
+fn a_loop_whose_addresses_depend_on_all_its_earlier_laps_is_interpreted() {
+    let code = RANDOM_LOOP.concat();
+    let (mut interpreter, mut process) = sliced(&code, [1, TABLE]);
+    let [mut runner] = runners(&mut interpreter, &mut process);
+    assert!(!runner.is_compiled() && goes_on(&mut runner, &mut process));
+    let wanted = (1..1000).map(|lap| u64::from(0x41c6_4e6d_u32.wrapping_pow(lap)) / PAGE_BYTES);
+    assert!(BTreeSet::from_iter(process.table_pages).is_superset(&wanted.collect()));
+}
+
+/// Hashes each of `rsi` keys at `rdi` to a place in the table.
+const HASHING_LOOP: &[&[u8]] = &[
+    &[0x8b, 0x0f],                               // mov ecx, [rdi]
+    &[0x48, 0x69, 0xc1, 0x15, 0x7c, 0x4a, 0x7f], // imul rax, rcx, 0x7f4a7c15
+    &[0x48, 0xd3, 0xc0],                         // rol rax, cl
+    &[0x48, 0x0f, 0xbf, 0xd1],                   // movsx rdx, cx
+    &[0x48, 0x01, 0xd0],                         // add rax, rdx
+    &[0x48, 0x83, 0xc0, 0x03],                   // add rax, 0x3
+    &[0x48, 0x83, 0xc0, 0x04],                   // add rax, 0x4
+    &[0x39, 0xc8],                               // cmp eax, ecx
+    &[0x48, 0x0f, 0x42, 0xc1],                   // cmovb rax, rcx
+    &[0x25, 0xf8, 0xff, 0xff, 0x0f],             // and eax, 0xffffff8
+    &[0x48, 0xba],                               // mov rdx, TABLE
+    &TABLE.to_le_bytes(),
+    &[0x48, 0x8b, 0x14, 0x10], // mov rdx, [rax + rdx]
+    &[0x48, 0x83, 0xc7, 0x04], // add rdi, 0x4
+    &[0x48, 0xff, 0xce],       // dec rsi
+    &[0x75, 0xc3],             // jnz start
+    &[0xcc; 16],
+];
+
+#[test]
+fn a_compiled_slice_finds_what_an_interpreted_one_does_at_less_cost() {
+    let (keys, code) = (random_words(2000, u64::MAX), HASHING_LOOP.concat());
+    let [compiled, interpreted] = [false, true].map(|never_compiles| {
+        let (mut interpreter, entry) = (Interpreter::default(), code.as_ptr() as u64);
+        interpreter.never_compiles = never_compiles;
+        // This teaches it which branch ends the loop.
+        episode(&mut interpreter, entry, [keys.as_ptr() as u64, 100], Mode::Full);
+        let (process, steps) = episode(&mut interpreter, entry, [keys.as_ptr() as u64, 4000], Mode::Slice);
+        (BTreeSet::from_iter(process.table_pages), steps)
+    });
+    assert_eq!(compiled.0.symmetric_difference(&interpreted.0).count(), 0);
+    assert!((3500..=4000).contains(&compiled.0.len()), "{} pages", compiled.0.len());
+    assert!(compiled.1 < interpreted.1 / 2, "{} against {}", compiled.1, interpreted.1);
 }
 
 /// A panic would end the job.
@@ -216,10 +324,54 @@ fn no_code_and_no_registers_can_make_an_interpreter_panic() {
         let (registers, instruction) = (std::array::from_fn(|_| word()), word());
         interpreter.begin(&mut noise, instruction, &registers, [Mode::Full, Mode::Slice][round % 2]);
         (0..8).all(|_| interpreter.advance(&mut noise, 128).is_some());
-        interpreter.runner().and_then(|mut runner| {
-            runner.split_chunk(&mut noise).run(&mut noise, vec![Some(round as u64); 4])
-        });
+        interpreter.runners(&mut noise).iter_mut().for_each(|runner| _ = goes_on(runner, &mut noise));
     }
+}
+
+/// Random code seldom loops, so here it is put into a loop.
+#[test]
+fn no_loop_can_make_the_compiler_or_its_graph_panic() {
+    const CODE: u64 = 1 << 20;
+    struct Looping(Vec<u8>, u64);
+    impl Program for Looping {
+        fn touch(&mut self, _: u64) {}
+
+        fn read(&mut self, address: u64, into: &mut [u8]) -> bool {
+            for (offset, byte) in (0..).zip(into) {
+                let at = address.wrapping_add(offset);
+                *byte = self
+                    .0
+                    .get(at.wrapping_sub(CODE) as usize)
+                    .map_or((at.wrapping_mul(self.1) >> 56) as u8, |it| *it);
+            }
+            !address.is_multiple_of(17)
+        }
+    }
+    let (mut random, mut interpreter, mut compiled) = (StdRng::seed_from_u64(3), Interpreter::default(), 0);
+    for _ in 0..10_000 {
+        let mut code = TWO_SIDED_LOOP[..6].concat();
+        while code.len() < 40 {
+            let prefix: &[u8] = [&[][..], &[0x48], &[0x48, 0x0f], &[0x66], &[0xf3, 0x0f], &[0xc4, 0xe2]]
+                [random.random_range(0..6)];
+            let bytes = [prefix, &random.random::<[u8; 15]>()].concat();
+            let instruction = iced_x86::Decoder::new(64, &bytes, 0).decode();
+            if instruction.flow_control() == iced_x86::FlowControl::Next {
+                code.extend(&bytes[..instruction.len()]);
+            }
+        }
+        code.extend([[0xeb, 0x75][random.random_range(0..2)], (-2 - code.len() as i8) as u8]);
+        let registers =
+            std::array::from_fn(|_| (random.random::<i64>() >> random.random_range(0..64)) as u64);
+        let mut program = Looping(code, random.random());
+        interpreter.forget_code();
+        interpreter.begin(&mut program, CODE, &registers, Mode::Slice);
+        (0..4).all(|_| interpreter.advance(&mut program, 128).is_some());
+        for mut runner in interpreter.runners(&mut program) {
+            compiled += u32::from(runner.is_compiled());
+            goes_on(&mut runner, &mut program);
+        }
+    }
+    assert!(compiled > 100, "only {compiled} were compiled");
 }
 
 /// Hashes `rdi` as Go does and `rsi` with CRC-32C, and searches 16 tags for one as a Swiss table does.

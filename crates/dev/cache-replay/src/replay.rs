@@ -163,9 +163,8 @@ impl Replay {
                 continue;
             }
             let mut absent = Vec::new();
-            self.cache.foresee(id, &pages, 0, |at, it| {
-                absent.extend((it == Presence::Absent).then_some(pages[at]))
-            });
+            self.cache
+                .foresee(id, &pages, |at, it| absent.extend((it == Presence::Absent).then_some(pages[at])));
             it.credit = if absent.len() * USES_PER_FIND < pages.len() {
                 0
             } else {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sk_cache::control::{self, fork};
+use sk_cache::forecast::{Directory, Forecast};
 use sk_cache::load::{self, Scheduler};
 use sk_cache::policy::load::{Activity, Controller};
 use sk_cache::table::{PAGE, Page};
@@ -40,11 +41,13 @@ struct EventLoop<'a> {
     lane: Lane<Fetcher>,
     /// Reports that will be acted on again, each at some step.
     repeats: Vec<(u64, Arc<Space>, kernel::Fault, FaultKind)>,
+    /// It keeps the pages of this loop's recent guesses awaited, which may be all of the cache.
+    forecast: Option<Forecast>,
 }
 
 fn serve(world: &World) {
     let lane = Lane::new(world.cache.clone(), Fetcher::new(world.nodes.clone(), world.host.clone()));
-    let mut event_loop = EventLoop { world, lane, repeats: Vec::new() };
+    let mut event_loop = EventLoop { world, lane, repeats: Vec::new(), forecast: None };
     while !world.is_over() {
         wait_for("a fault", || event_loop.has_work() || world.is_over());
         event_loop.step();
@@ -129,7 +132,11 @@ impl EventLoop<'_> {
         let draw = |_| tasks::within(near.saturating_sub(reach)..near + reach);
         let (pages, mut absent): (Vec<Page>, _) = ((0..up_to_about(64)).map(draw).collect(), Vec::new());
         cache.begin_reading(space.id).map(|reading| reading.peek(pages[0] * PAGE, &mut [0; PAGE_BYTES]));
-        cache.foresee(space.id, &pages, up_to_about(1024) - 1, |index, presence| {
+        if self.forecast.is_none() || one_in(32) {
+            self.forecast = Forecast::new(cache, space.id);
+        }
+        self.forecast.iter_mut().for_each(|forecast| _ = forecast.extend(cache, &pages));
+        Directory::new(space.id).foresee(cache, &pages, |index, presence| {
             absent.extend((presence == Presence::Absent || one_in(4)).then_some(pages[index]));
         });
         self.lane.land(space, pages[0]);

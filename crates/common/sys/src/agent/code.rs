@@ -215,6 +215,17 @@ sk_agent_code_start:
     mov r10, [r13 + 32]
     mov r8, [r13 + 40]
     mov r9, [r13 + 48]
+    // The kernel would wait for each part of a `writev` in turn. Prefetches overlap those cache misses, and never fault.
+    cmp eax, {SYS_writev}
+    jne .Lsk_call
+    imul rcx, rdx, 16
+.Lsk_prefetch:
+    sub rcx, 16
+    js .Lsk_call
+    mov r11, [rsi + rcx]
+    prefetcht0 [r11]
+    jmp .Lsk_prefetch
+.Lsk_call:
     syscall
     mov [rbx + r14 * 8 + {RESULTS}], rax
     inc r14
@@ -266,4 +277,5 @@ sk_agent_code_end:
     SYS_exit = const libc::SYS_exit,
     SYS_read = const libc::SYS_read,
     SYS_write = const libc::SYS_write,
+    SYS_writev = const libc::SYS_writev,
 );

@@ -6,6 +6,7 @@ pub mod load;
 pub mod partition;
 pub mod prefetch;
 pub mod replacement;
+pub(crate) mod windows;
 
 use strum::{Display, EnumIter, EnumString};
 
@@ -38,6 +39,8 @@ pub enum Heuristic {
     DelayedForks,
     Runahead,
     ContinuousRunahead,
+    /// Runahead compiles the slices of long loops, and does not only interpret them.
+    CompiledSlices,
     LoadControl,
     /// A thread spins in its lone misses, while a vacant CPU serves them.
     Spinning,

@@ -195,7 +195,6 @@ fn entry_after(entry: Entry, method: Method, fate: Fate, now: Tick) -> Entry {
             let doubt = if entry.has(Entry::SHARED | Entry::INHERITED) { Entry::INHERITED } else { 0 };
             absent.with(Entry::CACHED | doubt).stamped(now)
         }
-        _ if entry.is_awaited(now) => absent,
         _ => absent.stamped(now),
     }
 }

@@ -12,7 +12,7 @@ mod victims;
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use sk_protocol::page::SpaceId;
 
@@ -36,8 +36,6 @@ pub struct Reclaimer {
     unfinished: Queue<Box<Eviction>>,
     /// The total at the last recount.
     recounted: AtomicU64,
-    /// A copy of the sweep's, in thousandths.
-    awaited: AtomicU32,
     has_probe: AtomicBool,
 }
 
@@ -122,11 +120,6 @@ impl Reclaimer {
             cache.settle();
         }
         budget.discount() == 0 || budget.room() > 0
-    }
-
-    /// The share of the cache that is kept for uses that are known to be coming.
-    pub fn awaited_share(&self) -> f32 {
-        self.awaited.load(Relaxed) as f32 / 1000.0
     }
 
     /// Writes back the next pages of a space that have changed, and at the end its layout. It evicts none.
@@ -236,7 +229,6 @@ impl Reclaimer {
         let mut sweep = self.sweep.lock(&*cache.host);
         let found = sweep.next_batch(cache, aim);
         let has_surveyed = std::mem::take(&mut sweep.has_surveyed);
-        self.awaited.store((sweep.survey.awaited * 1000.0) as u32, Relaxed);
         drop(sweep);
         let has_batch = found.is_some();
         match found.map(|(batch, buffer)| Eviction::begin(cache, batch, buffer)) {

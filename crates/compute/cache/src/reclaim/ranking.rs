@@ -6,7 +6,8 @@ use super::victims::Judge;
 use crate::budget::Geometry;
 use crate::cache::Cache;
 use crate::policy::hit_density::{Estimator, Learner};
-use crate::table::{Entry, Page, Region, Tick};
+use crate::policy::windows::Awaited;
+use crate::table::{Entry, Page, PageBits, Region, Tick};
 
 /// Pages younger than this stay, so that an instruction that needs several can always get them all.
 pub const YOUNGEST_VICTIM: u64 = 128;
@@ -23,7 +24,7 @@ pub enum Rank {
 }
 
 pub fn may_go(entry: Entry, now: Tick) -> bool {
-    entry.is_settled() && (entry.is_awaited(now) || entry.age(now) >= YOUNGEST_VICTIM)
+    entry.is_settled() && entry.age(now) >= YOUNGEST_VICTIM
 }
 
 /// Ranks pages at one moment: by their learnt hit density, or without a learner by their staleness.
@@ -31,6 +32,7 @@ pub struct Ranking<'a> {
     cache: &'a Cache,
     learner: Option<&'a mut Learner>,
     estimator: Estimator,
+    awaited: Awaited,
     now: Tick,
     geometry: Geometry,
 }
@@ -38,15 +40,27 @@ pub struct Ranking<'a> {
 impl<'a> Ranking<'a> {
     pub fn new(cache: &'a Cache, learner: Option<&'a mut Learner>) -> Self {
         let (now, geometry) = (cache.budget.now(), cache.budget.geometry());
-        Self { cache, learner, estimator: Estimator::new(now, geometry.limit), now, geometry }
+        Self {
+            cache,
+            learner,
+            estimator: Estimator::new(now, geometry.limit),
+            awaited: cache.windows.awaited(),
+            now,
+            geometry,
+        }
     }
 
     /// Gives `None` if the page may not leave.
     pub fn of(&mut self, space: SpaceId, region: &Region, page: Page) -> Option<Rank> {
         let (entry, now) = (region.entry(page), self.now);
         may_go(entry, now).then(|| match &self.learner {
-            _ if entry.is_awaited(now) || self.cache.fork_server.keeps(space, entry) => Rank::Awaited,
-            _ if entry.age(now) < self.geometry.grace() => Rank::InGrace(entry.age(now) as u32),
+            _ if self.awaited.has(region, page) || self.cache.fork_server.keeps(space, entry) => {
+                Rank::Awaited
+            }
+            // Where forecasts know the uses to come, a page that they do not await has had its use.
+            _ if entry.age(now) < self.geometry.grace() / if region.is_forecast { 4 } else { 1 } => {
+                Rank::InGrace(entry.age(now) as u32)
+            }
             Some(learner) => {
                 Rank::Stale((-1024.0 * self.estimator.log_density(learner, space, region, page)) as i32)
             }
@@ -65,6 +79,10 @@ pub struct AboveThreshold<'a> {
 }
 
 impl Judge for AboveThreshold<'_> {
+    fn spared(&self, region: &Region) -> PageBits {
+        if self.threshold > Rank::Awaited { self.ranking.awaited.all_in(region) } else { PageBits::default() }
+    }
+
     fn is_victim(&mut self, space: SpaceId, region: &Region, page: Page) -> bool {
         let (rank, limit) = (self.ranking.of(space, region, page), self.ranking.geometry.limit);
         rank >= Some(self.threshold)
@@ -81,18 +99,5 @@ impl Judge for AboveThreshold<'_> {
         learner
             .iter_mut()
             .for_each(|learner| learner.watch(&cache.outcomes, estimator, space, region, victims));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_page_whose_use_is_foreseen_goes_last_but_can_go() {
-        let awaited = Entry::default().with(Entry::CACHED).stamped(Tick(2000));
-        assert!(may_go(awaited, Tick(1000)) && awaited.is_awaited(Tick(1000)));
-        assert!(Rank::Awaited < Rank::InGrace(0) && Rank::InGrace(u32::MAX) < Rank::Stale(i32::MIN));
-        assert!(!awaited.is_awaited(Tick(3000)), "once its time has passed, it is like any other");
     }
 }

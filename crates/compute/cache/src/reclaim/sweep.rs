@@ -16,6 +16,8 @@ use crate::space::AddressSpace;
 use crate::table::{ALL_PAGES, Entry, Page, REGION, Region, SHARED_SPACE, STRIPE};
 
 const SAMPLES: u64 = 256;
+/// Forecasts leave only a few pages to choose from, and the others cost little to rank.
+const SAMPLES_UNDER_FORECASTS: u64 = 1024;
 /// One page in this many may be evicted at any time. Fewer make better victims, but sparser batches that take longer to find.
 const ELIGIBLE_SHARE: usize = 8;
 
@@ -23,7 +25,7 @@ const ELIGIBLE_SHARE: usize = 8;
 pub struct Sweep {
     /// Where the next batch is looked for.
     hand: (SpaceId, Page),
-    pub survey: Survey,
+    survey: Survey,
     pub has_surveyed: bool,
     /// How many more pages may go before the next survey.
     survey_lasts: u64,
@@ -37,11 +39,9 @@ pub struct Sweep {
 
 /// What a sample of the cache shows.
 #[derive(Default)]
-pub struct Survey {
+struct Survey {
     /// The rank that marks out the stalest part.
     threshold: Rank,
-    /// The share that is kept for uses that are known to be coming.
-    pub awaited: f32,
     /// The first page of each stripe that has cached pages, in order.
     stripes: Vec<(SpaceId, Page)>,
 }
@@ -159,12 +159,19 @@ impl Sweep {
             let learner = self.learner.get_or_insert_with(|| Box::new(Learner::new(cache.settings.seed)));
             learner.train(&cache.outcomes, now, geometry.limit);
         }
+        let wanted = if cache.windows.are_open() { SAMPLES_UNDER_FORECASTS } else { SAMPLES };
+        let (mut spare, awaited) = (0, cache.windows.awaited());
+        cache.windows.note_collection(now);
         // An odd step does not fall in with the regions' size.
-        let step = (cache.budget.counts().cached / SAMPLES) | 1;
+        let step = (cache.budget.counts().cached / wanted) | 1;
         let (mut skip, mut samples, mut stripes) = (now.0 % step, Vec::new(), Vec::new());
         cache.shards.for_each(|locked| {
             let mut ranking = Ranking::new(cache, self.learner.as_deref_mut());
-            for (&id, part) in &locked.shard.parts {
+            for (&id, part) in &mut locked.shard.parts {
+                part.table.regions.values_mut().for_each(|region| {
+                    region.collect_uses(now);
+                    region.is_forecast = awaited.cover(region);
+                });
                 for (&index, region) in part.table.regions.iter().filter(|(_, region)| region.cached() > 0) {
                     let stripe = (id, index * REGION / STRIPE * STRIPE);
                     stripes.extend(Some(stripe).filter(|_| stripes.last() != Some(&stripe)));
@@ -174,7 +181,9 @@ impl Sweep {
                         let sampled =
                             sampled.filter(|place| !locked.spaces[&id].is_pinned(index * REGION + place));
                         samples.extend(sampled.filter_map(|place| {
-                            Some((ranking.of(id, region, index * REGION + place)?, region.entry(place)))
+                            let rank = ranking.of(id, region, index * REGION + place)?;
+                            spare += u32::from(rank != Rank::Awaited && region.is_forecast);
+                            Some((rank, region.entry(place)))
                         }));
                         skip += (region.cached() - skip).div_ceil(step) * step;
                     }
@@ -187,14 +196,9 @@ impl Sweep {
         let others = samples.partition_point(|&(rank, _)| rank > Rank::Awaited);
         let threshold =
             samples.get((samples.len() / ELIGIBLE_SHARE).min(others / 2)).map_or(Rank::Awaited, |it| it.0);
-        // A fork server's pages have the same rank, but are no part of the cache that runahead can use.
-        let awaited = samples[others..]
-            .iter()
-            .filter(|(_, entry)| entry.is_awaited(now) && !entry.has(Entry::SHARED))
-            .count();
-        let awaited = awaited as f32 / (awaited + others).max(1) as f32;
+        cache.windows.adjust_lead(spare as f32 / samples.len().max(1) as f32);
         cache.stream_life.store(stream_life(cache, samples.iter().map(|&(_, entry)| entry)), Relaxed);
-        (self.survey, self.survey_lasts) = (Survey { threshold, awaited, stripes }, geometry.limit / 32);
+        (self.survey, self.survey_lasts) = (Survey { threshold, stripes }, geometry.limit / 32);
         self.has_surveyed = true;
         self.excess = cache.fork_server.excess(cache);
     }

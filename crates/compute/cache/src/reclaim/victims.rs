@@ -10,12 +10,14 @@ use crate::cache::Cache;
 use crate::shard::{Part, Protection, Shard};
 use crate::space::{AddressSpace, Space};
 use crate::table::{
-    ALL_PAGES, Entry, Extent, Page, REGION, Region, SHARED_SPACE, STRIPE, aligned_around, overlap, overlaps,
-    region_pages, regions_of, runs,
+    ALL_PAGES, Entry, Extent, Page, PageBits, REGION, Region, SHARED_SPACE, STRIPE, aligned_around, overlap,
+    overlaps, region_pages, regions_of, runs,
 };
 
 /// Each part costs two TLB shootdowns, so beyond these a batch may as well end.
 const MOST_PARTS: usize = 8;
+/// The spared pages of a whole region would have to come back one by one. So it stays, unless one page in this many is not spared.
+const WHOLE_VICTIM_SHARE: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -64,6 +66,11 @@ impl Batch {
 /// Says which cached pages a search may take.
 pub trait Judge {
     fn is_victim(&mut self, space: SpaceId, region: &Region, page: Page) -> bool;
+
+    /// Pages that are surely no victims. Under a forecast nearly all are such, and asking about each would take too long.
+    fn spared(&self, _region: &Region) -> PageBits {
+        PageBits::default()
+    }
 
     /// These pages of one region are about to be claimed.
     fn chosen(&mut self, _space: SpaceId, _region: &Region, _victims: &[Page]) {}
@@ -195,7 +202,9 @@ impl<'a, V: Judge> Search<'a, V> {
                     && (self.in_scope)((space.handle.id, index), region)
                     && region.typical().is_some_and(|place| {
                         self.judge.is_victim(space.handle.id, region, index * REGION + place)
-                    });
+                    })
+                    && region.cached_places_except(self.judge.spared(region)).count() as u64
+                        >= region.cached() / WHOLE_VICTIM_SHARE;
                 match victims.is_empty() {
                     true if is_due && !region.has_busy_pages() && may_protect(&region_pages(index)) => {
                         return Some((
@@ -209,7 +218,8 @@ impl<'a, V: Judge> Search<'a, V> {
             }
             let is_clear = may_protect(&pages);
             let is_free = |page: &Page| pages.contains(page) && !pins.iter().any(|pin| pin.contains(page));
-            let cached = region.cached_places().map(|place| index * REGION + place);
+            let cached =
+                region.cached_places_except(self.judge.spared(region)).map(|place| index * REGION + place);
             for page in
                 cached.filter(|page| self.judge.is_victim(space.handle.id, region, *page) && is_free(page))
             {

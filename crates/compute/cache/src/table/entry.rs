@@ -12,7 +12,7 @@ const STAMP_SHIFT: u32 = 10;
 const STAMP_MASK: u64 = (1 << (32 - STAMP_SHIFT)) - 1;
 /// Stamps wrap after 256 GiB of fills, which can mislead the policy for a moment and nothing else.
 const PAGES_PER_STAMP: u64 = 16;
-/// A stamp that is at most this many ahead of the clock lies in the future.
+/// A page may have been stamped since the clock was read. A stamp that is at most this many ahead is taken to be such.
 const FUTURE_STAMPS: u64 = 1 << 17;
 
 impl Entry {
@@ -35,8 +35,6 @@ impl Entry {
     /// Everything that is true only while the page is cached.
     pub const RESIDENCY: u32 = Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::PROTECTED;
     pub const TOP_SCORE: u32 = 7;
-    /// How far ahead of the clock a page may be stamped.
-    pub const FARTHEST_USE: u64 = (FUTURE_STAMPS - 2) * PAGES_PER_STAMP;
 
     pub fn has(self, any_of: u32) -> bool {
         self.0 & any_of != 0
@@ -84,12 +82,12 @@ impl Entry {
 
     /// How many pages have been filled since this one was stamped.
     pub fn age(self, now: Tick) -> u64 {
-        if self.is_awaited(now) { 0 } else { self.stamps_before(now) * PAGES_PER_STAMP }
-    }
-
-    /// It has been stamped with the time of a use that is still to come.
-    pub fn is_awaited(self, now: Tick) -> bool {
-        self.has_been_cached() && self.stamps_before(now) > STAMP_MASK - FUTURE_STAMPS
+        let stamps = self.stamps_before(now);
+        if self.has_been_cached() && stamps > STAMP_MASK - FUTURE_STAMPS {
+            0
+        } else {
+            stamps * PAGES_PER_STAMP
+        }
     }
 
     fn stamps_before(self, now: Tick) -> u64 {

@@ -7,6 +7,7 @@ mod entry;
 mod history;
 mod layout;
 mod ledger;
+mod outlook;
 mod page_table;
 mod region;
 
@@ -16,6 +17,7 @@ pub use entry::{Entry, Tick};
 pub use history::History;
 pub use layout::{Extent, Inheritance, Layout, Origin};
 pub use ledger::{Counts, Ledger};
+pub(crate) use outlook::{Outlook, PageBits, bits_where, places_in};
 pub use page_table::PageTable;
 pub use region::{Record, Region, Stored};
 use sk_protocol::page::{PAGE_BYTES, REGION_PAGES, SpaceId};

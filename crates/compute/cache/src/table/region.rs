@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sk_protocol::page::{Bank, Digest, REGION_PAGES};
 
-use super::{Entry, History, Ledger, Page, REGION, Tick};
+use super::{Entry, History, Ledger, Outlook, Page, PageBits, REGION, Tick, bits_where, places_in};
 
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
@@ -18,6 +18,8 @@ pub struct Region {
     exclusive: [u64; REGION_PAGES / 64],
     /// And for each that it [has lost itself](Self::has_lost_own).
     lost_own: [u64; REGION_PAGES / 64],
+    /// It has one while runahead comes to it.
+    outlook: Option<Arc<Outlook>>,
     cached: u16,
     stored: u16,
     evicted: u16,
@@ -31,6 +33,8 @@ pub struct Region {
     pub whole: bool,
     /// The kernel would not take a huge page here, as when the region spans two of its mappings.
     pub refuses_huge: bool,
+    /// At the last survey, forecasts awaited so many of its pages that they seemed to know how it is used.
+    pub is_forecast: bool,
     /// The thread that last faulted here, or 0.
     pub owner: u32,
     pub history: History,
@@ -64,6 +68,7 @@ impl Default for Region {
             frames: None,
             exclusive: Default::default(),
             lost_own: Default::default(),
+            outlook: None,
             cached: 0,
             stored: 0,
             evicted: 0,
@@ -74,6 +79,7 @@ impl Default for Region {
             read_only_evidence: 0,
             whole: false,
             refuses_huge: false,
+            is_forecast: false,
             owner: 0,
             history: History::default(),
         }
@@ -89,17 +95,13 @@ impl Region {
         &self.entries
     }
 
-    /// Where its cached pages are. Sweeps ask under a shard's lock, so entries are tested with no branches.
     pub fn cached_places(&self) -> impl Iterator<Item = u64> {
-        self.entries.as_chunks::<32>().0.iter().zip((0..).step_by(32)).flat_map(|(entries, first)| {
-            let bit = |index: usize| u32::from(entries[index].has(Entry::CACHED)) << index;
-            let mut bits = (0..32).fold(0, |bits, index| bits | bit(index));
-            std::iter::from_fn(move || {
-                let index = (bits != 0).then(|| bits.trailing_zeros())?;
-                bits &= bits - 1;
-                Some(first + u64::from(index))
-            })
-        })
+        self.cached_places_except(PageBits::default())
+    }
+
+    pub fn cached_places_except(&self, others: PageBits) -> impl Iterator<Item = u64> {
+        let cached = bits_where(&self.entries, |entry| entry.has(Entry::CACHED));
+        places_in(std::array::from_fn(|index| cached[index] & !others[index]))
     }
 
     /// The place of a cached page. Those of a whole region nearly all have the same age and score.
@@ -213,6 +215,7 @@ impl Region {
         }
         let old = std::mem::replace(&mut self.entries[slot(page)], new);
         ledger.record(old, new);
+        self.outlook.iter().for_each(|outlook| outlook.update(page, old, new));
         let count = |counter: &mut u16, flag| {
             *counter = *counter + u16::from(new.has(flag)) - u16::from(old.has(flag))
         };
@@ -238,7 +241,26 @@ impl Region {
         }
     }
 
-    /// Records a use of the page, now or to come. No count depends on that.
+    pub(crate) fn outlook(&self) -> Option<&Outlook> {
+        self.outlook.as_deref()
+    }
+
+    pub(crate) fn share_outlook(&mut self) -> Arc<Outlook> {
+        self.outlook.get_or_insert_with(|| Outlook::of(&self.entries).into()).clone()
+    }
+
+    /// Stamps the cached pages that runahead has seen in use, and frees an outlook that it no longer has.
+    pub(crate) fn collect_uses(&mut self, now: Tick) {
+        let Some(uses) = self.outlook().map(Outlook::take_uses) else { return };
+        self.outlook.take_if(|outlook| Arc::strong_count(outlook) == 1);
+        for place in places_in(uses) {
+            if !self.whole && self.entry(place).has(Entry::CACHED) {
+                self.stamp(place, now);
+            }
+        }
+    }
+
+    /// Records a use of the page. No count depends on that.
     pub fn stamp(&mut self, page: Page, used: Tick) {
         self.entries[slot(page)] = self.entry(page).stamped(used);
     }
@@ -340,6 +362,7 @@ impl Region {
 
     /// Takes the whole region off the books.
     pub fn release(mut self, ledger: &mut Ledger) {
+        self.outlook.iter().for_each(|outlook| outlook.orphan());
         if self.cached == 0 {
             return ledger.forget_stored(self.stored());
         }

@@ -1,220 +1,198 @@
 //! Stays with a thread through a long loop.
 //!
-//! Idle CPUs extend its [`Prediction`] a *chunk* of the loop at a time, and each miss at the head of that makes the
-//! next stretch due. Every page that a chunk passes is stamped with the time of its use, and leaves last until then.
+//! Idle CPUs extend its [`Prediction`] a *chunk* of the loop at a time, and each miss at one of its markers makes another stretch due.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
+use sk_cache::forecast::{Forecast, Need, Prediction};
 use sk_cache::table::{Entry, PAGE, Page, Tick, aligned_around};
-use sk_cache::{Geometry, Host, Prefetch, Presence};
+use sk_cache::{Host, Prefetch};
 use sk_protocol::page::SpaceId;
-use sk_runahead::{Program, SliceRunner};
+use sk_runahead::{Program, Prospect, SliceRunner};
+use sk_time_budget::time;
 
-use super::prediction::Prediction;
-use super::sites::{self, Route};
+use super::sites::Route;
 use super::view::View;
-use super::{Context, Runahead, ThreadRunahead};
+use super::{Context, Engine, ThreadRunahead};
 use crate::job::Job;
 
 /// For how long a chunk may wait for pages that it has to read, before it goes on blindly.
 const TIMEOUT: Duration = Duration::from_millis(3);
-/// Their reads wait for the one agent, so more at once would gain nothing.
-const MOST_CHUNKS: usize = 3;
-const MOST_THREADS: usize = 16;
 /// How much of an array is fetched when a chunk comes to an absent part of it.
 const ARRAY_PAGES: u64 = 32;
+/// Pages that are fetched early take room from others, so a stretch is a small part of the cache.
+const STRETCHES_A_CACHE: u64 = 112;
+const LONGEST_STRETCH: u64 = 512;
+/// How many uses a strand may look ahead for each that its thread has passed. What lies beyond an unforeseen end is wasted work.
+const COMPILED_BOLDNESS: f32 = 8.0;
+const INTERPRETED_BOLDNESS: f32 = 0.5;
 
 pub struct Continuous {
     space: SpaceId,
     thread: u32,
     pub route: Route,
-    state: Mutex<State>,
+    stretch: u64,
+    fetched: AtomicU64,
+    /// There is none once it has ended, so that it holds no page in the cache and no memory.
+    state: Mutex<Option<State>>,
 }
 
 struct State {
     prediction: Prediction,
-    /// Taken while it goes through a chunk.
-    runner: Option<Box<SliceRunner>>,
-    /// Its addresses come out of a table, so chunks are split off, and their loads are read in batches.
-    splits: bool,
-    chunks: usize,
-    /// What each chunk from the oldest unfinished one on has found, as they may end out of order.
-    findings: VecDeque<Option<Vec<Page>>>,
-    /// How many chunks came before those.
-    merged: usize,
+    /// One for each strand. It is taken while it goes through a chunk.
+    runners: Vec<Option<SliceRunner>>,
     last_followed: Tick,
-    is_ended: bool,
 }
 
 impl State {
-    fn merge(&mut self, chunk: usize, absent: Vec<Page>) {
-        self.findings[chunk - self.merged] = Some(absent);
-        while let Some(Some(pages)) = self.findings.pop_front_if(|pages| pages.is_some()) {
-            pages.into_iter().for_each(|page| self.prediction.add(page));
-            self.merged += 1;
-        }
+    fn neediest_free_strand(&self) -> Option<(Need, usize)> {
+        let free = self.prediction.needs().filter(|&(_, strand)| self.runners[strand].is_some());
+        free.reduce(|a, b| if a < b { b } else { a })
     }
 }
 
 impl Continuous {
-    /// `first` is the page at which its thread will next miss.
-    pub fn new(thread: &ThreadRunahead, route: Route, first: Page, runner: SliceRunner, now: Tick) -> Self {
-        let (prediction, runner) = (Prediction::starting_at(first), Some(Box::new(runner)));
-        let state = State {
-            prediction,
-            runner,
-            splits: false,
-            chunks: 0,
-            findings: VecDeque::new(),
-            merged: 0,
-            last_followed: now,
-            is_ended: false,
-        };
-        Self { space: thread.space, thread: thread.id, route, state: Mutex::new(state) }
-    }
-
-    /// Lets idle CPUs help it, unless there are too many like it.
-    pub fn enlist(self: &Arc<Self>, all: &Runahead) -> bool {
-        let mut continuous = all.continuous.lock();
-        continuous.retain(|other| !other.state.lock().is_ended);
-        let has_room = continuous.len() < MOST_THREADS;
-        continuous.extend(has_room.then(|| self.clone()));
-        all.set_has_work(true);
-        has_room
+    /// Follows a loop, unless the job has too many already. `first` is the page at which the thread will next miss.
+    pub fn begin(
+        context: &Context,
+        thread: &ThreadRunahead,
+        route: Route,
+        first: Page,
+        runners: Vec<SliceRunner>,
+    ) -> Option<Arc<Self>> {
+        let (cache, space) = (&context.job.cache, thread.space);
+        context.all.continuous.lock().retain(|other| !other.is_over(context.job));
+        let stretch = (cache.budget().geometry().limit / STRETCHES_A_CACHE).min(LONGEST_STRETCH);
+        let boldness = if runners.first()?.is_compiled() { COMPILED_BOLDNESS } else { INTERPRETED_BOLDNESS };
+        let forecasts = runners.iter().map(|_| Forecast::new(cache, space)).collect::<Option<_>>()?;
+        let state = Mutex::new(Some(State {
+            prediction: Prediction::new(forecasts, first, stretch, boldness),
+            runners: runners.into_iter().map(Some).collect(),
+            last_followed: cache.budget().now(),
+        }));
+        let continuous =
+            Arc::new(Self { space, thread: thread.id, route, stretch, fetched: 0.into(), state });
+        context.all.continuous.lock().push(continuous.clone());
+        context.all.set_has_work(true);
+        Some(continuous)
     }
 
     pub fn end(&self) {
-        let mut state = self.state.lock();
-        state.is_ended = true;
-        state.runner = None;
+        *self.state.lock() = None;
     }
 
     pub fn is_over(&self, job: &Job) -> bool {
-        let state = self.state.lock();
-        let State { prediction, last_followed, is_ended, .. } = &*state;
-        let is_over = *is_ended
-            || prediction.is_used_up()
-            || prediction.is_wrong()
-            || last_followed.0 < job.cache.stream_horizon().0;
-        drop(state);
-        if is_over {
-            self.end();
-        }
-        is_over
+        let mut state = self.state.lock();
+        let _ended =
+            state.take_if(|it| it.prediction.is_over() || it.last_followed.0 < job.cache.stream_horizon().0);
+        state.is_none()
     }
 
-    pub fn has_paid(&self, geometry: &Geometry) -> bool {
-        self.state.lock().prediction.has_paid(geometry)
+    /// Whether it has done more than a few episodes would have.
+    pub fn has_paid(&self) -> bool {
+        self.fetched.load(Relaxed) > 2 * self.stretch
     }
 
-    /// Says whether the thread's miss was foreseen.
-    pub fn missed(&self, job: &Job, page: Page) -> bool {
-        let (budget, mut state) = (job.cache.budget(), self.state.lock());
-        let is_foreseen = state.prediction.missed(page, &budget.geometry());
-        if is_foreseen {
-            state.last_followed = budget.now();
-        }
-        is_foreseen
-    }
-
-    pub fn lead_if_it_wants_a_chunk(&self, job: &Job) -> Option<u64> {
-        let state = self.state.lock();
-        (state.runner.is_some() && state.chunks < MOST_CHUNKS && self.wants_a_chunk(job, &state))
-            .then(|| state.prediction.len())
-    }
-
-    /// Returns when the stretch that is due has been queued.
-    ///
-    /// It finds a little more than it fetches, so that the lead grows even if no CPU is idle.
-    pub fn follow(&self, context: &mut Context, deadline: Instant) {
-        let (job, stretch) = (context.job, sites::deepest(&context.job.cache.budget().geometry()));
-        job.cache.count_predicted(self.thread, stretch);
-        let goal = self.state.lock().prediction.reach() + stretch + stretch / 2;
-        context.all.set_has_work(true);
-        while Instant::now() < deadline && !job.signals.is_killed() {
-            self.queue_due_pages(context);
-            let state = self.state.lock();
-            if !self.wants_a_chunk(job, &state)
-                || (state.prediction.reach() >= goal && !state.prediction.owes_pages())
-            {
-                return;
+    /// Says whether the thread's miss was foreseen. One that `is_lone` follows no other pattern either.
+    pub fn missed(&self, job: &Job, page: Page, is_lone: bool) -> bool {
+        let is_foreseen = self.with(|state| {
+            let is_foreseen = state.prediction.missed(page);
+            if is_foreseen {
+                state.last_followed = job.cache.budget().now();
+            } else if is_lone {
+                state.prediction.strayed();
             }
-            drop(state);
-            if (job.cache.has_prefetches() && context.advance()) || !self.run_chunk(context) {
+            is_foreseen
+        });
+        is_foreseen == Some(true)
+    }
+
+    /// Why a chunk should be run now, if one should and can.
+    pub fn need(&self, job: &Job) -> Option<Need> {
+        let (need, _) = self.with(|state| state.neediest_free_strand())??;
+        job.cache.may_be_read(self.space).then_some(need)
+    }
+
+    /// Queues the pages that are due. Returns how many prefetches lie beyond the next marker, and so need not be waited for.
+    ///
+    /// If idle CPUs have not kept the lead up, it also foresees more than the thread has passed.
+    pub fn follow(&self, context: &mut Context, deadline: Instant) -> usize {
+        let job = context.job;
+        context.all.set_has_work(true);
+        self.queue_due_pages(context);
+        let is_pressing = |state: &mut State| {
+            state.prediction.needs().any(|(need, strand)| {
+                need == Need::Pages || (need == Need::CatchingUp && state.runners[strand].is_some())
+            })
+        };
+        while self.with(is_pressing) == Some(true)
+            && Instant::now() < deadline
+            && !job.signals.is_killed()
+            && job.cache.may_be_read(self.space)
+        {
+            // What is in flight must not wait for a whole chunk.
+            if (context.lanes.is_idle(context.lane) || !context.advance()) && !self.run_chunk(context) {
                 context.advance();
             }
         }
+        self.with(|state| state.prediction.batches_beyond_marker()).unwrap_or(0)
     }
 
-    /// Says whether a runner was free to.
+    /// Says whether there was one to run.
     pub fn run_chunk(&self, context: &mut Context) -> bool {
-        let (job, mut present) = (context.job, FxHashSet::default());
-        let Some(view) = View::open(job, self.space, &mut present) else { return false };
-        let mut state = self.state.lock();
-        let is_allowed = state.chunks < MOST_CHUNKS;
-        let Some(mut runner) = state.runner.take_if(|_| is_allowed) else { return false };
-        let (splits, listed) = (state.splits, state.prediction.len());
-        let number = state.merged + state.findings.len();
-        state.findings.push_back(None);
-        state.chunks += 1;
-        drop(state);
-
-        let mut supplied = Supplied { view, context, deadline: None, strays: 0 };
-        let steps = if splits {
-            let chunk = runner.split_chunk(&mut supplied);
-            self.state.lock().runner = Some(runner);
-            supplied.context.all.set_has_work(true);
-            let are_resident = |pages: &[Page]| job.cache.are_settled(self.space, pages);
-            let words = supplied
-                .view
-                .paged
-                .process
-                .inside()
-                .map(|inside| inside.read_words(&chunk.loads, are_resident));
-            chunk.run(&mut supplied, words.unwrap_or_default())
-        } else {
-            let steps = runner.run_chunk(&mut supplied);
-            self.state.lock().runner = Some(runner);
-            supplied.context.all.set_has_work(true);
-            steps
-        };
-        let Supplied { view: View { touched, mut tally, .. }, strays, .. } = supplied;
-        tally.steps = steps.unwrap_or(0);
-        // Every thread's fetches advance the clock.
-        let lead =
-            context.all.continuous.lock().len() as u64 * listed + job.cache.budget().geometry().grace();
-        let mut is_absent = vec![false; touched.len()];
-        job.cache.foresee(self.space, &touched, lead, |index, presence| {
-            is_absent[index] = matches!(presence, Presence::Absent | Presence::Busy);
-        });
-
-        let mut state = self.state.lock();
-        let absent: Vec<Page> =
-            touched.into_iter().zip(is_absent).filter_map(|(page, is)| is.then_some(page)).collect();
-        tally.found = absent.iter().filter(|page| !state.prediction.has(page)).count() as u32;
-        state.merge(number, absent);
-        (0..strays).for_each(|_| state.prediction.strayed());
-        state.prediction.chunk_ended(&tally, steps.is_some());
-        state.splits |= tally.is_mostly_reads();
-        state.chunks -= 1;
-        drop(state);
-        self.queue_due_pages(context);
-        true
+        let mut engine = std::mem::take(context.engine);
+        let has_run = self.run_chunk_with(context, &mut engine).is_some();
+        *context.engine = engine;
+        has_run
     }
 
-    fn wants_a_chunk(&self, job: &Job, state: &State) -> bool {
-        !state.is_ended
-            && state.prediction.wants_more(&job.cache.budget().geometry(), job.reclaimer.awaited_share())
-            && job.cache.may_be_read(self.space)
+    fn run_chunk_with(&self, context: &mut Context, engine: &mut Engine) -> Option<()> {
+        let ((interpreter, _, directory), mut present) = (engine.prepare(self.space), FxHashSet::default());
+        let (job, view) = (context.job, View::open(context.job, self.space, &mut present, directory)?);
+        let take_runner = |state: &mut State| {
+            let (_, strand) = state.neediest_free_strand()?;
+            Some((strand, state.runners[strand].take()?))
+        };
+        let (strand, mut runner) = self.with(take_runner)??;
+        let mut timer = time!("runahead: chunks");
+        let mut supplied = Supplied { view, context, deadline: None, strays: 0 };
+        let (steps, prospect) = runner.run_chunk(&mut supplied, &mut interpreter.scratch);
+        let Supplied { view: View { touched, mut tally, .. }, strays, .. } = supplied;
+        (timer.pages, tally.steps) = (touched.len(), steps);
+
+        let _timer = time!("runahead: list uses", touched.len());
+        self.with(|state| {
+            tally.found = state.prediction.extend(&job.cache, strand, &touched);
+            state.prediction.credit(tally.misses_saved());
+            match prospect {
+                Prospect::GoesOn => {}
+                Prospect::MayEnd => state.prediction.may_end(strand),
+                Prospect::Ends => state.prediction.end(strand),
+            }
+            (0..strays).for_each(|_| state.prediction.strayed());
+            state.runners[strand] = Some(runner);
+        });
+        context.all.set_has_work(true);
+        self.queue_due_pages(context);
+        Some(())
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&mut State) -> T) -> Option<T> {
+        self.state.lock().as_mut().map(work)
     }
 
     fn queue_due_pages(&self, context: &Context) {
-        let due = self.state.lock().prediction.take_due(Prefetch::MOST_SCATTERED);
-        context.prefetch(self.space, self.thread, &due);
+        let taken = self.with(|state| (state.prediction.take_due(), state.prediction.fetched()));
+        if let Some((due, fetched)) = taken.filter(|(due, _)| !due.is_empty()) {
+            self.fetched.store(fetched, Relaxed);
+            context.job.cache.count_predicted(self.thread, due.len() as u64);
+            context.prefetch(self.space, self.thread, &due);
+        }
     }
 }
 
@@ -240,17 +218,53 @@ impl Program for Supplied<'_, '_, '_> {
     fn read_array(&mut self, address: u64, into: &mut [u8]) -> bool {
         self.read_fetching(address, into, ARRAY_PAGES)
     }
+
+    fn gather(&mut self, addresses: &[u64]) -> Vec<Option<u64>> {
+        let (mut words, space) = (self.view.gather(addresses), self.view.paged.space.id);
+        let unread: Vec<usize> = (0..words.len()).filter(|&index| words[index].is_none()).collect();
+        let mut pages: Vec<Page> = unread.iter().map(|&index| addresses[index] / PAGE).collect();
+        pages.sort_unstable();
+        pages.dedup();
+        // They are asked for together, so that each batch waits for only one round trip.
+        for batch in pages.chunks(Prefetch::MOST_SCATTERED) {
+            let prefetch = Prefetch::Scattered(space, batch.into());
+            while self.may_wait() && self.start(&prefetch).is_none() {
+                self.context.advance();
+            }
+            for &page in batch {
+                while self.may_wait()
+                    && !self.view.job.cache.entry(space, page).is_settled()
+                    && self.supply(page, 1)
+                {}
+            }
+        }
+        let again = self.view.gather(&unread.iter().map(|&index| addresses[index]).collect::<Vec<_>>());
+        unread.into_iter().zip(again).for_each(|(index, word)| words[index] = word);
+        words
+    }
 }
 
 impl Supplied<'_, '_, '_> {
     fn read_fetching(&mut self, address: u64, into: &mut [u8], cluster: u64) -> bool {
         while !self.view.read(address, into) {
-            let now = Instant::now();
-            if now > *self.deadline.get_or_insert(now + TIMEOUT) || !self.supply(address / PAGE, cluster) {
+            if !self.may_wait() || !self.supply(address / PAGE, cluster) {
                 return false;
             }
         }
         true
+    }
+
+    fn may_wait(&mut self) -> bool {
+        let now = Instant::now();
+        now <= *self.deadline.get_or_insert(now + TIMEOUT)
+    }
+
+    /// Starts a prefetch ahead of the queue. Says whether any of it was left to do, unless there is no room.
+    fn start(&self, prefetch: &Prefetch) -> Option<bool> {
+        let (Context { job, lanes, lane, .. }, mut ready) = (&*self.context, Vec::new());
+        let (is_started, _) = lanes.with(*lane, &mut ready, |lane| lane.try_prefetch(prefetch));
+        ready.into_iter().for_each(|waiter| job.signals.resume(waiter));
+        is_started
     }
 
     /// Takes one step towards having the page and its neighbours. Says whether there is hope of that.
@@ -260,16 +274,14 @@ impl Supplied<'_, '_, '_> {
         if job.signals.is_killed() || !entry.has(Entry::STORED) || !job.cache.may_be_read(space.id) {
             return false;
         }
-        let mut ready = Vec::new();
-        self.context.lanes.with(self.context.lane, &mut ready, |lane| {
-            if entry.has(Entry::CACHED) {
-                lane.land(space, page);
-            } else {
-                let is_started = lane
-                    .try_prefetch(&Prefetch::Scattered(space.id, aligned_around(page, cluster).collect()));
-                self.strays += u32::from(cluster == 1 && is_started == Some(true));
-            }
-        });
+        let (_timer, mut ready) = (time!("runahead: wait for a page to read"), Vec::new());
+        if entry.has(Entry::CACHED) {
+            self.context.lanes.with(self.context.lane, &mut ready, |lane| lane.land(space, page));
+        } else {
+            let is_started =
+                self.start(&Prefetch::Scattered(space.id, aligned_around(page, cluster).collect()));
+            self.strays += u32::from(cluster == 1 && is_started == Some(true));
+        }
         self.context.lanes.take_over(Instant::now(), &mut ready);
         ready.into_iter().for_each(|waiter| job.signals.resume(waiter));
         self.context.advance();

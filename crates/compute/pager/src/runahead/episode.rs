@@ -1,15 +1,16 @@
 //! Runs a sleeping thread's code ahead of it, for as long as that pays, and prefetches what it finds.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashSet;
+use sk_cache::forecast::Directory;
 use sk_cache::policy::Heuristic;
 use sk_cache::table::{Entry, Page};
 use sk_cache::{Prefetch, Presence};
 use sk_protocol::page::SpaceId;
 use sk_runahead::{Interpreter, Mode};
 use sk_sys::fault_log::Registers;
+use sk_time_budget::time;
 
 use super::continuous::Continuous;
 use super::sites::Sites;
@@ -25,11 +26,12 @@ const EPISODES_PER_LIFE: u32 = 4096;
 /// Its mappings change sooner.
 const EPISODES_PER_SURVEY: u32 = 128;
 
-/// One event loop's interpreter, which takes up to 1.5 MiB of the monitor's own allowance once it is used.
+/// One event loop's interpreter, which takes up to 2.5 MiB of the monitor's own allowance once it is used.
 #[derive(Default)]
 pub struct Engine {
     interpreter: Option<Box<Interpreter>>,
     present: FxHashSet<Page>,
+    directory: Option<Directory>,
     space: Option<SpaceId>,
     episodes: u32,
 }
@@ -51,17 +53,27 @@ struct Findings {
 }
 
 impl Engine {
-    fn prepare(&mut self, space: SpaceId) -> (&mut Interpreter, &mut FxHashSet<Page>) {
+    /// For an episode, or a chunk of continuous runahead.
+    pub(super) fn prepare(
+        &mut self,
+        space: SpaceId,
+    ) -> (&mut Interpreter, &mut FxHashSet<Page>, &mut Directory) {
         let (is_new, interpreter) =
             (self.space.replace(space) != Some(space), self.interpreter.get_or_insert_default());
-        self.episodes = self.episodes.wrapping_add(1);
-        if is_new || self.episodes.is_multiple_of(EPISODES_PER_LIFE) {
+        if is_new {
             interpreter.forget_code();
+            self.present.clear();
+            self.directory = None;
         }
-        if is_new || self.episodes.is_multiple_of(EPISODES_PER_SURVEY) {
+        (interpreter, &mut self.present, self.directory.get_or_insert_with(|| Directory::new(space)))
+    }
+
+    fn count_episode(&mut self) {
+        self.episodes = self.episodes.wrapping_add(1);
+        self.space.take_if(|_| self.episodes.is_multiple_of(EPISODES_PER_LIFE));
+        if self.episodes.is_multiple_of(EPISODES_PER_SURVEY) {
             self.present.clear();
         }
-        (interpreter, &mut self.present)
     }
 }
 
@@ -70,9 +82,15 @@ impl Episode {
     pub fn run(&self, context: &mut Context, thread: &ThreadRunahead) {
         let (job, route, mut engine) =
             (context.job, (self.registers.instruction, self.mode), std::mem::take(context.engine));
-        let (interpreter, present) = engine.prepare(thread.space);
+        engine.count_episode();
+        let (interpreter, present, directory) = engine.prepare(thread.space);
+        interpreter.never_compiles = !job.cache.policies().has(Heuristic::CompiledSlices);
+        let mut timer = match self.mode {
+            Mode::Full => time!("runahead: episodes in full"),
+            Mode::Slice => time!("runahead: sliced episodes"),
+        };
         if let Some((mut view, mut state)) =
-            View::open(job, thread.space, present).zip(thread.state.try_lock())
+            View::open(job, thread.space, present, directory).zip(thread.state.try_lock())
         {
             interpreter.begin(&mut view, self.registers.instruction, &self.registers.general, self.mode);
             let mut findings = Findings::default();
@@ -80,22 +98,23 @@ impl Episode {
                 self.explore(context, thread.id, interpreter, &mut view, &state.sites, &mut findings);
             let (Findings { mut absent, mut busy, .. }, tally, now) =
                 (findings, view.tally, job.cache.budget().now());
-            drop(view);
-
+            timer.pages = tally.found as usize;
             job.cache.count_predicted(thread.id, tally.found.into());
             let goes_on = is_cut_off
                 && job.cache.policies().has(Heuristic::ContinuousRunahead)
                 && state.sites.favours_continuing(route, tally.found);
+            let runners = if goes_on { interpreter.runners(&mut view) } else { Vec::new() };
+            drop(view);
+
             let is_probing = state.sites.returned(route, tally, absent.last().copied(), now);
             let probe = absent.pop_if(|_| is_probing);
             busy.retain(|&page| !job.cache.entry(thread.space, page).has(Entry::CACHED));
             absent.append(&mut busy);
             context.prefetch(thread.space, thread.id, &absent);
-            if let Some((probe, runner)) =
-                probe.filter(|_| goes_on).and_then(|probe| Some((probe, interpreter.runner()?)))
+            if let Some(probe) = probe
+                .filter(|_| runners.first().is_some_and(|it| state.sites.accepts(route, it.is_compiled())))
             {
-                let continuous = Arc::new(Continuous::new(thread, route, probe, runner, now));
-                state.continuous = Some(continuous).filter(|continuous| continuous.enlist(context.all));
+                state.continuous = Continuous::begin(context, thread, route, probe, runners);
                 if !context.all.has_continued.swap(true, Relaxed) {
                     tracing::info!(job = %job.attempt.job, "runahead follows a job's long loop");
                 }
@@ -137,9 +156,7 @@ impl Findings {
     /// Sorts what has been touched into what is here and what is to be fetched.
     fn look_up(&mut self, view: &mut View, sites: &Sites) {
         let mut presences = vec![Presence::Other; view.touched.len()];
-        view.job
-            .cache
-            .foresee(view.paged.space.id, &view.touched, 0, |index, presence| presences[index] = presence);
+        view.directory.foresee(&view.job.cache, &view.touched, |index, presence| presences[index] = presence);
         for (page, presence) in view.touched.drain(..).zip(presences) {
             match presence {
                 Presence::Cached { is_recent: true } => view.tally.retraced += 1,

@@ -5,7 +5,6 @@
 
 mod continuous;
 mod episode;
-mod prediction;
 mod sites;
 mod tally;
 mod view;
@@ -123,21 +122,20 @@ impl ThreadRunahead {
         let (budget, mut state) = (job.cache.budget(), self.state.try_lock()?);
         let geometry = budget.geometry();
         state.sites.missed(waiter.page, budget.now(), &geometry);
-        if pages > if fetched == 0 { 1 } else { FEW_PAGES }
-            || load::is_held(&job.cache, self.id)
-            || !job.cache.policies().has(Heuristic::Runahead)
-        {
+        let is_lone = pages <= if fetched == 0 { 1 } else { FEW_PAGES };
+        if load::is_held(&job.cache, self.id) || !job.cache.policies().has(Heuristic::Runahead) {
             return None;
         }
         if let Some(ended) = state.continuous.take_if(|continuous| continuous.is_over(job)) {
-            state.sites.continuous_ended(ended.route, ended.has_paid(&geometry));
+            state.sites.continuous_ended(ended.route, ended.has_paid());
         }
         let next = match &state.continuous {
-            // An episode from one of the few misses that were overlooked would only go over the same ground.
-            Some(continuous) => {
-                Next::Stretch(Some(continuous.clone()).filter(|it| it.missed(job, waiter.page))?)
+            Some(continuous) if continuous.missed(job, waiter.page, is_lone) => {
+                Next::Stretch(continuous.clone())
             }
-            None if budget.room() < geometry.scattered_batch() as i64 => return None,
+            // An episode from one of the few misses that were overlooked would only go over the same ground.
+            Some(_) => return None,
+            None if !is_lone || budget.room() < geometry.scattered_batch() as i64 / 4 => return None,
             None => {
                 let (mode, depth) = state.sites.plan(registers.instruction, &geometry)?;
                 Next::Episode(Episode { registers, mode, depth })
@@ -160,11 +158,18 @@ impl Plan {
     /// Returns when what the thread will want next is on its way.
     pub fn carry_out(self, context: &mut Context) {
         let began = Instant::now();
-        match self.next {
-            Next::Episode(episode) => episode.run(context, &self.thread),
-            Next::Stretch(continuous) => continuous.follow(context, began + TIMEOUT),
-        }
-        while context.job.cache.has_prefetches() && began.elapsed() < TIMEOUT && context.advance() {}
+        let continuous = match self.next {
+            Next::Episode(episode) => {
+                episode.run(context, &self.thread);
+                self.thread.state.try_lock().and_then(|state| state.continuous.clone())
+            }
+            Next::Stretch(continuous) => Some(continuous),
+        };
+        let can_wait = continuous.map_or(0, |continuous| continuous.follow(context, began + TIMEOUT));
+        while context.job.cache.queued_prefetches() > can_wait
+            && began.elapsed() < TIMEOUT
+            && context.advance()
+        {}
     }
 }
 
@@ -176,8 +181,8 @@ impl Context<'_> {
         all.retain(|continuous| !continuous.is_over(self.job));
         let neediest = all
             .iter()
-            .filter_map(|it| Some((it.lead_if_it_wants_a_chunk(self.job)?, it)))
-            .min_by_key(|(lead, _)| *lead);
+            .filter_map(|it| Some((it.need(self.job)?, it)))
+            .reduce(|a, b| if a.0 < b.0 { b } else { a });
         let Some(continuous) = neediest.map(|(_, continuous)| continuous.clone()) else { return false };
         drop(all);
         self.all.set_has_work(true);

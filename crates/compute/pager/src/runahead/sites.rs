@@ -16,7 +16,10 @@ const SHALLOWEST: f32 = 8.0;
 const DEEPEST: u64 = 1024;
 /// An episode must have been cut off at this many pages, to be carried on continuously.
 const LONG_EPISODE: u32 = 64;
+/// And this share of its site's probes must have been missed in time.
+const ACCURATE: f32 = 0.75;
 const LONGEST_PAUSE: u32 = 2048;
+const LONGEST_COMPILED_WAIT: u32 = 32;
 const MOST_SITES: usize = 1024;
 const MOST_PROBES: usize = 64;
 /// An episode that ends by itself does not get its probe for nothing, so only one in this many leaves one.
@@ -49,6 +52,8 @@ struct Site {
     /// The same two for long episodes before the next continuous one.
     waiting: u32,
     wait: u32,
+    /// Whether the slice of its last long episode could be compiled.
+    has_compiled: bool,
 }
 
 impl Site {
@@ -62,6 +67,7 @@ impl Site {
             pause: 4,
             waiting: 0,
             wait: 0,
+            has_compiled: false,
         }
     }
 }
@@ -98,7 +104,10 @@ impl Sites {
         }
         let mode = self.choose_mode(instruction)?;
         let site = self.sites.get_mut(&(instruction, mode))?;
-        site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest(geometry) as f32).max(SHALLOWEST);
+        // A compiled slice goes further and costs less once it runs continuously, so its episode hands over early.
+        let hands_over = site.has_compiled && site.waiting <= 1 && site.accuracy > ACCURATE;
+        let deepest = deepest(geometry).min(if hands_over { LONG_EPISODE.into() } else { u64::MAX });
+        site.depth = (site.depth * (0.4 + site.accuracy)).min(deepest as f32).max(SHALLOWEST);
         Some((mode, site.depth as u32))
     }
 
@@ -149,15 +158,26 @@ impl Sites {
 
     /// Whether an episode that was cut off in the middle of a loop, with this many pages, should go on continuously.
     pub fn favours_continuing(&mut self, route: Route, found: u32) -> bool {
-        let is_promising = |site: &&mut Site| found >= LONG_EPISODE && site.accuracy > 0.75;
+        let is_promising = |site: &&mut Site| found >= LONG_EPISODE && site.accuracy > ACCURATE;
         let Some(site) = self.sites.get_mut(&route).filter(is_promising) else { return false };
         site.waiting = site.waiting.saturating_sub(1);
         site.waiting == 0
     }
 
+    /// Whether to go on with a slice. Recordings of one loop differ, so if the last one compiled, the next one is likely to.
+    pub fn accepts(&mut self, route: Route, is_compiled: bool) -> bool {
+        self.sites
+            .get_mut(&route)
+            .is_some_and(|site| !std::mem::replace(&mut site.has_compiled, is_compiled) || is_compiled)
+    }
+
     pub fn continuous_ended(&mut self, route: Route, has_paid: bool) {
         if let Some(site) = self.sites.get_mut(&route) {
-            site.wait = if has_paid { 0 } else { LONGEST_PAUSE.min(2 * site.wait + 2) };
+            site.wait = if has_paid {
+                0
+            } else {
+                (2 * site.wait + 1).min(if site.has_compiled { LONGEST_COMPILED_WAIT } else { LONGEST_PAUSE })
+            };
             site.waiting = site.wait;
         }
     }

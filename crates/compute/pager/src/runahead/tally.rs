@@ -30,11 +30,6 @@ impl Tally {
         self.found as f32 - self.cost() / MISS
     }
 
-    /// Reads can be shared among CPUs, and steps cannot.
-    pub fn is_mostly_reads(&self) -> bool {
-        self.reads as f32 * READ > 2.0 * self.steps as f32 * STEP
-    }
-
     pub fn add_find(&mut self) {
         self.found += 1;
         self.cost_at_last_find = self.cost();

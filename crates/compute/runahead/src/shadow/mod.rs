@@ -2,8 +2,6 @@
 
 mod block;
 
-use std::collections::VecDeque;
-
 use rustc_hash::FxHashMap;
 
 use self::block::{BLOCK_BYTES, Block, Loaded, locate};
@@ -18,21 +16,8 @@ const SPARE_BLOCKS: usize = 512;
 const RECENT: usize = 512;
 /// A stream, which is a step that goes through an array, has this many blocks read at once.
 const STREAM_BLOCKS: usize = 16;
-const NEAR_LOADS: usize = 8;
 /// How far ahead a stream is asked for.
-const PAGES_AHEAD: i64 = 8;
-
-/// What becomes of loads from all over the place.
-#[derive(Clone, Default)]
-pub enum Scattered {
-    /// Each is read, if it is needed for an address.
-    #[default]
-    Read,
-    /// Their addresses are listed, their values are unknown, and no page is reported.
-    Noted(Vec<u64>),
-    /// They have been read already, as far as they could be.
-    Given(VecDeque<(u64, Option<u64>)>),
-}
+pub const PAGES_AHEAD: i64 = 8;
 
 #[derive(Clone)]
 pub struct Shadow {
@@ -45,7 +30,6 @@ pub struct Shadow {
     recent_pages: [u64; RECENT],
     /// Counts the pages that have been reported.
     pub touches: u16,
-    pub scattered: Scattered,
     /// How many blocks there were after the first round of a slice. The loop's variables are among those.
     lasting_blocks: Option<usize>,
 }
@@ -58,7 +42,6 @@ impl Default for Shadow {
             recent_blocks: [(u64::MAX, 0); _],
             recent_pages: [0; _],
             touches: 0,
-            scattered: Scattered::Read,
             lasting_blocks: None,
         }
     }
@@ -82,7 +65,7 @@ impl Shadow {
     }
 
     /// Keeps only the blocks of a slice's first round.
-    pub fn forget_passing_blocks(&mut self) {
+    fn forget_passing_blocks(&mut self) {
         if let Some(lasting) = self.lasting_blocks {
             self.blocks.truncate(lasting);
             self.by_number.retain(|_, index| (*index as usize) < lasting);
@@ -99,9 +82,7 @@ impl Shadow {
     #[inline(always)]
     pub fn touch(&mut self, program: &mut impl Program, address: u64) {
         let page = address / PAGE_BYTES;
-        if !matches!(self.scattered, Scattered::Noted(_))
-            && std::mem::replace(&mut self.recent_pages[page as usize % RECENT], page) != page
-        {
+        if std::mem::replace(&mut self.recent_pages[page as usize % RECENT], page) != page {
             self.touches = self.touches.wrapping_add(1);
             program.touch(page);
         }
@@ -135,10 +116,8 @@ impl Shadow {
         if index.is_none_or(|index| self.blocks[index].has_unread(offset, bytes)) {
             self.touch(program, address);
             predictor.moves_to(number);
-            if predictor.is_scattered()
-                && let Some(value) = self.load_scattered(predictor, address)
-            {
-                return value;
+            if predictor.is_scattered() && !predictor.is_needed {
+                return Err(predictor.blame);
             }
             self.read(program, number, predictor.direction().is_some());
             if let Some(direction) = predictor.direction() {
@@ -152,24 +131,6 @@ impl Shadow {
                 let rest =
                     self.load_slowly(program, predictor, address.wrapping_add(done.into()), bytes - done)?;
                 Ok(bits | rest << (8 * done))
-            }
-        }
-    }
-
-    /// Gives `None` if the load has to be read.
-    #[inline(always)]
-    fn load_scattered(&mut self, predictor: &Predictor, address: u64) -> Option<Value> {
-        match &mut self.scattered {
-            _ if !predictor.is_needed => Some(Err(predictor.blame)),
-            Scattered::Read => None,
-            Scattered::Noted(loads) => {
-                loads.push(address);
-                Some(Err(predictor.blame))
-            }
-            Scattered::Given(given) => {
-                // The two passes differ a little, as loads that depend on these were not noted.
-                let place = given.iter().take(NEAR_LOADS).position(|load| load.0 == address)?;
-                given.drain(..=place).next_back()?.1.map(Ok)
             }
         }
     }

@@ -10,6 +10,7 @@ mod slicer;
 pub use recording::{Event, Progress, Recording};
 
 use crate::Program;
+use crate::dataflow::{self, Graph};
 use crate::machine::Machine;
 use crate::step::Step;
 
@@ -32,6 +33,11 @@ impl Slice {
         !self.steps.is_empty()
     }
 
+    /// `machine` is between two rounds.
+    pub fn compile(&self, machine: &mut Machine, program: &mut impl Program) -> Option<Graph> {
+        dataflow::compile(&self.steps, machine, program)
+    }
+
     /// How many rounds it takes to make at least this many steps.
     pub fn rounds_in(&self, steps: u32) -> u32 {
         steps.div_ceil(self.steps.len() as u32)
@@ -50,11 +56,6 @@ impl Slice {
             }
         }
         Some(rounds * self.steps.len() as u32)
-    }
-
-    /// Goes through some rounds, or to the loop's end, whether or not they come to new pages.
-    pub fn skip(&mut self, machine: &mut Machine, program: &mut impl Program, rounds: u32) {
-        (0..rounds).all(|_| self.go_round(machine, program));
     }
 
     /// Takes each step once. Says whether the loop goes on, as it does unless a branch is known to go the other way

@@ -8,7 +8,8 @@ pub const VALUES: usize = 32;
 const ONE_CACHE: i32 = 18;
 const NEVER: u8 = VALUES as u8 - 1;
 
-/// Its pages' usual absence, the times since its last fill and its last miss, and how much of it is cached.
+/// Its pages' usual absence, the times since its last fill and its last miss, and how much of it is cached,
+/// unless it is whole or forecasts cover it.
 pub type RegionFeatures = [u8; 4];
 /// Its age, its reuse score and how it came, and the states of its two neighbours.
 pub type PageFeatures = [u8; 4];
@@ -46,7 +47,10 @@ impl Clock {
             history.usual_absence().map_or(NEVER, |absence| self.scale(absence)),
             since(history.last_fill),
             since(history.last_miss),
-            if region.whole { NEVER } else { region.cached().isqrt() as u8 },
+            match (region.whole, region.is_forecast) {
+                (false, false) => region.cached().isqrt() as u8,
+                (is_whole, is_forecast) => NEVER - u8::from(is_forecast) - 2 * u8::from(!is_whole),
+            },
         ]
     }
 
