@@ -43,9 +43,9 @@ pub async fn take_over(
     shim: &Shim,
 ) -> anyhow::Result<()> {
     let (began, job_files) = (Instant::now(), &job.running.get().expect("it was launched").files);
-    let claimed = job.presence.lock().await.checkpoint.clone().map(|(checkpoint, _)| checkpoint);
+    let claimed = job.presence.lock().await.checkpoint.clone();
     match &claimed {
-        Some(checkpoint) => checkpoint.rehearse(job_files),
+        Some((checkpoint, _)) => checkpoint.rehearse(job_files),
         None => {
             job_files.expect_locks(job.node.memory_id());
             job.earlier.get().inspect(|it| job_files.inherit_names(it.made_names.clone()));
@@ -68,7 +68,10 @@ pub async fn take_over(
         job.stop(JobState::Completed, "it can be rebuilt".into());
         bail!("it was only a trial");
     }
-    if let Some(checkpoint) = &claimed {
+    // A suspended job's checkpoint must not become a standby, since the manager may yet leave the job suspended.
+    if let Some((checkpoint, _)) =
+        claimed.as_ref().filter(|(_, generation)| *generation != Generation::PINNED)
+    {
         checkpoint.resume().await.map_err(|reason| restoring::give_up(job, &reason))?;
     }
     let (rebuilt, mut presence) = (began.elapsed(), job.presence.lock().await);

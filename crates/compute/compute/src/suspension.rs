@@ -21,7 +21,8 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
     let (mut orders, mut is_suspended) = (job.wanted.subscribe(), false);
     loop {
         let wanted = *orders.borrow_and_update();
-        if let (Wanted::Suspended { order, .. }, false) = (wanted, is_suspended) {
+        // A preempted job stays in place. Its owner has not asked for the risk that no node can rebuild it later.
+        if let (Wanted::Suspended { order, unless_locking: false }, false) = (wanted, is_suspended) {
             let stored = tokio::select! {
                 stored = storing::store(monitor, job, running, order, rehearse) => stored,
                 never = running.shim.keep_asking() => match never {},

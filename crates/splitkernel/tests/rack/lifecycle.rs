@@ -211,6 +211,8 @@ fn the_demo_survives_its_own_crash_test_and_cleans_up() {
     let scratch = Rack::empty();
     let demo = finish(scratch.command("demo").env("TMPDIR", scratch.dir()));
     assert!(demo.stderr.contains("Killed memory-1"), "{demo:?}");
+    let fates = ["went on from its checkpoint", "ended before it could lose its compute node"];
+    assert!(fates.iter().any(|fate| demo.stderr.contains(fate)), "{demo:?}");
     assert!(demo.succeeded().contains("identical"));
 
     let own = finish(scratch.command("demo -- sh -c").arg("echo mine; exit 7").env("TMPDIR", scratch.dir()));

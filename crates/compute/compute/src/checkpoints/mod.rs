@@ -26,6 +26,7 @@ use crate::shim::FreezerOrder;
 /// What the node that resumes a job needs, besides its manifest. A later release must be able to read it.
 #[derive(Serialize, Deserialize)]
 struct Note {
+    attempt: AttemptId,
     key: JobKey,
     progress: Progress,
 }
@@ -96,7 +97,7 @@ async fn save(
         in_rack: saved.in_rack,
         in_tmp: saved.in_tmp,
         is_only_copy: purpose == Purpose::Suspension,
-        note: codec::encode(&Note { key: job.node.key(), progress }),
+        note: codec::encode(&Note { attempt, key: job.node.key(), progress }),
     };
     presence.checkpoint = Some((files.save_checkpoint(mounts, &running.files, plan).await?, generation));
     tracing::info!(job = %attempt.job, ?purpose, ?flushed, paused = ?began.elapsed(), "a checkpoint was taken");
@@ -132,5 +133,14 @@ pub fn pages_unneeded(monitor: &Monitor, job: &Job, presence: &Presence) -> impl
             let mut views = membership.watch();
             _ = views.wait_for(|view| view.epoch >= epoch && !view.checkpoints.contains(&node.key())).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn saved_examples_are_read_as_they_were_written() {
+        sk_testkit::examples::check_stored::<super::Note>("checkpoint-note");
+        sk_testkit::examples::check_stored::<crate::control::OutputMark>("checkpoint-output-mark");
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::codec;
 use sk_protocol::job::{JobState, Orphans, Progress};
 use sk_protocol::memory::JobKey;
@@ -25,8 +26,11 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
         monitor.publish_files().await;
         return Err(give_up(job, IS_VOID));
     };
-    let Note { key, progress } = codec::decode(&found.note).context("its checkpoint cannot be read")?;
-    if key != from {
+    let Note { attempt: saver, key, progress } =
+        codec::decode(&found.note).context("its checkpoint cannot be read")?;
+    // A node may fail just before its job is stored. Nothing has voided that checkpoint for what others made of the death.
+    let is_unguarded = progress.generation == Some(Generation::PINNED) && saver != attempt;
+    if key != from || is_unguarded {
         return Err(give_up(job, IS_VOID));
     }
     let generation = progress.generation.context("its checkpoint names no pages")?;

@@ -56,9 +56,15 @@ impl<F: Page> Store<F> {
             (Contents::Compressed(_) | Contents::Spilled(_), Form::Plain) => true,
             _ => false,
         };
+        // Pages that only checkpoints have go to disk before the rest, and stay there.
+        let live = region.live_versions();
+        let is_kept =
+            |version: &&Version<F>| live.as_ref().is_some_and(|live| !live.contains(&version.digest.0));
+        let only_kept = of.to == Form::Spilled && region.versions().filter(moves).any(|it| is_kept(&it));
         let mut pages = region
             .versions()
             .filter(moves)
+            .filter(|version| of.to == Form::Compressed || is_kept(version) == only_kept)
             .map(|version| (page_of(of.region, version), version.contents.clone()));
         let next_batch = || Some(Batch { of, digest_key, pages: pages.by_ref().take(BATCH_PAGES).collect() });
         std::iter::from_fn(next_batch).take_while(|batch| !batch.pages.is_empty()).collect()

@@ -55,6 +55,8 @@ pub struct RegionUse {
     pub is_rewritten: bool,
     pub cold_reads: u32,
     pub counts: Counts,
+    /// The pages that only checkpoints have. Those are taken to be the first of the spilled ones.
+    pub kept: u32,
 }
 
 impl<F: Page> Store<F> {
@@ -70,6 +72,7 @@ impl<F: Page> Store<F> {
                     let is_first_copy = group.keeps_first_copy(me, number);
                     let (idle, counts) = (region.used.age(now), region.counts());
                     let is_rewritten = region.rewritten.age(now) < COLD;
+                    let live = region.live_pages() as u32;
                     census.regions.push(RegionUse {
                         job,
                         region: number,
@@ -78,8 +81,9 @@ impl<F: Page> Store<F> {
                         is_rewritten,
                         cold_reads: region.cold_reads.load(Ordering::Relaxed),
                         counts,
+                        kept: counts.all - live,
                     });
-                    holding.pages += region.live_pages() as u64;
+                    holding.pages += u64::from(live);
                     holding.records_bytes += (region.heap_bytes() + PLANNING_BYTES) as u64;
                 }
             }
@@ -98,6 +102,7 @@ pub struct Means {
 /// What freeing a region's frames costs jobs, the least first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Harm {
+    Checkpoint,
     ColdSecondCopy,
     ColdCompressed,
     Abandoned,
@@ -180,11 +185,13 @@ impl RegionUse {
             (true, _) => Harm::FirstCopy,
         };
         let spill = (means.has_disk_room && held + compressed > 0).then_some((harm, Form::Spilled));
-        compress.into_iter().chain(spill).map(|(harm, to)| (harm, self.moved(to)))
+        let kept = (means.has_disk_room && self.kept > self.counts.spilled)
+            .then_some((Harm::Checkpoint, Form::Spilled));
+        kept.into_iter().chain(compress).chain(spill).map(|(harm, to)| (harm, self.moved(to)))
     }
 
     fn way_back(&self) -> Option<Recall> {
-        let Counts { compressed, spilled, .. } = self.counts;
+        let (compressed, spilled) = (self.counts.compressed, self.counts.spilled.saturating_sub(self.kept));
         let is_hot = self.idle < COLD;
         (spilled > 0 || (self.is_first_copy && compressed > 0 && is_hot)).then(|| Recall {
             of: self.moved(Form::Plain),
@@ -234,6 +241,7 @@ mod tests {
             idle: Duration::from_secs(idle),
             is_rewritten: idle == 0,
             cold_reads: 0,
+            kept: 0,
             counts,
         };
         Census { regions: (0..).zip(regions).map(describe).collect(), holdings: BTreeMap::new() }

@@ -217,6 +217,14 @@ impl<F: Page> Region<F> {
         }
     }
 
+    /// Gives nothing unless it has both live pages and others.
+    pub fn live_versions(&self) -> Option<BTreeSet<[u8; 12]>> {
+        let live = self.tables.iter().filter(|table| table.live_spaces().next().is_some());
+        let versions =
+            live.flat_map(|table| table.slots.iter().map(|(_, version)| self.versions.get(version).digest.0));
+        (1..self.counts().all as usize).contains(&self.live_pages()).then(|| versions.collect())
+    }
+
     /// Gives up the room of records whose pages have gone.
     fn compact(&mut self) {
         let mut compact = Self::default();

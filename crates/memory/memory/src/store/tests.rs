@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
 use sk_protocol::memory::{Found, Usage};
 use sk_protocol::page::{Digest, DigestKey, PAGE_BYTES, PageNumber, SpaceId};
@@ -138,6 +139,19 @@ fn pages_read_the_same_in_every_form_and_only_the_disk_makes_a_read_wait() {
     }
     store.shards_mut(GroupId(0)).clear();
     assert_eq!(store.slots.used(), 0);
+}
+
+#[test]
+fn pages_that_only_a_checkpoint_has_spill_first_and_stay_on_disk() {
+    let (store, old) = full_store();
+    let rewrite = |shard: &mut TestShard| {
+        shard.keep(Generation(0));
+        Vec::from_iter((0..100).map(|number| write(shard, &[PARENT], number, 200)))
+    };
+    let new = rewrite(store.shards_mut(GroupId(0)).get_mut(&JOB).unwrap());
+    assert_eq!([Form::Spilled, Form::Spilled, Form::Plain].map(|to| move_all(&store, to)), [100, 512, 512]);
+    assert!(store.try_read(JOB, &new).is_some() && store.try_read(JOB, &old[..1]).is_none());
+    assert!(store.read_checked(JOB, &old).all(|page| page.is_ok()));
 }
 
 #[test]
