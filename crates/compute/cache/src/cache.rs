@@ -10,10 +10,10 @@ use sk_protocol::page::{DigestKey, SpaceId};
 
 use crate::budget::Budget;
 use crate::buffers::{Bytes, Guarantee, Pool};
-use crate::fork_server::ForkServer;
 use crate::host::{Fatal, Host, PageStore, SpinLock};
 use crate::policy::Policies;
 use crate::policy::displacement::Displacement;
+use crate::policy::fork_server::ForkServer;
 use crate::policy::hit_density::Outcomes;
 use crate::policy::load::ActiveSet;
 use crate::policy::prefetch::Prefetcher;

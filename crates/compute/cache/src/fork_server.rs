@@ -4,47 +4,24 @@
 //! it, and it would never fetch that page again by itself. So it has a part of the cache to itself, which is filled with what
 //! its workers have missed. The pages come by ordinary prefetches and leave by ordinary evictions, so this decides only speed.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sk_protocol::page::SpaceId;
 
 use crate::cache::{Cache, Prefetch};
-use crate::host::SpinLock;
+use crate::lineage::Birth;
 use crate::policy::Heuristic;
-use crate::policy::partition::{Cause, MISS_COST, Partition};
+use crate::policy::fork_server::ForkServer;
+use crate::policy::partition::{Cause, MISS_COST};
 use crate::shards::{Barrier, Locked};
 use crate::space::AddressSpace;
-use crate::table::{Entry, Page, Region, Tick};
+use crate::table::{Entry, Page, Region};
 
 /// A parent is no server once it has not forked for this many caches' worth of fills.
 const LONGEST_PAUSE: u64 = 4;
-/// A server whose part is full still takes the pages of one miss in this many, so that it follows what its workers use.
-const MISSES_PER_ADMISSION: u64 = 16;
 const SAMPLES: u64 = 128;
 /// One of a server's pages in this many may be evicted at any time.
 const ELIGIBLE_SHARE: usize = 8;
-
-/// Where a space comes from, and how it has forked.
-#[derive(Clone, Copy, Default)]
-pub struct Lineage {
-    pub birth: Option<Birth>,
-    /// Those that are still in the space that they were born with.
-    pub children: u64,
-    /// Its pages at its last fork, wherever they were.
-    pub size: u64,
-    /// A moving average of the pages that its children had to themselves as they ended, once one has.
-    pub child_size: Option<u64>,
-    /// When it last forked after one of its children had ended.
-    pub replaced_child: Option<Tick>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Birth {
-    pub parent: SpaceId,
-    /// How many of the parent's pages only the memory nodes had.
-    pub lacking: u64,
-}
 
 /// The pages that a server has beyond its part.
 #[derive(Clone, Copy)]
@@ -55,33 +32,7 @@ pub struct Excess {
     pub least_staleness: u64,
 }
 
-#[derive(Default)]
-pub struct ForkServer {
-    state: SpinLock<State>,
-    /// One more than the server's id, or 0 if the job has none.
-    id: AtomicU64,
-}
-
-#[derive(Default)]
-struct State {
-    partition: Partition,
-    /// How many more pages the server may have. Each [`ForkServer::excess`] counts that afresh.
-    vacancy: u64,
-    misses: u64,
-    /// Pages that are to be prefetched for it.
-    admitted: Vec<Page>,
-}
-
 impl ForkServer {
-    pub fn id(&self) -> Option<SpaceId> {
-        self.id.load(Relaxed).checked_sub(1).map(SpaceId)
-    }
-
-    /// Whether a cached page should stay for later workers. To evict it from a worker alone would free no frame.
-    pub fn keeps(&self, space: SpaceId, entry: Entry) -> bool {
-        self.id().is_some_and(|server| space == server || entry.has(Entry::SHARED))
-    }
-
     /// Whether a fault is a worker's first on a page of the server's. It would take that even if it ran alone.
     pub fn is_first_use(&self, space: &AddressSpace, region: &Region, page: Page) -> bool {
         space.lineage.birth.is_some_and(|birth| Some(birth.parent) == self.id() && !region.has_lost_own(page))
@@ -160,22 +111,6 @@ fn staleness(cache: &Cache) -> impl Fn(Entry) -> u64 {
     move |entry| cache.policies().replacement.staleness(entry, now, &geometry)
 }
 
-impl Lineage {
-    /// Returns the child's. `regions` are all of the parent's.
-    pub fn fork<'a>(
-        &mut self,
-        parent: SpaceId,
-        regions: impl Iterator<Item = &'a Region> + Clone,
-        time: Tick,
-    ) -> Self {
-        let lacking = regions.clone().map(Region::evicted).sum();
-        self.size = lacking + regions.map(Region::cached).sum::<u64>();
-        self.children += 1;
-        self.replaced_child = self.child_size.map(|_| time);
-        Self { birth: Some(Birth { parent, lacking }), ..Self::default() }
-    }
-}
-
 /// Tells a closing space's parent how large it has grown.
 pub fn note_end(all: &mut Barrier, id: SpaceId) {
     let Some(birth) = all.spaces.get(&id).and_then(|space| space.lineage.birth) else { return };
@@ -185,17 +120,5 @@ pub fn note_end(all: &mut Barrier, id: SpaceId) {
     if let Some(AddressSpace { lineage, .. }) = all.spaces.get_mut(&birth.parent) {
         lineage.children -= 1;
         lineage.child_size = Some(lineage.child_size.unwrap_or(size).midpoint(size));
-    }
-}
-
-impl State {
-    /// Returns the pages that are to be prefetched now.
-    fn admit(&mut self, pages: &[Page], has_room: bool) -> Option<Vec<Page>> {
-        self.misses += 1;
-        if has_room || self.vacancy > 0 || self.misses.is_multiple_of(MISSES_PER_ADMISSION) {
-            self.vacancy = self.vacancy.saturating_sub(pages.len() as u64);
-            self.admitted.extend(pages);
-        }
-        (self.admitted.len() >= Prefetch::MOST_SCATTERED).then(|| std::mem::take(&mut self.admitted))
     }
 }

@@ -13,7 +13,7 @@
 //! |---|---|
 //! | `table` | Page records and layouts |
 //! | `copies`, `budget`, `buffers`, `outgoing`, `refaults` | The job's limit, what it is spent on, and what a larger one would save |
-//! | `trace` | What a recording keeps |
+//! | `trace`, `lineage` | What a recording keeps, and who has forked whom |
 //! | `process`, `space`, `host` | What is asked of the kernel, what all shards know of a space, and what is asked of the driver |
 //! | `policy` | Advice on prefetch, replacement and load. It decides speed, never correctness |
 //! | `shard`, `shards` | A stripe's records, operations and waiters; the locks, and the barrier across them |
@@ -37,6 +37,7 @@ pub mod forecast;
 mod fork_server;
 mod host;
 mod lane;
+mod lineage;
 pub mod load;
 mod miss;
 mod outgoing;

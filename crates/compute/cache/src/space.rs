@@ -10,7 +10,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use sk_protocol::page::SpaceId;
 
-use crate::fork_server::Lineage;
+use crate::lineage::Lineage;
 use crate::process::Process;
 use crate::table::{Layout, Page, overlaps};
 

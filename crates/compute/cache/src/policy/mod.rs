@@ -1,6 +1,7 @@
 //! What to fetch, what to evict, and who may run. These decide speed, never correctness, and none knows of another.
 
 pub mod displacement;
+pub(crate) mod fork_server;
 pub mod hit_density;
 pub mod load;
 pub mod partition;

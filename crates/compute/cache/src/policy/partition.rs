@@ -1,4 +1,4 @@
-//! Divides the cache between a [fork server](crate::fork_server) and everybody else, by what one more page would save each.
+//! Divides the cache between a fork server and everybody else, by what one more page would save each.
 //!
 //! As in ARC, every fetch is evidence that its side is too small. A page that was away for long says little, since a few
 //! more pages would not have kept it.
