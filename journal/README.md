@@ -26,6 +26,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [forecasts](forecasts.md): lock-free look-ups and nearly optimal eviction in long loops, and what bounds sort and PageRank
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [holding-frames](holding-frames.md): evicting with no write protection, a little at a time, and what else a page costs
+- [filling-in-chunks](filling-in-chunks.md): why a large fill needs no buffer, and so stays a huge page
 - [rebuilding-the-pager](rebuilding-the-pager.md): shards, event loops, and what a miss must cost
 - [against-the-old-pager](against-the-old-pager.md): every group, timed alternately, and what each new design gave
 - [the-storm](the-storm.md): doubling the misses that 16 CPUs serve, and the kernel lock that is left

@@ -76,12 +76,32 @@ impl Pool {
         Some(Buffer { bytes: Some(bytes), pool: self.clone() })
     }
 
-    /// Frees the buffers that have been idle since `then`.
+    /// Frees the buffers that have been idle since `then`, but for those that are paid for anyway. A new one's page faults
+    /// cost as much as filling it does.
     pub fn trim(&self, then: Tick) {
+        self.free(then, self.prepaid_pages());
+    }
+
+    pub fn free_idle(&self) {
+        self.free(Tick(u64::MAX), 0);
+    }
+
+    fn free(&self, idle_since: Tick, kept_pages: u64) {
         let mut stock = self.stock.lock();
-        let freed: Vec<_> = stock.idle.extract_if(.., |(_, used)| used.0 <= then.0).collect();
-        let existing = stock.existing - freed.iter().map(|(bytes, _)| pages_in(bytes)).sum::<u64>();
+        let mut existing = stock.existing;
+        let may_go = |(bytes, used): &mut (Bytes, Tick)| {
+            let goes = used.0 <= idle_since.0 && existing > kept_pages;
+            existing -= if goes { pages_in(bytes) } else { 0 };
+            goes
+        };
+        let freed: Vec<_> = stock.idle.extract_if(.., may_go).collect();
         self.settle(&mut stock, existing, 0);
+        drop(stock);
+        drop(freed);
+    }
+
+    fn prepaid_pages(&self) -> u64 {
+        if self.guarantee == Guarantee::Prepaid { self.budget.geometry().prepaid_pages() } else { 0 }
     }
 
     /// Charges for a new buffer.
@@ -105,11 +125,7 @@ impl Pool {
     }
 
     fn settle(&self, stock: &mut Stock, existing: u64, reserved: u64) {
-        let charged = existing.max(if self.guarantee == Guarantee::Prepaid {
-            self.budget.geometry().prepaid_pages()
-        } else {
-            0
-        });
+        let charged = existing.max(self.prepaid_pages());
         self.budget.replace_buffers((stock.existing, existing), (stock.charged + reserved, charged));
         (stock.existing, stock.charged) = (existing, charged);
     }

@@ -53,6 +53,7 @@ pub struct Cache {
     pub(crate) outcomes: Outcomes,
     pub(crate) fork_server: ForkServer,
     pub(crate) windows: Arc<Windows>,
+    /// For pages of files.
     pub(crate) fill_buffers: Arc<Pool>,
     pub(crate) eviction_buffers: Arc<Pool>,
     /// For dirty shared pages, which an eviction that has the others may be waiting for.
@@ -286,7 +287,7 @@ impl Cache {
     }
 
     pub fn free_idle_buffers(&self) {
-        self.trim_buffers(Tick(u64::MAX));
+        self.pools().iter().for_each(|pool| pool.free_idle());
     }
 
     pub(crate) fn release_if_there_is_room(&self) {
@@ -297,9 +298,11 @@ impl Cache {
     }
 
     pub(crate) fn trim_buffers(&self, idle_since: Tick) {
+        self.pools().iter().for_each(|pool| pool.trim(idle_since));
+    }
+
+    fn pools(&self) -> [&Pool; 3] {
         [&self.fill_buffers, &self.eviction_buffers, &self.save_buffers]
-            .iter()
-            .for_each(|pool| pool.trim(idle_since));
     }
 
     pub(crate) fn stream_life(&self) -> u64 {

@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use sk_protocol::page::{PAGE_BYTES, PageVersion};
 
-use crate::buffers::{Buffer, Bytes};
+use crate::buffers::Bytes;
 use crate::cache::Cache;
 use crate::host::{Fatal, lock_events};
 use crate::outgoing::Outgoing;
@@ -24,7 +24,7 @@ use crate::table::{Entry, Extent, Origin, PAGE, Page, REGION, Region, STRIPE, Ti
 /// A region is filled write-protected once this many more of its pages have left unchanged than changed.
 const READ_ONLY: i8 = 16;
 
-/// Busy pages of one address space, and where their contents are. It derefs to where those that are fetched go.
+/// Busy pages of one address space, and where their contents are.
 pub struct Fill {
     pub(crate) space: Arc<Space>,
     /// Ascending.
@@ -33,29 +33,25 @@ pub struct Fill {
     protected: Vec<Range<Page>>,
     /// The versions to fetch, in the order of their pages.
     pub(crate) wanted: Vec<PageVersion>,
-    pub(crate) storage: Storage,
     /// Set if pages come from a file. Then they are of one extent, and none is fetched.
     file: Option<Extent>,
+    pub(crate) file_buffer: Option<Bytes>,
     pub(crate) is_prefetch: bool,
     /// The page that a thread faulted on.
     pub(crate) missed: Option<Page>,
     is_during_fork: bool,
     may_be_huge: bool,
+    /// Where its huge page is being built.
+    slot: Option<Slot>,
+    outcome: Outcome,
 }
 
 enum Source {
     Zero,
-    /// It is in the fill's storage, or will be.
+    /// It is fetched or read from a file, and has this place among those that are.
     Loaded(usize),
     /// A write-back has it, and the memory nodes may not yet.
     Unsent(Arc<Outgoing>, usize),
-}
-
-pub(crate) enum Storage {
-    None,
-    /// One of a lane's own few, which count as the pages that they hold.
-    Small(Bytes),
-    Pooled(Buffer),
 }
 
 impl Fill {
@@ -65,12 +61,14 @@ impl Fill {
             pages: Vec::new(),
             protected: Vec::new(),
             wanted: Vec::new(),
-            storage: Storage::None,
             file: None,
+            file_buffer: None,
             is_prefetch,
             missed: None,
             is_during_fork: space.fork == ForkState::UnderWay,
             may_be_huge: false,
+            slot: None,
+            outcome: Outcome::default(),
         }
     }
 
@@ -169,13 +167,18 @@ impl Fill {
         }
     }
 
-    /// Whether claiming `pages` would take storage for their contents.
+    /// Whether any of `pages` has other contents than zeros.
     pub(crate) fn would_load(pages: &[Page], extent: &Extent, part: &Part) -> bool {
         !matches!(extent.origin, Origin::Zero)
             || part
                 .table
                 .region(pages[0])
                 .is_some_and(|region| pages.iter().any(|&page| region.entry(page).has(Entry::STORED)))
+    }
+
+    /// Whether `page`, and so all that are compatible with it, would come from a file.
+    pub(crate) fn would_read_file(page: Page, extent: &Extent, part: &Part) -> bool {
+        matches!(extent.origin, Origin::File { .. }) && !part.table.entry(page).has(Entry::STORED)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -199,9 +202,9 @@ impl Fill {
         let extent = self.file.take().expect("it was passed on for its file");
         let Origin::File { file, offset } = &extent.origin else { unreachable!("it reads a file") };
         let pages: Vec<Page> = self.pages.iter().map(|(page, _)| *page).collect();
-        let mut read = 0;
+        let (mut read, mut buffer) = (0, self.file_buffer.take().expect("its lane gave it one"));
         let outcome = pages.chunk_by(|a, b| a + 1 == *b).try_for_each(|run| {
-            let into = &mut self[read * PAGE_BYTES..][..run.len() * PAGE_BYTES];
+            let into = &mut buffer[read * PAGE_BYTES..][..run.len() * PAGE_BYTES];
             let existing =
                 read_pages(file, offset + (run[0] - extent.pages.start) * PAGE, into).map_err(Some)?;
             read += existing;
@@ -209,72 +212,92 @@ impl Fill {
         });
         if let Err(Some(error)) = outcome {
             cache.host.kill(Fatal::FileNotRead(error));
-            return cache.resume(self.abandon(cache));
+            read = 0;
+        } else {
+            self.refuse_past_end(cache, &pages[read..]);
         }
-        // An access beyond the end of the file fails, as mmap(2) says. A later fill replaces the poison, if it has grown.
-        let past_end = &pages[read..];
-        let awaited = cache.shards.with(pages[0], |locked| {
+        self.may_be_huge &= read == pages.len();
+        self.give_up(read..pages.len());
+        let ready = self.deliver_last(cache, 0..read, Some(&buffer[..]).filter(|_| read > 0));
+        drop(buffer);
+        cache.resume(ready);
+    }
+
+    /// An access beyond the end of the file fails, as mmap(2) says. A later fill replaces the poison, if it has grown.
+    fn refuse_past_end(&self, cache: &Cache, pages: &[Page]) {
+        let awaited = cache.shards.with(self.first_page(), |locked| {
             let part = locked.shard.part(self.space.id).0;
-            past_end.iter().copied().filter(|&page| part.is_awaited(&(page..page + 1))).collect::<Vec<_>>()
+            pages.iter().copied().filter(|&page| part.is_awaited(&(page..page + 1))).collect::<Vec<_>>()
         });
         awaited.into_iter().for_each(|page| _ = self.space.process.poison(page));
-        self.may_be_huge &= past_end.is_empty();
-        cache.resume(self.deliver(cache, read));
     }
 
-    pub(crate) fn finish(&self, cache: &Cache) -> Vec<Waiter> {
-        self.deliver(cache, self.pages.len())
-    }
-
-    /// Gives the pages up, because the job is being killed.
-    pub(crate) fn abandon(&self, cache: &Cache) -> Vec<Waiter> {
-        self.deliver(cache, 0)
-    }
-
-    fn deliver(&self, cache: &Cache, count: usize) -> Vec<Waiter> {
-        let _no_fork_event = self.is_during_fork.then(|| lock_events(&self.space, &*cache.host));
-        let mut pieces = self.pieces(cache, count);
-        if self.may_be_huge && count > 0 {
+    /// Installs or stages the loaded pages at `places`, whose `contents` lie side by side, and the others that go with them.
+    pub(crate) fn deliver(&mut self, cache: &Cache, places: Range<usize>, contents: &[u8]) {
+        let (process, share) = (&*self.space.process, self.share_of(&places));
+        let pages = &self.pages[share];
+        let mut pieces = pieces(pages, &self.protected, &cache.zeros, (places.start, contents));
+        if std::mem::take(&mut self.may_be_huge) || self.slot.is_some() {
             let is_zeros = |piece: &&Piece| piece.contents.as_ptr() == cache.zeros.as_ptr();
             let contents: Vec<Piece> = pieces.iter().filter(|piece| !is_zeros(piece)).copied().collect();
-            if let Some(slot) = self.space.process.stage(&contents, self.is_prefetch) {
-                return self.park_or_land(cache, slot);
+            match self.slot {
+                Some(slot) if process.stage_more(slot, &contents) => {}
+                Some(_) => self.outcome.missing.extend(pages.iter().map(|(page, _)| page)),
+                None => self.slot = process.stage(&contents, self.is_prefetch),
+            }
+            if self.slot.is_some() {
+                return;
             }
         }
-        let mut outcome = Outcome {
-            missing: self.pages[count..].iter().map(|(page, _)| *page).collect(),
-            ..Outcome::default()
-        };
         if let Some(page) = self.missed.filter(|&page| cache.host.is_spun_for(self.space.id, page))
             && let Some(piece) = take_page(&mut pieces, page)
         {
-            install(&*self.space.process, piece, &mut outcome);
+            install(process, piece, &mut self.outcome);
             cache.host.end_spin(self.space.id, page);
         }
-        pieces.iter().for_each(|piece| install(&*self.space.process, *piece, &mut outcome));
-        let pages: Vec<Page> = self.pages.iter().map(|(page, _)| *page).collect();
-        conclude(cache, &self.space, &pages, &outcome)
+        pieces.iter().for_each(|piece| install(process, *piece, &mut self.outcome));
     }
 
-    /// The first `count` pages, joined where they lie together both in the process and here.
-    fn pieces<'a>(&'a self, cache: &'a Cache, count: usize) -> Vec<Piece<'a>> {
-        let is_protected = |page| self.protected.iter().any(|span| span.contains(&page));
-        let lie_together = |(a, first): &(Page, Source), (b, second): &(Page, Source)| {
-            let is_same_kind = matches!(
-                (first, second),
-                (Source::Zero, Source::Zero) | (Source::Loaded(_), Source::Loaded(_))
-            );
-            a + 1 == *b && is_same_kind && is_protected(*a) == is_protected(*b)
+    /// The indexes of the pages that go with the loaded ones at `places`. One that is not loaded goes with the last that is before it.
+    fn share_of(&self, places: &Range<usize>) -> Range<usize> {
+        let index_of = |place: usize| {
+            let is_it = |(_, source): &(Page, Source)| matches!(source, Source::Loaded(it) if *it == place);
+            self.pages[place..].iter().position(is_it).map_or(self.pages.len(), |offset| place + offset)
         };
-        let piece = |run: &'a [(Page, Source)]| {
-            let contents = match &run[0].1 {
-                Source::Zero => &cache.zeros[..run.len() * PAGE_BYTES],
-                Source::Loaded(index) => &self[index * PAGE_BYTES..][..run.len() * PAGE_BYTES],
-                Source::Unsent(batch, index) => batch.run(*index, 1),
-            };
-            Piece { first: run[0].0, contents, is_protected: is_protected(run[0].0) }
-        };
-        self.pages[..count].chunk_by(lie_together).map(piece).collect()
+        (if places.start == 0 { 0 } else { index_of(places.start) })..index_of(places.end)
+    }
+
+    /// For loaded pages that will not come, because the job is being killed or their file has ended.
+    pub(crate) fn give_up(&mut self, places: Range<usize>) {
+        let share = self.share_of(&places);
+        self.outcome.missing.extend(self.pages[share].iter().map(|(page, _)| page));
+    }
+
+    /// Delivers the last of its pages or gives them up, and returns those who should fault again.
+    pub(crate) fn deliver_last(
+        mut self,
+        cache: &Cache,
+        places: Range<usize>,
+        contents: Option<&[u8]>,
+    ) -> Vec<Waiter> {
+        // A fill during a fork has one page, so this is all of it.
+        let forking = self.is_during_fork.then(|| self.space.clone());
+        let _no_fork_event = forking.as_ref().map(|space| lock_events(space, &*cache.host));
+        match contents {
+            Some(contents) => self.deliver(cache, places, contents),
+            None => self.give_up(places),
+        }
+        if let Some(slot) = self.slot {
+            if self.outcome.missing.is_empty() {
+                return self.park_or_land(cache, slot);
+            }
+            // The huge page has zeros in place of what did not come.
+            self.outcome.missing =
+                self.space.process.unstage(slot, &region_pages(self.first_page() / REGION));
+        }
+        self.outcome.missing.sort_unstable();
+        let pages: Vec<Page> = self.pages.iter().map(|(page, _)| *page).collect();
+        conclude(cache, &self.space, &pages, &self.outcome)
     }
 
     fn park_or_land(&self, cache: &Cache, slot: Slot) -> Vec<Waiter> {
@@ -297,6 +320,30 @@ struct Outcome {
     missing: Vec<Page>,
     /// The kernel had them already. What it has is newer than anything of ours, and is not protected.
     existing: Vec<Page>,
+}
+
+/// Joins `pages` where they lie together both in the process and here. `loaded` has the contents from a place on.
+fn pieces<'a>(
+    pages: &'a [(Page, Source)],
+    protected: &[Range<Page>],
+    zeros: &'a [u8],
+    (first_place, loaded): (usize, &'a [u8]),
+) -> Vec<Piece<'a>> {
+    let is_protected = |page| protected.iter().any(|span| span.contains(&page));
+    let lie_together = |(a, first): &(Page, Source), (b, second): &(Page, Source)| {
+        let is_same_kind =
+            matches!((first, second), (Source::Zero, Source::Zero) | (Source::Loaded(_), Source::Loaded(_)));
+        a + 1 == *b && is_same_kind && is_protected(*a) == is_protected(*b)
+    };
+    let piece = |run: &'a [(Page, Source)]| {
+        let contents = match &run[0].1 {
+            Source::Zero => &zeros[..run.len() * PAGE_BYTES],
+            Source::Loaded(place) => &loaded[(place - first_place) * PAGE_BYTES..][..run.len() * PAGE_BYTES],
+            Source::Unsent(batch, index) => batch.run(*index, 1),
+        };
+        Piece { first: run[0].0, contents, is_protected: is_protected(run[0].0) }
+    };
+    pages.chunk_by(lie_together).map(piece).collect()
 }
 
 /// Cuts one page out of the piece that has it.
@@ -424,26 +471,4 @@ fn read_pages(file: &File, offset: u64, into: &mut [u8]) -> io::Result<usize> {
     }
     into[length..length.next_multiple_of(PAGE_BYTES)].fill(0);
     Ok(length.div_ceil(PAGE_BYTES))
-}
-
-impl Deref for Fill {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        match &self.storage {
-            Storage::None => &[],
-            Storage::Small(bytes) => bytes,
-            Storage::Pooled(buffer) => buffer,
-        }
-    }
-}
-
-impl DerefMut for Fill {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        match &mut self.storage {
-            Storage::None => &mut [],
-            Storage::Small(bytes) => bytes,
-            Storage::Pooled(buffer) => buffer,
-        }
-    }
 }

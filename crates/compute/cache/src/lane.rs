@@ -4,26 +4,25 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use sk_protocol::page::{PAGE_BYTES, PageVersion, SpaceId};
+use slab::Slab;
 
-use crate::buffers::Bytes;
 use crate::cache::{Cache, Prefetch};
-use crate::fill::{self, Fill, Storage};
+use crate::chunk::{CHUNK_PAGES, Chunk, ChunkBuffers};
+use crate::fill::{self, Fill};
 use crate::host::Fatal;
-use crate::miss::{self, Deferred, Fault, FaultKind, NoRoom, Plan, Planner, SMALL_FILL};
+use crate::miss::{self, Deferred, Fault, FaultKind, NoRoom, Plan, Planner};
 use crate::shard::Protection;
 use crate::space::{Reading, Space, Waiter};
 use crate::table::{Inheritance, Origin, PAGE, Page, SHARED_SPACE, STRIPE};
 use crate::trace::Event;
 
-const MOST_IDLE_BUFFERS: usize = 3;
-
 /// Reads pages from the memory nodes, and never waits.
 pub trait Fetcher {
-    /// Has exactly these versions put side by side in `fill`.
-    fn submit(&mut self, wanted: Vec<PageVersion>, fill: Fill, is_prefetch: bool);
+    /// Has exactly these versions put side by side in `chunk`.
+    fn submit(&mut self, wanted: Vec<PageVersion>, chunk: Chunk, is_prefetch: bool);
 
-    /// A fill that is complete, or one that has failed, in which case the job has been killed.
-    fn poll(&mut self, now: Instant) -> Option<Result<Fill, Fill>>;
+    /// A chunk that is complete, or one that has failed, in which case the job has been killed.
+    fn poll(&mut self, now: Instant) -> Option<Result<Chunk, Chunk>>;
 }
 
 /// Call [`fault`](Self::fault) and [`prefetch`](Self::prefetch) as work comes, and [`poll`](Self::poll) while fetches
@@ -31,7 +30,9 @@ pub trait Fetcher {
 pub struct Lane<F> {
     cache: Arc<Cache>,
     pub fetcher: F,
-    idle_buffers: Vec<Bytes>,
+    buffers: Arc<ChunkBuffers>,
+    /// Each with the number of its chunks that have yet to come.
+    fills: Slab<(Fill, usize)>,
     /// Fills in flight: those that a thread waits for, and the others.
     pub demands: usize,
     pub prefetches: usize,
@@ -56,8 +57,19 @@ pub enum Missed {
 
 impl<F: Fetcher> Lane<F> {
     pub fn new(cache: Arc<Cache>, fetcher: F) -> Self {
-        let (idle_buffers, ready, file_fills, shared_prefetches) = Default::default();
-        Self { cache, fetcher, idle_buffers, demands: 0, prefetches: 0, ready, file_fills, shared_prefetches }
+        let (fills, ready, file_fills, shared_prefetches) = Default::default();
+        let buffers = ChunkBuffers::new(cache.settings.allocate);
+        Self {
+            cache,
+            fetcher,
+            buffers,
+            fills,
+            demands: 0,
+            prefetches: 0,
+            ready,
+            file_fills,
+            shared_prefetches,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -134,6 +146,10 @@ impl<F: Fetcher> Lane<F> {
     pub fn try_prefetch(&mut self, prefetch: &Prefetch) -> Option<bool> {
         let (cache, geometry) = (&*self.cache, self.cache.budget.geometry());
         let (claimed, wanted_room) = match prefetch {
+            // Idle lanes try again and again, and must not keep the shard locked for that.
+            Prefetch::Window(..) if cache.budget.room() <= geometry.batch as i64 => {
+                (Err(NoRoom), 4 * geometry.batch)
+            }
             Prefetch::Window(space, window) => {
                 (miss::claim_window(cache, *space, window), 4 * geometry.batch)
             }
@@ -161,63 +177,64 @@ impl<F: Fetcher> Lane<F> {
         self.ready.extend(parked.into_iter().flat_map(|parked| fill::land(&self.cache, space, parked)));
     }
 
-    /// Takes in what has arrived, and says whether that completed a fill.
+    /// Takes in what has arrived, and says whether that completed a chunk.
     pub fn poll(&mut self, now: Instant) -> bool {
         let Some(fetched) = self.fetcher.poll(now) else { return false };
-        let (Ok(fill) | Err(fill)) = &fetched;
-        *(if fill.is_prefetch { &mut self.prefetches } else { &mut self.demands }) -= 1;
-        match fetched {
-            Ok(fill) => self.finish(fill),
-            Err(fill) => self.ready.extend(fill.abandon(&self.cache)),
+        let (Ok(chunk) | Err(chunk)) = &fetched;
+        let ((fill, chunks_due), places) = (&mut self.fills[chunk.fill], chunk.places.clone());
+        *chunks_due -= 1;
+        match (*chunks_due, fetched.as_deref().ok()) {
+            (0, contents) => {
+                let (fill, _) = self.fills.remove(chunk.fill);
+                *(if fill.is_prefetch { &mut self.prefetches } else { &mut self.demands }) -= 1;
+                self.ready.extend(fill.deliver_last(&self.cache, places, contents));
+            }
+            (_, Some(contents)) => fill.deliver(&self.cache, places, contents),
+            (_, None) => fill.give_up(places),
         }
         true
     }
 
     fn start(&mut self, mut fill: Fill, relative: Option<Reading>) {
-        if matches!(fill.storage, Storage::None) && (fill.reads_file() || !fill.wanted.is_empty()) {
-            let allocate = || (self.cache.settings.allocate)(SMALL_FILL * PAGE_BYTES);
-            fill.storage = Storage::Small(self.idle_buffers.pop().unwrap_or_else(allocate));
-        }
         if fill.reads_file() {
+            fill.file_buffer.get_or_insert_with(|| self.buffers.take());
             self.file_fills.push(fill);
-        } else if fill.wanted.is_empty()
-            || relative.is_some_and(|relative| self.copy_from(&relative, &mut fill))
-        {
-            self.finish(fill);
+        } else if fill.wanted.is_empty() {
+            self.ready.extend(fill.deliver_last(&self.cache, 0..0, Some(&[])));
+        } else if let Some(chunk) = relative.and_then(|relative| self.copy_from(&relative, &fill)) {
+            self.ready.extend(fill.deliver_last(&self.cache, chunk.places.clone(), Some(&chunk)));
         } else {
-            let (wanted, is_prefetch) = (std::mem::take(&mut fill.wanted), fill.is_prefetch);
-            *(if is_prefetch { &mut self.prefetches } else { &mut self.demands }) += 1;
-            self.fetcher.submit(wanted, fill, is_prefetch);
+            self.fetch(fill);
+        }
+    }
+
+    fn fetch(&mut self, mut fill: Fill) {
+        let (wanted, is_prefetch) = (std::mem::take(&mut fill.wanted), fill.is_prefetch);
+        *(if is_prefetch { &mut self.prefetches } else { &mut self.demands }) += 1;
+        let key = self.fills.insert((fill, wanted.len().div_ceil(CHUNK_PAGES)));
+        for (first, wanted) in (0..).step_by(CHUNK_PAGES).zip(wanted.chunks(CHUNK_PAGES)) {
+            self.fetcher.submit(
+                wanted.into(),
+                self.buffers.chunk(key, first..first + wanted.len()),
+                is_prefetch,
+            );
         }
     }
 
     /// The copy is checked like any fetched page, so it does not matter what the relative is doing to its own.
-    fn copy_from(&self, relative: &Reading, fill: &mut Fill) -> bool {
-        let pages: Vec<(Page, PageVersion)> = fill.loaded_pages().zip(fill.wanted.iter().copied()).collect();
-        let is_copied = pages.iter().zip(fill.chunks_mut(PAGE_BYTES)).all(|((page, version), into)| {
+    fn copy_from(&self, relative: &Reading, fill: &Fill) -> Option<Chunk> {
+        let mut chunk = self.buffers.chunk(0, 0..fill.wanted.len());
+        let mut pages = fill.loaded_pages().zip(&fill.wanted).zip(chunk.chunks_mut(PAGE_BYTES));
+        let is_copied = pages.all(|((page, version), into)| {
             relative.peek(page * PAGE, into) && version.matches(self.cache.settings.digest_key, into)
         });
         if is_copied {
-            self.cache.shards.with(pages[0].0, |locked| {
+            self.cache.shards.with(fill.first_page(), |locked| {
                 locked.shard.traffic.misses -= 1;
-                locked.shard.traffic.fetched_pages -= pages.len() as u64;
+                locked.shard.traffic.fetched_pages -= fill.wanted.len() as u64;
             });
         }
-        is_copied
-    }
-
-    fn finish(&mut self, fill: Fill) {
-        self.ready.extend(fill.finish(&self.cache));
-        match fill.storage {
-            Storage::Small(bytes) if self.idle_buffers.len() < MOST_IDLE_BUFFERS => {
-                self.idle_buffers.push(bytes)
-            }
-            Storage::Pooled(buffer) => {
-                drop(buffer);
-                self.cache.settle();
-            }
-            _ => {}
-        }
+        is_copied.then_some(chunk)
     }
 }
 

@@ -5,8 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use sk_protocol::page::SpaceId;
 
+use crate::buffers::Bytes;
 use crate::cache::{Cache, Prefetch};
-use crate::fill::{Fill, Storage};
+use crate::chunk::CHUNK_PAGES;
+use crate::fill::Fill;
 use crate::policy::load::Admission;
 use crate::policy::prefetch::{self, Advice, Miss};
 use crate::policy::{Heuristic, Reason};
@@ -16,8 +18,6 @@ use crate::space::{AddressSpace, ForkState, Reading, Waiter};
 use crate::table::{Entry, Origin, Page, PageTable, REGION, STRIPE, aligned_around, overlap};
 use crate::threads::Thread;
 
-/// Fills of up to this many pages need no buffer from the job's pool.
-pub const SMALL_FILL: usize = Prefetch::MOST_SCATTERED;
 /// Stale reports of one fault come a few at a time. This many in a row mean that the page is really gone.
 const MOST_STALE_FAULTS: u32 = 10_000;
 /// A fill this small is no evidence of a pattern, so the page that faulted is scored as if missed alone.
@@ -214,7 +214,12 @@ impl Planner<'_, '_> {
             pages.dedup();
         }
         let advised = pages.len();
-        let storage = self.make_room(space, &mut pages);
+        let file_buffer = self.make_room(space, &mut pages);
+        // Another fault has taken the room. One page of a region would keep all the others from coming as a huge page.
+        if (advised as u64, pages.len()) == (REGION, 1) && cache.budget.room() < REGION as i64 {
+            self.deferred.stream = stream.map(|(stream, _)| (stream, page));
+            return Plan::WaitForRoom(REGION);
+        }
         if pages.len() == 1 && !self.locked.take_room(1, 0) && !is_urgent {
             return Plan::WaitForRoom(1);
         }
@@ -239,7 +244,7 @@ impl Planner<'_, '_> {
             &pages,
             |other| if other == page && is_few { Reason::Miss } else { reason },
         );
-        fill.storage = storage;
+        fill.file_buffer = file_buffer;
         let traffic = &mut self.locked.shard.traffic;
         traffic.faults += 1;
         traffic.misses += u64::from(!fill.wanted.is_empty());
@@ -276,23 +281,23 @@ impl Planner<'_, '_> {
     }
 
     /// Cuts `pages` down to what there is room and a buffer for. Takes that room, unless only one page is left.
-    fn make_room(&mut self, space: &AddressSpace, pages: &mut Vec<Page>) -> Storage {
+    fn make_room(&mut self, space: &AddressSpace, pages: &mut Vec<Page>) -> Option<Bytes> {
         let (id, page) = (self.id(), self.fault.waiter.page);
         let (extent, part) = (space.layout.at(page).expect("it is mapped"), self.locked.shard.part(id).0);
         Fill::keep_compatible(pages, page, extent, part);
-        let mut storage = Storage::None;
-        if pages.len() > SMALL_FILL && Fill::would_load(pages, extent, part) {
+        let mut file_buffer = None;
+        if pages.len() > CHUNK_PAGES && Fill::would_read_file(page, extent, part) {
             let count = pages.len() as u64;
-            storage = self.cache.fill_buffers.take(count, count).map_or(Storage::None, Storage::Pooled);
-            if let Storage::None = storage {
-                let first = pages.partition_point(|&other| other < page).min(pages.len() - SMALL_FILL);
-                *pages = pages[first..][..SMALL_FILL].to_vec();
+            file_buffer = self.cache.fill_buffers.take(count, count);
+            if file_buffer.is_none() {
+                let first = pages.partition_point(|&other| other < page).min(pages.len() - CHUNK_PAGES);
+                *pages = pages[first..][..CHUNK_PAGES].to_vec();
             }
         }
         if pages.len() > 1 && !self.locked.take_room(pages.len() as u64, 0) {
-            (*pages, storage) = (vec![page], Storage::None);
+            (*pages, file_buffer) = (vec![page], None);
         }
-        storage
+        file_buffer.map(|buffer| Box::new(buffer) as Bytes)
     }
 
     /// Forked workers often read the same heap, and write to it only to put things back.
@@ -433,8 +438,8 @@ pub fn claim_window(cache: &Cache, id: SpaceId, window: &Range<Page>) -> Result<
             return Ok(None);
         }
         let mut fill = Fill::new(space, true);
-        if loads && pages.len() > SMALL_FILL {
-            fill.storage = Storage::Pooled(cache.fill_buffers.take(count, count + batch).ok_or(NoRoom)?);
+        if pages.len() > CHUNK_PAGES && Fill::would_read_file(first, extent, part) {
+            fill.file_buffer = Some(Box::new(cache.fill_buffers.take(count, count + batch).ok_or(NoRoom)?));
         }
         if !locked.take_room(count, batch) {
             return Err(NoRoom);
@@ -450,7 +455,7 @@ pub fn claim_scattered(cache: &Cache, id: SpaceId, pages: &[Page]) -> Result<Opt
     if cache.budget.room() < 2 * pages.len() as i64 {
         return Err(NoRoom);
     }
-    let mut pages = pages[..pages.len().min(SMALL_FILL)].to_vec();
+    let mut pages = pages[..pages.len().min(Prefetch::MOST_SCATTERED)].to_vec();
     pages.sort_unstable();
     pages.dedup();
     let (mut fill, may_grow) = (None::<Fill>, cache.budget.may_grow_on_a_guess());

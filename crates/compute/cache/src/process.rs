@@ -45,6 +45,12 @@ pub trait Process: Send + Sync {
     /// Builds a whole region as a huge page where the program cannot see it. It is zeros outside `pieces`.
     fn stage(&self, pieces: &[Piece], is_prefetch: bool) -> Option<Slot>;
 
+    /// Puts further pieces into a staged huge page, and says whether they are all there.
+    fn stage_more(&self, slot: Slot, pieces: &[Piece]) -> bool;
+
+    /// Gives up a staged huge page, and returns the pages of its `region` that the process does not have.
+    fn unstage(&self, slot: Slot, region: &Range<Page>) -> Vec<Page>;
+
     /// Moves a staged huge page to `region`, which has no pages. Wakes nobody, and returns the pages that did not go in.
     fn land(&self, slot: Slot, region: &Range<Page>) -> Vec<Page>;
 

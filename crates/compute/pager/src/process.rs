@@ -189,14 +189,11 @@ impl sk_cache::Process for Process {
         let inside = self.inside().ok().filter(|_| self.features.can_move)?;
         let slot = inside.take_slot(is_prefetch)?;
         let addresses = inside.addresses_of(slot);
-        let write = |piece: &Piece| {
-            inside.memory.write(addresses.start + piece.first * PAGE % REGION_BYTES as u64, piece.contents)
-        };
         let is_huge = inside.has_huge_slots()
             && if pieces.is_empty() {
                 inside.memory.write(addresses.start, &[0])
             } else {
-                pieces.iter().try_for_each(write)
+                inside.write_to(slot, pieces)
             }
             .is_ok()
             && inside.pagemap.is_huge(addresses.clone());
@@ -204,6 +201,16 @@ impl sk_cache::Process for Process {
             inside.empty_and_give_back(slot, false);
         }
         is_huge.then_some(slot)
+    }
+
+    fn stage_more(&self, slot: Slot, pieces: &[Piece]) -> bool {
+        let _timer = time!("install: stage a huge page");
+        self.inside().and_then(|inside| inside.write_to(slot, pieces)).is_ok()
+    }
+
+    fn unstage(&self, slot: Slot, region: &Range<Page>) -> Vec<Page> {
+        self.inside().expect("it has slots").empty_and_give_back(slot, false);
+        region.clone().collect()
     }
 
     fn land(&self, slot: Slot, region: &Range<Page>) -> Vec<Page> {
@@ -357,6 +364,12 @@ impl Inside {
     fn addresses_of(&self, slot: Slot) -> Range<u64> {
         let start = self.agent.staging().start + u64::from(slot.0) * REGION_BYTES as u64;
         start..start + REGION_BYTES as u64
+    }
+
+    fn write_to(&self, slot: Slot, pieces: &[Piece]) -> io::Result<()> {
+        let address =
+            |piece: &Piece| self.addresses_of(slot).start + piece.first * PAGE % REGION_BYTES as u64;
+        pieces.iter().try_for_each(|piece| self.memory.write(address(piece), piece.contents))
     }
 
     fn take_slot(&self, is_prefetch: bool) -> Option<Slot> {

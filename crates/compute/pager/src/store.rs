@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use sk_cache::{Cache, Fill, Outgoing, PageStore};
+use sk_cache::{Cache, Chunk, Outgoing, PageStore};
 use sk_memory_client::{JobPages, PageSource, Urgency, WriteBatch};
 use sk_protocol::page::{Mapping, PageNumber, PageVersion, SpaceId};
 use sk_time_budget::time;
@@ -81,22 +81,22 @@ impl PageStore for Store {
 }
 
 pub struct Fetcher {
-    pub reads: sk_memory_client::Fetcher<Fill>,
+    pub reads: sk_memory_client::Fetcher<Chunk>,
     pub pages: JobPages,
     pub signals: Arc<Signals>,
 }
 
 impl sk_cache::Fetcher for Fetcher {
-    fn submit(&mut self, wanted: Vec<PageVersion>, fill: Fill, is_prefetch: bool) {
+    fn submit(&mut self, wanted: Vec<PageVersion>, chunk: Chunk, is_prefetch: bool) {
         self.reads.submit(
             &self.pages,
             if is_prefetch { Urgency::Prefetch } else { Urgency::Demand },
             wanted,
-            fill,
+            chunk,
         );
     }
 
-    fn poll(&mut self, now: Instant) -> Option<Result<Fill, Fill>> {
+    fn poll(&mut self, now: Instant) -> Option<Result<Chunk, Chunk>> {
         let fetched = self.reads.poll(now)?;
         Some(match fetched.outcome {
             Ok(()) => Ok(fetched.into),

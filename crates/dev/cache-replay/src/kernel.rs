@@ -209,6 +209,14 @@ impl sk_cache::Process for Process {
         Some(Slot(0))
     }
 
+    fn stage_more(&self, _: Slot, _: &[Piece]) -> bool {
+        true
+    }
+
+    fn unstage(&self, _: Slot, region: &Range<Page>) -> Vec<Page> {
+        region.clone().collect()
+    }
+
     fn land(&self, _: Slot, region: &Range<Page>) -> Vec<Page> {
         self.meter.spend(cost::SHOOTDOWN);
         self.fill(region.clone(), false);

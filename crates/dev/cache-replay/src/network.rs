@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sk_cache::{Fill, Outgoing};
+use sk_cache::{Chunk, Outgoing};
 use sk_protocol::page::{Mapping, PageNumber, PageVersion, SpaceId};
 
 use crate::price::{Meter, cost};
@@ -15,7 +15,7 @@ pub struct Store(pub Meter);
 pub struct Fetcher {
     pub meter: Meter,
     pub round_trip_us: f64,
-    pub arrived: VecDeque<Fill>,
+    pub arrived: VecDeque<Chunk>,
 }
 
 fn charge(meter: &Meter, pages: &[PageVersion], each: f64) {
@@ -39,13 +39,13 @@ impl sk_cache::PageStore for Store {
 }
 
 impl sk_cache::Fetcher for Fetcher {
-    fn submit(&mut self, wanted: Vec<PageVersion>, fill: Fill, is_prefetch: bool) {
+    fn submit(&mut self, wanted: Vec<PageVersion>, chunk: Chunk, is_prefetch: bool) {
         charge(&self.meter, &wanted, cost::PAGE_RECEIVED);
         self.meter.spend(if is_prefetch { 0.0 } else { self.round_trip_us });
-        self.arrived.push_back(fill);
+        self.arrived.push_back(chunk);
     }
 
-    fn poll(&mut self, _: Instant) -> Option<Result<Fill, Fill>> {
+    fn poll(&mut self, _: Instant) -> Option<Result<Chunk, Chunk>> {
         self.arrived.pop_front().map(Ok)
     }
 }

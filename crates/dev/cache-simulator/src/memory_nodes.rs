@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use sk_cache::{Fill, Outgoing, PageStore};
+use sk_cache::{Chunk, Outgoing, PageStore};
 use sk_protocol::page::{Bank, Digest, Mapping, PAGE_BYTES, PageNumber, PageVersion, SpaceId};
 
 use crate::contents::{KEY, Value, decode, encode};
@@ -156,7 +156,7 @@ pub struct Fetcher {
     nodes: Arc<Shared<MemoryNodes>>,
     host: Arc<Host>,
     /// Each with the step at which its answer comes.
-    in_flight: Vec<(u64, Vec<PageVersion>, Fill)>,
+    in_flight: Vec<(u64, Vec<PageVersion>, Chunk)>,
 }
 
 impl Fetcher {
@@ -170,24 +170,24 @@ impl Fetcher {
 }
 
 impl sk_cache::Fetcher for Fetcher {
-    fn submit(&mut self, wanted: Vec<PageVersion>, fill: Fill, _: bool) {
+    fn submit(&mut self, wanted: Vec<PageVersion>, chunk: Chunk, _: bool) {
         // A node may answer at any time from now on.
         let nodes = self.nodes.get();
         wanted.iter().filter(|_| !nodes.is_lost).for_each(|version| _ = nodes.read(version));
         tasks::count("fetches");
         let delay = tasks::up_to_about(if one_in(30) { 8192 } else { 32 });
-        self.in_flight.push((tasks::now_plus(delay), wanted, fill));
+        self.in_flight.push((tasks::now_plus(delay), wanted, chunk));
     }
 
-    fn poll(&mut self, _: Instant) -> Option<Result<Fill, Fill>> {
+    fn poll(&mut self, _: Instant) -> Option<Result<Chunk, Chunk>> {
         let index = self.in_flight.iter().position(|(due, ..)| *due <= tasks::now())?;
-        let ((_, wanted, mut fill), nodes) = (self.in_flight.swap_remove(index), self.nodes.get());
+        let ((_, wanted, mut chunk), nodes) = (self.in_flight.swap_remove(index), self.nodes.get());
         if nodes.is_lost {
             self.host.kill_for_lost_memory();
-            return Some(Err(fill));
+            return Some(Err(chunk));
         }
-        assert!(fill.len() >= wanted.len() * PAGE_BYTES, "a fill is too small for what it fetches");
-        wanted.iter().zip(fill.chunks_mut(PAGE_BYTES)).for_each(|(it, into)| encode(nodes.read(it), into));
-        Some(Ok(fill))
+        assert!(chunk.len() >= wanted.len() * PAGE_BYTES, "a chunk is too small for what it fetches");
+        wanted.iter().zip(chunk.chunks_mut(PAGE_BYTES)).for_each(|(it, into)| encode(nodes.read(it), into));
+        Some(Ok(chunk))
     }
 }

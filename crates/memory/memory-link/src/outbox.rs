@@ -146,8 +146,10 @@ impl Outbox {
         if self.sent < parcel.header.len() {
             return Ok(send(writer, &parcel.header[self.sent..], SendFlags::MORE | SendFlags::NOSIGNAL)?);
         }
-        let mut slices = Vec::with_capacity(parcel.page_count.min(MAX_LENT_SLICES));
-        parcel.add_slices(self.sent, &mut slices, self.slice_limit(MAX_LENT_SLICES));
+        // Lending a page takes half as long as copying it.
+        let limit = if urgent::is_assigned() { MAX_LENT_SLICES / 2 } else { MAX_LENT_SLICES };
+        let mut slices = Vec::with_capacity(parcel.page_count.min(limit));
+        parcel.add_slices(self.sent, &mut slices, limit);
         splicer.send(writer.as_fd(), &slices)
     }
 }

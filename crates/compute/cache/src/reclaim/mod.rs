@@ -245,7 +245,7 @@ impl Reclaimer {
             cache.trim_buffers(Tick(now.saturating_sub(IDLE_BUFFERS_LAST * geometry.batch)));
         }
         if !has_batch && cache.is_short_of_room() {
-            cache.free_idle_buffers();
+            cache.trim_buffers(Tick(u64::MAX));
         }
         has_batch
     }

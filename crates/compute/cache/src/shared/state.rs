@@ -158,6 +158,16 @@ impl Process for Guarded {
         (pieces.iter().filter(|piece| self.keep(piece)).count() > 0).then_some(Slot(0))
     }
 
+    /// Landing finds out which pages were not kept.
+    fn stage_more(&self, _: Slot, pieces: &[Piece]) -> bool {
+        pieces.iter().for_each(|piece| _ = self.keep(piece));
+        true
+    }
+
+    fn unstage(&self, slot: Slot, region: &Range<Page>) -> Vec<Page> {
+        self.land(slot, region)
+    }
+
     fn land(&self, _: Slot, region: &Range<Page>) -> Vec<Page> {
         self.with(|state| region.clone().filter(|&page| !state.held.copies.is_fetched(page)).collect())
     }

@@ -243,14 +243,26 @@ impl sk_cache::Process for Process {
         self.call(|space, _| {
             space.reaches_agent().ok().filter(|()| !one_in(10))?;
             let slot = (0..SLOTS).find(|slot| !space.staged.contains_key(slot))?;
-            let mut values = vec![0; REGION as usize];
-            for piece in pieces {
-                for (page, contents) in (piece.first..).zip(piece.contents.chunks(PAGE_BYTES)) {
-                    values[(page % REGION) as usize] = decode(contents);
-                }
-            }
-            space.staged.insert(slot, values);
+            put_staged(space.staged.entry(slot).or_insert(vec![0; REGION as usize]), pieces);
             Some(Slot(slot))
+        })
+    }
+
+    fn stage_more(&self, slot: Slot, pieces: &[Piece]) -> bool {
+        self.call(|space, _| {
+            let succeeds = space.reaches_agent().is_ok() && !one_in(100);
+            if succeeds {
+                put_staged(space.staged.get_mut(&slot.0).expect("the slot is staged"), pieces);
+            }
+            succeeds
+        })
+    }
+
+    fn unstage(&self, slot: Slot, region: &Range<Page>) -> Vec<Page> {
+        self.call(|space, _| {
+            note("huge pages given up", format_args!("{:?} {region:?}", self.id));
+            space.staged.remove(&slot.0).expect("the slot is staged");
+            region.clone().collect()
         })
     }
 
@@ -278,5 +290,13 @@ impl sk_cache::Process for Process {
             let describe = |number| Frame { number, is_exclusive: frames.is_exclusive(number) };
             Ok(pages.clone().map(|page| space.frame(page).map(describe)).collect())
         })
+    }
+}
+
+fn put_staged(values: &mut [u64], pieces: &[Piece]) {
+    for piece in pieces {
+        for (page, contents) in (piece.first..).zip(piece.contents.chunks(PAGE_BYTES)) {
+            values[(page % REGION) as usize] = decode(contents);
+        }
     }
 }

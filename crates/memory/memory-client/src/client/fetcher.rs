@@ -4,7 +4,7 @@ use std::ops::DerefMut;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Instant;
 
-use sk_protocol::page::{PAGE_BYTES, PageVersion};
+use sk_protocol::page::PageVersion;
 
 use super::fetch::{Buffers, Driver, ReadId};
 use crate::{JobPages, LinkEstimate, MemoryLost, Urgency};
@@ -30,8 +30,9 @@ impl<B: DerefMut<Target = [u8]>> Fetcher<B> {
     }
 
     /// Page `i` of `wanted` lands at `into[i * 4096..]`. They may lie in any regions, and in any order.
+    ///
+    /// `into` is not dereferenced before an answer arrives, so it need have no memory until then.
     pub fn submit(&mut self, job: &JobPages, urgency: Urgency, wanted: Vec<PageVersion>, into: B) {
-        assert!(into.len() >= wanted.len() * PAGE_BYTES);
         let ReadId(index) = self.driver.submit(job, urgency, wanted);
         if index >= self.buffers.len() {
             self.buffers.resize_with(index + 1, || None);

@@ -30,6 +30,8 @@ pub struct Line {
     header: [u8; HEADER_BYTES],
     received_bytes: usize,
     last_heard: Instant,
+    /// Since when some answer has always been due, and the pages that have been asked for since.
+    busy: (Instant, usize),
 }
 
 /// An answer that has not all come.
@@ -53,6 +55,7 @@ impl Line {
             header: [0; _],
             received_bytes: 0,
             last_heard: now,
+            busy: (now, 0),
         }
     }
 
@@ -64,6 +67,10 @@ impl Line {
             self.unsent.extend(ReadEntry::from(read.wanted[place]).as_bytes());
         }
         let bytes = HEADER_BYTES + request.places.len() * PAGE_BYTES;
+        if self.due.is_empty() {
+            self.busy = (now, 0);
+        }
+        self.busy.1 += request.places.len();
         self.due.push_back(Due { request: Some(request), bytes, asked: now, timeout });
     }
 
@@ -90,7 +97,8 @@ impl Line {
             let offset = before.saturating_sub(HEADER_BYTES);
             self.received_bytes +=
                 some(read_pages(&mut self.reader, header, offset, &request.places, into)?)?;
-            if before == 0 {
+            // An answer that follows hard on another says nothing of the round trip.
+            if before == 0 && due.asked >= self.last_heard {
                 reads.estimator.first_bytes_came(reads.get(request.read).urgency, waited.min(due.timeout));
             }
             for index in whole_pages(before)..whole_pages(self.received_bytes) {
@@ -106,9 +114,7 @@ impl Line {
             self.received_bytes = 0;
             if let Some(request) = due.request {
                 if self.due.is_empty() {
-                    reads
-                        .estimator
-                        .answer_came(request.places.len(), now.saturating_duration_since(due.asked));
+                    reads.estimator.answer_came(self.busy.1, now.saturating_duration_since(self.busy.0));
                 }
                 reads.close(now, request);
             }

@@ -192,6 +192,7 @@ impl Reads {
 
     /// The node has been silent for `waited`, or has refused. `request.places` holds those that were not checked.
     pub fn give_up(&mut self, now: Instant, request: Request, waited: Duration) {
+        waited!("requests that were given up", waited);
         let read = &mut self.reads[request.read.0];
         read.missing.extend(&request.places);
         read.search.silent(request.node);
