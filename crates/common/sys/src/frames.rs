@@ -4,17 +4,26 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::mem::ManuallyDrop;
+use std::num::NonZeroUsize;
 use std::ptr;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 const FRAME_BYTES: usize = 4096;
 const CHUNK_FRAMES: usize = 512;
 const CHUNK_BYTES: usize = CHUNK_FRAMES * FRAME_BYTES;
 
+/// A frame names its pool by an index in here, so that it takes one word. Only tests make more than one.
+static POOLS: [OnceLock<&FramePool>; 1024] = [const { OnceLock::new() }; _];
+static POOL_COUNT: AtomicUsize = AtomicUsize::new(0);
+
 pub struct FramePool {
+    index: usize,
     start: usize,
+    /// For each frame, how many [`SharedFrame`]s it has beyond the first.
+    extra_handles: &'static [AtomicU32],
     chunk_limit: usize,
     frames_in_use: AtomicUsize,
     chunks: Mutex<Chunks>,
@@ -53,26 +62,26 @@ impl FramePool {
     pub fn reserve(limit_bytes: usize) -> io::Result<&'static Self> {
         let chunk_limit = limit_bytes.div_ceil(CHUNK_BYTES);
         let length = (chunk_limit + 1) * CHUNK_BYTES;
-        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
-        // SAFETY: a new mapping at an address that the kernel chooses touches nothing of ours.
-        let start =
-            unsafe { libc::mmap(ptr::null_mut(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
-        if start == libc::MAP_FAILED {
-            return Err(io::Error::last_os_error());
-        }
+        let (start, index) = (map_zeros(length)?, POOL_COUNT.fetch_add(1, Ordering::Relaxed));
+        let frames = chunk_limit * CHUNK_FRAMES;
+        let counts = map_zeros(size_of::<AtomicU32>() * frames.max(1))?;
+        // SAFETY: the mapping is this long and is never unmapped, and zeros are valid counts.
+        let extra_handles = unsafe { std::slice::from_raw_parts(counts.cast(), frames) };
         for advice in [libc::MADV_HUGEPAGE, libc::MADV_DONTDUMP] {
             // SAFETY: advice about the mapping just made; it changes no contents.
             unsafe { libc::madvise(start, length, advice) };
         }
         let start = start.expose_provenance().next_multiple_of(CHUNK_BYTES);
         let pool = Self {
+            index,
             start,
+            extra_handles,
             chunk_limit,
             frames_in_use: AtomicUsize::new(0),
             chunks: Mutex::default(),
             withheld: Mutex::default(),
         };
-        Ok(Box::leak(Box::new(pool)))
+        Ok(POOLS[index].get_or_init(|| Box::leak(Box::new(pool))))
     }
 
     /// The frames hold whatever was last in them. Gives `None` if more than `ceiling_bytes` would be in use, or the
@@ -97,7 +106,8 @@ impl FramePool {
                 while *bits != 0 && frames.len() < count {
                     let number = index * CHUNK_FRAMES + word * 64 + bits.trailing_zeros() as usize;
                     *bits &= *bits - 1;
-                    frames.push(Frame { pool: self, number });
+                    let word = (self.start + number * FRAME_BYTES) | self.index;
+                    frames.push(Frame(word.try_into().expect("no mapping is at address 0")));
                 }
             }
             chunk.used += frames.len() - before;
@@ -190,6 +200,14 @@ impl FramePool {
     }
 }
 
+fn map_zeros(length: usize) -> io::Result<*mut libc::c_void> {
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    // SAFETY: a new mapping at an address that the kernel chooses touches nothing of ours.
+    let start =
+        unsafe { libc::mmap(ptr::null_mut(), length, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
+    if start == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(start) }
+}
+
 fn lowest_split(pieces: &[Piece]) -> Option<usize> {
     pieces.iter().filter(|piece| piece.count < CHUNK_FRAMES).map(|piece| piece.index).min()
 }
@@ -225,15 +243,61 @@ impl Chunks {
     }
 }
 
-/// Sole access to one page of a pool.
-pub struct Frame {
-    pool: &'static FramePool,
-    number: usize,
-}
+/// Sole access to one page of a pool. It is the page's address, plus the pool's index.
+pub struct Frame(NonZeroUsize);
+
+/// As an `Arc<Frame>`, but with no allocation, and no load from memory to find the page.
+pub struct SharedFrame(ManuallyDrop<Frame>);
 
 impl Frame {
     fn start(&self) -> *mut u8 {
-        ptr::with_exposed_provenance_mut(self.pool.start + self.number * FRAME_BYTES)
+        ptr::with_exposed_provenance_mut(self.0.get() / FRAME_BYTES * FRAME_BYTES)
+    }
+
+    fn pool(&self) -> &'static FramePool {
+        POOLS[self.0.get() % FRAME_BYTES].get().expect("a frame comes from a pool")
+    }
+
+    fn number(&self) -> usize {
+        (self.0.get() - self.pool().start) / FRAME_BYTES
+    }
+
+    fn extra_handles(&self) -> &'static AtomicU32 {
+        &self.pool().extra_handles[self.number()]
+    }
+}
+
+impl From<Frame> for SharedFrame {
+    fn from(frame: Frame) -> Self {
+        Self(ManuallyDrop::new(frame))
+    }
+}
+
+impl Clone for SharedFrame {
+    fn clone(&self) -> Self {
+        if self.extra_handles().fetch_add(1, Ordering::Relaxed) > u32::MAX / 2 {
+            std::process::abort();
+        }
+        Frame(self.0.0).into()
+    }
+}
+
+impl std::ops::Deref for SharedFrame {
+    type Target = Frame;
+
+    fn deref(&self) -> &Frame {
+        &self.0
+    }
+}
+
+impl Drop for SharedFrame {
+    fn drop(&mut self) {
+        let extra = self.extra_handles();
+        if extra.load(Ordering::Acquire) == 0 || extra.fetch_sub(1, Ordering::AcqRel) == 0 {
+            extra.store(0, Ordering::Relaxed);
+            // SAFETY: this was the frame's last handle, and it is not used again.
+            unsafe { ManuallyDrop::drop(&mut self.0) };
+        }
     }
 }
 
@@ -255,8 +319,8 @@ impl std::ops::DerefMut for Frame {
 
 impl Drop for Frame {
     fn drop(&mut self) {
-        let (index, place) = (self.number / CHUNK_FRAMES, self.number % CHUNK_FRAMES);
-        let mut chunks = self.pool.lock();
+        let (index, place) = (self.number() / CHUNK_FRAMES, self.number() % CHUNK_FRAMES);
+        let mut chunks = self.pool().lock();
         let chunk = &mut chunks.all[index];
         chunk.free[place / 64] |= 1 << (place % 64);
         chunk.used -= 1;
@@ -266,7 +330,7 @@ impl Drop for Frame {
         } else if chunk.used == CHUNK_FRAMES - 1 {
             chunks.partial.insert(index);
         }
-        self.pool.frames_in_use.fetch_sub(1, Ordering::Relaxed);
+        self.pool().frames_in_use.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -279,9 +343,9 @@ mod tests {
         let pool = FramePool::reserve(2 * CHUNK_BYTES).unwrap();
         let mut frames = pool.allocate(1000, u64::MAX).unwrap();
         assert!(pool.allocate(25, u64::MAX).is_none());
-        frames.retain(|frame| frame.number % 3 != 0);
+        frames.retain(|frame| frame.number() % 3 != 0);
         frames.extend(pool.allocate(1024 - frames.len(), u64::MAX).unwrap());
-        let numbers: BTreeSet<_> = frames.iter().map(|frame| frame.number).collect();
+        let numbers: BTreeSet<_> = frames.iter().map(|frame| frame.number()).collect();
         assert_eq!((numbers.len(), pool.used_bytes()), (1024, 2 * CHUNK_BYTES as u64));
     }
 
@@ -290,12 +354,27 @@ mod tests {
         let pool = FramePool::reserve(4 * CHUNK_BYTES).unwrap();
         let mut frames = pool.allocate(2048, u64::MAX).unwrap();
         frames.iter_mut().for_each(|frame| frame.fill(7));
-        frames.retain(|frame| frame.number % 4 == 0);
+        frames.retain(|frame| frame.number() % 4 == 0);
         pool.withhold(4 * CHUNK_BYTES as u64);
         assert!(pool.allocate(1, u64::MAX).is_none());
         pool.withhold(0);
         let again = pool.allocate(1536, u64::MAX).unwrap();
         assert!(again.iter().all(|frame| frame[0] == 0) && frames.iter().all(|frame| frame[..] == [7; 4096]));
+    }
+
+    #[test]
+    fn a_shared_frame_is_freed_once_and_only_with_its_last_handle() {
+        let pool = FramePool::reserve(CHUNK_BYTES).unwrap();
+        for _ in 0..100 {
+            let frames = Vec::from_iter(
+                pool.allocate(CHUNK_FRAMES, u64::MAX).unwrap().into_iter().map(SharedFrame::from),
+            );
+            let copies = [frames.clone(), frames.clone()];
+            drop(frames);
+            assert_eq!(pool.used_bytes(), CHUNK_BYTES as u64);
+            std::thread::scope(|scope| drop(copies.map(|copies| scope.spawn(|| drop(copies)))));
+            assert_eq!(pool.used_bytes(), 0);
+        }
     }
 
     #[test]

@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use sk_memory_link::PageSource;
 use sk_protocol::page::PAGE_BYTES;
+pub use sk_sys::frames::SharedFrame;
 use sk_sys::frames::{Frame, FramePool};
 use tokio::time::{sleep, timeout};
 
@@ -28,8 +29,6 @@ const LINGER: Duration = Duration::from_secs(20);
 /// A write or a pull waits this long for pages to be moved out of its way, which is less than its link's timeout.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(2);
 const ROOM_RETRY: Duration = Duration::from_millis(1);
-
-pub type SharedFrame = Arc<Frame>;
 
 pub struct Pool {
     frames: &'static FramePool,
@@ -210,7 +209,7 @@ impl Media<SharedFrame> for Hardware {
     fn make_frames(&self, count: usize, fill: &mut dyn FnMut(&mut [&mut [u8]])) -> Option<Vec<SharedFrame>> {
         let mut frames = self.pool.allocate(count, self.pool.budget.frames_bytes)?;
         fill(&mut frames.iter_mut().map(|frame| &mut frame[..]).collect::<Vec<_>>());
-        Some(frames.into_iter().map(Arc::new).collect())
+        Some(frames.into_iter().map(SharedFrame::from).collect())
     }
 
     fn write(&self, first_slot: u64, pages: &[&[u8]]) -> io::Result<()> {

@@ -179,7 +179,7 @@ async fn receive_pages(monitor: &Monitor, change: &Change, receiver: &mut Receiv
     monitor.store.prefetch_records(change.job, pages);
     Ok(match damaged {
         Some(at) => Arrival::Damaged(pages[at]),
-        None => Arrival::Intact(frames.into_iter().map(Arc::new).collect()),
+        None => Arrival::Intact(frames.into_iter().map(SharedFrame::from).collect()),
     })
 }
 

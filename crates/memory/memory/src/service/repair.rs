@@ -126,7 +126,7 @@ impl Repair {
         let mut frames =
             frames.into_iter().zip(contents.chunks_exact(PAGE_BYTES)).map(|(mut frame, page)| {
                 frame.copy_from_slice(page);
-                Arc::new(frame)
+                frame.into()
             });
         self.monitor.repaired_bytes.inc_by(contents.len() as u64);
         let entry = |found| if found == Found::Intact { frames.next().map(Ok) } else { Some(Err(found)) };

@@ -96,11 +96,6 @@ impl<F: Page> Store<F> {
                 .zip(newest)
                 .map(|((page, region), newest)| Some((region?, region?.contents_from(newest, page.digest)?)));
             let found: Vec<_> = found.collect();
-            for (_, contents) in found.iter().flatten() {
-                if let Contents::Held(frame) = contents {
-                    std::hint::black_box(frame.as_ptr());
-                }
-            }
             for region in regions.iter().flatten() {
                 region.used.note();
                 may_lend &= !region.has_moved.load(Ordering::Relaxed);
@@ -130,9 +125,7 @@ impl<F: Page> Store<F> {
                 newest.extend(run.iter().map(|page| (region, region.newest(page.number.slot()))));
             }
             for (region, index) in newest {
-                if let Some(Contents::Held(frame)) = index.map(|index| region.contents_at(index)) {
-                    std::hint::black_box(frame.as_ptr());
-                }
+                std::hint::black_box(index.map(|index| region.contents_at(index).is_here()));
             }
         });
     }
