@@ -44,6 +44,7 @@ pub struct Fill {
     /// Where its huge page is being built.
     slot: Option<Slot>,
     outcome: Outcome,
+    returns: Returns,
 }
 
 enum Source {
@@ -69,12 +70,33 @@ impl Fill {
             may_be_huge: false,
             slot: None,
             outcome: Outcome::default(),
+            returns: Returns::default(),
         }
     }
 
     /// Marks absent `pages` busy. They are of one region and one extent, and beyond those that it has.
     pub(crate) fn claim(
         &mut self,
+        cache: &Cache,
+        locked: &mut Locked,
+        pages: &[Page],
+        reason: impl Fn(Page) -> Reason,
+    ) {
+        let now = cache.budget.advance(pages.len() as u64);
+        self.claim_at(now, cache, locked, pages, reason);
+        cache.displacement.add(std::mem::take(&mut self.returns));
+    }
+
+    /// As [`Self::claim`] for each of `pages` by itself, but with one write to the counters that all CPUs share.
+    pub(crate) fn claim_each(&mut self, cache: &Cache, locked: &mut Locked, pages: &[Page]) {
+        let now = cache.budget.advance(pages.len() as u64);
+        pages.iter().for_each(|&page| self.claim_at(now, cache, locked, &[page], |_| Reason::Miss));
+        cache.displacement.add(std::mem::take(&mut self.returns));
+    }
+
+    fn claim_at(
+        &mut self,
+        now: Tick,
         cache: &Cache,
         locked: &mut Locked,
         pages: &[Page],
@@ -101,7 +123,7 @@ impl Fill {
             | Entry::BUSY
             | if is_guess { Entry::GUESSED } else { 0 }
             | if is_clean { Entry::CLEAN } else { 0 };
-        let (now, geometry) = (cache.budget.advance(pages.len() as u64), cache.budget.geometry());
+        let geometry = cache.budget.geometry();
         cache.refaults.record(&cache.budget, region.entry(span.start), pages.len() as u64, now);
         self.record_returns(cache, region, pages, now);
         for &page in pages {
@@ -137,13 +159,13 @@ impl Fill {
     }
 
     /// Tells the policies that `pages` are wanted again. Their entries must still say when they left.
-    fn record_returns(&self, cache: &Cache, region: &mut Region, pages: &[Page], now: Tick) {
-        let (mut returns, soon) = (Returns::default(), cache.budget.geometry().soon());
+    fn record_returns(&mut self, cache: &Cache, region: &mut Region, pages: &[Page], now: Tick) {
+        let soon = cache.budget.geometry().soon();
         let unasked = if self.may_be_huge { Return::InWholeRegion } else { Return::Prefetched };
         for &page in pages {
             let (entry, is_missed) = (region.entry(page), self.missed == Some(page));
             let absence = entry.has(Entry::STORED).then(|| entry.age(now));
-            returns.add(absence.unwrap_or(u64::MAX), soon, is_missed);
+            self.returns.add(absence.unwrap_or(u64::MAX), soon, is_missed);
             absence.into_iter().for_each(|absence| region.history.add_return(absence));
             cache.outcomes.returned(
                 self.space.id,
@@ -152,7 +174,6 @@ impl Fill {
                 if is_missed { Return::Missed } else { unasked },
             );
         }
-        cache.displacement.add(returns);
         region.history.last_fill = now;
         if self.missed.is_some() {
             region.history.last_miss = now;

@@ -52,6 +52,10 @@ pub enum FaultKind {
     },
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "it is never stored, and a box would cost each miss an allocation"
+)]
 pub enum Plan {
     /// With a relative that probably has the same pages cached.
     Fill(Fill, Option<Reading>),
@@ -480,7 +484,7 @@ pub fn claim_scattered(cache: &Cache, id: SpaceId, pages: &[Page]) -> Result<Opt
             } else if !wanted.is_empty() {
                 let fill = fill.get_or_insert_with(|| Fill::new(space, true));
                 let before = fill.wanted.len();
-                wanted.iter().for_each(|&page| fill.claim(cache, locked, &[page], |_| Reason::Miss));
+                fill.claim_each(cache, locked, &wanted);
                 locked.shard.traffic.fetched_pages += (fill.wanted.len() - before) as u64;
             }
         });

@@ -18,6 +18,9 @@ use crate::policy::Heuristic;
 use crate::process::{HeldFrames, Process};
 use crate::table::{Page, REGION, overlap, runs};
 
+/// Protecting the pages in a wider gap, and lifting that, costs more than another TLB shootdown.
+const WIDEST_GAP: u64 = 256;
+
 #[derive(Default)]
 pub struct Detached {
     /// Each with the index of its part, in the order of their places in the buffer.
@@ -33,16 +36,17 @@ pub fn run(cache: &Cache, batch: &Batch, buffer: &mut [u8]) -> Detached {
     let (process, mut detached) = (&*batch.space.process, Detached::default());
     let list = || batch.parts.iter().map(|part| exclusive_suspects(cache, batch, part)).collect::<Vec<_>>();
     let (exclusive, mut to_lift) = (list(), Vec::new());
+    let mut to_hold = Vec::new();
     for (index, (part, exclusive)) in batch.parts.iter().zip(&exclusive).enumerate() {
-        let others: Vec<Page> =
-            part.suspects.iter().copied().filter(|it| exclusive.binary_search(it).is_err()).collect();
+        let (held, others) = choose_ways(&part.suspects, exclusive);
         to_lift.extend(detached.copy(batch, index, &others, buffer));
+        to_hold.push(held);
     }
-    let held: Vec<_> = exclusive.iter().flat_map(|pages| runs(pages.iter().copied())).collect();
+    let held: Vec<_> = to_hold.iter().flat_map(|pages| runs(pages.iter().copied())).collect();
     // A fill may complete a region before its frames are held. From then on the kernel leaves them alone.
     let hold = || process.hold_and_drop(&held, &detached.leaving(batch), &|| list() == exclusive);
     let (frames, kept) = (!held.is_empty()).then(hold).flatten().unzip();
-    for (index, pages) in exclusive.iter().enumerate() {
+    for (index, pages) in to_hold.iter().enumerate() {
         match frames {
             Some(_) => detached.suspects.extend(pages.iter().map(|&page| (index, page))),
             None => to_lift.extend(detached.copy(batch, index, pages, buffer)),
@@ -57,6 +61,25 @@ pub fn run(cache: &Cache, batch: &Batch, buffer: &mut [u8]) -> Detached {
         to_lift.iter().for_each(|pages| _ = process.unprotect(pages));
     }
     detached
+}
+
+/// Splits suspects into those whose frames are to be held, and those that are to be protected.
+///
+/// The kernel frees held frames one by one, so a page that protection covers anyway is cheaper to copy.
+fn choose_ways(suspects: &[Page], exclusive: &[Page]) -> (Vec<Page>, Vec<Page>) {
+    let (mut held, mut protected) = (Vec::<Page>::with_capacity(exclusive.len()), Vec::<Page>::new());
+    let mut exclusive = exclusive.iter().peekable();
+    for page in suspects {
+        if exclusive.next_if_eq(&page).is_some() {
+            held.push(*page);
+            continue;
+        }
+        if let Some(&last) = protected.last().filter(|&last| page - last <= WIDEST_GAP) {
+            protected.extend(held.drain(held.partition_point(|&held| held < last)..));
+        }
+        protected.push(*page);
+    }
+    (held, protected)
 }
 
 fn exclusive_suspects(cache: &Cache, batch: &Batch, part: &Victims) -> Vec<Page> {
@@ -101,6 +124,17 @@ impl Detached {
 
     /// Copies some suspects of one part to the next places in `buffer`, and returns where protection is to be lifted afterwards.
     fn copy(&mut self, batch: &Batch, part: usize, pages: &[Page], buffer: &mut [u8]) -> Vec<Range<Page>> {
+        let spans = pages.chunk_by(|a, b| b - a <= WIDEST_GAP);
+        spans.flat_map(|pages| self.copy_span(batch, part, pages, buffer)).collect()
+    }
+
+    fn copy_span(
+        &mut self,
+        batch: &Batch,
+        part: usize,
+        pages: &[Page],
+        buffer: &mut [u8],
+    ) -> Vec<Range<Page>> {
         let into = &mut buffer[self.copied * PAGE_BYTES..][..pages.len() * PAGE_BYTES];
         if protect_and_read(&*batch.space.process, batch.method, pages, into).is_err() {
             self.kept.extend(runs(pages.iter().copied()));

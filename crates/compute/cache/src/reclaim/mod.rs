@@ -34,6 +34,8 @@ pub struct Reclaimer {
     census: Census,
     /// Evictions that short steps have begun, and that no thread is working on.
     unfinished: Queue<Box<Eviction>>,
+    /// Threads that are choosing victims or taking them out. Another would only queue behind them.
+    detaching: AtomicU64,
     /// The total at the last recount.
     recounted: AtomicU64,
     has_probe: AtomicBool,
@@ -72,8 +74,10 @@ impl Reclaimer {
 
     /// Whether faults will soon have to wait.
     pub fn is_urgent(&self, cache: &Cache) -> bool {
+        let quarters = || if self.detaching.load(Relaxed) > 0 { 3 } else { 1 };
         self.is_due(cache)
-            && (cache.budget.shortfall() > cache.budget.headroom() / 4 || cache.is_short_of_room())
+            && (cache.budget.shortfall() > cache.budget.headroom() * quarters() / 4
+                || cache.is_short_of_room())
     }
 
     /// Takes one step towards fitting, and says whether any could be taken now. It waits for the kernel.
@@ -226,12 +230,15 @@ impl Reclaimer {
     }
 
     fn evict(&self, cache: &Cache, aim: Aim, pace: Pace) -> bool {
+        self.detaching.fetch_add(1, Relaxed);
         let mut sweep = self.sweep.lock(&*cache.host);
         let found = sweep.next_batch(cache, aim);
         let has_surveyed = std::mem::take(&mut sweep.has_surveyed);
         drop(sweep);
         let has_batch = found.is_some();
-        match found.map(|(batch, buffer)| Eviction::begin(cache, batch, buffer)) {
+        let eviction = found.map(|(batch, buffer)| Eviction::begin(cache, batch, buffer));
+        self.detaching.fetch_sub(1, Relaxed);
+        match eviction {
             Some(eviction) if pace == Pace::Piecemeal && eviction.has_held_frames() => {
                 self.leave_unfinished(cache, Box::new(eviction))
             }
