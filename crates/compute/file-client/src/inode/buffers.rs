@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use sk_sys::buffer::PageBuffer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A file starts with a small buffer, so that many small files fit at once.
+/// A file starts with a small buffer, which doubles up to the second size, so that thousands of small files fit at once.
+const SMALLEST_BYTES: usize = 4 << 10;
 const SMALL_BYTES: usize = 64 << 10;
 /// The size of a full chunk.
 pub const LARGE_BYTES: usize = 2 << 20;
@@ -64,8 +65,8 @@ impl Buffers {
 
     fn allocate(self: &Arc<Self>, room: Room) -> Buffer {
         let mut idle = self.idle.lock();
-        let memory = if room.num_permits() == SMALL_BYTES {
-            Memory::Small(Vec::with_capacity(SMALL_BYTES))
+        let memory = if room.num_permits() <= SMALL_BYTES {
+            Memory::Small(Vec::with_capacity(room.num_permits()))
         } else {
             idle.wanted_lately = true;
             Memory::Large(idle.buffers.pop().unwrap_or_else(|| PageBuffer::new(LARGE_BYTES)), 0)
@@ -85,13 +86,13 @@ impl Buffers {
 
 fn capacity_for(bytes: usize) -> usize {
     assert!(bytes <= LARGE_BYTES);
-    if bytes <= SMALL_BYTES { SMALL_BYTES } else { LARGE_BYTES }
+    if bytes <= SMALL_BYTES { bytes.next_power_of_two().max(SMALLEST_BYTES) } else { LARGE_BYTES }
 }
 
 impl Buffer {
     pub fn capacity(&self) -> usize {
-        match self.memory {
-            Memory::Small(_) => SMALL_BYTES,
+        match &self.memory {
+            Memory::Small(bytes) => bytes.capacity(),
             Memory::Large(..) => LARGE_BYTES,
         }
     }

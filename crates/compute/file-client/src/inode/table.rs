@@ -17,7 +17,8 @@ use crate::callers::jobs::JobRecord;
 #[derive(Default)]
 pub struct Inodes {
     table: Mutex<Table>,
-    unsettled: Mutex<HashMap<InodeId, Arc<Inode>>>,
+    /// The scratch files, which can be thousands, are kept apart from the shared ones, which each change of names looks through.
+    unsettled: [Mutex<HashMap<InodeId, Arc<Inode>>>; 2],
     /// Those of the unsettled that have had stores to a mapping.
     patched: Mutex<HashMap<InodeId, Arc<Inode>>>,
 }
@@ -99,11 +100,18 @@ impl Inodes {
 
     /// Call it after giving the inode something to save or to release.
     pub fn mark_unsettled(&self, inode: &Arc<Inode>) {
-        self.unsettled.lock().entry(inode.id).or_insert_with(|| inode.clone());
+        self.unsettled[usize::from(inode.is_shared())]
+            .lock()
+            .entry(inode.id)
+            .or_insert_with(|| inode.clone());
     }
 
     pub fn unsettled(&self) -> Vec<Arc<Inode>> {
-        self.unsettled.lock().values().cloned().collect()
+        [self.unsettled_of_kind(false), self.unsettled_of_kind(true)].concat()
+    }
+
+    fn unsettled_of_kind(&self, is_shared: bool) -> Vec<Arc<Inode>> {
+        self.unsettled[usize::from(is_shared)].lock().values().cloned().collect()
     }
 
     pub fn mark_patched(&self, inode: &Arc<Inode>) {
@@ -112,7 +120,7 @@ impl Inodes {
 
     /// The shared files with writes of the job's that are not yet committed. A login machine counts as one job.
     pub fn written_by(&self, job: Option<&Arc<JobRecord>>) -> Vec<Arc<Inode>> {
-        self.unsettled().into_iter().filter(|inode| is_written_by(inode, job)).collect()
+        self.unsettled_of_kind(true).into_iter().filter(|inode| is_written_by(inode, job)).collect()
     }
 
     /// Those of them with stores that the kernel has written back.
@@ -127,7 +135,7 @@ impl Inodes {
         let mut table = self.table.lock();
         let state = inode.state.lock();
         if state.is_settled() && *inode.releases.borrow() == 0 {
-            self.unsettled.lock().remove(&inode.id);
+            self.unsettled[usize::from(inode.is_shared())].lock().remove(&inode.id);
             self.patched.lock().remove(&inode.id);
             drop(state);
             table.remove_if_unused(inode.id);

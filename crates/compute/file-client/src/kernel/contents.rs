@@ -194,8 +194,13 @@ impl Volume {
                 }
                 reply.written(length);
                 drop(promise);
-                let is_small = write.source != Source::WriteBack && length <= SMALL_WRITE_BYTES;
-                return if is_small { self.colocation.follow(caller.thread) } else { sk_colocation::unpin() };
+                // A write-back does not say whose `close` has caused it.
+                if length > SMALL_WRITE_BYTES {
+                    sk_colocation::unpin();
+                } else if write.source != Source::WriteBack {
+                    self.colocation.follow(caller.thread);
+                }
+                return;
             }
         }
         let charge = caller.job().map(|job| job.parked_writes.charge(length.into()));
