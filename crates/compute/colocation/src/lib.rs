@@ -118,12 +118,13 @@ impl Colocation {
         while other.is_pinned() && other.program.load(SeqCst) == program {
             std::thread::park_timeout(PAUSE_MAX);
         }
+        handle.worker.streak.store(other.streak.load(SeqCst).min(STREAK - 1), SeqCst);
     }
 }
 
 /// Call it for requests that bring more work than waking a CPU, and before starting a thread.
 pub fn unpin() {
-    HANDLE.with(|handle| handle.get().and_then(Option::as_ref).map(|handle| handle.worker.unpin()));
+    HANDLE.with(|handle| handle.get().and_then(Option::as_ref).map(|handle| handle.worker.step_aside()));
 }
 
 impl Handle {
@@ -179,6 +180,15 @@ impl Worker {
 
     fn should_move_to(&self, cpu: usize) -> bool {
         !(self.is_pinned() && cpu == sched_getcpu()) && cpu < CpuSet::MAX_CPU && self.usual_cpus.is_set(cpu)
+    }
+
+    /// After a long streak, one request of another kind is taken for an exception, and the next small one pins the thread again.
+    fn step_aside(&self) {
+        let was_long = self.streak.load(SeqCst) >= 2 * STREAK;
+        self.unpin();
+        if was_long {
+            self.streak.store(STREAK - 1, SeqCst);
+        }
     }
 
     /// From either thread. It counts only if no move was under way or has begun since.
