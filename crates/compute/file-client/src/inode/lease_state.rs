@@ -27,9 +27,8 @@ const UNTIL_RECALLED: Duration = Duration::from_secs(3600);
 const ATTRIBUTE_LIFETIME_MAX: Duration = Duration::from_secs(1);
 /// The kernel rounds a lifetime up to its clock's ticks, and lets the last one pass.
 const TICKS: Duration = Duration::from_millis(20);
-/// A loan costs two lookups, so a name must first show that it is used again and again.
-const LOOKUPS_TO_EARN_FOLDER: u8 = 2;
-const LOOKUPS_TO_EARN_FILE: u8 = 3;
+/// A loan costs two lookups, so while programs are being served a name must first show that it is used again. Making a folder counts as a use.
+const LOOKUPS_TO_EARN: u8 = 2;
 
 /// How things stand with the inode at the moment of an answer.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +80,8 @@ pub struct LeaseState {
     /// Since the last order to the lender.
     lookups: u8,
     order: Order,
+    /// The inode is on the list of names to lend when there is nothing else to do.
+    awaits_idle_time: bool,
     /// The latest loan of each, while the kernel may have one.
     lent_name: Option<Ticket>,
     lent_attributes: Option<Ticket>,
@@ -129,6 +130,7 @@ impl LeaseState {
             names: Names::None,
             lookups: 0,
             order: Order::None,
+            awaits_idle_time: false,
             lent_name: None,
             lent_attributes: None,
             last_ticket: Ticket::default(),
@@ -191,7 +193,7 @@ impl LeaseState {
         }
         if asker != Asker::Lender && self.order == Order::None && is_only_name {
             self.lookups += 1;
-            if self.lookups == if self.is_folder { LOOKUPS_TO_EARN_FOLDER } else { LOOKUPS_TO_EARN_FILE } {
+            if self.lookups >= LOOKUPS_TO_EARN {
                 (self.lookups, self.order) = (0, Order::Earned);
             }
         }
@@ -201,6 +203,23 @@ impl LeaseState {
     /// Says whether the inode must now be put in the lender's queue.
     pub fn take_order(&mut self) -> bool {
         self.advance(Order::Earned, Order::Queued)
+    }
+
+    pub fn note_creation(&mut self) {
+        self.lookups = self.is_folder.into();
+    }
+
+    /// A program has used the name. Says whether to put it on the list for [`LeaseState::order_in_idle_time`].
+    pub fn await_idle_time(&mut self) -> bool {
+        !std::mem::replace(&mut self.awaits_idle_time, true)
+    }
+
+    /// The lender has nothing else to do, so it may lend a name that has been used only once.
+    pub fn order_in_idle_time(&mut self, standing: Standing) {
+        self.awaits_idle_time = false;
+        if standing.allows_loan() && self.lent_name.is_none() && self.place().is_some() {
+            self.advance(Order::None, Order::Queued);
+        }
     }
 
     /// The lender is about to look the name up for the first time. Says whether that is still wanted.

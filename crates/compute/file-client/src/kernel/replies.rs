@@ -12,7 +12,7 @@ use crate::Result;
 use crate::callers::jobs::{Caller, Purpose};
 use crate::client::Client;
 use crate::coherence::revalidator::Answer;
-use crate::inode::lease_state::{Asker, Lifetimes};
+use crate::inode::lease_state::Lifetimes;
 
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// There is no fixed number of inodes, but programs want to see some free.
@@ -95,8 +95,9 @@ impl Volume {
             }
         });
         let _runtime = self.client.runtime.enter();
+        let should_follow = self.client.loans.note_request(thread);
         if serving.as_mut().now_or_never().is_some() {
-            if self.client.loans.asker(thread) != Asker::Lender {
+            if should_follow {
                 self.colocation.follow(thread);
             }
         } else {

@@ -5,19 +5,20 @@
 
 mod expirer;
 mod lender;
+mod orders;
 mod trial;
 
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use sk_protocol::storage::{Attributes, FileKind, InodeId, Place};
 use sk_storage_client::Session;
 
 use self::expirer::Expirer;
+use self::orders::Orders;
 use self::trial::Trial;
 use crate::callers::standbys::Standbys;
 use crate::inode::lease_state::{Asker, Lifetimes, RecallStep, Standing, Ticket};
@@ -35,7 +36,7 @@ pub struct Loans {
     is_lending: AtomicBool,
     trial: Trial,
     lender_thread: AtomicU32,
-    orders: OnceLock<SyncSender<(InodeId, Instant)>>,
+    orders: Orders,
     expirer: OnceLock<Expirer>,
 }
 
@@ -53,8 +54,7 @@ impl Loans {
     /// For a compute node's shared mount, at `mount` in the calling thread's namespace.
     pub fn start(self: &Arc<Self>, mount: &Path) -> io::Result<()> {
         _ = self.expirer.set(Expirer::start(mount.into())?);
-        _ = self.orders.set(lender::start(self.clone(), mount.into())?);
-        Ok(())
+        lender::start(self.clone(), mount.into())
     }
 
     pub fn asker(&self, thread: u32) -> Asker {
@@ -63,6 +63,15 @@ impl Loans {
         } else {
             Asker::Thread(thread)
         }
+    }
+
+    /// Says whether the FUSE thread should move to the CPU of this request's sender. It follows the lender only while no program asks anything.
+    pub fn note_request(&self, thread: u32) -> bool {
+        if self.asker(thread) == Asker::Lender {
+            return self.orders.is_idle();
+        }
+        self.orders.note_request();
+        true
     }
 
     /// Call it before an answer gives the kernel this name for the inode.
@@ -78,10 +87,11 @@ impl Loans {
         let mut state = inode.state.lock();
         let standing = self.standing(&state);
         let lifetimes = state.lease.answer_lookup(standing, place, self.asker(thread));
-        if state.lease.take_order()
-            && self.orders.get().is_none_or(|orders| orders.try_send((id, Instant::now())).is_err())
-        {
+        if state.lease.take_order() && !self.orders.add_earned(id) {
             state.lease.cancel_order();
+        }
+        if lifetimes.is_some() && self.asker(thread) != Asker::Lender {
+            self.orders.add_for_idle_time(id, || state.lease.await_idle_time());
         }
         Some((state.attributes, lifetimes?))
     }
@@ -157,6 +167,11 @@ impl Loans {
         self.note_change(place.0, thread);
         if let Ok(inode) = self.inodes.get(id) {
             self.note_name(&inode, place).await;
+            if self.is_lending.load(Ordering::Acquire) && inode.is_shared() {
+                let lease = &mut inode.state.lock().lease;
+                lease.note_creation();
+                self.orders.add_for_idle_time(id, || lease.await_idle_time());
+            }
         }
     }
 

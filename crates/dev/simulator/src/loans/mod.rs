@@ -155,6 +155,15 @@ impl World {
                 self.inode(id).lease = Lease::Held
             }
             Lease::Recalled if self.step_recall(id) => self.inode(id).lease = Lease::None,
+            Lease::Held
+                if self.orders.is_empty()
+                    && self.inode(id).kernel_size.is_some()
+                    && self.random.random_ratio(1, 100) =>
+            {
+                let standing = self.standing(id);
+                self.inode(id).state.order_in_idle_time(standing);
+                self.orders.push(id);
+            }
             _ => {}
         }
     }
