@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{FileError, InodeId, MadeNames, Place};
+use sk_protocol::storage::{FileError, Identity, InodeId, MadeNames, Place};
 
-use crate::callers::identity::thread_file;
+use crate::callers::identity::{self, thread_file};
 use crate::callers::quota::Quota;
 
 /// A job that computes for hours after a loss, or writes to a full `/tmp` for ever, is not left to it.
@@ -118,6 +118,8 @@ pub struct Jobs {
     /// Oldest first.
     admitted: Mutex<Vec<Weak<JobRecord>>>,
     by_thread: Mutex<HashMap<u32, Weak<JobRecord>>>,
+    /// By thread, user and group, for the jobs of users other than root, which cannot change their groups or capabilities.
+    identities: Mutex<HashMap<[u32; 3], Identity>>,
 }
 
 impl Jobs {
@@ -171,9 +173,23 @@ impl Jobs {
         by_thread.entry(thread).or_insert_with(find).upgrade()
     }
 
+    /// See [`identity::of_thread`].
+    pub fn identity_of(&self, thread: u32, uid: u32, gid: u32) -> Option<Identity> {
+        let is_fixed = uid != 0 && self.of_thread(thread).is_some_and(|job| job.uid == uid);
+        let known = self.identities.lock().get(&[thread, uid, gid]).filter(|_| is_fixed).cloned();
+        known.or_else(|| {
+            let found = identity::of_thread(thread, uid, gid)?;
+            if is_fixed && found.privileged_over.is_empty() {
+                self.identities.lock().insert([thread, uid, gid], found.clone());
+            }
+            Some(found)
+        })
+    }
+
     /// Call it often, since the kernel gives threads' numbers away again.
     pub fn forget_threads(&self) {
         self.by_thread.lock().clear();
+        self.identities.lock().clear();
     }
 
     pub fn all(&self) -> Vec<Arc<JobRecord>> {

@@ -27,6 +27,7 @@ pub struct OpenFile {
     pub losses_at_open: u64,
     pub read_pattern: Mutex<ReadPattern>,
     job: OnceLock<Weak<JobRecord>>,
+    pub opening_thread: OnceLock<u32>,
     /// It has had `O_APPEND`.
     appends: AtomicBool,
     /// On a login machine, the thread and the end of its last write request.
@@ -78,6 +79,7 @@ impl OpenFile {
             is_output,
             reads,
             is_ours: false.into(),
+            opening_thread: OnceLock::new(),
             _hold: hold,
         }
     }

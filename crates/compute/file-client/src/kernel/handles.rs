@@ -119,7 +119,8 @@ impl Volume {
         // A new agent closes its copies of a process's descriptors, while the whole job waits. That is no `close` of the program's.
         let has_work =
             file.access != OpenAccMode::O_RDONLY || !file.inode.state.lock().lock_owners.is_empty();
-        if has_work && !self.root.is_unsupervised() && system_calls::is_agent(request.pid()) {
+        let may_be_agent = !self.root.is_unsupervised() && file.opening_thread.get() != Some(&request.pid());
+        if has_work && may_be_agent && system_calls::is_agent(request.pid()) {
             return reply.ok();
         }
         for held in &mut file.inode.state.lock().lock_owners {
@@ -218,6 +219,7 @@ async fn note_opener(
     job: Option<&Arc<JobRecord>>,
 ) -> Result<()> {
     file.note_user(job);
+    _ = file.opening_thread.set(thread);
     file.is_output.store(flags.0 & OUTPUT_FILE_FLAGS == OUTPUT_FILE_FLAGS, Ordering::Relaxed);
     if file.access == OpenAccMode::O_RDONLY {
         // While the file's attributes are lent, reads of its cached pages send no request.

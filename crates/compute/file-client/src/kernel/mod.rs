@@ -33,7 +33,6 @@ use sk_storage_client::Leasing;
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
 
-use crate::callers::identity;
 use crate::callers::jobs::{Caller, Effect, Purpose};
 use crate::client::Client;
 use crate::inode::handles::OpenFile;
@@ -237,6 +236,6 @@ impl Volume {
     /// Nobody else can change a scratch file, so the kernel's own check is final.
     fn user(&self, request: &Request) -> Option<Identity> {
         let (uid, gid) = request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch())?;
-        identity::of_thread(request.pid(), uid, gid)
+        self.client.jobs.identity_of(request.pid(), uid, gid)
     }
 }
