@@ -115,6 +115,7 @@ impl Part {
 struct Bench {
     rack: Rack,
     cpus: Cpus,
+    login_cpus: Cpus,
     /// On the same disk as the storage nodes.
     host_folder: PathBuf,
 }
@@ -126,7 +127,8 @@ pub fn run(options: Options) -> Result<()> {
         format!("--compute {} --compute-cpus {cpus} --node-memory 8G --node-cache 8G", 2 * options.pairs);
     let rack = Rack::up(&options.rack, &nodes)?;
     let host = tempfile::TempDir::with_prefix("sk-bench-file-work-")?;
-    let bench = Bench { rack, cpus, host_folder: host.path().into() };
+    let login_cpus = Cpus::allowed()?.without(&cpus).unwrap_or_else(|_| cpus.clone());
+    let bench = Bench { rack, cpus, login_cpus, host_folder: host.path().into() };
     bench.prepare(&options)?;
 
     println!("{:<52}{:>8}{:>8}{:>8}  range", "seconds, median", "host", "rack", "ratio");
@@ -182,7 +184,8 @@ impl Bench {
 
     fn on_rack(&self, node: Option<usize>) -> Command {
         let Some(node) = node else {
-            let mut command = self.cpus.command("./step");
+            // As on a real login machine, it shares its CPUs with the mount.
+            let mut command = self.login_cpus.command("./step");
             command.current_dir(self.rack.files().join("file-work"));
             return command;
         };
