@@ -109,11 +109,8 @@ impl FileClient {
             let (is_program, running) = {
                 let state = inode.state.lock();
                 let is_executable =
-                    state.attributes.kind == FileKind::Regular && state.attributes.mode & 0o111 != 0;
-                (
-                    is_executable && state.writing_handles == 0,
-                    state.runners.first().map(|&(_, version)| version),
-                )
+                    state.attributes().kind == FileKind::Regular && state.attributes().mode & 0o111 != 0;
+                (is_executable && !state.handles.has_writer(), state.runners.first_version())
             };
             match running {
                 Some(version) => programs.push((inode.id, version)),

@@ -59,7 +59,7 @@ impl Client {
             return Ok(());
         }
         let inode =
-            self.inodes.get(id).ok().filter(|it| it.state.lock().attributes.kind == FileKind::Regular);
+            self.inodes.get(id).ok().filter(|it| it.state.lock().attributes().kind == FileKind::Regular);
         let inode = inode.ok_or("it has changed the times of one of the rack's folders")?;
         // An `open` adds its handle and then looks for guards, so one of the two finds the other.
         self.standbys.begin_guard(standby, job, id);

@@ -61,7 +61,7 @@ impl FileClient {
     /// Fails if one was made with `O_TMPFILE`, and may still be linked. Only the kernel that has made it allows that.
     pub fn check_none_awaits_a_name<'a>(&self, inodes: impl Iterator<Item = &'a u64>) -> anyhow::Result<()> {
         let mut known = inodes.filter_map(|&inode| self.0.inodes.get(InodeId(inode)).ok());
-        let has_unnamed = known.any(|inode| inode.state.lock().is_unnamed);
+        let has_unnamed = known.any(|inode| inode.state.lock().is_unnamed());
         anyhow::ensure!(!has_unnamed, "it has made a file with O_TMPFILE, and may still give that a name");
         Ok(())
     }
@@ -83,7 +83,7 @@ impl FileClient {
                 (self.0.scratch.name_orphan(orphan, sharing), self.0.session.hold(orphan).into());
             let shown = ShownOrphan { client: self.clone(), name, hold };
             prober.look_up(root, vec![shown.name.clone().into()]).await;
-            self.0.inodes.get(orphan)?.state.lock().lookups_hold = Arc::downgrade(&shown.hold);
+            self.0.inodes.get(orphan)?.state.lock().note_hold(&shown.hold);
             all.push(shown);
         }
         if !all.is_empty() {
@@ -94,14 +94,14 @@ impl FileClient {
 
     async fn settle(&self, mounts: &Mounts, inode: Arc<Inode>) -> Result<()> {
         // The kernel has written a file's pages and times back when it was closed.
-        let is_open = inode.state.lock().open_handles > 0;
+        let is_open = inode.state.lock().handles.is_open();
         if is_open && mounts.scratch_prober.with_file(inode.id, File::sync_all).await.is_none() {
             self.0.kernel_cache.drop_pages(&inode, WHOLE_FILE).await;
         }
         self.0.committer.commit_all(&inode).await;
         // The job has yet to hear of such a loss, and its next node could not tell it.
         inode.state.lock().losses.since(0)?;
-        let Some((accessed, modified)) = inode.state.lock().unsaved_times else { return Ok(()) };
+        let Some((accessed, modified)) = inode.state.lock().unsaved_times.get() else { return Ok(()) };
         let (accessed, modified) = (Some(SetTime::To(accessed)), Some(SetTime::To(modified)));
         let changes = AttributeChanges { accessed, modified, ..Default::default() };
         match self.0.namespace.change(Change::SetAttributes { inode: inode.id, changes }).await {

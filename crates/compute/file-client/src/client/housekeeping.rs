@@ -46,8 +46,7 @@ fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
         client.committer.seal_between_writes(inode, &mut state);
     }
     if state.pending.is_empty()
-        && let Some(times) = state.unsaved_times
-        && !std::mem::replace(&mut state.saving_times, true)
+        && let Some(times) = state.unsaved_times.begin_saving()
     {
         let (namespace, inode) = (client.namespace.clone(), inode.clone());
         client.runtime.spawn(async move {
@@ -55,9 +54,7 @@ fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
             let changes = AttributeChanges { accessed, modified, ..Default::default() };
             // It fails only if the file or the session is gone.
             _ = namespace.change(Change::SetAttributes { inode: inode.id, changes }).await;
-            let mut state = inode.state.lock();
-            state.saving_times = false;
-            state.unsaved_times.take_if(|unsaved| *unsaved == times);
+            inode.state.lock().unsaved_times.end_saving(times);
         });
     }
 }

@@ -27,11 +27,11 @@ impl LeaseUser for Dependents {
         // A lock is noted under this mutex, so one that found the lease either holds it or has been noted.
         let is_locked = !inode.noted_locks.try_lock().is_ok_and(|noted| noted.is_empty());
         let is_listed = inode.state.lock().listing.is_in_use();
-        let is_guarded = inode.state.lock().noted_guard.is_some();
-        let is_claimed = inode.state.lock().has_noted_claim;
+        let is_guarded = inode.state.lock().guard.is_noted();
+        let is_claimed = inode.state.lock().mapping.has_noted_claim();
         let is_lent = {
             let mut state = inode.state.lock();
-            state.strays = None;
+            state.place.forget_strays();
             state.lease.next_recall_step().is_some()
         };
         if !is_locked && !is_listed && !is_guarded && !is_claimed && !is_lent {

@@ -39,14 +39,6 @@ fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
     }
 }
 
-/// Does nothing while a handle is left that could back a mapping. Says whether it has ended them.
-fn end_store_checks(inode: &Inode) -> bool {
-    let mut state = inode.state.lock();
-    let is_unmapped = state.mappable_handles == 0;
-    state.store_checks.first.take_if(|_| is_unmapped);
-    is_unmapped
-}
-
 impl Mappings {
     pub fn new(session: Session, revalidator: Arc<Revalidator>) -> Self {
         Self { session, revalidator, paces: Default::default() }
@@ -67,9 +59,7 @@ impl Mappings {
     async fn begin_store_checks(&self, inode: &Arc<Inode>) {
         // Not with the claim locked: this can wait for an `fsync`, and that for a node that waits for us.
         self.revalidator.revalidate(inode).await;
-        let mut state = inode.state.lock();
-        let next = state.pending.newest_batch() + 1;
-        state.store_checks.first.get_or_insert(next);
+        inode.state.lock().begin_store_checks();
     }
 
     /// Tells the other nodes, and leaves the kernel's copy as it is.
@@ -80,7 +70,7 @@ impl Mappings {
         patience: Duration,
     ) -> Result<()> {
         let mut claim = inode.mapping_claim.lock().await;
-        if wanted <= *claim || inode.state.lock().mappable_handles == 0 {
+        if wanted <= *claim || !inode.state.lock().handles.may_be_mapped() {
             return Ok(());
         }
         match wanted {
@@ -113,13 +103,15 @@ impl Mappings {
         // With the state locked, so that the end of the delegation finds the note.
         let mut state = inode.state.lock();
         let is_covered = self.session.begin_local_locks(inode.id);
-        state.has_noted_claim |= is_covered;
+        if is_covered {
+            state.mapping.note_claim();
+        }
         is_covered
     }
 
     /// Call it before the file's lease is given back.
     pub async fn store_noted_claim(self: &Arc<Self>, inode: &Arc<Inode>) {
-        if inode.state.lock().has_noted_claim {
+        if inode.state.lock().mapping.has_noted_claim() {
             // No other node has a claim, so it fails only if the file or the session is gone.
             _ = self.register(inode, MappingClaim::WithOthers, Duration::ZERO).await;
         }
@@ -155,9 +147,9 @@ impl Mappings {
     async fn follow(self: Arc<Self>, inode: Arc<Inode>) {
         let (mut freed, pace) = (DataVersion::default(), self.paces.of(&inode));
         loop {
-            pace.await_turn_if(|| inode.state.lock().mappable_handles > 0).await;
+            pace.await_turn_if(|| inode.state.lock().handles.may_be_mapped()).await;
             if let Ok(mut claim) = inode.mapping_claim.try_lock()
-                && end_store_checks(&inode)
+                && inode.state.lock().end_store_checks()
             {
                 *claim = MappingClaim::None;
                 // It fails only if the file or the session is gone, and the lock with it.
@@ -174,7 +166,7 @@ impl Mappings {
 
     async fn catch_up(&self, inode: &Arc<Inode>, freed: DataVersion) -> Result<DataVersion> {
         // The last unlock's answer may have told of a newer one, whose writer is waiting.
-        let mut version = inode.state.lock().attributes.version;
+        let mut version = inode.state.lock().attributes().version;
         if version <= freed {
             let asked_at = Instant::now();
             version = inode.learn(self.session.attributes(inode.id).await?, asked_at).version;
@@ -185,7 +177,7 @@ impl Mappings {
             // A claim may have yet to lock these.
             let _claim = inode.mapping_claim.lock().await;
             self.set(inode, lock_on(1..=version.0, LockMode::Unlocked)).await?;
-        } else if inode.state.lock().cached_version.is_none() {
+        } else if inode.state.lock().cached_version().is_none() {
             // Mapped pages are used with no request, so nothing else would replace those that are in doubt.
             self.revalidator.refresh_pages(inode).await;
         }
@@ -194,12 +186,8 @@ impl Mappings {
 
     /// Returns once no other node has a mapped page that lacks what we have committed.
     pub async fn announce(&self, inode: &Inode) -> Result<()> {
-        let version = {
-            let state = inode.state.lock();
-            if !inode.is_shared() || state.announced >= state.attributes.version {
-                return Ok(());
-            }
-            state.attributes.version
+        let Some(version) = inode.state.lock().unannounced_version().filter(|_| inode.is_shared()) else {
+            return Ok(());
         };
         let lock = lock_on(version.0..=version.0, LockMode::Exclusive);
         // No file is delegated while another node maps it.
@@ -207,8 +195,7 @@ impl Mappings {
         {
             self.session.await_lock(inode.id, lock, Duration::ZERO).await?;
         }
-        let announced = &mut inode.state.lock().announced;
-        *announced = version.max(*announced);
+        inode.state.lock().mapping.note_announced(version);
         Ok(())
     }
 }

@@ -21,7 +21,7 @@ pub struct Pace(tokio::sync::Mutex<()>);
 
 impl Paces {
     pub fn of(&self, inode: &Inode) -> Arc<Pace> {
-        let owner = inode.state.lock().owner;
+        let owner = inode.state.lock().owner();
         let mut paces = self.0.lock();
         paces.retain(|_, pace| pace.strong_count() > 0);
         let pace = paces.get(&owner.0).and_then(Weak::upgrade).unwrap_or_default();

@@ -63,7 +63,7 @@ async fn clear_end(kernel_cache: &KernelCache, inode: &Arc<Inode>, size: u64) ->
     }
     let between = {
         let mut state = inode.state.lock();
-        if size < present && state.appending_handles > 0 {
+        if size < present && state.handles.has_appender() {
             // The next append would leave its descriptor's offset beyond the old end.
             return None;
         }
@@ -83,7 +83,7 @@ async fn clear_end(kernel_cache: &KernelCache, inode: &Arc<Inode>, size: u64) ->
                 .prober()
                 .with_file(inode.id, move |file| has_unsaved_pages(file, &cut_off))
                 .await?;
-            if is_stored_to || !inode.state.lock().short_reads.is_empty() {
+            if is_stored_to || !inode.state.lock().short_reads().is_empty() {
                 return None;
             }
         }

@@ -139,7 +139,7 @@ impl Resizer {
         let (descent, promisee) = loop {
             {
                 let mut state = inode.state.lock();
-                let size = state.size().min(state.kernel_size);
+                let size = state.size().min(state.kernel_size());
                 if size >= state.ceiling.size() {
                     return;
                 }
@@ -161,7 +161,7 @@ impl Resizer {
 
     /// Call it before a `write` through the cache, once no truncation can follow. Then no cut will fall within it.
     pub async fn finish_shrinking(&self, inode: &Arc<Inode>) {
-        let is_too_large = |state: &State| state.size() < state.kernel_size.min(state.ceiling.size());
+        let is_too_large = |state: &State| state.size() < state.kernel_size().min(state.ceiling.size());
         loop {
             if is_too_large(&inode.state.lock()) {
                 self.shrink(inode).await;
@@ -182,7 +182,7 @@ impl Resizer {
         let is_needless = || {
             let state = inode.state.lock();
             size.is_multiple_of(PAGE_BYTES)
-                || state.short_reads.iter().any(|read| read.contains(&size))
+                || state.short_reads().iter().any(|read| read.contains(&size))
                 || !state.ceiling.is_under_way(descent)
         };
         let last_page = size / PAGE_BYTES * PAGE_BYTES;
@@ -217,7 +217,7 @@ impl Resizer {
     fn end_descent(inode: &Inode, descent: Descent, has_kernel_followed: bool) {
         let mut state = inode.state.lock();
         if state.ceiling.end_descent(descent, has_kernel_followed) {
-            state.kernel_size = descent.size;
+            state.note_kernel_size(descent.size);
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::callers::system_calls;
 use crate::coherence::pinned_pages;
 use crate::coherence::resizer::Resizer;
 use crate::commit::Committer;
-use crate::inode::{Inode, Inodes, KernelCopy, SizePromise, State};
+use crate::inode::{Inode, Inodes, SizePromise, State};
 use crate::kernel_cache::gate::Gate;
 use crate::kernel_cache::prober::Resize;
 use crate::kernel_cache::{KernelCache, WHOLE_FILE};
@@ -41,8 +41,8 @@ pub struct Revalidator {
 }
 
 fn has_current_access(state: &State) -> bool {
-    state.kernel_copy.has_permissions_of(&state.attributes)
-        && state.kernel_copy.has_links_of(&state.attributes)
+    state.kernel_copy.has_permissions_of(&state.attributes())
+        && state.kernel_copy.has_links_of(&state.attributes())
 }
 
 /// The file may have shrunk since they were chosen, and its pages been read again.
@@ -124,7 +124,7 @@ impl Revalidator {
             return self.for_show(inode);
         }
         // With no writer, an ordinary answer can neither be overtaken nor cut off a write.
-        if handle_of.is_none() || inode.state.lock().writing_handles > 0 {
+        if handle_of.is_none() || inode.state.lock().handles.has_writer() {
             _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
             if inode.state.lock().kernel_is_current() {
                 return self.for_show(inode);
@@ -132,7 +132,7 @@ impl Revalidator {
         }
         let may_be_written = {
             let state = inode.state.lock();
-            state.mappable_handles > 0 || !state.cached_writes.is_idle()
+            state.handles.may_be_mapped() || !state.cached_writes.is_idle()
         };
         let _locked = match handle_of {
             _ if !may_be_written => None,
@@ -199,7 +199,7 @@ impl Revalidator {
     pub fn for_show(&self, inode: &Inode) -> Attributes {
         let (attributes, was_linked) = {
             let state = inode.state.lock();
-            (state.visible_attributes(), state.was_linked)
+            (state.visible_attributes(), state.was_linked())
         };
         // Of a scratch file, only the count of links can go wrong.
         if (inode.is_shared() || was_linked) && attributes.kind != FileKind::Directory {
@@ -219,7 +219,7 @@ impl Revalidator {
         let attributes = self.catch_up(&inode).await;
         let answer = |state: &mut State| {
             let attributes = within_ceiling(state, attributes);
-            (state.kernel_copy, state.kernel_size) = (KernelCopy::offered(&attributes), attributes.size);
+            state.offer_to_kernel(&attributes);
             // Somebody who could not wait for the lock may have begun to drop pages for a later version.
             if attributes.size != state.size() || inode.revalidating.try_lock().is_err() {
                 state.kernel_copy.forget();
@@ -241,7 +241,7 @@ impl Revalidator {
             return Ok((changed, None));
         }
         let answer = |state: &mut State, attributes: Attributes| {
-            state.kernel_size = attributes.size;
+            state.note_kernel_size(attributes.size);
             // We never learn when the kernel has taken it in.
             if !state.kernel_copy.has_permissions_of(&attributes) || attributes.size > state.size() {
                 state.kernel_copy.forget();
@@ -258,7 +258,7 @@ impl Revalidator {
                 state.ceiling.note_truncation(changed.size, Some(thread));
             }
             let size = size.unwrap_or(changed.size);
-            state.truncated_version = (size == state.attributes.size).then_some(state.attributes.version);
+            state.note_answer_to_truncation(size);
             let answer = answer(&mut state, Attributes { size, ..changed });
             if size > changed.size {
                 state.kernel_copy.forget();
@@ -275,7 +275,7 @@ impl Revalidator {
     async fn catch_up(&self, inode: &Arc<Inode>) -> Attributes {
         let (has_misplaced_appends, may_grow) = {
             let state = inode.state.lock();
-            let is_being_read = state.open_handles > 0 && state.attributes.kind == FileKind::Regular;
+            let is_being_read = state.handles.is_open() && state.attributes().kind == FileKind::Regular;
             (
                 state.has_outdated_pages() && state.pending.has_appends(),
                 is_being_read && !state.kernel_is_current(),
@@ -285,7 +285,7 @@ impl Revalidator {
             // Only then is the size known.
             self.committer.commit_all(inode).await;
         }
-        let size_before = inode.state.lock().kernel_size;
+        let size_before = inode.state.lock().kernel_size();
         let mut attributes = self.drop_outdated_pages(inode).await;
         if may_grow || attributes.size > size_before {
             // If a `setattr` makes the file longer, the kernel takes the new part for a hole, and zeroes it in its old
@@ -308,7 +308,7 @@ impl Revalidator {
         }
         let has_shrunk = {
             let state = inode.state.lock();
-            state.size() < state.kernel_size
+            state.size() < state.kernel_size()
         };
         if has_shrunk {
             self.resizer.shrink(inode).await;
@@ -320,9 +320,7 @@ impl Revalidator {
             if !state.has_outdated_pages() && !state.ceiling.has_zeros_below(size, size) {
                 return Err(state.visible_attributes());
             }
-            state.cached_version = Some(state.attributes.version);
-            state.kernel_copy.forget();
-            state.store_checks.last_outdated = u64::MAX;
+            state.begin_dropping_outdated_pages();
             Ok(size)
         };
         let size = match Resizer::when_quiet(inode, begin).await {
@@ -331,7 +329,7 @@ impl Revalidator {
         };
         self.kernel_cache.drop_all_outdated_pages(inode).await;
         let mut state = inode.state.lock();
-        state.store_checks.last_outdated = state.pending.newest_batch();
+        state.end_dropping_outdated_pages();
         let newest = state.visible_attributes();
         let size = if state.has_outdated_pages() { size } else { newest.size };
         state.let_kernel_grow(size);

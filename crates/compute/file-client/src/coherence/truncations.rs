@@ -76,13 +76,7 @@ impl Truncations {
 
     /// Call it before a `write` through the cache begins.
     pub async fn guard_cached_write(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
-        {
-            // The kernel's size stays 0 until the `write` is over, so it reads nothing.
-            let mut state = inode.state.lock();
-            if state.ceiling.size() > 0 && state.writing_handles > 0 {
-                state.cached_write_at = Some(Instant::now());
-            }
-        }
+        inode.state.lock().begin_cached_write();
         let outcome = self.guard(inode).await;
         self.resizer.finish_shrinking(inode).await;
         outcome
@@ -95,11 +89,8 @@ impl Truncations {
         }
         let is_new = {
             let mut state = inode.state.lock();
-            let is_new = state.noted_guard.is_none();
-            if is_new && state.needs_guard() {
-                state.noted_guard = self.places_for_notes.clone().try_acquire_owned().ok();
-            }
-            if state.noted_guard.is_none() {
+            let is_new = !state.guard.is_noted();
+            if !state.note_guard(&self.places_for_notes) {
                 return false;
             }
             is_new
@@ -113,7 +104,7 @@ impl Truncations {
 
     async fn store_guard(self: &Arc<Self>, inode: &Arc<Inode>, is_guarded: &mut bool) -> Result<()> {
         let outcome = self.set(inode, GUARDING, LockMode::Shared).await;
-        inode.state.lock().noted_guard = None;
+        inode.state.lock().guard.end_note();
         outcome?;
         *is_guarded = true;
         tokio::spawn(self.clone().watch(inode.clone()));
@@ -122,7 +113,7 @@ impl Truncations {
 
     /// Call it before the file's lease is given back.
     pub async fn store_noted_guard(self: &Arc<Self>, inode: &Arc<Inode>) {
-        while inode.state.lock().noted_guard.is_some() {
+        while inode.state.lock().guard.is_noted() {
             // A truncation that holds this may be waiting for the lease, but has stored the note first.
             match inode.is_guarded.try_lock() {
                 Ok(mut is_guarded) => self.store_any_note(inode, &mut is_guarded).await,
@@ -132,7 +123,7 @@ impl Truncations {
     }
 
     async fn store_any_note(self: &Arc<Self>, inode: &Arc<Inode>, is_guarded: &mut bool) {
-        if inode.state.lock().noted_guard.is_some() {
+        if inode.state.lock().guard.is_noted() {
             // The next `write` tries again.
             _ = self.store_guard(inode, is_guarded).await;
         }
@@ -180,9 +171,9 @@ impl Truncations {
 
     /// Its next `write` takes the guard again.
     async fn forget_idle_writer(&self, inode: &Arc<Inode>) {
-        let is_idle = inode.state.lock().cached_write_at.is_some_and(|at| at.elapsed() > IDLE_TIME);
+        let is_idle = inode.state.lock().guard.time_since_cached_write() > Some(IDLE_TIME);
         if is_idle && let Some(_no_writes) = self.keep_writes_out(inode).await {
-            inode.state.lock().cached_write_at = None;
+            inode.state.lock().guard.forget_cached_writes();
         }
     }
 

@@ -44,7 +44,7 @@ struct Files {
 }
 
 fn cached_version(inode: &Inode) -> DataVersion {
-    inode.state.lock().cached_version.unwrap_or_default()
+    inode.state.lock().cached_version().unwrap_or_default()
 }
 
 impl Watcher {
@@ -144,7 +144,7 @@ impl Watcher {
         // A program that has been overwritten can get no new pages, so it keeps the old ones while nobody else reads them.
         let has_readers = {
             let state = inode.state.lock();
-            state.reading_handles > state.runners.len()
+            state.handles.readers() > state.runners.count()
         };
         if has_readers && cached_version(inode) < wanted {
             let asked_at = Instant::now();

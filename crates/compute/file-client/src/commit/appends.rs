@@ -20,8 +20,8 @@ use crate::inode::{Inode, Sealed, State};
 impl Committer {
     /// Like [`Committer::seal`], for when nobody waits. It spares other nodes the wait for a part's rest.
     pub fn seal_between_writes(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
-        let is_append = state.pending.open.as_ref().is_some_and(|(batch, _)| batch.kind == BatchKind::Append);
-        if is_append && state.pending.appender.is_some() {
+        let is_append = state.pending.open_batch().is_some_and(|batch| batch.kind == BatchKind::Append);
+        if is_append && state.pending.appender().is_some() {
             self.seal_at_end_of_write(inode, state);
         } else {
             self.seal(inode, state);
@@ -29,11 +29,12 @@ impl Committer {
     }
 
     pub(super) fn seal_at_end_of_write(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
-        if !std::mem::replace(&mut state.pending.awaits_end_of_write, true) {
+        if state.pending.await_end_of_write() {
             let (this, inode) = (self.clone(), inode.clone());
             self.runtime.spawn(async move {
                 let _turn = inode.touching.lock().await;
-                if inode.state.lock().pending.awaits_end_of_write && !this.kernel_cache.touch(&inode).await {
+                if inode.state.lock().pending.awaits_end_of_write() && !this.kernel_cache.touch(&inode).await
+                {
                     // The kernel has forgotten the inode, or there is no way to know.
                     this.note_end_of_write(&inode);
                 }
@@ -44,7 +45,7 @@ impl Committer {
     /// For a request that is no part of a `write`. The kernel gives 0 for a thread that we cannot see.
     pub fn note_other_call(self: &Arc<Self>, inode: &Arc<Inode>, thread: u32) {
         let mut state = inode.state.lock();
-        if thread != 0 && state.pending.appender == Some(thread) {
+        if thread != 0 && state.pending.appender() == Some(thread) {
             self.end_write(inode, &mut state);
         }
     }
@@ -55,11 +56,10 @@ impl Committer {
     }
 
     fn end_write(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
-        state.pending.appender = None;
-        if std::mem::take(&mut state.pending.awaits_end_of_write) {
+        if state.pending.note_end_of_write() {
             self.seal(inode, state);
         }
-        if std::mem::take(&mut state.pending.has_part) {
+        if state.pending.has_part() {
             // The last part was the whole after all.
             self.enqueue(
                 inode,

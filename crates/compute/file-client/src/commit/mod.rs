@@ -41,15 +41,12 @@ impl Committer {
 
     /// Sends the open batch on its way. One task commits for as long as the file has sealed batches.
     pub fn seal(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
-        let Some((batch, _)) = state.pending.open.take() else { return };
+        let Some(batch) = state.pending.take_open() else { return };
         let (batch, room) = batch.freeze();
-        let written_at = state.written_at.expect("a write began the batch");
-        let is_part = batch.kind == BatchKind::Append && state.pending.appender.is_some();
+        let written_at = state.written_at().expect("a write began the batch");
+        let is_part = batch.kind == BatchKind::Append && state.pending.appender().is_some();
         if !is_part && self.commit_on_credit(inode, state, &batch, written_at) {
             return;
-        }
-        if batch.kind == BatchKind::Append {
-            state.pending.has_part = is_part;
         }
         if is_part {
             self.seal_at_end_of_write(inode, state);
@@ -76,7 +73,7 @@ impl Committer {
         batch: &Batch,
         written_at: FileTime,
     ) -> bool {
-        let is_next = state.pending.sealed.is_empty() && !state.pending.has_part;
+        let is_next = state.pending.sealed().is_empty() && !state.pending.has_part();
         let is_small = batch.len() <= CREDITED_BYTES_MAX && can_be_a_step(batch);
         let Some(mode) = batch.kind.commit_mode().filter(|_| is_next && is_small && inode.is_shared()) else {
             return false;
@@ -86,7 +83,7 @@ impl Committer {
         }
         // A copy of its exact size, since the batch's buffer is needed for other writes.
         let (chunk, asked_at) = (self.session.keep(Bytes::copy_from_slice(&batch.data)), Instant::now());
-        let (extents, may_join) = (batch.extents(chunk.id(), 0), state.reading_handles == 0);
+        let (extents, may_join) = (batch.extents(chunk.id(), 0), state.handles.readers() == 0);
         let Ok(attributes) = self.session.commit_later(inode.id, mode, &extents, chunk, written_at, may_join)
         else {
             return false;
@@ -94,18 +91,16 @@ impl Committer {
         state.learn_own_commit(attributes, asked_at);
         // An append that has joined the last one has kept its version.
         state.layouts.clear();
-        state.is_elf = None;
-        state.pending.sealed_count += 1;
+        state.runners.forget_format();
+        state.pending.note_committed_at_once();
         inode.settled_batches.send_replace(state.pending.settled_count());
         true
     }
 
     fn enqueue(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State, sealed: Sealed) {
-        if state.pending.sealed.is_empty() {
+        if state.pending.enqueue(sealed) {
             self.runtime.spawn(self.clone().commit_sealed(inode.clone()));
         }
-        state.pending.sealed.push_back(sealed);
-        state.pending.sealed_count += 1;
     }
 
     /// Returns when every write so far is committed or lost. Under a delegation, that is not yet durable.
@@ -113,7 +108,7 @@ impl Committer {
         let goal = {
             let mut state = inode.state.lock();
             self.seal(inode, &mut state);
-            state.pending.sealed_count
+            state.pending.sealed_count()
         };
         _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
     }
@@ -137,7 +132,7 @@ impl Committer {
             self.session.flush().await?;
         }
         let losses = &mut file.inode.state.lock().losses;
-        losses.report_since(file.losses_at_open.min(losses.reported), file.job().as_ref())
+        losses.report_since(file.losses_at_open.min(losses.reported()), file.job().as_ref())
     }
 
     async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {
@@ -147,13 +142,12 @@ impl Committer {
                 end_turn(&self.session, inode.id).await;
             }
             let mut state = inode.state.lock();
-            state.pending.refused_at = None;
             match outcome {
-                Ok(count) => drop(state.pending.sealed.drain(..count)),
+                Ok(count) => state.pending.note_committed(count),
                 Err(error) => lose_pending(&inode, &mut state, error),
             }
             inode.settled_batches.send_replace(state.pending.settled_count());
-            if state.pending.sealed.is_empty() {
+            if state.pending.sealed().is_empty() {
                 return;
             }
         }
@@ -162,7 +156,8 @@ impl Committer {
     /// Commits the oldest batch, and with it those that are like it and already stored. Gives their number.
     async fn commit_oldest(&self, inode: &Inode) -> Result<usize> {
         let (oldest, is_part) = {
-            let Sealed { batch, is_part, .. } = &inode.state.lock().pending.sealed[0];
+            let state = inode.state.lock();
+            let Sealed { batch, is_part, .. } = &state.pending.sealed()[0];
             (batch.clone(), *is_part)
         };
         if oldest.len() == 0 {
@@ -179,7 +174,7 @@ impl Committer {
             bytes += batch.len() as u64;
             chunks.push(chunk);
         }
-        let written_at = inode.state.lock().pending.sealed[chunks.len() - 1].written_at;
+        let written_at = inode.state.lock().pending.sealed()[chunks.len() - 1].written_at;
         if chunks.len() == 1 && !is_part && can_be_a_step(&oldest) {
             let asked_at = Instant::now();
             match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0), written_at, false) {
@@ -193,7 +188,7 @@ impl Committer {
         loop {
             match commit(&self.session, inode, mode, extents.clone(), &chunks, written_at).await {
                 Err(FileError::Locked) => {
-                    inode.state.lock().pending.refused_at.get_or_insert_with(Instant::now);
+                    inode.state.lock().pending.note_refusal();
                     await_turn(&self.session, inode.id).await?
                 }
                 outcome => return outcome.map(|()| chunks.len()),
@@ -225,20 +220,20 @@ type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
 fn take_upload(inode: &Inode, index: usize, sort: (BatchKind, bool)) -> Option<(Batch, Upload)> {
     let mut state = inode.state.lock();
     let sealed =
-        state.pending.sealed.get_mut(index).filter(|sealed| (sealed.batch.kind, sealed.is_part) == sort)?;
-    let upload = sealed
+        state.pending.sealed().get(index).filter(|sealed| (sealed.batch.kind, sealed.is_part) == sort)?;
+    sealed
         .upload
-        .take_if(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
-    Some((sealed.batch.clone(), upload))
+        .as_ref()
+        .filter(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
+    Some((sealed.batch.clone(), state.pending.take_upload(index)?))
 }
 
 /// Later writes go too, so that the file never has a hole where its writer put data.
 fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
     let settled = state.pending.settled_count();
-    state.pending.sealed.drain(..).filter_map(|sealed| sealed.upload).for_each(|upload| upload.abort());
-    state.pending.discard_open();
+    state.pending.lose_all();
     state.distrust_cache();
-    if error == FileError::InodeGone && state.open_handles == 0 {
+    if error == FileError::InodeGone && !state.handles.is_open() {
         return;
     }
     if error != FileError::SessionEnded {

@@ -24,11 +24,8 @@ pub async fn commit_patch(session: &Session, inode: &Inode, patch: &Batch) -> Re
     let (is_checked, base) = {
         let state = inode.state.lock();
         let number = state.pending.settled_count() + 1;
-        let is_current = !state.has_outdated_pages() && number > state.store_checks.last_outdated;
-        (
-            state.store_checks.first.is_some_and(|first| number >= first),
-            is_current.then_some(state.attributes.version),
-        )
+        let is_current = !state.has_outdated_pages() && !state.mapping.may_be_outdated(number);
+        (state.mapping.must_check(number), is_current.then_some(state.attributes().version))
     };
     if is_scattered || is_checked {
         let mut base = base.filter(|_| !is_scattered);
@@ -146,7 +143,7 @@ async fn commit_runs(
         chunk_offset += length;
         Extent { offset, length, chunk: chunk.id(), chunk_offset: chunk_offset - length }
     });
-    let written_at = inode.state.lock().pending.sealed[0].written_at;
+    let written_at = inode.state.lock().pending.sealed()[0].written_at;
     commit(session, inode, mode, extents.collect(), &[chunk], written_at).await
 }
 

@@ -12,7 +12,7 @@ use crate::inode::handles::OpenFile;
 impl OpenFiles {
     /// One descriptor's `close`.
     pub async fn close(&self, file: &OpenFile, lock_owner: u64) -> Result<()> {
-        file.inode.state.lock().may_be_mapped_after_close |= file.is_mappable();
+        file.inode.state.lock().handles.note_close(file);
         let saved = if file.access == OpenAccMode::O_RDONLY {
             Ok(())
         } else {
@@ -34,7 +34,7 @@ impl OpenFiles {
     }
 
     pub async fn await_closed_locks_of(&self, inode: &Inode, open_handle: Option<u64>) {
-        let owners = inode.state.lock().lock_owners.clone();
+        let owners: Vec<_> = inode.state.lock().lock_owners.iter().copied().collect();
         let others = owners.iter().filter(|held| held.may_be_closed && Some(held.handle) != open_handle);
         self.await_queued_releases(others.filter_map(|held| self.handles.find(held.handle)).collect()).await;
         inode.await_releases().await;
@@ -57,11 +57,13 @@ impl OpenFiles {
     pub fn release(self: &Arc<Self>, id: u64) {
         let Some(file) = self.handles.find(id) else { return };
         let mut state = file.inode.state.lock();
-        state.runners.retain(|&(handle, _)| handle != id);
+        state.runners.remove(id);
         // What a mapping wrote arrives after `close`.
         let must_publish =
-            file.is_mappable() && (!state.pending.is_empty() || state.announced < state.attributes.version);
-        state.unannounced_releases += usize::from(must_publish);
+            file.is_mappable() && (!state.pending.is_empty() || state.unannounced_version().is_some());
+        if must_publish {
+            state.mapping.begin_unannounced_release();
+        }
         let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
         drop(state);
         if !must_publish && !must_unlock {
@@ -83,7 +85,7 @@ impl OpenFiles {
             if must_publish {
                 // Locks and other jobs' ends do not wait for this. It fails only if the file or the session is gone.
                 _ = files.mappings.announce(&file.inode).await;
-                file.inode.state.lock().unannounced_releases -= 1;
+                file.inode.state.lock().mapping.end_unannounced_release();
             }
         });
     }

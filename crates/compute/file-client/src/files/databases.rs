@@ -50,12 +50,13 @@ fn may_be_a_users(lock: &Lock) -> bool {
 
 /// Nobody tells us of a mapping by a descriptor that cannot write.
 fn may_be_a_readers(file: &OpenFile, lock: &Lock) -> bool {
-    file.access == OpenAccMode::O_RDONLY && may_be_a_users(lock) && !file.inode.state.lock().is_own_index
+    file.access == OpenAccMode::O_RDONLY
+        && may_be_a_users(lock)
+        && !file.inode.state.lock().mapping.is_own_index()
 }
 
 fn note_own(index: &Inode) {
-    let mut state = index.state.lock();
-    state.is_own_index = state.mappable_handles > 0;
+    index.state.lock().note_own_index();
 }
 
 impl Databases {
@@ -74,7 +75,7 @@ impl Databases {
     pub async fn before_mapping(&self, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
         let is_index = {
             let mut state = inode.state.lock();
-            state.was_mapped_since_sign = true;
+            state.mapping.note_mapped();
             state.lock_owners.iter().any(|held| held.has_shared_one_byte)
         };
         if is_index && is_writable {
@@ -86,7 +87,7 @@ impl Databases {
 
     async fn claim_index(&self, index: &Arc<Inode>, patience: Duration) -> Result<()> {
         self.mappings.claim(index, MappingClaim::Alone, patience).await?;
-        if !index.state.lock().is_own_index {
+        if !index.state.lock().mapping.is_own_index() {
             // They may have been opened while another node had the index.
             self.revalidate_companions(index).await?;
             note_own(index);
@@ -105,15 +106,18 @@ impl Databases {
     ) -> Result<Option<IndexSign>> {
         let (is_own, is_founder, has_users) = {
             let state = &mut *file.inode.state.lock();
-            let (mut is_founder, mut has_users) = (false, false);
-            for held in &mut state.lock_owners {
-                if held.owns(lock) && lock.mode == LockMode::Unlocked && lock.first == 0 {
-                    held.index_sign.take_if(|sign| *sign != IndexSign::User);
-                }
-                is_founder |= held.owns(lock) && held.index_sign == Some(IndexSign::Founder);
-                has_users |= matches!(held.index_sign, Some(IndexSign::Joiner | IndexSign::User));
+            if lock.mode == LockMode::Unlocked && lock.first == 0 {
+                state.lock_owners.change_index_sign(lock, |sign| sign.filter(|&it| it == IndexSign::User));
             }
-            (state.is_own_index, is_founder, has_users)
+            let is_founder = state
+                .lock_owners
+                .iter()
+                .any(|held| held.owns(lock) && held.index_sign == Some(IndexSign::Founder));
+            let has_users = state
+                .lock_owners
+                .iter()
+                .any(|held| matches!(held.index_sign, Some(IndexSign::Joiner | IndexSign::User)));
+            (state.mapping.is_own_index(), is_founder, has_users)
         };
         if !file.is_mappable() || is_own || lock.mode == LockMode::Unlocked || !may_be_on_an_index(lock) {
             return Ok(None);
@@ -132,7 +136,7 @@ impl Databases {
             Some(thread) => {
                 self.kernel_cache.prober().mapped_for_writing(thread).await.contains(&file.inode.id)
             }
-            None => confirms && file.inode.state.lock().was_mapped_since_sign,
+            None => confirms && file.inode.state.lock().mapping.was_mapped_since_sign(),
         };
         if is_mapped && confirms {
             // SQLite asks again, a hundred times.
@@ -161,7 +165,7 @@ impl Databases {
     fn joined(&self) -> Vec<Arc<Inode>> {
         let is_unclaimed = |inode: &Arc<Inode>| {
             let state = inode.state.lock();
-            !state.is_own_index
+            !state.mapping.is_own_index()
                 && state.lock_owners.iter().any(|held| held.index_sign == Some(IndexSign::Joiner))
         };
         let mut joined = self.joined.lock();
@@ -171,11 +175,9 @@ impl Databases {
 
     fn note_sign(&self, inode: &Arc<Inode>, lock: &Lock, sign: IndexSign) {
         let mut state = inode.state.lock();
-        for held in state.lock_owners.iter_mut().filter(|held| held.owns(lock)) {
-            held.index_sign = Some(sign);
-        }
+        state.lock_owners.change_index_sign(lock, |_| Some(sign));
         // We hear of no `munmap`, so only a later mapping counts.
-        state.was_mapped_since_sign = false;
+        state.mapping.note_index_sign();
         drop(state);
         if sign == IndexSign::Joiner {
             self.joined.lock().insert(inode.id, Arc::downgrade(inode));
@@ -187,7 +189,8 @@ impl Databases {
         self.refuse_reader(file, lock).await?;
         let publishes = lock.mode != LockMode::Exclusive && {
             let state = file.inode.state.lock();
-            state.is_own_index && state.lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
+            state.mapping.is_own_index()
+                && state.lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
         };
         if publishes {
             // If this node dies, the next must find all that the index tells of.
@@ -245,7 +248,7 @@ impl Databases {
         let mut inodes: Vec<_> = (others.iter())
             .filter(|file| file.access != OpenAccMode::O_WRONLY && users.contains(&user_of(file)))
             .map(|file| file.inode.clone())
-            .filter(|inode| inode.is_shared() && inode.state.lock().attributes.kind == FileKind::Regular)
+            .filter(|inode| inode.is_shared() && inode.state.lock().attributes().kind == FileKind::Regular)
             .collect();
         inodes.sort_unstable_by_key(|inode| inode.id);
         inodes.dedup_by_key(|inode| inode.id);

@@ -15,7 +15,7 @@ use crate::callers::standbys::Standbys;
 use crate::coherence::revalidator::Revalidator;
 use crate::commit::Committer;
 use crate::inode::handles::OpenFile;
-use crate::inode::{Inode, Inodes, LockOwner, NotedLocks, is_full_unlock};
+use crate::inode::{Inode, Inodes, LockOwner, NotedLocks};
 use crate::kernel_cache::KernelCache;
 
 /// A recall waits until the noted locks are stored, one commit each, and a node that misses its deadline loses all its jobs.
@@ -179,26 +179,8 @@ impl Locks {
 
     fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
         let mut state = file.inode.state.lock();
-        // We hear of no `close` of a directory.
-        let (may_be_closed, owners) = (state.attributes.kind == FileKind::Directory, &mut state.lock_owners);
-        let Lock { family, owner, .. } = *lock;
-        let mut new = LockOwner {
-            family,
-            owner,
-            handle: file.id,
-            was_exclusive: lock.mode == LockMode::Exclusive,
-            has_shared_one_byte: lock.mode == LockMode::Shared && lock.first == lock.last,
-            index_sign: None,
-            is_stored,
-            may_be_closed,
-        };
-        for old in owners.extract_if(.., |held| held.owns(lock)) {
-            new.was_exclusive |= old.was_exclusive;
-            new.has_shared_one_byte |= old.has_shared_one_byte;
-            new.index_sign = old.index_sign;
-            new.is_stored |= old.is_stored;
-        }
-        owners.push(new);
+        let is_directory = state.attributes().kind == FileKind::Directory;
+        state.lock_owners.note_lock(lock, file.id, is_stored, is_directory);
     }
 
     pub async fn unlock_where(&self, file: &OpenFile, chosen: impl Fn(&LockOwner) -> bool) -> Result<()> {
@@ -222,12 +204,7 @@ impl Locks {
             self.store_noted_locks(inode, &mut noted).await?;
         }
         noted.note_unlock(lock);
-        let is_stored = {
-            let owners = &mut inode.state.lock().lock_owners;
-            let is_stored = owners.iter().any(|held| held.owns(&lock) && held.is_stored);
-            owners.retain(|held| !(held.owns(&lock) && is_full_unlock(&lock)));
-            is_stored
-        };
+        let is_stored = inode.state.lock().lock_owners.note_unlock(&lock);
         if is_stored {
             self.session.change(Change::SetLock { inode: inode.id, lock }).await.map(drop)
         } else {
@@ -247,12 +224,12 @@ impl Locks {
         let may_have_dirty_mappings = {
             let state = inode.state.lock();
             // A database's readers, which lock single bytes, would otherwise lose its pages with every query.
-            let is_mapped = state.store_checks.first.is_some();
+            let is_mapped = state.mapping.is_claimed();
             let may_store = |held: &LockOwner| {
                 (held.was_exclusive && (held.is_stored || is_mapped))
                     || (is_mapped && !held.has_shared_one_byte)
             };
-            state.mappable_handles > 0
+            state.handles.may_be_mapped()
                 && state.lock_owners.iter().any(|held| held.owns(lock) && may_store(held))
         };
         if may_have_dirty_mappings {
@@ -281,9 +258,7 @@ impl Locks {
 
     pub async fn store_noted_locks(&self, inode: &Inode, noted: &mut NotedLocks) -> Result<()> {
         let (has_exclusive, locks) = (noted.has_exclusive(), noted.take());
-        for held in &mut inode.state.lock().lock_owners {
-            held.is_stored |= locks.iter().any(|lock| held.owns(lock));
-        }
+        inode.state.lock().lock_owners.note_stored(&locks);
         if has_exclusive {
             return self.session.store_local_locks(inode.id, locks).await;
         }

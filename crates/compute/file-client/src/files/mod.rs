@@ -89,18 +89,9 @@ impl OpenFiles {
     fn add_handle(&self, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
         let (_, file) = self.handles.insert(|id| OpenFile::new(id, inode, access, hold));
         let mut state = file.inode.state.lock();
-        state.open_handles += 1;
-        state.reading_handles += usize::from(access != OpenAccMode::O_WRONLY);
-        if file.is_watched(&state) && state.reading_handles == 1 {
+        state.add_handle(&file);
+        if file.is_watched(&state) && state.handles.readers() == 1 {
             self.watcher.watch(&file.inode);
-        }
-        state.writing_handles += usize::from(access != OpenAccMode::O_RDONLY);
-        if file.is_mappable() {
-            if std::mem::take(&mut state.lacks_twins) {
-                state.cached_version = None;
-                state.twins.mark_incomplete();
-            }
-            state.mappable_handles += 1;
         }
         drop(state);
         file
@@ -108,33 +99,9 @@ impl OpenFiles {
 
     fn end_handle(&self, file: &OpenFile) {
         let mut state = file.inode.state.lock();
-        state.open_handles -= 1;
-        state.reading_handles -= usize::from(file.access != OpenAccMode::O_WRONLY);
-        if file.is_watched(&state) && state.reading_handles == 0 {
+        state.end_handle(file);
+        if file.is_watched(&state) && state.handles.readers() == 0 {
             self.watcher.unwatch(file.inode.id);
-        }
-        state.appending_handles -= usize::from(file.has_appended());
-        state.writing_handles -= usize::from(file.access != OpenAccMode::O_RDONLY);
-        state.mappable_handles -= usize::from(file.is_mappable());
-        state.cached_write_at = state.cached_write_at.filter(|_| state.writing_handles > 0);
-        if !state.needs_guard() {
-            state.noted_guard = None;
-        }
-        if let Some(job) = file.job().filter(|_| file.is_mappable()) {
-            state.losses.remove_mappable_handle(&job, file.inode.id);
-        }
-        if state.mappable_handles == 0 {
-            (state.is_own_index, state.may_be_mapped_after_close) = (false, false);
-            if std::mem::take(&mut state.has_noted_claim) {
-                state.store_checks.first = None;
-            }
-            if !state.twins.are_worth_keeping() {
-                state.drop_twins();
-            }
-        }
-        if state.open_handles == 0 {
-            state.layouts.clear();
-            state.ceiling.note_last_close();
         }
     }
 }

@@ -14,7 +14,7 @@ use super::OpenFiles;
 use crate::Result;
 use crate::callers::identity::is_for_running;
 use crate::coherence::revalidator::Answer;
-use crate::inode::handles::{ORPHAN_LIFETIME_MIN, OpenFile};
+use crate::inode::handles::OpenFile;
 use crate::inode::range_reader::RangeReader;
 use crate::inode::{Inode, Layouts, Sharing};
 
@@ -35,7 +35,7 @@ impl OpenFiles {
         }
         let inode = self.inodes.get(id)?;
         let hold = self.session.hold(id);
-        let was_held = inode.state.lock().lookups_hold.strong_count() > 0;
+        let was_held = inode.state.lock().is_held();
         let asked_at = Instant::now();
         // A long file may be delegated without its layout.
         let (attributes, layout) = if flags.acc_mode() == OpenAccMode::O_WRONLY && inode.is_shared() {
@@ -48,8 +48,7 @@ impl OpenFiles {
         check(&attributes, &xattrs)?;
         {
             let mut state = inode.state.lock();
-            let held_in_time =
-                was_held || state.open_handles > 0 || asked_at < state.linked_at + ORPHAN_LIFETIME_MIN;
+            let held_in_time = was_held || state.can_be_held_at(asked_at);
             if attributes.links == 0 && !held_in_time {
                 // Our hold may have come too late. This has the kernel look the name up again.
                 return Err(FileError::InodeGone);
@@ -71,8 +70,7 @@ impl OpenFiles {
             // A linker's last stores may still be on their way.
             self.committer.commit_all(&file.inode).await;
             if !self.is_interpreted(&file.inode).await {
-                let state = &mut *file.inode.state.lock();
-                state.runners.push((file.id, state.attributes.version));
+                file.inode.state.lock().add_runner(file.id);
             }
         }
         self.revalidator.revalidate(&file.inode).await;
@@ -84,9 +82,9 @@ impl OpenFiles {
     pub async fn is_interpreted(&self, inode: &Inode) -> bool {
         let (version, known) = {
             let state = inode.state.lock();
-            (state.attributes.version, state.is_elf)
+            (state.attributes().version, state.runners.is_elf(state.attributes().version))
         };
-        if let Some((_, is_elf)) = known.filter(|&(of_version, _)| of_version == version) {
+        if let Some(is_elf) = known {
             return !is_elf;
         }
         let Ok(start) = RangeReader::committed(&self.session, inode).read(0..ELF_MAGIC.len() as u64).await
@@ -94,7 +92,7 @@ impl OpenFiles {
             return false;
         };
         let is_elf = start.concat() == ELF_MAGIC;
-        inode.state.lock().is_elf = Some((version, is_elf));
+        inode.state.lock().runners.note_format(version, is_elf);
         !is_elf
     }
 
@@ -166,9 +164,11 @@ impl OpenFiles {
     ) -> Result<Opened> {
         let (sharing, asked_at) = (self.inodes.get(parent)?.sharing, Instant::now());
         let made = self.session.create_unnamed(parent, new, user).await?;
-        self.open_new(made, sharing, flags, asked_at)
-            .await
-            .inspect(|(_, file)| file.inode.state.lock().is_unnamed = flags.0 & libc::O_EXCL == 0)
+        let (answer, file) = self.open_new(made, sharing, flags, asked_at).await?;
+        if flags.0 & libc::O_EXCL == 0 {
+            file.inode.state.lock().await_first_name();
+        }
+        Ok((answer, file))
     }
 
     async fn open_new(
@@ -198,8 +198,8 @@ impl OpenFiles {
         thread: u32,
     ) -> Result<Opened> {
         // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
-        let is_being_written = self.inodes.get(found.inode)?.state.lock().writing_handles > 0;
-        let folder = self.inodes.get(parent)?.state.lock().attributes;
+        let is_being_written = self.inodes.get(found.inode)?.state.lock().handles.has_writer();
+        let folder = self.inodes.get(parent)?.state.lock().attributes();
         if found.kind != FileKind::Regular
             || is_being_written
             || !surely_permitted(&folder, &found, caller, flags)

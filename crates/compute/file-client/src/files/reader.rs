@@ -82,7 +82,7 @@ impl Reader {
             let mut state = inode.state.lock();
             state.ceiling.note_read(&range, thread);
             state.exposure.note_end_of_read(range.end);
-            if state.writing_handles > 0 {
+            if state.handles.has_writer() {
                 state.exposure.note_read(&range);
             }
         }
@@ -113,7 +113,7 @@ impl Reader {
             fills_shared_pages && contents.as_ref().is_ok_and(|it| end_of(&range, it) < range.end);
         let mut state = inode.state.lock();
         // The kernel would show zeros for lost bytes that its size still counts.
-        let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size);
+        let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size());
         if state.losses.since(file.losses_at_open).is_err() && (would_be_padded || !file.is_onlooker()) {
             contents = contents.and(Err(FileError::Unreadable));
         }
@@ -156,9 +156,9 @@ impl Reader {
             let (has_grown, is_below_ceiling) = {
                 let mut state = inode.state.lock();
                 // When its size grows, the kernel zeroes what it has beyond the old one. Against a twin, that would be a store.
-                let limit = state.kernel_size.min(state.ceiling.limit_of_reads());
+                let limit = state.kernel_size().min(state.ceiling.limit_of_reads());
                 if shorten(&mut pieces, limit.saturating_sub(range.start)) {
-                    state.cached_version = None;
+                    state.distrust_cache();
                 }
                 let end = end_of(range, &pieces);
                 // Only a thread that asks for a single page holds on to it while it waits.
@@ -166,7 +166,7 @@ impl Reader {
                 if end == range.end || state.ceiling.try_to_pad(end..range.end, straggles.then_some(thread)) {
                     return Ok(pieces);
                 }
-                state.short_reads.push(range.clone());
+                state.begin_short_read(range.clone());
                 (end < state.size().min(limit), end < state.ceiling.size())
             };
             if has_grown {
@@ -177,7 +177,7 @@ impl Reader {
                 }
                 tokio::time::sleep(SHRINK_PERIOD).await;
             }
-            inode.state.lock().short_reads.retain(|read| read != range);
+            inode.state.lock().end_short_read(range);
             if has_grown {
                 pieces = fetch().await?;
             } else if waiting_since.get_or_insert_with(Instant::now).elapsed() > SHRINK_TIMEOUT {
@@ -192,7 +192,7 @@ impl Reader {
         let inode = &file.inode;
         let may_have_dirty_pages = {
             let state = inode.state.lock();
-            state.mappable_handles > 0 || (!inode.is_shared() && state.writing_handles > 0)
+            state.handles.may_be_mapped() || (!inode.is_shared() && state.handles.has_writer())
         };
         if may_have_dirty_pages {
             self.kernel_cache.collect_stores(inode).await;

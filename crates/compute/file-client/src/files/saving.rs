@@ -23,7 +23,7 @@ impl OpenFiles {
     }
 
     async fn announce_unless_appending(&self, inode: &Inode) -> Result<()> {
-        if inode.state.lock().pending.has_part {
+        if inode.state.lock().pending.has_part() {
             // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
             return Ok(());
         }
@@ -32,7 +32,7 @@ impl OpenFiles {
 
     /// For a mapping that is about to end. If no `close` is sure to follow, it does a `close`'s work for the stores.
     pub async fn save_stores_after_close(&self, inode: &Arc<Inode>) -> Result<()> {
-        if !inode.state.lock().may_be_mapped_after_close {
+        if !inode.state.lock().handles.may_be_mapped_after_close() {
             return Ok(());
         }
         self.kernel_cache.write_back(inode).await;
@@ -58,7 +58,7 @@ impl OpenFiles {
     async fn save(&self, inode: Arc<Inode>) -> Result<()> {
         let (losses, may_have_dirty_pages) = {
             let state = inode.state.lock();
-            (state.losses.count, state.mappable_handles > 0)
+            (state.losses.count(), state.handles.may_be_mapped())
         };
         if may_have_dirty_pages {
             self.kernel_cache.collect_stores(&inode).await;
@@ -92,12 +92,12 @@ impl OpenFiles {
             let Ok(inode) = self.inodes.get(self.session.lookup(*parent, name).await?.inode) else {
                 return Ok(());
             };
-            if inode.state.lock().mappable_handles > 0 {
+            if inode.state.lock().handles.may_be_mapped() {
                 self.collect_stores_for_rename(&inode).await;
             }
             self.committer.commit_all(&inode).await;
             let losses = &mut inode.state.lock().losses;
-            return losses.report_since(losses.reported, None);
+            return losses.report_since(losses.reported(), None);
         };
         if !job.mappable_files.lock().is_empty() {
             let moving = self.session.lookup(*parent, name).await?.inode;
@@ -145,8 +145,11 @@ impl OpenFiles {
         // In this order, since a release makes its file unsettled before it takes it from the job.
         let mapped: Vec<_> = job.mappable_files.lock().iter().copied().collect();
         let mapped = mapped.into_iter().filter_map(|id| self.inodes.get(id).ok());
-        let released =
-            self.inodes.unsettled().into_iter().filter(|it| it.state.lock().unannounced_releases > 0);
+        let released = self
+            .inodes
+            .unsettled()
+            .into_iter()
+            .filter(|it| it.state.lock().mapping.has_unannounced_releases());
         let written: Vec<_> = mapped
             .chain(released)
             .filter(|inode| inode.state.lock().losses.has_written_after(job, 0))

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sk_protocol::page::PAGE_BYTES;
@@ -63,7 +63,7 @@ fn with_hole(offset: u64, data: &[u8], hole: &Range<u64>) -> Vec<u8> {
 
 fn held_up_bytes(inode: &Inode) -> usize {
     let pending = &inode.state.lock().pending;
-    if pending.refused_at.is_some_and(|at| at.elapsed() > HOLDUP_TIME) { pending.capacity() } else { 0 }
+    if pending.time_since_refusal() > HOLDUP_TIME { pending.capacity() } else { 0 }
 }
 
 /// A buffer for this many bytes is needed first.
@@ -179,7 +179,7 @@ impl Writer {
             })
         });
         let data = with_stores.as_deref().unwrap_or(data);
-        let erased = state.punching.as_ref().map(|hole| with_hole(write.offset, data, hole));
+        let erased = state.punching().map(|hole| with_hole(write.offset, data, &hole));
         let data = erased.as_deref().unwrap_or(data);
         let through_cache = write.source != Source::Direct;
         let with_twins = state.keeps_twins(through_cache);
@@ -203,7 +203,7 @@ impl Writer {
         if offset + data.len() as u64 > FILE_BYTES_MAX {
             return Err(FileError::TooLarge);
         }
-        if let Some(hole) = state.punching.clone() {
+        if let Some(hole) = state.punching() {
             // Or its zeros would pass for stores, which the hole itself would then seem to have raced.
             let within = |at: u64| at.clamp(offset, offset + data.len() as u64);
             state.twins.zero(within(hole.start)..within(hole.end));
@@ -262,22 +262,19 @@ impl Writer {
         segment: Segment<&[u8]>,
         spare: Option<Buffer>,
     ) -> Result<(), NeedsBuffer> {
-        if state.pending.open.as_ref().is_some_and(|(batch, _)| !batch.admits(kind, segment.buffer_bytes())) {
+        if state.pending.open_batch().is_some_and(|batch| !batch.admits(kind, segment.buffer_bytes())) {
             self.committer.seal(inode, state);
         }
-        let needed = state.pending.open.as_ref().map_or(0, |(batch, _)| batch.len()) + segment.buffer_bytes();
+        let needed = state.pending.open_batch().map_or(0, Batch::len) + segment.buffer_bytes();
         if needed > state.pending.open_capacity() {
             let spare = spare.filter(|buffer| buffer.capacity() >= needed);
             let buffer = spare.or_else(|| self.buffers.try_take(needed)).ok_or(NeedsBuffer(needed))?;
-            match &mut state.pending.open {
-                Some((batch, _)) => batch.move_to(buffer),
-                open => *open = Some((Batch::new(kind, buffer), Instant::now())),
-            }
+            state.pending.use_buffer(kind, buffer);
             self.inodes.mark_unsettled(inode);
         }
-        state.pending.open.as_mut().expect("it has room").0.push(segment);
+        state.pending.push(segment);
         if kind == BatchKind::Append && inode.is_shared() {
-            state.pending.appender = Some(thread);
+            state.pending.note_appender(thread);
         }
         if needed == LARGE_BYTES {
             self.committer.seal(inode, state);
@@ -305,10 +302,7 @@ impl Writer {
                 return buffer;
             }
             // All buffers may be waiting for another node's `write` to end, and all of that node's for this one.
-            let keeps_others_waiting = {
-                let pending = &file.inode.state.lock().pending;
-                pending.has_part && pending.sealed.is_empty()
-            };
+            let keeps_others_waiting = file.inode.state.lock().pending.has_committed_part();
             if keeps_others_waiting && let Some(buffer) = self.reserve.try_take(bytes) {
                 return buffer;
             }
@@ -327,10 +321,10 @@ impl Writer {
     /// The kernel drops the hole's pages only afterwards, so a thread that stores to one could have all of it written again.
     /// Until we have had them dropped, write-backs are taken to have zeros there.
     pub async fn punch(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
-        file.inode.state.lock().punching = Some(range.clone());
+        file.inode.state.lock().begin_punch(range.clone());
         let outcome = self.commit_hole(file, range.clone()).await;
         self.kernel_cache.drop_pages(&file.inode, range).await;
-        file.inode.state.lock().punching = None;
+        file.inode.state.lock().end_punch();
         outcome
     }
 

@@ -52,7 +52,7 @@ pub struct Reads {
 impl OpenFile {
     pub fn new(id: u64, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Self {
         let losses_at_open = match inode.sharing {
-            Sharing::Shared => inode.state.lock().losses.count,
+            Sharing::Shared => inode.state.lock().losses.count(),
             Sharing::Scratch(_) => 0,
         };
         let (
@@ -109,7 +109,7 @@ impl OpenFile {
     pub fn note_appending(&self) -> bool {
         let is_new = self.access != OpenAccMode::O_RDONLY && !self.appends.swap(true, Ordering::Relaxed);
         if is_new {
-            self.inode.state.lock().appending_handles += 1;
+            self.inode.state.lock().handles.note_appender();
         }
         is_new
     }

@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use sk_protocol::storage::{Lock, LockFamily};
+use sk_protocol::storage::{Lock, LockFamily, LockMode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const NOTED_MAX: usize = 16;
@@ -41,6 +41,67 @@ pub struct LockOwner {
     pub may_be_closed: bool,
 }
 
+#[derive(Default)]
+pub struct LockOwners(Vec<LockOwner>);
+
+impl LockOwners {
+    pub fn iter(&self) -> impl Iterator<Item = &LockOwner> {
+        self.0.iter()
+    }
+
+    /// We hear of no `close` of a directory, so its handle may be closed at any time.
+    pub fn note_lock(&mut self, lock: &Lock, handle: u64, is_stored: bool, is_directory: bool) {
+        let mut new = LockOwner {
+            family: lock.family,
+            owner: lock.owner,
+            handle,
+            was_exclusive: lock.mode == LockMode::Exclusive,
+            has_shared_one_byte: lock.mode == LockMode::Shared && lock.first == lock.last,
+            index_sign: None,
+            is_stored,
+            may_be_closed: is_directory,
+        };
+        for old in self.0.extract_if(.., |held| held.owns(lock)) {
+            new.was_exclusive |= old.was_exclusive;
+            new.has_shared_one_byte |= old.has_shared_one_byte;
+            new.index_sign = old.index_sign;
+            new.is_stored |= old.is_stored;
+        }
+        self.0.push(new);
+    }
+
+    /// Says whether the names group must hear of it.
+    pub fn note_unlock(&mut self, unlock: &Lock) -> bool {
+        let is_stored = self.iter().any(|held| held.owns(unlock) && held.is_stored);
+        self.0.retain(|held| !(held.owns(unlock) && is_full_unlock(unlock)));
+        is_stored
+    }
+
+    pub fn note_close(&mut self, handle: u64) {
+        self.0.iter_mut().for_each(|held| held.may_be_closed |= held.handle == handle);
+    }
+
+    pub fn note_stored(&mut self, locks: &[Lock]) {
+        self.0.iter_mut().for_each(|held| held.is_stored |= locks.iter().any(|lock| held.owns(lock)));
+    }
+
+    /// Changes what the locks of this lock's owner suggest.
+    pub fn change_index_sign(
+        &mut self,
+        lock: &Lock,
+        change: impl Fn(Option<IndexSign>) -> Option<IndexSign>,
+    ) {
+        self.0
+            .iter_mut()
+            .filter(|held| held.owns(lock))
+            .for_each(|held| held.index_sign = change(held.index_sign));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl LockOwner {
     pub fn is_record_lock_of(&self, owner: u64) -> bool {
         self.family == LockFamily::Record && self.owner == owner
@@ -51,7 +112,7 @@ impl LockOwner {
     }
 }
 
-pub fn is_full_unlock(unlock: &Lock) -> bool {
+fn is_full_unlock(unlock: &Lock) -> bool {
     unlock.first == 0 && unlock.last >= i64::MAX as u64
 }
 

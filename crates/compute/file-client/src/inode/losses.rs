@@ -8,10 +8,10 @@ use crate::callers::jobs::JobRecord;
 
 #[derive(Default)]
 pub struct Losses {
-    pub count: u64,
-    pub last: Option<FileError>,
+    count: u64,
+    last: Option<FileError>,
     /// Those that a `write` or `fsync` has reported. Programs often ignore what `close` says, and an exit always does.
-    pub reported: u64,
+    reported: u64,
     writers: Vec<Writer>,
 }
 
@@ -30,6 +30,24 @@ impl Writer {
 }
 
 impl Losses {
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    pub fn reported(&self) -> u64 {
+        self.reported
+    }
+
+    pub fn has_any(&self) -> bool {
+        self.last.is_some()
+    }
+
+    /// The file has been emptied, so its lost writes no longer matter to whoever opens it, nor at all in a scratch file.
+    pub fn note_emptied(&mut self, is_scratch: bool) {
+        self.reported = self.count;
+        self.last.take_if(|_| is_scratch);
+    }
+
     pub fn add(&mut self, error: FileError) {
         (self.count, self.last) = (self.count + 1, Some(error));
     }

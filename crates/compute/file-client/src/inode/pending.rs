@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sk_protocol::storage::FileTime;
@@ -26,18 +26,18 @@ pub struct Sealed {
 
 #[derive(Default)]
 pub struct Pending {
-    pub sealed: VecDeque<Sealed>,
-    pub open: Option<(Batch<Buffer>, Instant)>,
+    sealed: VecDeque<Sealed>,
+    open: Option<(Batch<Buffer>, Instant)>,
     /// How many batches were ever sealed.
-    pub sealed_count: u64,
+    sealed_count: u64,
     /// The thread that appended last, unless its `write` is known to be over.
-    pub appender: Option<u32>,
+    appender: Option<u32>,
     /// The open batch is to be sealed once it is.
-    pub awaits_end_of_write: bool,
+    awaits_end_of_write: bool,
     /// The last append that was sealed is a part.
-    pub has_part: bool,
+    has_part: bool,
     /// Since when the oldest batch has waited for another node's append to end.
-    pub refused_at: Option<Instant>,
+    refused_at: Option<Instant>,
 }
 
 impl Pending {
@@ -71,6 +71,104 @@ impl Pending {
 
     pub fn discard_open(&mut self) {
         self.open = None;
+    }
+
+    pub fn open_batch(&self) -> Option<&Batch<Buffer>> {
+        self.open.as_ref().map(|(batch, _)| batch)
+    }
+
+    /// Moves the open batch to a larger buffer, or begins one of this kind.
+    pub fn use_buffer(&mut self, kind: BatchKind, buffer: Buffer) {
+        match &mut self.open {
+            Some((batch, _)) => batch.move_to(buffer),
+            open => *open = Some((Batch::new(kind, buffer), Instant::now())),
+        }
+    }
+
+    pub fn push(&mut self, segment: Segment<&[u8]>) {
+        self.open.as_mut().expect("it has been given a buffer").0.push(segment);
+    }
+
+    /// The caller must then [queue](Pending::enqueue) the batch, or [say that it is committed](Pending::note_committed_at_once).
+    pub fn take_open(&mut self) -> Option<Batch<Buffer>> {
+        self.open.take().map(|(batch, _)| batch)
+    }
+
+    /// Says whether it is the only sealed batch, so that no task is committing yet.
+    pub fn enqueue(&mut self, sealed: Sealed) -> bool {
+        if sealed.batch.kind == BatchKind::Append {
+            self.has_part = sealed.is_part;
+        }
+        self.sealed.push_back(sealed);
+        self.sealed_count += 1;
+        self.sealed.len() == 1
+    }
+
+    pub fn note_committed_at_once(&mut self) {
+        self.sealed_count += 1;
+    }
+
+    pub fn sealed(&self) -> &VecDeque<Sealed> {
+        &self.sealed
+    }
+
+    pub fn sealed_count(&self) -> u64 {
+        self.sealed_count
+    }
+
+    pub fn take_upload(&mut self, index: usize) -> Option<JoinHandle<Result<StoredChunk>>> {
+        self.sealed[index].upload.take()
+    }
+
+    /// So many of the oldest batches have been committed.
+    pub fn note_committed(&mut self, count: usize) {
+        self.sealed.drain(..count);
+        self.refused_at = None;
+    }
+
+    pub fn lose_all(&mut self) {
+        self.sealed.drain(..).filter_map(|sealed| sealed.upload).for_each(|upload| upload.abort());
+        (self.open, self.refused_at) = (None, None);
+    }
+
+    pub fn note_refusal(&mut self) {
+        self.refused_at.get_or_insert_with(Instant::now);
+    }
+
+    pub fn time_since_refusal(&self) -> Duration {
+        self.refused_at.map_or(Duration::ZERO, |at| at.elapsed())
+    }
+
+    pub fn appender(&self) -> Option<u32> {
+        self.appender
+    }
+
+    pub fn note_appender(&mut self, thread: u32) {
+        self.appender = Some(thread);
+    }
+
+    pub fn awaits_end_of_write(&self) -> bool {
+        self.awaits_end_of_write
+    }
+
+    /// Says whether that is news.
+    pub fn await_end_of_write(&mut self) -> bool {
+        !std::mem::replace(&mut self.awaits_end_of_write, true)
+    }
+
+    /// Says whether the open batch must now be sealed.
+    pub fn note_end_of_write(&mut self) -> bool {
+        self.appender = None;
+        std::mem::take(&mut self.awaits_end_of_write)
+    }
+
+    pub fn has_part(&self) -> bool {
+        self.has_part
+    }
+
+    /// Whether other nodes' appends are waiting for the rest of a `write`.
+    pub fn has_committed_part(&self) -> bool {
+        self.has_part && self.sealed.is_empty()
     }
 
     /// Each batch's kind, end and length.

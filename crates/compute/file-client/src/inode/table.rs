@@ -179,10 +179,10 @@ impl Table {
         };
         let state = entry.inode.state.lock();
         // A scratch file's writer may never learn of a loss, so its readers have to.
-        if !state.is_settled() || (state.losses.last.is_some() && !entry.inode.is_shared()) {
+        if !state.is_settled() || (state.losses.has_any() && !entry.inode.is_shared()) {
             return;
         }
-        if state.written_at.is_some() && state.attributes.links > 0 {
+        if state.written_at().is_some() && state.attributes.links > 0 {
             self.written_file_left_at = Some(Instant::now());
         }
         drop(state);

@@ -43,7 +43,7 @@ impl Volume {
             }
             client.namespace.refresh_attributes(&inode).await?;
             if id.split_snapshot().is_some() {
-                return Ok((inode.state.lock().attributes, ATTRIBUTE_LIFETIME));
+                return Ok((inode.state.lock().attributes(), ATTRIBUTE_LIFETIME));
             }
             client.moved_folders.catch_up(thread, &inode).await;
             let answer = match client.loans.for_getattr(&inode, thread) {
@@ -102,7 +102,7 @@ impl Volume {
             if changes.modified.is_some()
                 && changes.size.is_none()
                 && let Ok(known) = client.inodes.get(inode)
-                && known.state.lock().mappable_handles > 0
+                && known.state.lock().handles.may_be_mapped()
             {
                 client.kernel_cache.collect_stores(&known).await;
             }
@@ -110,7 +110,7 @@ impl Volume {
                 let state = known.state.lock();
                 state.kernel_is_current()
                     && client.session.is_delegated(inode)
-                    && client.session.leased(inode) == Some(state.attributes)
+                    && client.session.leased(inode) == Some(state.attributes())
             };
             let current = client.inodes.get(inode).ok().filter(is_sole_change);
             let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;

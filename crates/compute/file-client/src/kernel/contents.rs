@@ -149,7 +149,7 @@ impl Volume {
         if write.source == Source::Direct {
             drop(Gate::note_locked(&file.inode));
         }
-        let known = file.inode.state.lock().attributes;
+        let known = file.inode.state.lock().attributes();
         // Many programs look at no later call's error, so a write that may well be lost waits to find out.
         let waits = caller.is_changing()
             && write.source != Source::WriteBack
@@ -249,7 +249,7 @@ impl Volume {
         let (thread, refuse) = (request.pid(), |reply: ReplyXattr, ()| reply.error(Errno::EOPNOTSUPP));
         let may_be_written = |inode: &Arc<Inode>| {
             let state = inode.state.lock();
-            state.mappable_handles > 0 || (state.writing_handles > 0 && !self.direct_writes)
+            state.handles.may_be_mapped() || (state.handles.has_writer() && !self.direct_writes)
         };
         match self.client.inodes.get(id).ok().filter(may_be_written) {
             Some(inode) if !self.client.kernel_cache.prober().is_probing(thread) => {

@@ -123,9 +123,7 @@ impl Volume {
         if has_work && may_be_agent && system_calls::is_agent(request.pid()) {
             return reply.ok();
         }
-        for held in &mut file.inode.state.lock().lock_owners {
-            held.may_be_closed |= held.handle == file.id;
-        }
+        file.inode.state.lock().lock_owners.note_close(file.id);
         self.client.committer.note_other_call(&file.inode, request.pid());
         if !has_work {
             return reply.ok();

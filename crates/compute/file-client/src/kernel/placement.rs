@@ -21,7 +21,7 @@ const ATTEMPTS_MAX: u32 = 100;
 
 /// Whether the write's offset leaves room for doubt that it appends just if its descriptor does.
 pub fn is_in_doubt(file: &OpenFile, write: Write, length: u32) -> bool {
-    let end = file.inode.state.lock().kernel_size;
+    let end = file.inode.state.lock().kernel_size();
     // While a touch waits for this write, the kernel may have yet to take that size.
     let is_end_known = file.inode.touching.try_lock().is_ok();
     !is_end_known || if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
@@ -60,11 +60,8 @@ pub async fn refuse_rollback(client: &Client, inode: &Inode, size: u64, thread: 
     let is_harmless = {
         let state = inode.state.lock();
         // Under a delegation no other machine writes, so a kernel that is up to date stays so.
-        let knows_end = delegated.map(|it| Some(it.version)).is_some_and(|version| {
-            state.truncated_version == version
-                || (state.kernel_is_current() && state.cached_version == version)
-        });
-        !inode.is_shared() || size > state.kernel_size || knows_end
+        let knows_end = delegated.is_some_and(|it| state.kernel_has_size_of(it.version));
+        !inode.is_shared() || size > state.kernel_size() || knows_end
     };
     if is_harmless {
         return Ok(());
@@ -86,7 +83,7 @@ async fn commit_at_end(client: &Client, file: &OpenFile, offset: u64, data: &[u8
     client.committer.finish_write(file).await?;
     let chunks = [session.store_or_inline(Bytes::copy_from_slice(data)).await?];
     let extent = Extent { offset, length: data.len() as u32, chunk: chunks[0].id(), chunk_offset: 0 };
-    let mut attributes = inode.state.lock().attributes;
+    let mut attributes = inode.state.lock().attributes();
     for _ in 0..ATTEMPTS_MAX {
         if attributes.size == offset {
             let (mode, asked_at) = (CommitMode::IfUnchanged(attributes.version), Instant::now());

@@ -25,7 +25,7 @@ impl Volume {
         owner: Owner,
     ) -> NewInode {
         let folder = self.client.inodes.get(self.root.inode(parent));
-        let may_have_default_acl = folder.is_ok_and(|folder| folder.state.lock().attributes.has_xattrs);
+        let may_have_default_acl = folder.is_ok_and(|folder| folder.state.lock().attributes().has_xattrs);
         let masked_bits = if may_have_default_acl { mode.bits() & umask.bits() } else { 0 };
         NewInode { masked_bits, ..NewInode::new(kind, mode.bits() & !umask.bits(), owner.uid, owner.gid) }
     }
@@ -79,7 +79,7 @@ impl Volume {
         self.client.files.end_writes_to(id);
         self.serve_empty(self.changing(request), reply, async move |client| {
             let (inode, _locked) = (client.inodes.get(id)?, client.note_locked(id));
-            let known = inode.state.lock().attributes;
+            let known = inode.state.lock().attributes();
             let clears_set_group_id =
                 caller.is_some_and(|it| !it.groups.contains(&known.gid) && !it.is_privileged_over(&known));
             let change = XattrChange { name, value, mode, clears_set_group_id };

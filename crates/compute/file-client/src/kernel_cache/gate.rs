@@ -1,15 +1,15 @@
 //! Makes drops of a shared file's pages take turns with the writes that go through them.
 //!
-//! A drop needs a [`Pass`], which it gets once the [writes](crate::inode::CachedWrites) let go of its pages: when one
+//! A drop needs a [`Pass`], which it gets once the writes let go of its pages: when one
 //! waits for our answer, or a touch shows that it is over. A write goes on only when no pass is out.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 
-use crate::inode::{Inode, Pass, State};
+use crate::inode::{Inode, Pass};
 use crate::kernel_cache::prober::Prober;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
@@ -56,13 +56,6 @@ impl Drop for Paused {
     }
 }
 
-fn let_through(inode: &Arc<Inode>, state: &mut State) {
-    let State { waiting_passes, cached_writes, .. } = state;
-    for (pages, _, waiter) in waiting_passes.extract_if(.., |(bytes, ..)| cached_writes.lets_go_of(bytes)) {
-        _ = waiter.send(Pass::new(inode, pages));
-    }
-}
-
 impl Gate {
     pub fn new(prober: Arc<Prober>) -> Self {
         Self { prober }
@@ -79,7 +72,7 @@ impl Gate {
     pub fn note_locked(inode: &Arc<Inode>) -> Locked {
         let mut state = inode.state.lock();
         state.cached_writes.begin_lock();
-        let_through(inode, &mut state);
+        state.let_through(inode);
         Locked(inode.clone())
     }
 
@@ -89,12 +82,12 @@ impl Gate {
         let last_page = bytes.end.saturating_sub(1) / PAGE_BYTES * PAGE_BYTES;
         let mut state = inode.state.lock();
         state.cached_writes.pause(is_partial.then_some(last_page));
-        let_through(inode, &mut state);
+        state.let_through(inode);
         Paused(inode.clone())
     }
 
     pub fn is_stalled(inode: &Inode) -> bool {
-        inode.state.lock().waiting_passes.first().is_some_and(|(_, since, _)| since.elapsed() > STALL_TIME)
+        inode.state.lock().waiters.longest_wait_for_pass() > STALL_TIME
     }
 
     /// Gives nothing if it would have to wait.
@@ -108,9 +101,9 @@ impl Gate {
         let (tell, pass) = oneshot::channel();
         let needs_touch = {
             let mut state = inode.state.lock();
-            state.waiting_passes.push((pages, Instant::now(), tell));
-            let_through(inode, &mut state);
-            !state.waiting_passes.is_empty() && !std::mem::replace(&mut state.awaits_touch, true)
+            state.waiters.await_pass(pages, tell);
+            state.let_through(inode);
+            state.waiters.order_touch()
         };
         if needs_touch {
             tokio::spawn(self.clone().await_end_of_write(inode.clone()));
@@ -120,11 +113,7 @@ impl Gate {
 
     async fn await_end_of_write(self: Arc<Self>, inode: Arc<Inode>) {
         let _turn = inode.touching.lock().await;
-        let is_wanted = {
-            let mut state = inode.state.lock();
-            state.awaits_touch = false;
-            !state.waiting_passes.is_empty()
-        };
+        let is_wanted = inode.state.lock().waiters.begin_touch();
         if is_wanted && !self.touch(&inode).await {
             // The kernel has forgotten the inode, or there is no way to know.
             drop(Self::note_locked(&inode));

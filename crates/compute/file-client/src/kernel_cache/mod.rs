@@ -78,7 +78,7 @@ fn evict(
     inode: &Arc<Inode>,
     range: Range<u64>,
 ) {
-    if inode.state.lock().attributes.kind == FileKind::Directory {
+    if inode.state.lock().attributes().kind == FileKind::Directory {
         // A listing's page is locked while it is copied to a job, which may be stalled.
         let (notifiers, inode) = (notifiers.clone(), inode.clone());
         runtime.spawn_blocking(move || notifiers.drop_pages(&inode, range));
@@ -106,7 +106,7 @@ impl KernelCache {
                 (inodes.clone(), notifiers.clone(), gate.clone(), mapped_pages.clone(), runtime.clone());
             move |key: u64, range| {
                 let Ok(inode) = inodes.get(InodeId(key & !TWIN_BIT)) else { return };
-                match mapped_pages.get().filter(|_| inode.state.lock().mappable_handles > 0) {
+                match mapped_pages.get().filter(|_| inode.state.lock().handles.may_be_mapped()) {
                     Some(mapped_pages) => mapped_pages.evict(inode.id, range),
                     None => evict(&gate, &notifiers, &runtime, &inode, range),
                 }
@@ -126,7 +126,7 @@ impl KernelCache {
 
     /// Whether a drop of the file's pages could lose a direct read.
     pub fn may_have_pinned_pages(&self, inode: &Inode) -> bool {
-        self.mapped_pages.get().is_some() && inode.state.lock().mappable_handles > 0
+        self.mapped_pages.get().is_some() && inode.state.lock().handles.may_be_mapped()
     }
 
     pub fn attach(&self, is_scratch: bool, mount: &Mount) -> io::Result<()> {
@@ -143,10 +143,10 @@ impl KernelCache {
     }
 
     pub fn record(&self, state: &State, range: Range<u64>, with_twins: bool) {
-        let id = state.attributes.inode;
-        self.pages.record(state.owner, id.0, range.clone());
+        let id = state.attributes().inode;
+        self.pages.record(state.owner(), id.0, range.clone());
         if with_twins {
-            self.pages.record(state.owner, id.0 | TWIN_BIT, range);
+            self.pages.record(state.owner(), id.0 | TWIN_BIT, range);
         }
     }
 
@@ -158,7 +158,7 @@ impl KernelCache {
             // A file that a rename has replaced still has a link, as far as its attributes say.
             let is_gone = self.session.forget(id);
             let mut state = inode.state.lock();
-            if is_gone || state.attributes.links == 0 {
+            if is_gone || state.attributes().links == 0 {
                 state.abandon();
             }
         });
@@ -166,7 +166,7 @@ impl KernelCache {
 
     /// Eviction has had to leave the file's pages alone, and the `write` that is to blame may be waiting for this read.
     pub async fn slow_down_if_stalled(inode: &Inode) {
-        if Gate::is_stalled(inode) && inode.state.lock().waiting_passes.len() > STALLED_DROPS_MAX {
+        if Gate::is_stalled(inode) && inode.state.lock().waiters.awaited_passes() > STALLED_DROPS_MAX {
             tokio::time::sleep(STALL_TIME).await;
         }
     }
@@ -206,19 +206,13 @@ impl KernelCache {
     /// Has a touch take the inode's lock, and wait. Gives nothing if no touch can be made.
     pub async fn hold_lock(self: &Arc<Self>, inode: &Arc<Inode>) -> Option<HeldLock> {
         let (tell, held) = oneshot::channel();
-        let is_first = {
-            let waiters = &mut inode.state.lock().lock_waiters;
-            let is_first = waiters.is_empty();
-            waiters.retain(|waiter| !waiter.is_closed());
-            waiters.push(tell);
-            is_first
-        };
+        let is_first = inode.state.lock().waiters.await_lock(tell);
         if is_first {
             let (this, inode) = (self.clone(), inode.clone());
             self.runtime.spawn(async move {
                 let _turn = inode.touching.lock().await;
-                if !inode.state.lock().lock_waiters.is_empty() && !this.touch(&inode).await {
-                    inode.state.lock().lock_waiters.clear();
+                if inode.state.lock().waiters.is_lock_awaited() && !this.touch(&inode).await {
+                    inode.state.lock().waiters.take_lock_waiters();
                 }
             });
         }
@@ -228,7 +222,7 @@ impl KernelCache {
     /// For a touch. Returns when those who waited for the lock are done with it.
     pub async fn lend_lock(inode: &Inode) {
         let (held, mut released) = mpsc::channel(1);
-        for waiter in std::mem::take(&mut inode.state.lock().lock_waiters) {
+        for waiter in inode.state.lock().waiters.take_lock_waiters() {
             _ = waiter.send(held.clone());
         }
         drop(held);
@@ -269,7 +263,7 @@ impl KernelCache {
                 _ = notifiers.begin_drop(&inode, pages).await;
             }
             let mut state = inode.state.lock();
-            let size = state.size().max(state.kernel_size);
+            let size = state.size().max(state.kernel_size());
             state.ceiling.end_check(&range, size, ticket);
             inode.drops.send_modify(|drops| drops.under_way -= 1);
         };

@@ -93,7 +93,7 @@ impl Loans {
         if lifetimes.is_some() && self.asker(thread) != Asker::Lender {
             self.orders.add_for_idle_time(id, || state.lease.await_idle_time());
         }
-        Some((state.attributes, lifetimes?))
+        Some((state.attributes(), lifetimes?))
     }
 
     /// Gives the answer and its lifetime, unless nothing is lent.
@@ -101,13 +101,13 @@ impl Loans {
         let mut state = self.may_lend(inode).then(|| inode.state.lock())?;
         let standing = self.standing(&state);
         let lifetime = state.lease.answer_getattr(standing, self.asker(thread));
-        (!lifetime.is_zero()).then_some((state.attributes, lifetime))
+        (!lifetime.is_zero()).then_some((state.attributes(), lifetime))
     }
 
     /// The state's lock must be held until the loan is noted, so that a recall which begins meanwhile finds it.
     fn standing(&self, state: &State) -> Standing {
-        let known = &state.attributes;
-        let is_in_place = state.kernel_parent.is_none_or(|parent| parent == known.parent);
+        let known = &state.attributes();
+        let is_in_place = state.place.parent().is_none_or(|parent| parent == known.parent);
         Standing {
             // We must hear of every look at a file whose writes a checkpoint may undo.
             lease_left: if self.session.leased(known.inode) == Some(*known)
@@ -120,8 +120,8 @@ impl Loans {
             is_kernel_current: state.kernel_is_current()
                 && state.kernel_copy.has_links_of(known)
                 && is_in_place
-                && state.kernel_size == known.size,
-            has_writer: state.writing_handles > 0 || !state.pending.is_empty(),
+                && state.kernel_size() == known.size,
+            has_writer: state.handles.has_writer() || !state.pending.is_empty(),
         }
     }
 
@@ -133,8 +133,8 @@ impl Loans {
     /// is [made to follow](crate::names::moved_folders) when it asks for this one's attributes, so it must go on asking.
     fn may_have_strays(&self, folder: &Inode) -> bool {
         let strays = match &*folder.state.lock() {
-            state if state.attributes.kind != FileKind::Directory => return false,
-            state => state.strays.clone(),
+            state if state.attributes().kind != FileKind::Directory => return false,
+            state => state.place.strays(),
         };
         let Some(mut strays) = strays.or_else(|| self.session.leased_subfolders(folder.id)) else {
             if self.session.leased(folder.id).is_some() {
@@ -143,9 +143,11 @@ impl Loans {
             }
             return true;
         };
-        let kernel_parent = |id| self.inodes.get(id).ok()?.state.lock().kernel_parent;
+        let kernel_parent = |id| self.inodes.get(id).ok()?.state.lock().place.parent();
         strays.retain(|&id| kernel_parent(id).is_some_and(|parent| parent != folder.id));
-        !folder.state.lock().strays.insert(strays).is_empty()
+        let has_strays = !strays.is_empty();
+        folder.state.lock().place.note_strays(strays);
+        has_strays
     }
 
     /// Call it for each inode whose entries or names `thread` has just changed, before the answer.

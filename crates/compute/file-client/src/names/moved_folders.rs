@@ -57,7 +57,7 @@ impl MovedFolders {
     /// A lookup by `thread` has found the folder here.
     pub fn note_lookup(&self, thread: u32, folder: InodeId, place: Place) {
         let Ok(inode) = self.inodes.get(folder) else { return };
-        let has_moved = *inode.state.lock().kernel_parent.get_or_insert(place.0) != place.0;
+        let has_moved = inode.state.lock().place.note_lookup(place.0);
         if has_moved && !self.kernel_cache.prober().is_probing(thread) {
             // A lookup follows the check of its own folder's permissions, unless a rename has walked its second path since.
             let goal = self.last_asked.lock().get(&thread).copied().filter(|&asked| asked != place.0);
@@ -80,7 +80,7 @@ impl MovedFolders {
         }
         let (folder, kernel_parent) = {
             let state = inode.state.lock();
-            (state.attributes, state.kernel_parent)
+            (state.attributes(), state.place.parent())
         };
         if folder.links == 0 || kernel_parent.is_none_or(|parent| parent == folder.parent) {
             return;
@@ -90,7 +90,7 @@ impl MovedFolders {
         let is_renaming = system_calls::is_renaming(thread).await;
         let patience = if is_renaming { LOOKUP_TIMEOUT_IN_RENAME } else { LOOKUP_TIMEOUT };
         if timeout(patience, prober.look_up(top, path)).await.is_ok() {
-            inode.state.lock().kernel_parent = Some(folder.parent);
+            inode.state.lock().place.note_parent(folder.parent);
         }
     }
 
@@ -110,7 +110,7 @@ impl MovedFolders {
 
     /// The kernel now has the folder there.
     pub fn note_parent(&self, folder: InodeId, parent: InodeId) {
-        _ = self.inodes.get(folder).map(|inode| inode.state.lock().kernel_parent = Some(parent));
+        _ = self.inodes.get(folder).map(|inode| inode.state.lock().place.note_parent(parent));
     }
 
     fn note_question(&self, thread: u32, inode: InodeId) {

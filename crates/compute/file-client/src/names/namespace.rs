@@ -82,7 +82,7 @@ impl Namespace {
     /// Over a slow link, a file that keeps being replaced would always be gone before its `open`.
     fn hold_until_opened(&self, id: InodeId, inode: &Inode, round_trip: Duration) {
         let hold = Arc::new(self.session.hold(id));
-        inode.state.lock().lookups_hold = Arc::downgrade(&hold);
+        inode.state.lock().note_hold(&hold);
         tokio::spawn(async move {
             tokio::time::sleep((round_trip * ROUND_TRIPS_UNTIL_OPEN).min(HOLD_MAX)).await;
             drop(hold);
@@ -93,7 +93,7 @@ impl Namespace {
     pub async fn refresh_attributes(&self, inode: &Inode) -> Result<()> {
         let (kind, asked_at) = {
             let state = inode.state.lock();
-            (state.attributes.kind, state.asked_at)
+            (state.attributes().kind, state.asked_at())
         };
         let lifetime = match (inode.sharing, kind) {
             (Sharing::Scratch(_), _) => SCRATCH_LIFETIME,
@@ -105,7 +105,7 @@ impl Namespace {
             let asked_at = Instant::now();
             let attributes = match self.session.attributes(inode.id).await {
                 // Nothing holds a FIFO, a directory or what was opened with `O_PATH`, but their descriptors go on working.
-                Err(FileError::InodeGone) => Attributes { links: 0, ..inode.state.lock().attributes },
+                Err(FileError::InodeGone) => Attributes { links: 0, ..inode.state.lock().attributes() },
                 outcome => outcome?,
             };
             inode.learn(attributes, asked_at);
@@ -119,10 +119,10 @@ impl Namespace {
     /// The kernel has just asked for the inode's attributes, unless the call names an open file.
     pub async fn xattrs(&self, id: InodeId) -> Result<Xattrs> {
         let Ok(inode) = self.inodes.get(id) else { return Ok(Xattrs::new()) };
-        if inode.state.lock().asked_at.elapsed() >= ATTRIBUTE_LIFETIME {
+        if inode.state.lock().asked_at().elapsed() >= ATTRIBUTE_LIFETIME {
             self.refresh_attributes(&inode).await?;
         }
-        if inode.state.lock().attributes.has_xattrs {
+        if inode.state.lock().attributes().has_xattrs {
             self.session.xattrs(id).await
         } else {
             Ok(Xattrs::new())
@@ -161,8 +161,7 @@ impl Namespace {
             state.twins.zero(size..u64::MAX);
             state.learn_own_commit(attributes, asked_at);
             if size == 0 {
-                state.losses.reported = state.losses.count;
-                state.losses.last.take_if(|_| !inode.is_shared());
+                state.losses.note_emptied(!inode.is_shared());
             }
         }
         let newest = inode.learn(attributes, asked_at);
@@ -183,10 +182,9 @@ impl Namespace {
             None => old,
         };
         let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
-        state.unsaved_times =
-            Some((resolve(changes.accessed, old.accessed), resolve(modified, old.modified)));
+        state.unsaved_times.set(resolve(changes.accessed, old.accessed), resolve(modified, old.modified));
         self.inodes.mark_unsettled(inode);
-        let size = changes.size.filter(|&size| size != old.size || state.losses.last.is_some());
+        let size = changes.size.filter(|&size| size != old.size || state.losses.has_any());
         let others = AttributeChanges { accessed: None, modified: None, size, ..changes };
         (others == AttributeChanges::default()).then(|| state.visible_attributes())
     }
@@ -212,12 +210,12 @@ impl Namespace {
         let sharing = self.inodes.get(parent)?.sharing;
         self.loans.note_name(&*self.inodes.get(inode)?, (parent, name.clone())).await;
         let file = self.inodes.get(inode)?;
-        let change = if file.state.lock().is_unnamed {
+        let change = if file.state.lock().is_unnamed() {
             Change::LinkUnnamed { inode, parent, name }
         } else {
             Change::Link { inode, parent, name }
         };
-        self.add_name(change, sharing, user).await.inspect(|_| file.state.lock().is_unnamed = false)
+        self.add_name(change, sharing, user).await.inspect(|_| file.state.lock().note_link())
     }
 
     async fn add_name(
@@ -235,7 +233,7 @@ impl Namespace {
         let is_shared_folder =
             |inode: &Arc<Inode>| inode.is_shared() && attributes.kind == FileKind::Directory;
         if let Some(inode) = self.inodes.get(attributes.inode).ok().filter(is_shared_folder) {
-            inode.state.lock().kernel_parent = Some(attributes.parent);
+            inode.state.lock().place.note_parent(attributes.parent);
         }
     }
 
@@ -288,7 +286,7 @@ impl Namespace {
 
     /// Makes the file at least this long.
     pub async fn extend(&self, inode: &Inode, size: u64) -> Result<()> {
-        let (before, asked_at) = (inode.state.lock().attributes, Instant::now());
+        let (before, asked_at) = (inode.state.lock().attributes(), Instant::now());
         let after = self.session.change(Change::Extend { inode: inode.id, size }).await?.attributes;
         // The next version may be another machine's. But one that is longer and stores no more bytes has only added a hole.
         let adds_only_a_hole = after.version.0 == before.version.0 + 1

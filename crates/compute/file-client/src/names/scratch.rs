@@ -86,7 +86,7 @@ impl ScratchFolders {
         }
         let is_changing = |inode: &Arc<Inode>| {
             let state = inode.state.lock();
-            !state.pending.is_empty() || state.saving_times
+            !state.pending.is_empty() || state.unsaved_times.is_saving()
         };
         while self.inodes.in_scratch(attempt).iter().any(is_changing) && !self.session.has_ended() {
             tokio::time::sleep(POLL_PERIOD).await;

@@ -11,7 +11,7 @@ use sk_protocol::storage::{Attributes, InodeId};
 use sk_storage_client::Session;
 
 use super::cursor::Cursor;
-use crate::inode::{CachedListing, Inode, Inodes};
+use crate::inode::{Inode, Inodes};
 use crate::kernel_cache::KernelCache;
 
 /// Dropping a page waits for its reader, whose job may be stalled. Only descriptors that were open before the change
@@ -23,7 +23,7 @@ pub struct ListingUser(Arc<Inode>);
 
 impl Drop for ListingUser {
     fn drop(&mut self) {
-        self.0.state.lock().listing.handles -= 1;
+        self.0.state.lock().listing.end_handle();
     }
 }
 
@@ -43,7 +43,7 @@ impl CachedListings {
     pub async fn open(&self, id: InodeId) -> Option<(Cursor, ListingUser)> {
         let (leased, inode) = (self.session.leased(id)?, self.inodes.get(id).ok()?);
         let _turn = inode.revalidating.try_lock().ok()?;
-        if inode.state.lock().listing.state != Some(leased) {
+        if inode.state.lock().listing.listed() != Some(leased) {
             self.adopt_state(&inode, leased).await;
             return None;
         }
@@ -52,7 +52,7 @@ impl CachedListings {
         if !cursor.is_whole() {
             return None;
         }
-        inode.state.lock().listing.handles += 1;
+        inode.state.lock().listing.add_handle();
         let user = ListingUser(inode.clone());
         // Only now, or whoever releases the lease could miss this handle.
         (self.session.leased(id) == Some(leased)).then_some((cursor, user))
@@ -61,21 +61,21 @@ impl CachedListings {
     async fn adopt_state(&self, inode: &Arc<Inode>, leased: Attributes) {
         let has_pages = match &inode.state.lock().listing {
             listing if listing.is_in_use() => return,
-            listing => listing.has_pages,
+            listing => listing.has_pages(),
         };
         if has_pages {
             self.kernel_cache.drop_all_pages(inode).await;
         }
-        inode.state.lock().listing = CachedListing { state: Some(leased), ..CachedListing::default() };
+        inode.state.lock().listing.begin_anew(leased);
     }
 
     /// Call it before giving the kernel these entries, or none at the end, for a handle that uses its copy.
     pub async fn feed(&self, ListingUser(inode): &ListingUser, cursor: &Cursor, is_end: bool) {
         let state = {
             let mut state = inode.state.lock();
-            state.listing.has_pages = true;
+            state.listing.note_pages();
             self.kernel_cache.record(&state, 0..cursor.bytes(), false);
-            state.listing.state
+            state.listing.listed()
         };
         if is_end && self.session.leased(inode.id) != state {
             self.kernel_cache.drop_all_pages(inode).await;
