@@ -11,6 +11,8 @@ use sk_protocol::storage::{
 
 /// A file forgets the chunks that have been overwritten each time that it has this many more.
 const CHUNKS_BETWEEN_PRUNINGS: usize = 32;
+/// As many as one want can bring the node that has recalled them.
+const FILES_NEAR_MAX: usize = 4096;
 
 type Result<T> = std::result::Result<T, FileError>;
 
@@ -440,11 +442,15 @@ impl Cache {
         all
     }
 
-    /// The leased files in this directory, or beside this file.
+    /// The leased files in this directory, or beside this file. Of very many it gives the first, or those that follow the file.
     pub fn files_near(&self, id: InodeId) -> Vec<InodeId> {
-        let directory = self.parent(id).filter(|_| !self.is_directory(id)).unwrap_or(id);
-        let children = self.names.get(&directory).into_iter().flat_map(BTreeMap::values);
-        children.copied().filter(|&child| !self.is_directory(child)).collect()
+        let place =
+            self.leases.get(&id).and_then(|lease| lease.place.clone()).filter(|_| !self.is_directory(id));
+        let (directory, name) = place.unwrap_or((id, Name::new()));
+        let Some(names) = self.names.get(&directory) else { return Vec::new() };
+        let children =
+            names.range::<Name, _>(&name..).chain(names.range::<Name, _>(..&name)).map(|(_, &child)| child);
+        children.filter(|&child| !self.is_directory(child)).take(FILES_NEAR_MAX).collect()
     }
 
     pub fn parent(&self, id: InodeId) -> Option<InodeId> {

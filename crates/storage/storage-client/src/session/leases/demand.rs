@@ -36,6 +36,8 @@ pub struct Demand {
     walk: Option<(u32, Instant)>,
     /// The last directory that was leased without its entries, and how often in a row.
     too_large: Option<(InodeId, u32)>,
+    /// The directory in which an inode was last made.
+    last_filled: Option<InodeId>,
     next_listing_at: Option<Instant>,
     /// The count of uses from which a file's neighbours may be wanted again, shared and exclusively.
     next_neighbours_at: [u64; 2],
@@ -82,12 +84,21 @@ impl Demand {
     pub fn earns_listing(&mut self, directory: InodeId, now: Instant) -> bool {
         let count = 1 + self.too_large.filter(|&(last, _)| last == directory).map_or(0, |(_, count)| count);
         let is_earned = count >= WANTS_TO_EARN_LISTING && self.next_listing_at.is_none_or(|at| at <= now);
-        self.too_large = (!is_earned).then_some((directory, count));
+        self.too_large = Some((directory, if is_earned { 0 } else { count }));
         is_earned
     }
 
     pub fn note_listing(&mut self, began: Instant, now: Instant) {
         self.next_listing_at = Some(began + (now - began) * LISTING_TIME_SHARE);
+    }
+
+    pub fn note_creation(&mut self, directory: InodeId) {
+        self.last_filled = Some(directory);
+    }
+
+    /// Whoever adds names to a large directory has no use for thousands of its older files.
+    pub fn is_filling_large_directory(&self, directory: InodeId) -> bool {
+        self.last_filled == Some(directory) && self.too_large.is_some_and(|(large, _)| large == directory)
     }
 
     /// For a file that is not leased, in a directory that is. `uses` counts all uses of the node's leases.

@@ -409,10 +409,15 @@ fn want_to_read(leases: &Leases, query: &Query) -> Option<u64> {
     let (inode, now) = (query.subject(), Instant::now());
     let state = &mut *leases.state.lock();
     let name = if let Query::Lookup { name, .. } = query { Some(name.clone()) } else { None };
-    let scope = if state.demand.is_walking(now) { LeaseScope::Tree } else { LeaseScope::Directory };
+
     let cache = &state.holder.cache;
     let wants_neighbours =
         cache.has_entries(inode) && state.demand.earns_neighbours(LeaseMode::Shared, cache.uses());
+    let scope = match () {
+        () if !wants_neighbours && state.demand.is_filling_large_directory(inode) => LeaseScope::Inode,
+        () if state.demand.is_walking(now) => LeaseScope::Tree,
+        () => LeaseScope::Directory,
+    };
     (wants_neighbours || (inode != InodeId::ROOT && state.demand.earns(inode, LeaseMode::Shared, false, now)))
         .then(|| state.holder.want(Want { name, ..Want::new(inode, LeaseMode::Shared, scope) }))
 }
@@ -421,6 +426,10 @@ fn want_to_read(leases: &Leases, query: &Query) -> Option<u64> {
 fn want_to_change(state: &mut State, change: &Change, lacking: Vec<InodeId>, is_repeat: bool) -> Option<u64> {
     let State { holder, demand, .. } = state;
     let touched = holder.touched_by(change);
+    let is_creation = matches!(change, Change::Create { .. });
+    if is_creation {
+        demand.note_creation(change.subject());
+    }
     // Only a lease shows that an inode is no scratch file. A directory's place is checked by the names group.
     let is_directory =
         change.directory() == Some(change.subject()) || matches!(change, Change::Rename { .. });
@@ -434,7 +443,9 @@ fn want_to_change(state: &mut State, change: &Change, lacking: Vec<InodeId>, is_
     if !is_repeat && !demand.earns(change.subject(), LeaseMode::Exclusive, is_eager, Instant::now()) {
         return None;
     }
-    let want = |inode| Want::new(inode, LeaseMode::Exclusive, LeaseScope::Directory);
+    let is_alone = is_creation && demand.is_filling_large_directory(change.subject());
+    let scope = if is_alone { LeaseScope::Inode } else { LeaseScope::Directory };
+    let want = |inode| Want::new(inode, LeaseMode::Exclusive, scope);
     // `rm -r` has listed the folders above, and will empty their other subfolders next.
     let is_removal = matches!(change, Change::Unlink { .. } | Change::RemoveDirectory { .. });
     if is_removal
