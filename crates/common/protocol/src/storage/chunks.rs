@@ -141,6 +141,8 @@ pub enum ChunkRequest {
     Sweep(Vec<ChunkId>),
     /// From the names group's leader: the node may have missed a `Delete`.
     SweepAll,
+    /// The node offers each chunk to those that rank best for it, for a short while. Answered with `SpreadAll`. Since version 13.
+    SpreadAll { chunks: Vec<(ChunkId, Blocks)> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,6 +153,7 @@ pub enum ChunkReply {
     Copied(Receipt, Vec<ChunkId>),
     Blocks(Blocks),
     Done,
+    SpreadAll(Vec<(ChunkId, Receipt)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Offers a chunk to the nodes that rank best for it, and returns as soon as enough have it on disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -21,6 +21,9 @@ pub(crate) const HEDGE_AFTER: Duration = Duration::from_secs(1);
 const STRAGGLING_BYTES_MAX: usize = 32 << 20;
 /// A small chunk weighs this much, so that their number is bounded too.
 const STRAGGLER_BYTES_MIN: usize = 64 << 10;
+
+/// Chunks that arrive together share a sync.
+const STORES_AT_ONCE: usize = 256;
 
 type Attempt = BoxFuture<'static, Result<Receipt, ChunkError>>;
 
@@ -87,6 +90,35 @@ impl StorageClient {
         copies.begin_under(&self.map());
         self.offer(&copies, &ChunkRequest::Put { chunk, blocks }, None).await;
         copies
+    }
+
+    /// The same for many. Gives those whose offers have ended in time, in any order.
+    pub async fn store_all(&self, chunks: Vec<(ChunkId, Blocks)>, timeout: Duration) -> Vec<Copies> {
+        let stores: Vec<_> =
+            chunks.into_iter().map(|(chunk, blocks)| self.store_committed(chunk, blocks)).collect();
+        futures::stream::iter(stores)
+            .buffer_unordered(STORES_AT_ONCE)
+            .take_until(tokio::time::sleep(timeout))
+            .collect()
+            .await
+    }
+
+    /// Has one storage node do that, so that the writer sends one request, and each byte once.
+    pub(crate) async fn relay_all(&self, chunks: Vec<(ChunkId, Blocks)>, timeout: Duration) -> Vec<Copies> {
+        let map = self.map();
+        let all: BTreeMap<_, _> =
+            chunks.iter().map(|(id, blocks)| (*id, Copies::none(*id, blocks.data.len()))).collect();
+        all.values().for_each(|copies| copies.begin_under(&map));
+        let ranked = chunks.first().map(|(first, _)| map.ranked(*first)).unwrap_or_default();
+        if let Some(relay) = ranked.into_iter().find(|&disk| self.keeps_up(disk))
+            && let Ok(ChunkReply::SpreadAll(receipts)) =
+                self.ask_disk(relay, ChunkRequest::SpreadAll { chunks }, timeout).await
+        {
+            for (chunk, receipt) in receipts {
+                all.get(&chunk).inspect(|copies| copies.add(receipt));
+            }
+        }
+        all.into_values().collect()
     }
 
     /// Goes down the ranking once, until enough nodes have the chunk. Returns why the others do not.

@@ -1,6 +1,7 @@
 //! Answers requests for this node's chunks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::join_all;
@@ -14,6 +15,8 @@ use crate::upkeep::{self, LocalDisk};
 
 /// A small chunk counts as this much, which bounds how many are copied at once.
 const COPY_CHARGE_BYTES_MIN: u32 = 64 << 10;
+/// A little less than the writer waits. It sends what is left inline.
+const SPREADING_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub async fn answer(
     local: Arc<LocalDisk>,
@@ -44,6 +47,14 @@ pub async fn answer(
         ChunkRequest::Spread { chunk, blocks } => {
             let own_copy = Box::pin(put(local.clone(), receipt?, chunk, blocks.clone()));
             return Ok(ChunkReply::Spread(local.client.spread(chunk, blocks, (local.disk, own_copy)).await));
+        }
+        ChunkRequest::SpreadAll { chunks } => {
+            let stored = local.client.store_all(chunks, SPREADING_TIMEOUT).await;
+            let receipts = stored
+                .iter()
+                .map(|copies| copies.describe())
+                .flat_map(|chunk| chunk.receipts.into_iter().map(move |receipt| (chunk.id, receipt)));
+            return Ok(ChunkReply::SpreadAll(receipts.collect()));
         }
         ChunkRequest::Probe => {}
         ChunkRequest::Copy(chunks) => return copy_all(&local, receipt?, chunks).await,

@@ -34,6 +34,11 @@ impl Credit {
         self.is_late = true;
     }
 
+    /// Whether storing so many bytes on disks would take more than twice [`SENDING_TIME`], at the link's last speed.
+    pub fn is_too_slow_for(&self, bytes: u64) -> bool {
+        bytes > 2 * self.link_bytes
+    }
+
     pub fn is_wanted(&self) -> bool {
         self.is_wanted
     }

@@ -197,6 +197,10 @@ impl Holder {
         self.credit.note_late();
     }
 
+    pub(super) fn is_link_too_slow_for(&self, bytes: u64) -> bool {
+        self.credit.is_too_slow_for(bytes)
+    }
+
     fn can_delegate(&self, change: &Change) -> bool {
         let is_directory = |parent, name| {
             self.cache.find(parent, name).flatten().is_some_and(|id| self.cache.is_directory(id))

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
 use sk_protocol::storage::{
     Change, ChunkId, FileError, Grants, INLINE_BYTES_MAX, InodeId, LeaseUpdate, NamesReply, NamesRequest,
     NewChunk,
 };
+use sk_protocol::version::Version;
 
 use super::credit::SENDING_TIME;
 use super::{Leases, Loss, Result};
@@ -25,8 +25,6 @@ const IDLE_TICKS: u32 = 120;
 const SERIES_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// A recall may be waiting, so chunks that no two disks have taken by then go inline.
 const STORING_TIMEOUT: Duration = Duration::from_millis(500);
-/// Chunks that arrive together share a sync.
-const STORES_AT_ONCE: usize = 256;
 /// At about 1 KiB each.
 const INODES_MAX: usize = 24_000;
 
@@ -174,7 +172,9 @@ async fn send(session: &Session, leases: &Leases, update: &mut LeaseUpdate) -> R
     let inline: HashMap<_, _> =
         chunks_of(update).filter(|it| it.inline.is_some()).map(|it| (it.id, it.clone())).collect();
     let (bytes, began) = (inline.values().map(|chunk| u64::from(chunk.length)).sum(), Instant::now());
-    let mut stored = if bytes > INLINE_BYTES_MAX as u64 {
+    // Otherwise they would cross the link twice, since they go inline after a timeout.
+    let has_time = !leases.state.lock().holder.is_link_too_slow_for(bytes);
+    let mut stored = if bytes > INLINE_BYTES_MAX as u64 && has_time {
         store_inline_chunks(session, update).await
     } else {
         HashMap::new()
@@ -214,12 +214,13 @@ fn chunks_of(update: &mut LeaseUpdate) -> impl Iterator<Item = &mut NewChunk> {
 /// Keeps the chunks out of the log, as far as disks take them. Gives those that are durable.
 async fn store_inline_chunks(session: &Session, update: &mut LeaseUpdate) -> HashMap<ChunkId, NewChunk> {
     let client = session.client();
-    let stores: Vec<_> = chunks_of(update)
-        .filter_map(|chunk| Some(client.store_committed(chunk.id, chunk.inline.clone()?)))
-        .collect();
-    let in_time =
-        stream::iter(stores).buffer_unordered(STORES_AT_ONCE).take_until(tokio::time::sleep(STORING_TIMEOUT));
-    let (copies, map): (Vec<_>, _) = (in_time.collect().await, client.map());
+    let chunks = chunks_of(update).filter_map(|chunk| Some((chunk.id, chunk.inline.clone()?))).collect();
+    let copies = if session.require_version(Version(13)).await.is_ok() {
+        client.relay_all(chunks, STORING_TIMEOUT).await
+    } else {
+        client.store_all(chunks, STORING_TIMEOUT).await
+    };
+    let map = client.map();
     copies
         .iter()
         .map(|copies| copies.describe())
