@@ -76,7 +76,7 @@ impl Group {
     pub fn tick(&mut self, shared: &mut Shared, now: Duration) -> Check {
         for session in self.lapses.tick(&self.names, now) {
             shared.count("leases ran out");
-            _ = self.names.apply(Command::EndLeases(session));
+            _ = self.names.apply(Command::FreeLeases { session });
             shared.lapsed.insert(session);
             shared.truth.lose(session)?;
         }

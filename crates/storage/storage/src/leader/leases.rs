@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sk_protocol::storage::{LEASE_TERM, SessionId};
+use sk_protocol::version::Version;
 
 use super::Replica;
 use crate::names::{Command, Names};
@@ -56,7 +57,10 @@ pub async fn run(replica: &Replica, term: u64) {
     loop {
         let tick = |names: &Names| leadership.lapses.lock().tick(names, leadership.now());
         for session in replica.group.read_own_term(term, tick).unwrap_or_default() {
-            _ = replica.group.propose(&Command::EndLeases(session)).await;
+            let is_upgraded = replica.group.read_local(Names::rack_version) >= Version(13);
+            let command =
+                if is_upgraded { Command::FreeLeases { session } } else { Command::EndLeases(session) };
+            _ = replica.group.propose(&command).await;
         }
         _ = tokio::time::timeout(TICK, leadership.session_ended.notified()).await;
     }

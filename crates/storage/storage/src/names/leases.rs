@@ -173,6 +173,14 @@ impl Leases {
         }
     }
 
+    pub(super) fn free(&mut self, session: SessionId) {
+        let recalled: Vec<_> = self.recalled_from(session).collect();
+        self.end_lapse(session);
+        for inode in recalled.iter().filter(|inode| !self.held.contains_key(*inode)) {
+            self.recalled.remove(inode);
+        }
+    }
+
     pub fn held_by(&self, session: SessionId) -> impl Iterator<Item = InodeId> {
         self.by_session.range((session, InodeId(0))..=(session, InodeId(u64::MAX))).map(|&(_, inode)| inode)
     }

@@ -90,6 +90,10 @@ pub enum Command {
     UpdateLeases(ChangeId, LeaseUpdate, FileTime),
     /// The session has ended, and its term has since run out.
     EndLeases(SessionId),
+    /// The same, but what was recalled from it may be leased again at once, since nobody contends for it. Since version 13.
+    FreeLeases {
+        session: SessionId,
+    },
     /// These chunks of a session will never be committed.
     Abandon(SessionId, Vec<u64>),
     /// No session holds the orphans with these numbers.
@@ -184,6 +188,7 @@ impl StateMachine for Names {
                 self.once(id, |names| names.update_leases(id.session, update, now))?;
             }
             Command::EndLeases(session) => self.leases.end_lapse(session),
+            Command::FreeLeases { session } => self.leases.free(session),
             Command::Abandon(session, sequences) => self.abandon(session, sequences)?,
             Command::DestroyOrphans(numbers) => {
                 for number in numbers {
