@@ -78,10 +78,12 @@ impl FileClient {
         holder: SessionHolder,
     ) -> anyhow::Result<Self> {
         let is_compute_node = matches!(holder, SessionHolder::Node(_));
-        let session = Session::open(storage, holder).await.context("cannot open the rack's files")?;
+        let session = Session::open(storage, holder.clone()).await.context("cannot open the rack's files")?;
         let client = Arc::new(Client::new(session, config.file_cache)?);
         if is_compute_node {
             client.start_leasing(Leasing::Always);
+        } else {
+            tokio::spawn(client.session.clone().keep_reader(holder));
         }
         tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
         tokio::spawn(inquiries::listen(Arc::downgrade(&client)));
@@ -186,14 +188,15 @@ impl FileClient {
         self.0.session.last_heard()
     }
 
-    /// After [`Self::fenced`] or [`Self::close`]. Whether files that programs had closed, or changes to names, may be lost.
-    pub fn may_have_lost_changes(&self) -> bool {
-        self.0.session.has_unsaved_steps() || self.0.has_unreported_loss.load(Ordering::Relaxed)
+    /// Returns once all closed files and changes to names are durable. Fails if some may have been lost.
+    pub async fn flush(&self) -> Result<(), FileError> {
+        self.0.session.flush().await
     }
 
-    /// For the client that takes over the mount of one that may have lost changes. The next `syncfs` then fails.
-    pub fn inherit_loss(&self) {
-        self.0.has_unreported_loss.store(true, Ordering::Relaxed);
+    /// For a login machine, before [`Self::mount_files`]. Changes can then be lost with the session after their calls have
+    /// returned, and programs would not notice if another session took over the mount.
+    pub fn allow_write_behind(&self) {
+        self.0.may_write_behind.store(true, Ordering::Relaxed);
     }
 
     /// Commits what is unsaved, and ends the session, which frees its locks at once.

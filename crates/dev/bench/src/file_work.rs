@@ -3,15 +3,19 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Command;
-use std::time::Instant;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 
+use crate::harness::cleanup::Cleanup;
 use crate::harness::cpus::Cpus;
 use crate::harness::rack::{Rack, RackOptions, output_of};
 use crate::harness::stats::median;
 use crate::harness::workloads;
+
+const WRITE_BEHIND_MOUNT: &str = "import";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -95,8 +99,8 @@ impl Part {
                 step("folder", 0, "the same in one of 200,000 (target: no more)"),
             ],
             Self::Login => vec![
-                on_login("upload", "login: cp -a of 5,000 files in (target 5 s)"),
-                on_login("rsync", "login: rsync -a of them in (target 5 s)"),
+                on_login("upload", "write-behind: cp -a of 5,000 files in (target 5 s)"),
+                on_login("rsync", "write-behind: rsync -a of them in (target 5 s)"),
                 Step { name: "publish", node: Some(0), label: None },
                 on_login("download", "login: rsync -a of a job's out (target 5 s)"),
             ],
@@ -129,6 +133,7 @@ pub fn run(options: Options) -> Result<()> {
     let host = tempfile::TempDir::with_prefix("sk-bench-file-work-")?;
     let login_cpus = Cpus::allowed()?.without(&cpus).unwrap_or_else(|_| cpus.clone());
     let bench = Bench { rack, cpus, login_cpus, host_folder: host.path().into() };
+    let _mount = bench.mount_with_write_behind()?;
     bench.prepare(&options)?;
 
     println!("{:<52}{:>8}{:>8}{:>8}  range", "seconds, median", "host", "rack", "ratio");
@@ -160,6 +165,26 @@ fn print_row(label: &str, times: &[[f64; 2]]) {
 }
 
 impl Bench {
+    /// A build that has no such mounts gets a link to its ordinary one.
+    fn mount_with_write_behind(&self) -> Result<Cleanup> {
+        let folder = self.rack.folder().join(WRITE_BEHIND_MOUNT);
+        fs::write(self.rack.files().join("mounted"), "")?;
+        let mut mount =
+            self.rack.command("mount --write-behind").arg(&folder).stderr(Stdio::null()).spawn()?;
+        while !folder.join("mounted").exists() {
+            if mount.try_wait()?.is_some() {
+                std::os::unix::fs::symlink(self.rack.files(), &folder)?;
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        Ok(Cleanup::new(move || {
+            if mount.try_wait().is_ok_and(|status| status.is_none()) {
+                _ = kill_process(Pid::from_child(&mount), Signal::TERM);
+                _ = mount.wait();
+            }
+        }))
+    }
+
     fn prepare(&self, options: &Options) -> Result<()> {
         fs::set_permissions(&self.host_folder, fs::Permissions::from_mode(0o755))?;
         let prepare = std::path::absolute(workloads::path("files/prepare"))?;
@@ -174,11 +199,10 @@ impl Bench {
                 program.replace("config={", r#"config={"temp_directory": "/tmp/sk-file-work-spill", "#);
             fs::write(folder.join("revenue.py"), spilling)?;
         }
-        // Through the login mount, which caches nothing for the compute nodes.
-        output_of(
-            Command::new("cp").arg("-a").args([&self.host_folder, &self.rack.files().join("file-work")]),
-        )?;
-        output_of(Command::new("sync").arg("-f").arg(self.rack.files()))?;
+        // Through a login mount, which caches nothing for the compute nodes.
+        let mount = self.rack.folder().join(WRITE_BEHIND_MOUNT);
+        output_of(Command::new("cp").arg("-a").args([&self.host_folder, &mount.join("file-work")]))?;
+        output_of(Command::new("sync").arg("-f").arg(mount))?;
         self.rack.wait_until_replicated()
     }
 
@@ -187,6 +211,7 @@ impl Bench {
             // As on a real login machine, it shares its CPUs with the mount.
             let mut command = self.login_cpus.command("./step");
             command.current_dir(self.rack.files().join("file-work"));
+            command.env("WRITE_BEHIND", self.rack.folder().join(WRITE_BEHIND_MOUNT).join("file-work"));
             return command;
         };
         let mut job = self.rack.command("run");

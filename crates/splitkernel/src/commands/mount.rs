@@ -21,34 +21,38 @@ const UNMOUNT_POLL: Duration = Duration::from_millis(250);
 const CONFIG_POLL: Duration = Duration::from_secs(2);
 /// How long to try to save what open files have not yet saved, before leaving anyway.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-const LOSS: &str =
-    "the last files of a copy through this mount may not have been saved; make that copy again";
+const LOSS: &str = "this mount has lost the rack, so its last changes may not have been saved; mount again, and repeat the copy";
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Where the files appear, until this command is interrupted or the directory is unmounted
     directory: PathBuf,
+    // Gains over tenfold for copying small files in. Off because a closed file can then be lost while the program that wrote it
+    // lives on. Turn it on for a mount that serves one large copy. See journal/login-delegations.md.
+    /// For copying many small files in: save them a moment after they are closed, as a job does. If this machine goes silent, the
+    /// mount fails and does not come back. Once `sync -f DIRECTORY` has succeeded, all files are saved
+    #[arg(long)]
+    write_behind: bool,
 }
 
-pub fn execute(rack: &Rack, Arguments { directory }: Arguments) -> Result<()> {
+pub fn execute(rack: &Rack, Arguments { directory, write_behind }: Arguments) -> Result<()> {
     sk_fuse::free_killed_servers();
     crate::trust::make_mount_point(&directory).with_context(|| {
         format!("cannot mount on {}; it takes root and a folder of root's", directory.display())
     })?;
     crate::logging::start();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build()?;
-    let outcome = runtime.block_on(serve(rack, &directory));
+    let outcome = runtime.block_on(serve(rack, &directory, write_behind));
     runtime.shutdown_background();
     // After a failure the dead mount stays until the next start, so that nothing is written to the disk below.
     outcome.inspect(|()| detach_dead_mounts(&directory))
 }
 
-async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
+async fn serve(rack: &Rack, directory: &Path, write_behind: bool) -> Result<()> {
     let (mut config, endpoint) = rack.connect()?;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let holder = SessionHolder::Visitor { description: format!("{host}:{}", directory.display()) };
     let mut interruptions = Interruptions::catch()?;
-    let mut may_have_lost_changes = false;
     loop {
         tracing::info!("waiting for the storage nodes");
         // Any addresses that the last session learnt are lost with it, so those in the file must be current.
@@ -63,8 +67,8 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
             Err(refusal @ ManagerError::Refused(_)) = manager.view() => return Err(refusal.into()),
             _ = interruptions.next() => return Ok(()),
         };
-        if may_have_lost_changes {
-            client.inherit_loss();
+        if write_behind {
+            client.allow_write_behind();
         }
         let mut mount = client.mount_files(directory).with_context(|| {
             format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
@@ -79,22 +83,23 @@ async fn serve(rack: &Rack, directory: &Path) -> Result<()> {
         };
         tokio::select! {
             () = client.fenced() => {
-                tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
                 _ = tokio::time::timeout(CLOSE_TIMEOUT, client.drop_cached_pages()).await;
-                may_have_lost_changes = client.may_have_lost_changes();
-                if may_have_lost_changes {
-                    tracing::error!("{LOSS}");
-                }
+                ensure!(!write_behind, LOSS);
+                tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
                 continue;
             }
             never = following => match never {},
             () = unmounted => {}
             _ = interruptions.next() => {}
         }
-        let grace =
-            Duration::from_secs(if client.may_have_lost_changes() { config.grace_seconds } else { 0 });
-        _ = tokio::time::timeout(CLOSE_TIMEOUT + grace, client.close()).await;
-        ensure!(!client.may_have_lost_changes(), LOSS);
+        if write_behind {
+            // No call may succeed after the last flush.
+            drop(mount);
+            let flushed =
+                tokio::time::timeout(Duration::from_secs(config.grace_seconds), client.flush()).await;
+            ensure!(flushed == Ok(Ok(())), LOSS);
+        }
+        _ = tokio::time::timeout(CLOSE_TIMEOUT, client.close()).await;
         return Ok(());
     }
 }

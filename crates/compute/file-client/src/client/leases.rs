@@ -1,6 +1,5 @@
 //! What this client keeps on top of the session's leases: names, attributes and listings in the kernel, and noted locks, guards and claims.
 
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -63,8 +62,7 @@ impl LeaseUser for Dependents {
         let Some(client) = self.0.upgrade() else { return };
         client.jobs.fail_those_that_changed_files(since, loss.error);
         if self.1 == Leasing::InBursts {
-            // No program on a login machine may build on the lost steps, so its mount begins anew.
-            client.has_unreported_loss.store(true, Ordering::Relaxed);
+            // No program on a login machine may build on the lost steps, so its mount ends.
             client.session.abort();
         }
         for inode in loss.inodes.iter().filter_map(|&id| client.inodes.get(id).ok()) {

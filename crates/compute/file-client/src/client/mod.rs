@@ -49,8 +49,8 @@ pub struct Client {
     pub budget: Budget,
     pub jobs: Jobs,
     pub standbys: Arc<Standbys>,
-    /// A login machine has lost steps, and no `syncfs` has said so yet.
-    pub has_unreported_loss: AtomicBool,
+    /// A login machine's mount takes delegations, and must never come back once it has been given up.
+    pub may_write_behind: AtomicBool,
     pub absent_names: AbsentNames,
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
@@ -153,7 +153,7 @@ impl Client {
             budget,
             jobs: Jobs::default(),
             standbys,
-            has_unreported_loss: false.into(),
+            may_write_behind: false.into(),
             absent_names: AbsentNames::default(),
             inodes,
             kernel_cache,

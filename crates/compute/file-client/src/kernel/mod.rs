@@ -19,6 +19,7 @@ use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use fuser::{
@@ -169,7 +170,7 @@ impl Volume {
             tracing::warn!(
                 "writes will be slow: to hear of `sync`, a mount needs Linux 6.18 and a loop device"
             );
-        } else if self.root.is_unsupervised() {
+        } else if self.client.may_write_behind.load(Ordering::Relaxed) {
             self.client.start_leasing(Leasing::InBursts);
         }
         if self.root.is_unsupervised() && config.kernel_abi() >= AWAITED_WRITE_BACKS {

@@ -5,10 +5,9 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use fuser::*;
-use sk_protocol::storage::{FileError, FileKind, Lock, LockFamily, NewInode, XattrMode};
+use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode, XattrMode};
 use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 use sk_sys::stand_in::{self, Role};
 
@@ -407,14 +406,7 @@ impl Filesystem for Volume {
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
         let caller = self.changing(request).with_effect(Effect::None);
-        self.serve_empty(caller, reply, async |client| {
-            client.sync_all().await?;
-            if client.has_unreported_loss.swap(false, Ordering::Relaxed) {
-                Err(FileError::Unreadable)
-            } else {
-                Ok(())
-            }
-        });
+        self.serve_empty(caller, reply, async |client| client.sync_all().await);
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {

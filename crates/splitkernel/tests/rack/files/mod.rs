@@ -65,8 +65,12 @@ struct SecondMount {
 
 impl SecondMount {
     fn of(rack: &Rack) -> Self {
+        Self::with(rack, "")
+    }
+
+    fn with(rack: &Rack, options: &str) -> Self {
         let folder = rack.dir().join("other");
-        let process = sk_testkit::start(rack.command("mount").arg(&folder));
+        let process = sk_testkit::start(rack.command(&format!("mount {options}")).arg(&folder));
         std::fs::write(rack.files().join("mounted"), "").unwrap();
         sk_testkit::wait_until("it is mounted", || folder.join("mounted").exists());
         Self { folder, process }

@@ -61,6 +61,7 @@ struct Shared {
     drafts: Drafts,
     is_sealed: OnceLock<Box<dyn Fn(InodeId) -> bool + Send + Sync>>,
     leases: OnceLock<Arc<Leases>>,
+    reader: Mutex<Option<Session>>,
     term: Mutex<Term>,
     is_renewing: AtomicBool,
     /// As the names group last said.
@@ -90,6 +91,7 @@ impl Session {
             drafts: Drafts::default(),
             is_sealed: OnceLock::new(),
             leases: OnceLock::new(),
+            reader: Mutex::default(),
             term: Mutex::default(),
             is_renewing: AtomicBool::new(false),
             has_room: AtomicBool::new(false),
@@ -136,8 +138,10 @@ impl Session {
 
     /// Gives up all locks, scratch folders and unlinked files at once.
     pub async fn close(&self) {
-        self.abort();
-        _ = self.0.client.ask(NamesRequest::CloseSession(self.0.id)).await;
+        for session in [self.clone()].into_iter().chain(self.reader()) {
+            session.abort();
+            _ = self.0.client.ask(NamesRequest::CloseSession(session.id())).await;
+        }
     }
 
     /// Whether a chunk may well meet full disks.
@@ -523,6 +527,14 @@ impl Session {
     }
 
     async fn query(&self, query: Query) -> Result<NamesReply, FileError> {
+        if let Some(reader) = self.reader_for(&query)
+            && let Some(leases) = reader.leases()
+        {
+            match reader.query_leased(leases, query.clone()).await {
+                Err(FileError::SessionEnded) => {}
+                answer => return answer,
+            }
+        }
         match (self.drafts().enter(query.subject()).await, self.leases()) {
             (Some(draft), _) => self.query_draft(&draft, query).await,
             (None, Some(leases)) if !query.subject().is_read_only() => self.query_leased(leases, query).await,

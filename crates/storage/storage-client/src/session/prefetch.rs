@@ -61,7 +61,8 @@ impl Prefetched {
 impl Session {
     /// Call it when the start of a file is read.
     pub fn prefetch_neighbours(&self, file: InodeId, kept_bytes_max: usize) {
-        let Some(leases) = self.leases() else { return };
+        let holder = self.reader().unwrap_or_else(|| self.clone());
+        let Some(leases) = holder.leases() else { return };
         for chunk in leases.next_to_read(file, FILES_AHEAD, FILE_BYTES_MAX) {
             let (client, wanted) = (self.client().clone(), chunk.clone());
             let task = tokio::spawn(async move {

@@ -1,7 +1,7 @@
 //! Decides when a login machine takes leases: only while it goes through many names, as a copy of a tree does.
 //!
-//! A silent login machine keeps its session, and so its leases, for the rack's grace time. It should therefore hold none
-//! unless they save it a great deal.
+//! A login machine can go silent at any time, and then holds up whoever needs what it has leased. It should therefore hold
+//! no leases unless they save it a great deal.
 
 use std::collections::HashSet;
 

@@ -9,6 +9,7 @@ mod demand;
 mod holder;
 mod journal;
 mod large_directories;
+mod reader;
 mod tasks;
 mod term;
 
