@@ -1,0 +1,94 @@
+//! A thread's stops at the entry to a system call, and at its exit.
+
+use std::io;
+
+use sk_sys::ptrace::{Registers, Stop, Tracee};
+
+use super::tracees::ExitAction;
+use super::traps::{self, Trap};
+use super::{Tracer, effects, layout_calls, usage};
+use crate::opens;
+
+impl Tracer {
+    pub(super) fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
+        let Self {
+            job,
+            stops,
+            tracees,
+            remote_writes,
+            sealing,
+            file_calls,
+            errands,
+            crashes,
+            charges,
+            colocation,
+            ..
+        } = self;
+        let entry = traps::entry(job, tracee)?;
+        Trap {
+            tracee,
+            entry,
+            job,
+            stops,
+            tracees,
+            remote_writes,
+            sealing,
+            file_calls,
+            errands,
+            crashes,
+            charges,
+            colocation,
+        }
+        .handle()
+    }
+
+    /// A thread that we follow call by call is entering or leaving one.
+    pub(super) fn on_syscall(&mut self, tracee: Tracee) -> io::Result<()> {
+        if !effects::admit_exit(&self.job, &mut self.errands, &mut self.tracees, tracee)? {
+            return Ok(());
+        }
+        if self.tracees.is_in_layout_call(tracee) {
+            layout_calls::on_exit(&self.job, &mut self.tracees, &mut self.remote_writes, tracee)?;
+            return self.tracees.resume(tracee, 0);
+        }
+        if self.tracees.task(tracee).restart.will_store() && !self.tracees.admit(tracee, Stop::Syscall) {
+            return Ok(());
+        }
+        if !usage::correct_at_exit(&self.job, &mut self.tracees, &self.remote_writes, tracee)? {
+            return Ok(());
+        }
+        let (thread, is_watched) = (self.tracees.memory_of(tracee), self.tracees.is_watched(tracee));
+        let task = self.tracees.task_mut(tracee);
+        let Some(exit_action) = task.exit_action.take() else {
+            task.must_pause |= match task.restart.is_following() {
+                true => task.restart.on_syscall(&thread)?,
+                false => is_watched && task.restart.may_be_cut_short(&thread)?,
+            };
+            return self.tracees.resume(tracee, 0);
+        };
+        let exit = tracee.registers()?;
+        match exit_action {
+            ExitAction::Restore(entry) => tracee.set_registers(&Registers { rax: exit.rax, ..*entry })?,
+            ExitAction::RestoreWait(entry) => crate::restart::end_replaced_wait(tracee, &entry, exit.rax)?,
+            ExitAction::Open { entry, flags } => {
+                task.exit_action = opens::end(tracee, &entry, exit.rax, flags)?.map(ExitAction::InjectedCall);
+            }
+            ExitAction::InjectedCall(injected) => {
+                task.exit_action = injected.follow(tracee)?.map(ExitAction::InjectedCall)
+            }
+            ExitAction::EndPiece => self.remote_writes.end_piece(task, tracee, exit.rax as i64)?,
+            ExitAction::EndPunch(punch) => {
+                task.exit_action = punch.follow(tracee, &exit)?.map(ExitAction::EndPunch)
+            }
+            ExitAction::EndWait(wait) => {
+                let next = self.job.subreapers.borrow_mut().end_wait(&thread, *wait, exit.rax as i64)?;
+                self.tracees.task_mut(tracee).exit_action = next.map(ExitAction::InjectedCall);
+            }
+            ExitAction::EndShield(shield) => shield.lower(tracee)?,
+            ExitAction::EndResize => self.remote_writes.forget(tracee),
+            ExitAction::Futex { may_be_shared: true, .. } => task.shared_futex.on_exit(tracee, &exit)?,
+            ExitAction::Futex { .. } | ExitAction::CorrectUsage | ExitAction::EndKill => {}
+        }
+        self.tracees.resume(tracee, 0)
+    }
+}
