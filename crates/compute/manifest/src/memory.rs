@@ -119,4 +119,7 @@ pub struct Region {
     pub stored: [u64; 8],
     /// For each of those, its digest and then its bank.
     pub versions: bytes::Bytes,
+    /// A bit for each stored page that was also cached, and is worth fetching again before it is missed.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub warm: [u64; 8],
 }

@@ -41,10 +41,15 @@ pub struct Job {
     pub shared: SharedObjects,
     pub signals: Arc<Signals>,
     pub cpus: OnceLock<Vec<usize>>,
+    /// What a job that is being rebuilt had cached.
+    pub warm_regions: parking_lot::Mutex<Vec<WarmRegion>>,
     processes: RwLock<BTreeMap<SpaceId, Paged>>,
     next_space: AtomicU64,
     digest_key: DigestKey,
 }
+
+/// A space, a region's index, and a bit for each page of that to fetch.
+pub type WarmRegion = (SpaceId, u64, [u64; 8]);
 
 /// One address space, as the cache and as the kernel know it.
 #[derive(Clone)]
@@ -99,6 +104,7 @@ impl Job {
             pipes: Pipes::new(),
             signals,
             cpus,
+            warm_regions: Default::default(),
             processes,
             next_space: next_space.0.into(),
             digest_key,

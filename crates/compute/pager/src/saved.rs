@@ -3,18 +3,22 @@
 //! A table has the digest of every stored page, so a resumed job checks what it fetches just as the first one did.
 
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 use sk_cache::control::saved::{self, Outline, StoredRegion};
-use sk_cache::table::{Extent, Inheritance, Origin, PAGE, REGION, SHARED_SPACE, Stored, region_pages};
-use sk_cache::{Cache, sharing};
+use sk_cache::table::{Extent, Inheritance, Origin, PAGE, Page, REGION, SHARED_SPACE, Stored, region_pages};
+use sk_cache::{Cache, Prefetch, sharing};
 use sk_manifest::{PagerState, Reader, Region, Table, Writer};
 use sk_protocol::page::{Bank, Digest, SpaceId};
 use sk_sys::agent::Agent;
 use sk_sys::userfaultfd::Userfaultfd;
 
+use crate::job::{Job, WarmRegion};
 use crate::{JobMemory, Space};
 
 const VERSION_BYTES: usize = size_of::<Digest>() + size_of::<Bank>();
+const PREFETCHES_AT_ONCE: usize = 8;
+const FEEDING_INTERVAL: Duration = Duration::from_micros(250);
 
 impl JobMemory {
     pub fn state(&self) -> PagerState {
@@ -60,18 +64,24 @@ impl JobMemory {
             id,
             Outline { extents: extents.into_iter().map(restore).collect(), grown },
         );
-        restore_regions(&self.job.cache, id, regions, from).map(|()| space)
+        let warm = restore_regions(&self.job.cache, id, regions, from)?;
+        self.job.warm_regions.lock().extend(warm);
+        Ok(space)
     }
 
     /// Call it before any shared object is read.
     pub fn restore_shared_table(&self, from: &mut Reader) -> io::Result<()> {
-        restore_regions(&self.job.cache, SHARED_SPACE, from.read::<Table>()?.regions, from)
+        restore_regions(&self.job.cache, SHARED_SPACE, from.read::<Table>()?.regions, from).map(drop)
     }
 
     /// Call it after the last table, so that the restored pages count against the job's reservation.
+    /// It begins to fetch what was cached.
     pub fn finish_restoring(&self) {
         sharing::recount(&self.job.cache);
         self.job.cache.settle();
+        let (job, regions) = (self.job.clone(), std::mem::take(&mut *self.job.warm_regions.lock()));
+        // Without it the job is only slower for a while.
+        _ = self.job.spawn("warm-up", move || warm_up(&job, regions));
     }
 }
 
@@ -88,23 +98,64 @@ fn save(cache: &Cache, space: SpaceId, to: &mut Writer) -> io::Result<()> {
     to.write(&Table { space, extents: extents.collect(), grown, regions: indexes.len() as u64 })?;
     for index in indexes {
         let StoredRegion { pages, is_whole } = saved::region(cache, space, index);
-        let (mut stored, mut versions) = ([0; 8], Vec::with_capacity(pages.len() * VERSION_BYTES));
-        for (page, Stored { digest, bank }) in pages {
-            stored[(page % REGION / 64) as usize] |= 1 << (page % 64);
+        let (stored, warm) =
+            (bitmap(pages.iter().map(|it| it.0)), bitmap(saved::warm_pages(cache, space, index)));
+        let mut versions = Vec::with_capacity(pages.len() * VERSION_BYTES);
+        for (_, Stored { digest, bank }) in pages {
             versions.extend(digest.0);
             versions.push(bank.0);
         }
-        to.write(&Region { index, is_whole, stored, versions: versions.into() })?;
+        to.write(&Region { index, is_whole, stored, versions: versions.into(), warm })?;
     }
     // A space that has closed meanwhile has given empty regions, which would read as zeros.
     outline().map(drop)
 }
 
-fn restore_regions(cache: &Cache, space: SpaceId, count: u64, from: &mut Reader) -> io::Result<()> {
+fn bitmap(pages: impl IntoIterator<Item = Page>) -> [u64; 8] {
+    let mut bits = [0; 8];
+    pages.into_iter().for_each(|page| bits[(page % REGION / 64) as usize] |= 1 << (page % 64));
+    bits
+}
+
+fn pages_in(region: u64, bits: [u64; 8]) -> impl Iterator<Item = Page> + Clone {
+    region_pages(region).filter(move |page| bits[(page % REGION / 64) as usize] >> (page % 64) & 1 == 1)
+}
+
+/// Feeds the event loops only while they have no prefetch of their own, and ends once the cache is nearly full.
+fn warm_up(job: &Job, regions: Vec<WarmRegion>) {
+    let cache = &job.cache;
+    let mut prefetches = regions
+        .chunk_by(|a, b| a.0 == b.0)
+        .flat_map(|regions| {
+            let mut pages = regions.iter().flat_map(|&(_, index, bits)| pages_in(index, bits));
+            std::iter::from_fn(move || {
+                let batch: Vec<_> = pages.by_ref().take(Prefetch::MOST_SCATTERED).collect();
+                (!batch.is_empty()).then(|| Prefetch::Scattered(regions[0].0, batch))
+            })
+        })
+        .peekable();
+    let room_needed = (2 * PREFETCHES_AT_ONCE * Prefetch::MOST_SCATTERED) as i64;
+    while prefetches.peek().is_some() && !job.signals.is_closed() && cache.budget().spare_room() > room_needed
+    {
+        if cache.has_prefetches() {
+            std::thread::sleep(FEEDING_INTERVAL);
+        } else {
+            cache.prefetch(Vec::from_iter(prefetches.by_ref().take(PREFETCHES_AT_ONCE)));
+        }
+    }
+}
+
+fn restore_regions(
+    cache: &Cache,
+    space: SpaceId,
+    count: u64,
+    from: &mut Reader,
+) -> io::Result<Vec<WarmRegion>> {
+    let mut warm_regions = Vec::new();
     for _ in 0..count {
-        let Region { index, is_whole, stored, versions } = from.read()?;
-        let pages =
-            region_pages(index).filter(|page| stored[(page % REGION / 64) as usize] >> (page % 64) & 1 == 1);
+        let Region { index, is_whole, stored, versions, warm } = from.read()?;
+        let pages = pages_in(index, stored);
+        warm_regions.extend((warm != [0; 8]).then_some((space, index, warm)));
         if pages.clone().count() * VERSION_BYTES != versions.len() {
             return Err(io::Error::new(ErrorKind::InvalidData, "a saved region lacks digests"));
         }
@@ -118,5 +169,5 @@ fn restore_regions(cache: &Cache, space: SpaceId, count: u64, from: &mut Reader)
             &StoredRegion { pages: pages.zip(versions).collect(), is_whole },
         );
     }
-    Ok(())
+    Ok(warm_regions)
 }

@@ -5,7 +5,7 @@
 use sk_protocol::page::SpaceId;
 
 use crate::cache::Cache;
-use crate::table::{Extent, Page, REGION, Stored, region_pages};
+use crate::table::{Entry, Extent, Page, REGION, Stored, region_pages};
 
 pub struct Outline {
     pub extents: Vec<Extent>,
@@ -43,6 +43,19 @@ pub fn region(cache: &Cache, id: SpaceId, index: u64) -> StoredRegion {
         let region = locked.shard.parts.get(&id).and_then(|part| part.table.region(index * REGION));
         let pages = region_pages(index).filter_map(|page| Some((page, region?.version(page)?))).collect();
         StoredRegion { pages, is_whole: region.is_some_and(|region| region.whole) }
+    })
+}
+
+/// The cached pages of a region that the job would miss one by one. A region that was filled in bulk will be so again, and
+/// a page that forked relatives share would be fetched for each of them.
+pub fn warm_pages(cache: &Cache, id: SpaceId, index: u64) -> Vec<Page> {
+    cache.shards.with(index * REGION, |locked| {
+        let region = locked.shard.parts.get(&id).and_then(|part| part.table.region(index * REGION));
+        let Some(region) = region.filter(|region| !region.whole) else { return Vec::new() };
+        let is_warm = |entry: Entry| {
+            entry.is_settled() && entry.has(Entry::STORED) && !entry.has(Entry::SHARED | Entry::GUESSED)
+        };
+        region_pages(index).filter(|&page| is_warm(region.entry(page))).collect()
     })
 }
 
