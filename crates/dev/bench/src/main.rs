@@ -41,6 +41,8 @@ enum Benchmark {
     Matrix(matrix::Options),
     /// Puts the results of `slowdown` into docs/performance.md, with a plot
     Render(render::Options),
+    /// The same programs while they are moved every second, and while their compute node is killed
+    Survival(slowdown::survival::Options),
     /// Plain passes over memory in many layouts, directions and strides
     Layouts(layouts::Options),
     /// What a short process (fork, exec, exit) costs inside a job, against plain Linux
@@ -101,6 +103,7 @@ fn main() -> ExitCode {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Matrix(options) => matrix::run(options),
         Benchmark::Render(options) => render::run(options),
+        Benchmark::Survival(options) => slowdown::survival::run(options),
         Benchmark::Layouts(options) => layouts::run(options),
         Benchmark::Calls(options) => calls::run(options),
         Benchmark::Suites(options) => suites::run(options),

@@ -6,6 +6,7 @@ pub mod groups;
 mod job;
 mod on_rack;
 pub mod results;
+pub mod survival;
 mod swap;
 pub mod table;
 mod timed;
