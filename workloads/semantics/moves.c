@@ -4,6 +4,8 @@
 #include <dirent.h>
 #include <linux/futex.h>
 #include <linux/membarrier.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <spawn.h>
 #include <sys/epoll.h>
@@ -242,6 +244,51 @@ PROMISE(a_move_keeps_the_addresses_and_peers_of_local_sockets) {
     for (int n = 0; n < 3; n++) CHECK(before[n].st_ino == after[n].st_ino && before[n].st_dev == after[n].st_dev);
     int late = socket(AF_UNIX, SOCK_STREAM, 0);
     CHECK(connect(late, &name, sizeof name) == 0 && peer_of(late) == server);
+}
+
+// The listener takes both IPv4 and IPv6.
+static int listen_on_any_port(struct sockaddr_in *address) {
+    struct sockaddr_in6 own = {AF_INET6};
+    int listener = socket(AF_INET6, SOCK_STREAM, 0);
+    CHECK(bind(listener, &own, sizeof own) == 0 && listen(listener, 4) == 0);
+    CHECK(getsockname(listener, &own, &(socklen_t){sizeof own}) == 0);
+    *address = (struct sockaddr_in){AF_INET, own.sin6_port, {htonl(INADDR_LOOPBACK)}};
+    return listener;
+}
+
+static void connect_ends(int listener, struct sockaddr_in *address, int ends[static 2]) {
+    ends[0] = socket(AF_INET, SOCK_STREAM, 0);
+    CHECK(connect(ends[0], address, sizeof *address) == 0 && (ends[1] = accept(listener, NULL, NULL)) >= 0);
+}
+
+PROMISE(a_move_keeps_connections_within_a_private_network) {
+    struct sockaddr_in address, before, after;
+    int listener = listen_on_any_port(&address), both[2], half[2], widowed[2], late[2], option = 1;
+    socklen_t length = sizeof before;
+    connect_ends(listener, &address, both), connect_ends(listener, &address, half), connect_ends(listener, &address, widowed);
+    put(both[0], "there"), put(both[1], "back"), put(half[0], "end"), put(widowed[0], "last");
+    CHECK(shutdown(half[0], SHUT_WR) == 0 && close(widowed[0]) == 0 && getsockname(both[0], &before, &length) == 0);
+    CHECK(setsockopt(both[0], SOL_TCP, TCP_NODELAY, &option, sizeof option) == 0);
+    await_moves();
+
+    put(both[1], "!"), put(half[1], "still");
+    CHECK(reads(both[1], "there") && reads(half[1], "end") && reads(half[1], "") && reads(half[0], "still"));
+    CHECK(reads(both[0], "back") && reads(both[0], "!") && reads(widowed[1], "last") && reads(widowed[1], ""));
+    CHECK(getsockname(both[0], &after, &length) == 0 && before.sin_port == after.sin_port);
+    CHECK(getsockopt(both[0], SOL_TCP, TCP_NODELAY, &option, &length) == 0 && option == 1);
+    connect_ends(listener, &address, late);
+}
+
+PROMISE(a_move_loses_no_byte_of_a_connection_that_is_full) {
+    struct sockaddr_in address;
+    int ends[2];
+    connect_ends(listen_on_any_port(&address), &address, ends);
+    char *bytes = map(24 * MIB, MAP_PRIVATE);
+    pid_t sender = IN_CHILD(fill(bytes, 24 * MIB, 1); CHECK(write(ends[0], bytes, 24 * MIB) == 24 * MIB));
+    CHECK(close(ends[0]) == 0 && recv(ends[1], bytes, 4 * MIB, MSG_WAITALL) == 4 * MIB);
+    await_moves();
+    CHECK(recv(ends[1], bytes + 4 * MIB, 20 * MIB, MSG_WAITALL) == 20 * MIB && reads(ends[1], ""));
+    CHECK(holds(bytes, 24 * MIB, 1) && status_of(sender) == 0);
 }
 
 PROMISE(a_move_keeps_event_files_and_who_watches_them) {

@@ -111,14 +111,6 @@ fn filled(call: impl FnOnce(*mut u8, &mut libc::socklen_t) -> i32) -> io::Result
     Ok(bytes)
 }
 
-/// What a TCP socket has been given to send, and its peer has not acknowledged.
-pub fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<i32> {
-    let mut bytes = 0;
-    // SAFETY: the kernel writes one `int` for `SIOCOUTQ`, which has this number.
-    check(unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) }.into())
-        .map(|_| bytes)
-}
-
 /// Reads from a System V segment of the calling thread's namespace.
 pub fn first_page_of_segment(id: i32) -> io::Result<Vec<u8>> {
     // SAFETY: the kernel chooses a free address, and maps at least one page there, which is copied before it is unmapped.

@@ -26,6 +26,7 @@ pub mod mapped_file;
 pub mod maps;
 pub mod measuring;
 pub mod mounts;
+pub mod network;
 pub mod pagemap;
 mod perf;
 pub mod power_cut;

@@ -41,7 +41,7 @@ pub fn names_senders(socket: impl AsFd) -> bool {
     })
 }
 
-fn set_option(socket: impl AsFd, level: i32, option: i32, value: i32) -> io::Result<()> {
+pub fn set_option(socket: impl AsFd, level: i32, option: i32, value: i32) -> io::Result<()> {
     let (socket, value) = (socket.as_fd().as_raw_fd(), (&raw const value).cast());
     // SAFETY: the kernel reads no more than the four bytes that `value` points to.
     let outcome = unsafe { libc::setsockopt(socket, level, option, value, 4) };

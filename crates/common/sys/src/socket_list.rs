@@ -1,11 +1,14 @@
 //! The machine's sockets, as the kernel lists them for `ss`. See sock_diag(7).
 
 use std::collections::HashSet;
+use std::fs::File;
 use std::net::{TcpListener, UdpSocket};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::OnceLock;
 
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
+use rustix::thread::move_into_link_name_space;
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const HEADER_BYTES: usize = 16;
@@ -24,12 +27,21 @@ const UNIX_DIAG_SHUTDOWN: u16 = 6;
 const UNIX_DIAG_UID: u16 = 7;
 const INET_DIAG_SKMEMINFO: u16 = 7;
 
+/// The network namespace whose sockets this process lists, unless that is its own.
+static NAMESPACE: OnceLock<File> = OnceLock::new();
+
+/// For a shim whose job has a network of its own.
+pub fn look_in(namespace: File) {
+    _ = NAMESPACE.set(namespace);
+}
+
 pub struct Socket {
     pub inode: u64,
     pub uid: u32,
     /// What its queues take.
     pub bytes: u64,
     pub port: Option<u16>,
+    pub peer_port: Option<u16>,
 }
 
 /// Whether this kernel lists a socket of each kind. One that lacks the modules for that answers as if there were none.
@@ -70,7 +82,6 @@ pub struct UnixSocket {
     pub may_receive: bool,
 }
 
-/// The socket must be in the calling thread's network namespace.
 pub fn unix_socket(inode: u64) -> std::io::Result<UnixSocket> {
     let (inode, show) = ((inode as u32).to_ne_bytes(), (UNIX_SHOW | UNIX_SHOW_NAME_INODE).to_ne_bytes());
     let request = [&[libc::AF_UNIX as u8, 0, 0, 0][..], &ALL_STATES, &inode, &show, &[0xff; 8]];
@@ -119,7 +130,14 @@ fn ask(request: &[u8], scope: i32, mut answered: impl FnMut(&[u8])) -> Option<()
 
 fn connect() -> Option<OwnedFd> {
     let protocol = Some(netlink::SOCK_DIAG);
-    rustix::net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol).ok()
+    let open = || {
+        rustix::net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, SocketFlags::CLOEXEC, protocol)
+            .ok()
+    };
+    let Some(namespace) = NAMESPACE.get() else { return open() };
+    // A socket stays in the namespace in which it was made.
+    let visit = || move_into_link_name_space(namespace.as_fd(), None).ok().and_then(|()| open());
+    std::thread::scope(|scope| std::thread::Builder::new().spawn_scoped(scope, visit).ok()?.join().ok()?)
 }
 
 /// A `unix_diag_msg`. Queued data counts as its sender's, so it is the receiver's only once the sender has closed.
@@ -133,6 +151,7 @@ fn parse_unix(answer: &[u8]) -> Option<Socket> {
         uid: word(value(UNIX_DIAG_UID)?, 0)?,
         bytes: queued_bytes(value(UNIX_DIAG_MEMINFO)?) + u64::from(orphaned),
         port: None,
+        peer_port: None,
     })
 }
 
@@ -143,6 +162,7 @@ fn parse_inet(answer: &[u8]) -> Option<Socket> {
         uid: word(answer, 64)?,
         bytes: attribute(answer.get(72..)?, INET_DIAG_SKMEMINFO).map_or(0, queued_bytes),
         port: Some(u16::from_be(half_word(answer, 4)?)),
+        peer_port: Some(u16::from_be(half_word(answer, 6)?)),
     })
 }
 

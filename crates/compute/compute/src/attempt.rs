@@ -319,6 +319,7 @@ impl Attempt {
                 batch,
                 terminal,
                 script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
+                has_private_network: self.spec.batch.as_ref().is_some_and(|batch| batch.private_network),
                 rack_dir: monitor.context.rack_dir.clone(),
                 resumes,
                 output_mark: self

@@ -67,6 +67,7 @@ pub struct Launch {
     pub output_mark: Option<OutputMark>,
     /// It may get checkpoints that are kept while it runs on, so the supervisor must watch its peers.
     pub has_standbys: bool,
+    pub has_private_network: bool,
 }
 
 /// What the monitor sends to a `job-visit`, after the three standard streams. The answer is the visitor's pid in the job.

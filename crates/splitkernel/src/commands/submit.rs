@@ -66,6 +66,9 @@ pub struct Arguments {
     /// Take none, so that a requeued job always begins again
     #[arg(long)]
     no_checkpoint: bool,
+    /// Give it a network of its own, with only loopback, so that its TCP ports are free on any node
+    #[arg(long)]
+    private_network: bool,
     /// Take #PBS and #BSUB lines for comments
     #[arg(long, hide = true)]
     ignore_pbs: bool,
@@ -189,6 +192,13 @@ impl Arguments {
         // In `/tmp` instead, these would vanish.
         program.directory_is_required |= output.iter().chain(&error).any(|path| path.is_relative());
         let requeue = self.requeue || (dialect == Dialect::Sbatch && !self.no_requeue);
+        if self.private_network {
+            anyhow::ensure!(spec.nodes() == 1, "a job on several nodes cannot have a private network");
+            let version = queue.while_rack_is_up(queue.manager.view()).await??.version;
+            version
+                .require(sk_protocol::job::PRIVATE_NETWORKS_SINCE, "--private-network")
+                .map_err(anyhow::Error::msg)?;
+        }
         let batch = Batch {
             program,
             script: script.map(|script| script.0),
@@ -203,6 +213,7 @@ impl Arguments {
             requeue,
             checkpoints: self.checkpoints(queue, requeue, spec.nodes()).await?,
             array: self.array.clone(),
+            private_network: self.private_network,
         };
         Ok(JobSpec { batch: Some(batch), parent: None, ..spec })
     }

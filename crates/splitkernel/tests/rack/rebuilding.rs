@@ -5,6 +5,7 @@
 use std::process::Command;
 use std::time::Duration;
 
+use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_testkit::{Rack, finish, wait_until};
 
 use crate::batch::{field, submit};
@@ -38,17 +39,17 @@ fn move_until_it_ends(rack: &Rack, id: String, backoff: Duration) -> (String, us
     (output, moves)
 }
 
-fn holds_across_moves(promise: &str) {
+fn holds_across_moves(promise: &str, options: &str) {
     let (_folder, program) = build("moves");
     // So that a failure on the rack is not the test's fault.
     finish(Command::new(&program).arg(promise)).succeeded();
     let rack = Rack::up("--compute 2");
     let script = format!("exec {} {promise}", rack.install(program));
-    assert!(run_while_moving(&rack, "--cache 32M", &script, Duration::ZERO).1 >= 2);
+    assert!(run_while_moving(&rack, &format!("--cache 32M {options}"), &script, Duration::ZERO).1 >= 2);
 }
 
 macro_rules! promises {
-    ($($promise:ident,)*) => { $(#[test] fn $promise() { holds_across_moves(stringify!($promise)) })* };
+    ($($promise:ident,)*) => { $(#[test] fn $promise() { holds_across_moves(stringify!($promise), "") })* };
 }
 
 promises! {
@@ -66,6 +67,29 @@ promises! {
     a_move_keeps_parents_groups_sessions_orphans_and_zombies,
     moves_neither_cut_a_sleep_short_nor_begin_it_again,
     no_clock_goes_back_at_a_move,
+}
+
+#[test]
+fn a_move_keeps_connections_within_a_private_network() {
+    holds_across_moves("a_move_keeps_connections_within_a_private_network", "--private-network");
+}
+
+#[test]
+fn a_move_loses_no_byte_of_a_connection_that_is_full() {
+    holds_across_moves("a_move_loses_no_byte_of_a_connection_that_is_full", "--private-network");
+}
+
+#[test]
+fn a_private_network_has_its_own_ports_and_still_leads_to_the_rack() {
+    let (rack, taken) = (Rack::up("--compute 2"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let script = format!(
+        "python3 -c 'import socket as s; s.create_server((s.gethostname(), {}))' && {JOB_COMMANDS_DIR}/squeue -h -o %T",
+        taken.local_addr().unwrap().port()
+    );
+    let id = submit(&rack, "--private-network", &script);
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert_eq!(log(&rack, &id), "RUNNING\n");
+    assert!(rack.cli("submit -N 2 --private-network -- true").refusal().contains("several nodes"));
 }
 
 #[test]

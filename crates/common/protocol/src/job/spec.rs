@@ -247,7 +247,12 @@ pub struct Batch {
     pub array: Option<Array>,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub checkpoints: Schedule,
+    /// It gets a network of its own, with only loopback. See [`PRIVATE_NETWORKS_SINCE`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub private_network: bool,
 }
+
+pub const PRIVATE_NETWORKS_SINCE: crate::version::Version = crate::version::Version(13);
 
 /// What becomes of the contents that a job's output files have already.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

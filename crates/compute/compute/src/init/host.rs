@@ -1,6 +1,7 @@
 //! Makes the job's node its host, whatever the machine is called and however many nodes run on it.
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::Context;
@@ -24,7 +25,19 @@ pub fn prepare() -> anyhow::Result<()> {
 pub fn enter(launch: &Launch) -> anyhow::Result<()> {
     let name = launch.node.to_string();
     rustix::system::sethostname(name.as_bytes())?;
-    let hosts = hosts_file(&fs::read(HOSTS).unwrap_or_default(), launch.node, &launch.node_addresses);
+    let hosts = if launch.has_private_network {
+        nix::sched::unshare(CloneFlags::CLONE_NEWNET).context("cannot make its private network")?;
+        sk_sys::network::bring_up_loopback().context("cannot start its private network")?;
+        // A job that has moved may still use the name of an earlier node.
+        let addresses = launch
+            .node_addresses
+            .keys()
+            .chain([&launch.node])
+            .map(|&name| (name, Ipv4Addr::LOCALHOST.into()));
+        hosts_file(b"127.0.0.1 localhost\n::1 localhost ip6-localhost", launch.node, &addresses.collect())
+    } else {
+        hosts_file(&fs::read(HOSTS).unwrap_or_default(), launch.node, &launch.node_addresses)
+    };
     for (path, contents) in [(HOSTS, hosts), ("/etc/hostname", (name + "\n").into_bytes())] {
         // The image is read-only, so a file that the machine lacks cannot be added.
         if in_image(path).symlink_metadata().is_ok() {

@@ -255,6 +255,10 @@ impl Tenant {
             std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).ok()?.trim().parse().ok()
         };
         let first_process = child_of(self.init).and_then(child_of).context("its first process died")?;
+        let network = format!("/proc/{first_process}/ns/net");
+        if std::fs::read_link(&network)? != std::fs::read_link("/proc/self/ns/net")? {
+            sk_sys::socket_list::look_in(File::open(network)?);
+        }
         let (memory, files) = (self.memory.clone(), self.shared_memory.files());
         let supervisor = Supervisor::start(
             first_process,

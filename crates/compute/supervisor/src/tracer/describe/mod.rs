@@ -10,6 +10,7 @@ mod locks;
 mod memory;
 mod process;
 mod sockets;
+mod tcp;
 mod thread;
 
 use std::collections::VecDeque;

@@ -14,11 +14,12 @@ use rustix::net::RecvFlags;
 use sk_manifest::{
     FileIndex, FileKind, OpenFile, PeerCredentials, Socket, SocketName, SocketOption, SocketState,
 };
-use sk_sys::checkpoint::{socket_address, socket_option, unacknowledged_bytes};
+use sk_sys::checkpoint::{socket_address, socket_option};
 use sk_sys::ptrace::Tracee;
 use sk_sys::socket_list::{self, UnixSocket};
 
 use super::inodes::Inodes;
+use super::tcp::{self, word};
 use super::{Result, lasting, not_now};
 use crate::batch::Caller;
 use crate::identity::Identity;
@@ -83,6 +84,8 @@ pub struct Sockets {
     wanted_peers: Vec<(FileIndex, End)>,
     /// Our copies of the connected TCP sockets.
     connections: Vec<(FileIndex, OwnedFd)>,
+    /// Those whose peers have been closed, each with the address that its peer had.
+    widowed: Vec<(FileIndex, Vec<u8>)>,
     /// The Unix sockets whose credentials have yet to be asked for, each with its descriptor.
     unasked: Vec<(FileIndex, i32)>,
 }
@@ -201,6 +204,12 @@ impl Sockets {
 
     /// Tells each connected socket in `files` its peer.
     pub fn pair(&self, files: &mut [OpenFile]) -> Result<()> {
+        for (index, peer) in &self.widowed {
+            let FileKind::Socket(socket) = &mut files[index.0].kind else {
+                unreachable!("only sockets have peers")
+            };
+            socket.former_addresses = socket.address.clone().map(|own| [own, peer.clone()]);
+        }
         for (index, wanted) in &self.wanted_peers {
             let FileKind::Socket(Socket { state: SocketState::Connected { peer, .. }, .. }) =
                 &mut files[index.0].kind
@@ -270,40 +279,38 @@ impl Sockets {
             plain(rustix::net::getsockname(socket).ok())?,
             plain(rustix::net::getpeername(socket).ok().flatten())?,
         );
-        self.connect(index, End::Tcp { own, peer }, End::Tcp { own: peer, peer: own });
+        if information[0] == CLOSE_WAIT && tcp::has_closed(peer, own.1) {
+            self.widowed.push((index, socket_address(socket, true)?));
+        } else {
+            self.connect(index, End::Tcp { own, peer }, End::Tcp { own: peer, peer: own });
+        }
         self.connections.push((index, socket.try_clone()?));
         Ok(SocketState::Connected { peer: None, unread: Vec::new(), may_send: information[0] != FIN_WAIT2 })
     }
 
-    /// Gives TCP sockets their unread bytes. Those are complete only once no socket has any on their way.
+    /// Gives each TCP socket all that its peer has been given to send, and that it has yet to read.
     pub fn add_unread_bytes(&self, files: &mut [OpenFile]) -> Result<()> {
         let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
-        for (_, socket) in &self.connections {
-            while unacknowledged_bytes(socket)? > 0 {
-                if Instant::now() > deadline {
-                    return not_now("it has a TCP connection that is full");
-                }
-                std::thread::sleep(Duration::from_millis(1));
-            }
-        }
+        let unsent =
+            self.connections.iter().map(|(index, socket)| Ok((*index, tcp::unsent(socket, deadline)?)));
+        let unsent = unsent.collect::<Result<HashMap<_, _>>>()?;
         for (index, socket) in &self.connections {
-            if let FileKind::Socket(Socket { state: SocketState::Connected { unread: bytes, .. }, .. }) =
-                &mut files[index.0].kind
+            if let FileKind::Socket(Socket {
+                state: SocketState::Connected { unread: bytes, peer, .. },
+                ..
+            }) = &mut files[index.0].kind
             {
                 *bytes = unread(socket)?;
+                bytes.extend(peer.iter().flat_map(|peer| &unsent[peer]));
             }
         }
-        Ok(())
+        self.connections.iter().try_for_each(|(index, socket)| tcp::check_unsent(socket, unsent[index].len()))
     }
 
     fn connect(&mut self, index: FileIndex, own: End, peer: End) {
         self.ends.insert(own, index);
         self.wanted_peers.push((index, peer));
     }
-}
-
-fn word(bytes: &[u8], offset: usize) -> u32 {
-    bytes.get(offset..).and_then(|rest| rest.first_chunk()).map_or(0, |word| u32::from_ne_bytes(*word))
 }
 
 pub fn is_ready(socket: &OwnedFd, events: PollFlags) -> io::Result<bool> {

@@ -1,7 +1,10 @@
 //! Has the seed make every socket. A connection is simply made again, between the same addresses, and refilled.
 
+use std::os::fd::OwnedFd;
+
 use anyhow::{Context, Result, ensure};
 use libc::*;
+use rustix::net::{SendFlags, sockopt};
 use sk_manifest::{FileIndex, FileKind, Manifest, Socket, SocketName, SocketState};
 
 use super::names::Names;
@@ -22,7 +25,11 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
         let SocketState::Connected { peer, .. } = socket.state else { continue };
         if peer.is_none_or(|peer| peer.0 > index.0) {
             let other = peer.and_then(socket_at);
-            connect(seed, socket, other)?;
+            let closed = socket
+                .former_addresses
+                .clone()
+                .map(|[_, peer]| Socket { address: Some(peer), ..socket.clone() });
+            connect(seed, socket, other.or(closed.as_ref()))?;
             fill(seed, SECOND_NEW, other, socket)?;
             other.map(|other| fill(seed, FIRST_NEW, Some(socket), other)).transpose()?;
             seed.make(|batch| {
@@ -128,19 +135,32 @@ fn fill(seed: &mut Caller, descriptor: u64, sender: Option<&Socket>, receiver: &
     if let SocketState::Connected { unread, .. } = &receiver.state
         && !unread.is_empty()
     {
-        let mut batch = seed.batch();
-        if receiver.family == AF_UNIX {
+        let sent = if receiver.family == AF_UNIX {
+            let mut batch = seed.batch();
             set_option(&mut batch, descriptor, SOL_SOCKET, SO_SNDBUF, &i32::MAX.to_ne_bytes());
-        }
-        let address = batch.put(unread);
-        let sent = batch.call(SYS_sendto, &[descriptor, address, unread.len() as u64, MSG_DONTWAIT as u64]);
-        ensure!(
-            seed.run(batch)?.value(sent) == unread.len() as u64,
-            "a new connection cannot hold its unread bytes"
-        );
+            let address = batch.put(unread);
+            let sent =
+                batch.call(SYS_sendto, &[descriptor, address, unread.len() as u64, MSG_DONTWAIT as u64]);
+            seed.run(batch)?.value(sent) as usize
+        } else {
+            overfill(&seed.tracee.descriptor(descriptor as i32)?, unread)?
+        };
+        ensure!(sent == unread.len(), "a new connection cannot hold its unread bytes");
     }
     if let Some(Socket { state: SocketState::Connected { may_send: false, .. }, .. }) = sender {
         seed.call(SYS_shutdown, &[descriptor, SHUT_WR as u64])?;
     }
     Ok(())
+}
+
+/// A TCP connection's buffers grow only as it is used, so a new one holds far less than the old one did.
+fn overfill(sender: &OwnedFd, bytes: &[u8]) -> Result<usize> {
+    const SO_BUF_LOCK: i32 = 72;
+    // The kernel doubles what it is given.
+    let usual = sockopt::socket_send_buffer_size(sender)? / 2;
+    sk_sys::socket::set_option(sender, SOL_SOCKET, SO_SNDBUFFORCE, (usual + bytes.len()) as i32)?;
+    let sent = rustix::net::send(sender, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?;
+    sk_sys::socket::set_option(sender, SOL_SOCKET, SO_SNDBUFFORCE, usual as i32)?;
+    sk_sys::socket::set_option(sender, SOL_SOCKET, SO_BUF_LOCK, 0)?;
+    Ok(sent)
 }
