@@ -50,6 +50,7 @@ mod outside_programs;
 mod own_disks;
 mod pager_limits;
 mod rebuilding;
+mod resuming;
 mod runahead;
 mod saved_racks;
 mod security;
