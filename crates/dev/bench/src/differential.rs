@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::process::Command;
-use std::time::Instant;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use sk_protocol::size::ByteSize;
@@ -32,9 +32,13 @@ pub struct Options {
     /// Operations to leave out, to reduce a failure: `attach,resize`
     #[arg(long, value_delimiter = ',')]
     leave_out: Vec<String>,
+    /// Keeps moving each job between two compute nodes
+    #[arg(long)]
+    moving: bool,
 }
 
 const ROUNDS_A_JOB: u64 = 5;
+const TIME_BETWEEN_MOVES: Duration = Duration::from_millis(200);
 const MOST_CPUS_A_JOB: usize = 2;
 
 pub fn run(options: Options) -> Result<()> {
@@ -72,8 +76,14 @@ fn compare(
     let arguments = [seed, rounds.start, rounds.end - rounds.start].map(|number| number.to_string());
     let expected = output_of(Command::new(native).args(&arguments).args(&options.leave_out))?;
     let job = format!("-c {cpus} --mem 1G --time 10 --cache {} -- /rack/bin/differential", options.cache.0);
-    let output =
-        rack.command("run").args(job.split(' ')).args(&arguments).args(&options.leave_out).output()?;
+    let mut command =
+        rack.command(if options.moving { "submit --parsable -D /rack -e /rack/%j.errors" } else { "run" });
+    command.args(job.split(' ')).args(&arguments).args(&options.leave_out);
+    let output = if options.moving {
+        keep_moving(rack, output_of(&mut command)?.trim())?
+    } else {
+        command.output()?
+    };
     let (found, complaint) = (String::from_utf8(output.stdout)?, String::from_utf8_lossy(&output.stderr));
     if let Some((expected, found)) = expected.lines().zip(found.lines()).find(|(one, other)| one != other) {
         bail!("\n    Linux: {expected}\n    rack:  {found}");
@@ -81,4 +91,21 @@ fn compare(
     let last = found.lines().last().unwrap_or_default();
     ensure!(output.status.success() && expected == found, "{} after `{last}`: {complaint}", output.status);
     Ok(())
+}
+
+/// Returns once the job has ended.
+fn keep_moving(rack: &Rack, id: &str) -> Result<Output> {
+    let (mut waiter, mut tries, mut moves) =
+        (rack.command(&format!("wait {id}")).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?, 0, 0);
+    let status = loop {
+        std::thread::sleep(TIME_BETWEEN_MOVES);
+        if let Some(status) = waiter.try_wait()? {
+            break status;
+        }
+        tries += 1;
+        moves += u32::from(rack.command(&format!("move {id}")).output()?.status.success());
+    };
+    println!("job {id} was moved {moves} times, in {tries} tries");
+    let stdout = output_of(&mut rack.command(&format!("logs {id}")))?.into();
+    Ok(Output { status, stdout, stderr: std::fs::read(rack.files().join(format!("{id}.errors")))? })
 }
