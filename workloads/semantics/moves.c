@@ -472,6 +472,27 @@ PROMISE(a_move_keeps_start_times_and_sizes_in_proc) {
     CHECK(stat_field(child, START) == start && kill(child, SIGKILL) == 0);
 }
 
+static unsigned long place_of_vdso(void) {
+    char line[512];
+    FILE *maps = fopen("/proc/self/maps", "r");
+    while (fgets(line, sizeof line, maps) && !strstr(line, "[vdso]")) continue;
+    CHECK(fclose(maps) == 0);
+    return strtoul(line, NULL, 16);
+}
+
+// Each node is to have a vDSO of its own.
+PROMISE(a_job_moves_to_a_kernel_with_another_vdso) {
+    for (int round = 0; round < 2; round++) {
+        unsigned long place = place_of_vdso();
+        double before = now();
+        struct timeval day;
+        await_moves();
+        CHECK(place_of_vdso() != place && now() > before && sched_getcpu() >= 0 && gettimeofday(&day, NULL) == 0);
+        CHECK(labs(time(NULL) - day.tv_sec) < 100 && labs(syscall(SYS_time, NULL) - day.tv_sec) < 100);
+        CHECK(status_of(IN_CHILD(CHECK(now() > before))) == 0);
+    }
+}
+
 static bool has_used_a_fifth_of_a_second(clockid_t clock) {
     struct timespec time;
     return clock_gettime(clock, &time) == 0 && time.tv_sec + time.tv_nsec / 1e9 > 0.2;

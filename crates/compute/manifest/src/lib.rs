@@ -38,6 +38,9 @@ pub struct Manifest {
     pub segments: Vec<Segment>,
     /// The `st_dev` that the job has seen for each of [`MOUNTS`].
     pub devices: [u64; MOUNTS.len()],
+    /// The contents of its vDSO. With these it can go on under a kernel that has another.
+    #[serde(default)]
+    pub vdso: Vec<u8>,
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.

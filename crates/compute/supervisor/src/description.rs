@@ -55,7 +55,11 @@ impl Checkpoint {
     /// Fails if the job could not run on this node.
     pub fn open(mut file: Reader) -> io::Result<Self> {
         let (pager, manifest) = (file.read()?, file.read_manifest()?);
-        match identity::node_class()?.difference_from(&manifest.class) {
+        let mut class = identity::node_class()?;
+        if !manifest.vdso.is_empty() {
+            class.vdso = manifest.class.vdso;
+        }
+        match class.difference_from(&manifest.class) {
             Some(difference) => Err(io::Error::other(format!("this node is of another class: {difference}"))),
             None => Ok(Self { pager, manifest, rest: file }),
         }

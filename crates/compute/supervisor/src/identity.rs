@@ -9,7 +9,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 use sk_manifest::{MOUNTS, NodeClass};
 use sk_sys::ptrace::Tracee;
 
-use crate::procfs;
+use crate::vdso;
 
 /// A file up to this long is hashed whole.
 const SMALL_FILE_BYTES: u64 = 64 << 10;
@@ -84,14 +84,9 @@ pub fn fingerprint(link: &Path) -> io::Result<Option<u64>> {
 }
 
 pub fn node_class() -> io::Result<NodeClass> {
-    let own = std::process::id() as i32;
-    let vdso =
-        procfs::mappings(own)?.into_iter().find(|it| it.name == "[vdso]").ok_or(io::ErrorKind::NotFound)?;
-    let mut code = vec![0; vdso.bytes() as usize];
-    procfs::peek(own, vdso.range.start, &mut code)?;
     Ok(NodeClass {
         processor: sk_sys::checkpoint::instruction_sets(),
         possible_cpus: std::fs::read_to_string("/sys/devices/system/cpu/possible")?,
-        vdso: sk_manifest::hash(&code),
+        vdso: sk_manifest::hash(&vdso::contents()?),
     })
 }

@@ -43,6 +43,7 @@ mod stops;
 mod subreapers;
 mod thread_memory;
 mod tracer;
+mod vdso;
 
 use std::io;
 use std::os::unix::net::UnixStream;

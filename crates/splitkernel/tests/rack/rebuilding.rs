@@ -2,11 +2,12 @@
 //!
 //! Most tests run the function of the same name in `workloads/semantics/moves.c`.
 
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::Duration;
 
 use sk_protocol::compute::JOB_COMMANDS_DIR;
-use sk_testkit::{Rack, finish, wait_until};
+use sk_testkit::{Rack, finish, procfs, wait_for, wait_until};
 
 use crate::batch::{field, submit};
 use crate::semantics::build;
@@ -100,6 +101,21 @@ fn a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time() {
     let id = submit(&rack, "", &script);
     wait_until("it is ready", || log(&rack, &id).starts_with("ready"));
     move_until_it_ends(&rack, id, Duration::from_secs(1));
+}
+
+#[test]
+fn a_job_moves_to_a_kernel_with_another_vdso() {
+    let ((_folder, program), rack) = (build("moves"), Rack::up("--compute 2"));
+    // A shim takes its own vDSO for the kernel's. On one node, we change the last byte of its ELF header's padding.
+    wait_for("a shim is spare", || procfs::spare_shim(rack.pid("compute-1")));
+    for pid in procfs::descendants(rack.pid("compute-1")) {
+        let maps = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+        let start = maps.lines().find(|line| line.ends_with("[vdso]")).unwrap().split('-').next().unwrap();
+        let memory = std::fs::File::options().write(true).open(format!("/proc/{pid}/mem")).unwrap();
+        memory.write_all_at(&[1], u64::from_str_radix(start, 16).unwrap() + 15).unwrap();
+    }
+    let script = format!("exec {} a_job_moves_to_a_kernel_with_another_vdso", rack.install(program));
+    run_while_moving(&rack, "", &script, Duration::ZERO);
 }
 
 #[test]

@@ -16,8 +16,8 @@ use crate::addresses::{PAGE, overlap};
 use crate::job::Job;
 use crate::paged::{Paged, written_pages};
 use crate::procfs::{self, Details};
+use crate::vdso;
 
-const KERNEL_MAPPINGS: [&str; 3] = ["[vdso]", "[vvar]", "[vvar_vclock]"];
 /// These and the next are by their names among the `VmFlags` of proc_pid_smaps(5).
 const FLAGS: [(&str, i32); 2] = [("gd", MAP_GROWSDOWN), ("nr", MAP_NORESERVE)];
 const ADVICE: [(&str, i32); 7] = [
@@ -79,7 +79,7 @@ fn backing(
     let (name, may_write) = (&mapping.name, mapping.shared && details.has("mw"));
     Ok(if mapping.is_anonymous() {
         Backing::Anonymous { is_paged: details.has("um") }
-    } else if KERNEL_MAPPINGS.contains(&name.as_str()) {
+    } else if vdso::MAPPINGS.contains(&name.as_str()) {
         Backing::Kernel { name: name.clone() }
     } else if mapping.device == files.inodes.kernel_memory && name.starts_with("/SYSV") {
         if (mapping.offset, mapping.bytes()) != (0, PAGE) {

@@ -86,6 +86,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         inodes,
         files,
         segments,
+        vdso: crate::vdso::contents()?,
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
     Ok(Description::new(manifest, spaces))

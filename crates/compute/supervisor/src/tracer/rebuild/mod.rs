@@ -49,6 +49,8 @@ pub fn rebuild(
 
     let family = Family::grow(job, stops, tracees, &manifest, &stash, (seed, workspace))
         .context("cannot fork its processes")?;
+    let is_new_kernel = manifest.class.vdso != sk_manifest::hash(&crate::vdso::contents()?);
+    let old_vdso = is_new_kernel.then_some(&manifest.vdso[..]);
     let mut filled_epolls = Default::default();
     for (pid, live) in manifest.processes.iter().filter_map(|it| Some((it.pid, it.live()?))) {
         let mut process = process::Rebuilt {
@@ -59,6 +61,7 @@ pub fn rebuild(
             stash: &stash,
             family: &family,
             live,
+            old_vdso,
         };
         process
             .rebuild(&mut rest, &mut filled_epolls)

@@ -1,5 +1,6 @@
 //! Turns a member of the family into the process that it was, but for its threads' own state.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
@@ -20,6 +21,7 @@ use crate::paged::{MOST_ARGUMENT_BYTES, Paged, is_ordinary};
 use crate::stops::Stops;
 use crate::tracer::adoption;
 use crate::tracer::tracees::{Memory, Tracees};
+use crate::vdso;
 
 const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
 /// The only registers that a process must ask for: those of AMX.
@@ -34,13 +36,18 @@ pub struct Rebuilt<'a> {
     pub stash: &'a Stash,
     pub family: &'a Family,
     pub live: &'a Live,
+    /// The job's vDSO, if this kernel has another.
+    pub old_vdso: Option<&'a [u8]>,
 }
 
 impl Rebuilt<'_> {
     /// Its unpaged pages and its table come next in `from`.
     pub fn rebuild(&mut self, from: &mut Reader, filled_epolls: &mut HashSet<FileIndex>) -> Result<()> {
         let (job, live, stash) = (self.job, self.live, self.stash);
-        memory::map_all(job, &mut self.leader(), &live.space, stash)?;
+        let mut space = Cow::Borrowed(&live.space);
+        let old_vdso = self.old_vdso.map(|old| vdso::replace(space.to_mut(), old)).transpose()?.flatten();
+        memory::map_all(job, &mut self.leader(), &space, stash)?;
+        old_vdso.map(|(address, contents)| self.leader().tracee.patch(address, &contents)).transpose()?;
         memory::write_unpaged_pages(&self.leader(), &live.space, from)?;
         let paged_files = self.paged_files()?;
         self.take_descriptors(filled_epolls)?;
