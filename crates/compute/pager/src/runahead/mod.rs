@@ -4,6 +4,7 @@
 //! long loop goes on as `continuous` runahead, on any CPU that has time. `sites` decides which of these pay.
 
 mod continuous;
+mod engine;
 mod episode;
 mod sites;
 mod tally;
@@ -23,7 +24,7 @@ use sk_protocol::page::SpaceId;
 use sk_sys::fault_log::Registers;
 
 use self::continuous::Continuous;
-pub use self::episode::Engine;
+pub use self::engine::Engine;
 use self::episode::Episode;
 use self::sites::Sites;
 use crate::job::{Job, Paged};
