@@ -12,6 +12,9 @@ The first two were rejected by reading, and were not built.
 | Keep each changed inode whole | The first new name in a folder of a million would copy all its entries, in one command |
 | Keep old values of single inodes and single names | Chosen. A temporary name leaves no trace, since an old value that has become true again is dropped |
 
+With a million files in one folder, on a quiet machine, the state machine took 11 µs for the snapshot, at most 0.7 ms for removing each file afterwards, and at most 5.8 ms for a step of pruning.
+An earlier run on a host with five times more work than CPUs had one removal take 124 ms. The ignored test `no_command_takes_100_ms_around_a_snapshot_of_a_million_files` repeats this.
+
 A file's extents are still copied whole at its first change: about 10 MB for a file of 200 GB.
 
 Compaction would have made a full rack fuller, since it copies live bytes out of chunks that a snapshot then keeps. It now passes over such files and chunks.

@@ -8,13 +8,9 @@ use sk_protocol::storage::{
     Xattrs, scratch_name,
 };
 
+use crate::sizes::entry_bytes;
 use crate::inode::{Body, Directory, Inode, SET_GROUP_ID};
 use crate::{Outcome, Tree, xattrs};
-
-/// What a name takes in memory.
-pub fn entry_bytes(name: &[u8]) -> u64 {
-    80 + name.len() as u64
-}
 
 pub fn first_inodes() -> impl Iterator<Item = Inode> {
     let directory = |id, mode| {

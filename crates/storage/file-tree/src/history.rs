@@ -11,8 +11,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{Attributes, FileError, InodeId, Listing, Name, PAGE_ITEMS_MAX, SnapshotNumber};
 
-use crate::directories::entry_bytes;
-use crate::saved::saved_bytes;
+use crate::sizes::{entry_bytes, saved_bytes};
 use crate::{Body, Directory, Inode, Outcome, Tree};
 
 const MARK_BYTES: u64 = 32;

@@ -11,6 +11,7 @@ mod history;
 mod inode;
 mod permissions;
 mod saved;
+mod sizes;
 mod stored;
 mod xattrs;
 
@@ -30,12 +31,10 @@ use crate::history::History;
 use crate::inode::MODE_BITS;
 pub use crate::inode::{Body, Directory, File, Inode};
 pub use crate::saved::SavedInodes;
+pub use crate::sizes::EXTENT_BYTES;
+use crate::sizes::INODE_BYTES;
 pub use crate::stored::StoredTree;
 pub use crate::xattrs::xattr_bytes;
-
-/// What each takes in memory, roughly.
-pub const EXTENT_BYTES: u64 = 96;
-const INODE_BYTES: u64 = 320;
 
 type Outcome<T> = Result<T, FileError>;
 

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{FileError, FileTime, InodeId, scratch_name};
 
-use crate::directories::entry_bytes;
+use crate::sizes::{saved_bytes, text_bytes};
 use crate::stored::{Inodes, read_rows, write_rows};
-use crate::{Body, EXTENT_BYTES, INODE_BYTES, Inode, Outcome, Tree, xattr_bytes};
+use crate::{Body, Inode, Outcome, Tree};
 
 /// Each inode is shared with the tree until that changes it.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -26,22 +26,6 @@ impl SavedInodes {
     pub fn bytes(&self) -> u64 {
         self.iter().map(saved_bytes).sum()
     }
-}
-
-/// Roughly what a copy of the inode takes in memory.
-pub fn saved_bytes(inode: &Inode) -> u64 {
-    INODE_BYTES
-        + text_bytes(inode)
-        + inode.file().map_or(0, |file| file.extents.count() as u64 * EXTENT_BYTES)
-}
-
-fn text_bytes(inode: &Inode) -> u64 {
-    xattr_bytes(&inode.xattrs)
-        + match &inode.body {
-            Body::Directory(directory) => directory.entries.keys().map(|name| entry_bytes(name)).sum(),
-            Body::Symlink(target) => target.len() as u64,
-            Body::File(_) | Body::Special => 0,
-        }
 }
 
 impl Tree {
@@ -74,6 +58,7 @@ impl Tree {
         for (&id, inode) in &saved.0 {
             self.text_bytes += text_bytes(inode);
             self.inodes.insert(id, inode.clone());
+            self.history.note_birth(id, InodeId::SCRATCH);
             if inode.attributes.links == 0 {
                 self.add_orphan(id);
             }

@@ -14,7 +14,7 @@ use sk_protocol::storage::{
     Xattrs,
 };
 
-use crate::directories::entry_bytes;
+use crate::sizes::entry_bytes;
 use crate::history::{History, Pruning};
 use crate::{Body, Directory, File, Inode, Tree};
 

@@ -83,8 +83,6 @@ pub enum CheckpointChange {
     /// Makes the session the holder, puts the guarded files back, and restores the folders under these names. Fails with
     /// `Locked` while the last holder could still change anything.
     Claim { id: CheckpointId, folders: Vec<AttemptId> },
-    /// The job is about to run on from the checkpoint, which is then no longer its only copy.
-    Resume(CheckpointId),
     /// Nothing of the job is left on the holder's node.
     Leave(CheckpointId),
     /// Lets the node that rehearses this stay of a moving job take twins of the session's locks.

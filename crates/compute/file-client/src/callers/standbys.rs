@@ -4,7 +4,6 @@
 //! is voided before its job does anything that cannot be undone, and before a neighbour sees anything that could.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -21,7 +20,7 @@ pub struct Standby {
     locks: Vec<(InodeId, Lock)>,
     pub made: MadeNames,
     /// While the job is rebuilt, its calls only restore what the checkpoint has.
-    pub is_rehearsed: AtomicBool,
+    is_rehearsed: bool,
     /// Held during each change at the names group.
     pub turn: tokio::sync::Mutex<()>,
     /// The files whose guards are committed.
@@ -53,8 +52,8 @@ impl Table {
 }
 
 impl Standby {
-    pub fn new(spec: &CheckpointSpec) -> Self {
-        let (is_rehearsed, turn, guards, end) = Default::default();
+    pub fn new(spec: &CheckpointSpec, is_rehearsed: bool) -> Self {
+        let (turn, guards, end) = Default::default();
         Self {
             id: spec.id,
             locks: spec.locks.clone(),
@@ -67,7 +66,7 @@ impl Standby {
     }
 
     fn is_affected_by(&self, effect: Effect) -> bool {
-        !self.is_rehearsed.load(Ordering::SeqCst)
+        !self.is_rehearsed
             && match effect {
                 Effect::None => false,
                 Effect::Write(inode) => !self.guards.lock().contains(&inode),

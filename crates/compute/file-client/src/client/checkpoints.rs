@@ -1,7 +1,6 @@
 //! Saves the files of a frozen job as a checkpoint, and gives them to the node that resumes the job.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -87,7 +86,7 @@ impl FileClient {
             note: note.into(),
         };
         let replaced = standbys.of_job(job.record());
-        let standby = Arc::new(Standby::new(&spec));
+        let standby = Arc::new(Standby::new(&spec, false));
         let checkpoint = Checkpoint { client: self.0.clone(), standby, folders };
         checkpoint.begin(Some(job), CheckpointChange::Save(spec.into())).await.map_err(
             |error| match error {
@@ -142,8 +141,7 @@ impl FileClient {
     ) -> Result<Checkpoint> {
         let (id, began) = (found.spec.id, std::time::Instant::now());
         loop {
-            let standby = Arc::new(Standby::new(&found.spec));
-            standby.is_rehearsed.store(true, Ordering::SeqCst);
+            let standby = Arc::new(Standby::new(&found.spec, true));
             let checkpoint = Checkpoint { client: self.0.clone(), standby, folders: folders.clone() };
             // The kernel must have forgotten an earlier stay of the job's, whose inodes had the same numbers.
             let claimed = match self.0.scratch.has_remains_of(id.job) {
@@ -202,16 +200,11 @@ impl Checkpoint {
     }
 
     /// For a claimed checkpoint, before the job is rebuilt. That job may then take its locks again.
+    ///
+    /// It may run only if a later [`Self::check`] succeeds, and the checkpoint must be voided first.
     pub fn rehearse(&self, job: &JobFiles) {
         job.inherit_names(self.standby.made.clone());
         self.client.standbys.assign(&self.standby, Some(job.record()));
-    }
-
-    /// For a job that has been rebuilt. Only after a success may it run, and the checkpoint is then its standby again.
-    pub async fn resume(&self) -> Result<(), String> {
-        self.standby.is_rehearsed.store(false, Ordering::SeqCst);
-        let resumed = self.client.session.change_checkpoint(CheckpointChange::Resume(self.standby.id)).await;
-        resumed.map_err(|_| self.standby.end.get().map_or(VOIDED_ELSEWHERE, String::as_str).into())
     }
 
     /// Removes the folders from this node, and lets any node claim the checkpoint. The job's processes must be gone, and its

@@ -1,5 +1,7 @@
 //! A `--requeue` job goes on from its standby checkpoint after its compute node is killed, or else begins again.
 
+mod files;
+
 use std::fs;
 
 use rustix::process::Signal;

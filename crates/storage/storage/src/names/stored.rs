@@ -59,9 +59,6 @@ pub struct Checkpoint {
     pub holder: Option<SessionId>,
     /// The shared files that the job has written since, as they were before.
     pub guards: SavedInodes,
-    /// As in its spec, until the job runs again.
-    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
-    pub is_only_copy: bool,
 }
 
 /// The part of a checkpoint that never changes.

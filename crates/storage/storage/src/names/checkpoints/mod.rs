@@ -49,12 +49,6 @@ impl Names {
             CheckpointChange::Void(id) => self.void(self.checkpoints.get(id)?.job()),
             CheckpointChange::Forget(job) => self.void(job),
             CheckpointChange::Claim { id, folders } => self.claim(session, id, folders, now)?,
-            CheckpointChange::Resume(id) => {
-                let checkpoint = Some(self.held_by(session, id)?)
-                    .filter(|it| self.is_intact(it))
-                    .ok_or(FileError::NotFound)?;
-                self.checkpoints.update(Checkpoint { is_only_copy: false, ..checkpoint })
-            }
             CheckpointChange::Leave(id) => self.leave(session, id)?,
             CheckpointChange::OfferLocks { stay, locks } => self.offer_locks(session, stay, locks)?,
             CheckpointChange::TwinLock { stay, inode, lock } => self.twin_lock(session, stay, inode, lock)?,
@@ -65,7 +59,7 @@ impl Names {
 
     pub fn query_checkpoints(&self, query: CheckpointQuery) -> Outcome<NamesReply> {
         let spec_of = |job| {
-            let found = self.checkpoints.of_job(job).filter(|found| self.is_intact(found));
+            let found = self.checkpoints.of_job(job).filter(|found| self.is_intact(&found.saved));
             found.map(|found| &found.saved.spec).ok_or(FileError::NotFound)
         };
         Ok(match query {
@@ -89,7 +83,11 @@ impl Names {
 
     /// The checkpoints that give way when the disks are full.
     pub fn standby_checkpoints(&self) -> Vec<CheckpointId> {
-        self.checkpoints.iter().filter(|found| !found.is_only_copy).map(|found| found.saved.spec.id).collect()
+        self.checkpoints
+            .iter()
+            .filter(|found| !found.saved.spec.is_only_copy)
+            .map(|found| found.saved.spec.id)
+            .collect()
     }
 
     pub(super) fn forget_checkpoints(&mut self, ids: Vec<CheckpointId>) {
@@ -144,10 +142,9 @@ impl Names {
         if saved.bytes() > SAVED_BYTES_MAX || !saved.spec.made.is_complete() {
             return Err(FileError::TooLarge);
         }
-        let is_only_copy = saved.spec.is_only_copy;
-        let checkpoint =
-            Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), is_only_copy };
-        if !self.is_intact(&checkpoint) {
+
+        let checkpoint = Checkpoint { saved, holder: Some(session), guards: SavedInodes::default() };
+        if !self.is_intact(&checkpoint.saved) {
             return Err(FileError::Running);
         }
         if !self.has_room_besides(checkpoint.saved.bytes()) {
@@ -167,14 +164,14 @@ impl Names {
         watched.find(is_hidden).map_or(Ok(()), |id| Err(FileError::Leased(id)))
     }
 
-    fn is_intact(&self, Checkpoint { saved, is_only_copy, .. }: &Checkpoint) -> bool {
-        let version = |id| self.tree.inode(id).map(|inode| inode.attributes.version);
+    fn is_intact(&self, saved: &SavedFiles) -> bool {
+        let version = |id| self.tree.any_inode(id).map(|inode| inode.attributes.version);
         let are_unchanged = |files: &[_]| files.iter().all(|&(id, then)| version(id) == Ok(then));
         let has_names = || {
             saved.names.iter().all(|(parent, name, inode)| self.tree.find(*parent, name) == Ok(Some(*inode)))
         };
         are_unchanged(&saved.spec.programs)
-            && (*is_only_copy || (has_names() && are_unchanged(&saved.versions)))
+            && (saved.spec.is_only_copy || (has_names() && are_unchanged(&saved.versions)))
     }
 
     fn held_by(&self, session: SessionId, id: CheckpointId) -> Outcome<Checkpoint> {
@@ -226,7 +223,7 @@ impl Names {
         names: Vec<AttemptId>,
         now: FileTime,
     ) -> Outcome<()> {
-        let Checkpoint { saved, holder, guards, is_only_copy } = self.checkpoints.get(id)?.clone();
+        let Checkpoint { saved, holder, guards } = self.checkpoints.get(id)?.clone();
         if names.len() != saved.tops.len() || (1..names.len()).any(|at| names[..at].contains(&names[at])) {
             return Err(FileError::Invalid);
         }
@@ -239,7 +236,7 @@ impl Names {
             // Only the last holder can have these, and they lapse by themselves. A recall would void the checkpoint.
             return Err(FileError::Locked);
         }
-        if !self.is_intact(self.checkpoints.get(id)?) {
+        if !self.is_intact(&saved) {
             return Err(FileError::NotFound);
         }
 
@@ -252,12 +249,7 @@ impl Names {
         guards.iter().for_each(|before| {
             self.counting(before.attributes.inode, |names| names.undo_writes(before, now))
         });
-        self.add_checkpoint(Checkpoint {
-            saved,
-            holder: Some(session),
-            guards: SavedInodes::default(),
-            is_only_copy,
-        });
+        self.add_checkpoint(Checkpoint { saved, holder: Some(session), guards: SavedInodes::default() });
         Ok(())
     }
 

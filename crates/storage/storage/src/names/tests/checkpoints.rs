@@ -233,15 +233,23 @@ fn a_standby_gives_way_before_a_name_is_refused_but_a_suspended_job_does_not() {
 }
 
 #[test]
-fn a_suspended_job_outlives_the_removal_of_its_results_and_is_a_standby_once_it_runs() {
+fn a_suspended_job_outlives_the_removal_of_its_results() {
     let mut scene = Scene::new();
     let (parent, name) = (InodeId::FILES, Name::from("file"));
     scene.save_with(|spec| (spec.is_only_copy, spec.made.names) = (true, [(parent, name.clone())].into()));
     scene.crash();
     scene.rack.change(scene.other, Change::Unlink { parent, name }).unwrap();
     scene.claim().unwrap();
-    scene.ask(scene.other, CheckpointChange::Resume(ID)).unwrap();
-    assert!(!scene.is_valid());
+}
+
+#[test]
+fn no_snapshot_keeps_a_restored_tmp() {
+    let mut scene = Scene::new();
+    scene.save();
+    scene.crash();
+    scene.claim().unwrap();
+    scene.rack.snapshot();
+    assert!(!scene.rack.names.tree.is_in_a_snapshot(scene.rack.names.tree.inode(scene.private).unwrap()));
 }
 
 #[test]

@@ -1,0 +1,140 @@
+//! What a job and others do to the rack's files either voids the job's checkpoint first, or is undone when it resumes.
+
+use std::fs;
+
+use sk_protocol::ids::JobId;
+use sk_testkit::{Rack, wait_until};
+
+use super::{crash_node_of, finish};
+use crate::batch::submit;
+use crate::storage_sessions::visitor;
+use crate::suspending::log;
+
+/// Runs each line that appears in `/rack/line-N`, until `/rack/go` appears.
+const OBEYING: &str = r#"cd /rack; exec python3 -uc '
+import ctypes, itertools, mmap, time
+from os import *
+from fcntl import *
+for number in itertools.count():
+    while not (path.exists(f"line-{number}") or path.exists("go")): time.sleep(0.01)
+    if not path.exists(f"line-{number}"): break
+    exec(__builtins__.open(f"line-{number}").read())
+    print("did", number)'"#;
+/// While a job has this, no new checkpoint can replace a void one.
+const OBSTACLE: &str = "obstacle = ctypes.CDLL(None).inotify_init()";
+
+struct Job<'a> {
+    rack: &'a Rack,
+    id: String,
+    lines: u32,
+}
+
+impl<'a> Job<'a> {
+    fn start(rack: &'a Rack) -> Self {
+        rack.shell(
+            "",
+            "cd /rack; mkdir folder; for name in data other lock $(seq 65); do echo old > $name; done",
+        );
+        Self { rack, id: submit(rack, "--requeue", OBEYING), lines: 0 }
+    }
+
+    fn run(&mut self, line: &str) {
+        let (draft, done) = (self.rack.files().join("draft"), format!("did {}\n", self.lines));
+        fs::write(&draft, line).unwrap();
+        fs::rename(draft, self.rack.files().join(format!("line-{}", self.lines))).unwrap();
+        wait_until(line, || {
+            let log = log(self.rack, &self.id);
+            assert!(!log.contains("Traceback"), "{line}: {log}");
+            log.contains(&done)
+        });
+        self.lines += 1;
+    }
+
+    fn checkpoint(&self) {
+        self.rack.cli(&format!("checkpoint {}", self.id)).succeeded();
+    }
+}
+
+enum Other {
+    Nobody,
+    Neighbour(&'static str),
+    LoginMachine(&'static str),
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_checkpoint_is_void_by_the_time_that_anybody_could_contradict_it() {
+    use Other::*;
+    const WRITE: &str = "write(open('data', O_WRONLY | O_APPEND), b'x')";
+    const UNLOCK: &str = "lockf(lock, LOCK_UN)";
+    const LOCK: &str = "python3 -c 'import fcntl; fcntl.lockf(open(\"lock\", \"a\"), fcntl.LOCK_EX | fcntl.LOCK_NB)' || true";
+    let rack = Rack::up("--compute 1");
+    let (mut job, session) = (Job::start(&rack), visitor(&rack).await);
+    job.run("lock = open('lock', O_RDONLY); m = None");
+    for (line, other, is_kept) in [
+        (WRITE, LoginMachine("ls; cat other"), true),
+        (WRITE, LoginMachine("stat data"), false),
+        (WRITE, Neighbour("ls; cat other"), true),
+        ("truncate('data', 2); [stat('data') for _ in range(99)]", Neighbour("stat data"), false),
+        (
+            "fsync(open('data', O_WRONLY)); write(open('/tmp/own', O_CREAT | O_RDWR | O_SYNC), b'x')",
+            Nobody,
+            true,
+        ),
+        ("f = open('data', O_RDWR); write(f, b'x'); fsync(f)", Nobody, false),
+        ("write(open('data', O_WRONLY | O_SYNC), b'x')", Nobody, false),
+        ("truncate('data', 2); sync()", Nobody, false),
+        ("[truncate(str(n), 0) for n in range(1, 65)]", Nobody, true),
+        ("[truncate(str(n), 0) for n in range(1, 66)]", Nobody, false),
+        ("m = mmap.mmap(open('data', O_RDWR), 1)", Nobody, false),
+        ("chmod('data', 0o666)", Nobody, false),
+        ("utime('folder')", Nobody, false),
+        ("flock(open('other', O_RDONLY), LOCK_EX)", Nobody, false),
+        ("pass", LoginMachine(LOCK), true),
+        (UNLOCK, Nobody, true),
+        (UNLOCK, LoginMachine(LOCK), false),
+        (UNLOCK, Neighbour(LOCK), false),
+        ("mkdir('mine')", Nobody, false),
+        ("pass", LoginMachine("rmdir mine"), false),
+    ] {
+        job.run("m = None; closerange(lock + 1, 99); lockf(lock, LOCK_SH)");
+        job.checkpoint();
+        job.run(&format!("{OBSTACLE}; {line}"));
+        match other {
+            Nobody => {}
+            Neighbour(script) => _ = rack.shell("-D /rack", script),
+            LoginMachine(script) => {
+                let mut shell = std::process::Command::new("sh");
+                sk_testkit::finish(shell.args(["-c", script]).current_dir(rack.files())).succeeded();
+            }
+        }
+        let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
+        assert_eq!(found.is_ok(), is_kept, "line {}: {line}", job.lines);
+    }
+}
+
+#[test]
+fn a_resumed_job_finds_its_files_and_its_lock_as_they_were() {
+    let rack = Rack::up("--compute 1");
+    let mut job = Job::start(&rack);
+    rack.cli("snapshot create earlier").succeeded();
+    job.run("flock(open('lock', O_RDONLY), LOCK_EX); data, gone = open('data', O_RDWR), open('/tmp/gone', O_CREAT | O_RDWR)");
+    job.run(
+        "write(gone, b'old'); remove('/tmp/gone'); mkdir('/tmp/kept'); modified = stat('data').st_mtime_ns",
+    );
+    job.checkpoint();
+    job.run("pwrite(gone, b'new', 0); fsync(gone); rmdir('/tmp/kept'); write(data, bytes(3 << 20)); close(data); truncate('other', 0)");
+    // The resumed job waits for another line in its place.
+    job.lines -= 1;
+    fs::remove_file(rack.files().join(format!("line-{}", job.lines))).unwrap();
+    crash_node_of(&rack, &job.id);
+    wait_until("it has resumed", || super::has_checkpoint(&rack, &job.id, 1));
+
+    assert_eq!(rack.shell("-D /rack", "cat data other; ! flock -n lock true"), "old\nold\n");
+    job.run(
+        "print(pread(gone, 9, 0), pread(data, 9, 0), listdir('/tmp'), modified == stat('data').st_mtime_ns)",
+    );
+    assert_eq!(
+        finish(&rack, &job.id),
+        ("did 0\ndid 1\nb'old' b'old\\n' ['kept'] True\ndid 2\n".into(), true)
+    );
+}
