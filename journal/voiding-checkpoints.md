@@ -23,3 +23,5 @@ A reader who had not written the code found five faults in the first version, be
 - A job could be saved after reading a neighbour's unsaved writes, which then died with the node. A checkpoint now saves the whole node's writes first.
 - A neighbour's `truncate` was checked before its change, so a guard could come between and later undo it. It is checked afterwards.
 - The read-ahead thread counted as a neighbour.
+
+Of 106 cases that the same reader then ran on a rack, one failed: a job that read a neighbour's bytes from a FIFO kept its checkpoint, since the kernel opens a FIFO without a request.

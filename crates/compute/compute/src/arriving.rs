@@ -68,11 +68,8 @@ pub async fn take_over(
         job.stop(JobState::Completed, "it can be rebuilt".into());
         bail!("it was only a trial");
     }
-    // A suspended job's checkpoint must not become a standby, since the manager may yet leave the job suspended.
-    if let Some((checkpoint, _)) =
-        claimed.as_ref().filter(|(_, generation)| *generation != Generation::PINNED)
-    {
-        checkpoint.resume().await.map_err(|reason| restoring::give_up(job, &reason))?;
+    if let Some((checkpoint, _)) = &claimed {
+        checkpoint.check().await.map_err(|reason| restoring::give_up(job, &reason))?;
     }
     let (rebuilt, mut presence) = (began.elapsed(), job.presence.lock().await);
     presence.is_here = monitor.membership.manager().rehearsed(&job.node, None, false).await;

@@ -8,8 +8,8 @@ use sk_protocol::storage::{
     Xattrs, scratch_name,
 };
 
-use crate::sizes::entry_bytes;
 use crate::inode::{Body, Directory, Inode, SET_GROUP_ID};
+use crate::sizes::entry_bytes;
 use crate::{Outcome, Tree, xattrs};
 
 pub fn first_inodes() -> impl Iterator<Item = Inode> {

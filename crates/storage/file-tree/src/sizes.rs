@@ -27,4 +27,3 @@ pub fn text_bytes(inode: &Inode) -> u64 {
             Body::File(_) | Body::Special => 0,
         }
 }
-

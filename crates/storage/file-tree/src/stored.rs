@@ -14,8 +14,8 @@ use sk_protocol::storage::{
     Xattrs,
 };
 
-use crate::sizes::entry_bytes;
 use crate::history::{History, Pruning};
+use crate::sizes::entry_bytes;
 use crate::{Body, Directory, File, Inode, Tree};
 
 /// It shares its inodes with the tree, and each becomes a row only as it is written.

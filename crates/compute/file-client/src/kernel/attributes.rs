@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fuser::{FileHandle, OpenAccMode, ReplyAttr, Request};
-use sk_protocol::storage::{AttributeChanges, InodeId};
+use sk_protocol::storage::{AttributeChanges, FileKind, InodeId};
 
 use super::Volume;
 use crate::callers::jobs::Effect;
@@ -42,7 +42,13 @@ impl Volume {
                 inode.state.lock().ceiling.note_reader(thread);
             }
             client.namespace.refresh_attributes(&inode).await?;
-            if id.split_snapshot().is_some() {
+            let is_fifo = inode.state.lock().attributes().kind == FileKind::Fifo;
+            if is_fifo && inode.is_shared() {
+                // The kernel opens a FIFO without telling us, but it checks the permissions first.
+                client
+                    .prepare_for(Effect::Lasting("it has used a FIFO among the rack's files"), job.as_ref())
+                    .await?;
+            } else if id.split_snapshot().is_some() {
                 return Ok((inode.state.lock().attributes(), ATTRIBUTE_LIFETIME));
             }
             client.moved_folders.catch_up(thread, &inode).await;

@@ -37,7 +37,7 @@ impl Volume {
                 }
                 outcome => outcome?,
             };
-            if parent.split_snapshot().is_some() {
+            if parent.split_snapshot().is_some() && found.kind != FileKind::Fifo {
                 // Nothing in a snapshot changes, until it is deleted.
                 return Ok((found, Lifetimes { name: ATTRIBUTE_LIFETIME, attributes: ATTRIBUTE_LIFETIME }));
             }

@@ -109,8 +109,9 @@ impl Loans {
         let known = &state.attributes();
         let is_in_place = state.place.parent().is_none_or(|parent| parent == known.parent);
         Standing {
-            // We must hear of every look at a file whose writes a checkpoint may undo.
+            // We must hear of every look at a FIFO, or at a file whose writes a checkpoint may undo.
             lease_left: if self.session.leased(known.inode) == Some(*known)
+                && known.kind != FileKind::Fifo
                 && !self.standbys.is_guarded(known.inode)
             {
                 self.session.lease_time_left()

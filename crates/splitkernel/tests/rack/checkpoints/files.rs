@@ -33,7 +33,7 @@ impl<'a> Job<'a> {
     fn start(rack: &'a Rack) -> Self {
         rack.shell(
             "",
-            "cd /rack; mkdir folder; for name in data other lock $(seq 65); do echo old > $name; done",
+            "cd /rack; mkdir folder; mkfifo pipe; for name in data other lock $(seq 65); do echo old > $name; done",
         );
         Self { rack, id: submit(rack, "--requeue", OBEYING), lines: 0 }
     }
@@ -86,6 +86,8 @@ async fn a_checkpoint_is_void_by_the_time_that_anybody_could_contradict_it() {
         ("[truncate(str(n), 0) for n in range(1, 65)]", Nobody, true),
         ("[truncate(str(n), 0) for n in range(1, 66)]", Nobody, false),
         ("m = mmap.mmap(open('data', O_RDWR), 1)", Nobody, false),
+        ("[stat('pipe') for _ in range(99)]", Nobody, false),
+        ("open('pipe', O_RDONLY | O_NONBLOCK)", Nobody, false),
         ("chmod('data', 0o666)", Nobody, false),
         ("utime('folder')", Nobody, false),
         ("flock(open('other', O_RDONLY), LOCK_EX)", Nobody, false),
