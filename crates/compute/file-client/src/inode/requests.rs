@@ -1,0 +1,39 @@
+//! Guards that tell an inode's state for how long one of the kernel's requests is unanswered.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{Inode, State};
+
+/// A read or a write-back of cached pages, which the kernel keeps locked until it is answered.
+pub struct PageRequest(Arc<Inode>, Range<u64>);
+
+impl PageRequest {
+    pub fn begin(inode: &Arc<Inode>, bytes: Range<u64>) -> Self {
+        inode.state.lock().exposure.begin_request(&bytes);
+        Self(inode.clone(), bytes)
+    }
+}
+
+impl Drop for PageRequest {
+    fn drop(&mut self) {
+        self.0.state.lock().exposure.end_request(&self.1);
+    }
+}
+
+/// An answer from which the kernel will take a size. Keep this until it has been sent.
+#[must_use]
+pub struct SizePromise(Arc<Inode>, u64);
+
+impl SizePromise {
+    pub fn make(inode: &Arc<Inode>, state: &mut State, size: u64, thread: u32) -> Self {
+        state.let_kernel_grow(size);
+        Self(inode.clone(), state.ceiling.promise(size, thread))
+    }
+}
+
+impl Drop for SizePromise {
+    fn drop(&mut self) {
+        self.0.state.lock().ceiling.note_sent(self.1);
+    }
+}
