@@ -45,6 +45,19 @@ pub async fn size_for_change(kernel_cache: &KernelCache, inode: &Inode, size: u6
     }
 }
 
+/// For a truncation or `fallocate` to this size, with the inode's lock held. After our answer the kernel zeroes what it has
+/// cached beyond its old size, so that size must first cover all that reads have brought.
+pub async fn raise_before_extension(kernel_cache: &KernelCache, inode: &Inode, size: u64) {
+    let (size, is_needed) = {
+        let state = inode.state.lock();
+        (size.min(state.kernel_size.get()), state.kernel_size.is_in_doubt() && state.handles.may_be_mapped())
+    };
+    if is_needed {
+        size_for_change(kernel_cache, inode, size).await;
+    }
+    inode.state.lock().kernel_size.note_extension(size);
+}
+
 async fn raise(kernel_cache: &KernelCache, inode: &Inode, present: u64, size: u64) -> u64 {
     if present < size {
         kernel_cache.raise_size(inode, size).await;
@@ -67,7 +80,7 @@ async fn clear_end(kernel_cache: &KernelCache, inode: &Arc<Inode>, size: u64) ->
             // The next append would leave its descriptor's offset beyond the old end.
             return None;
         }
-        state.let_kernel_grow(present.max(size));
+        state.kernel_size.let_grow(present.max(size));
         let start = present.min(state.ceiling.blank_below(size).unwrap_or(size));
         start / PAGE_BYTES * PAGE_BYTES..present.max(size).next_multiple_of(PAGE_BYTES)
     };

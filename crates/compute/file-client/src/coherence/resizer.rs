@@ -125,7 +125,7 @@ impl Resizer {
             inode.state.lock().ceiling.is_about_to_rise = true;
             let padding = || inode.state.lock().ceiling.padding_below(growth.size);
             while let Some(pages) = padding() {
-                inode.state.lock().let_kernel_grow(growth.size);
+                inode.state.lock().kernel_size.let_grow(growth.size);
                 let dropping = self.kernel_cache.drop_outdated_pages(inode, pages.clone());
                 await_drop_unless(dropping, || padding().as_ref() != Some(&pages)).await;
             }
@@ -139,7 +139,7 @@ impl Resizer {
         let (descent, promisee) = loop {
             {
                 let mut state = inode.state.lock();
-                let size = state.size().min(state.kernel_size());
+                let size = state.size().min(state.kernel_size.get());
                 if size >= state.ceiling.size() {
                     return;
                 }
@@ -161,7 +161,7 @@ impl Resizer {
 
     /// Call it before a `write` through the cache, once no truncation can follow. Then no cut will fall within it.
     pub async fn finish_shrinking(&self, inode: &Arc<Inode>) {
-        let is_too_large = |state: &State| state.size() < state.kernel_size().min(state.ceiling.size());
+        let is_too_large = |state: &State| state.size() < state.kernel_size.get().min(state.ceiling.size());
         loop {
             if is_too_large(&inode.state.lock()) {
                 self.shrink(inode).await;
@@ -217,7 +217,7 @@ impl Resizer {
     fn end_descent(inode: &Inode, descent: Descent, has_kernel_followed: bool) {
         let mut state = inode.state.lock();
         if state.ceiling.end_descent(descent, has_kernel_followed) {
-            state.note_kernel_size(descent.size);
+            state.kernel_size.note_cut(descent.size);
         }
     }
 }

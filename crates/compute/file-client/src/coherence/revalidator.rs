@@ -253,6 +253,9 @@ impl Revalidator {
         if is_truncation {
             // Unless pages may be pinned, the kernel is left to drop them, as it does when this answer changes its size.
             let size = pinned_pages::size_for_truncation(&self.kernel_cache, &inode, changed.size).await;
+            if size.is_none() {
+                pinned_pages::raise_before_extension(&self.kernel_cache, &inode, changed.size).await;
+            }
             let mut state = inode.state.lock();
             if size.is_none() && changed.size < state.ceiling.size() {
                 state.ceiling.note_truncation(changed.size, Some(thread));
@@ -285,7 +288,7 @@ impl Revalidator {
             // Only then is the size known.
             self.committer.commit_all(inode).await;
         }
-        let size_before = inode.state.lock().kernel_size();
+        let size_before = inode.state.lock().kernel_size.get();
         let mut attributes = self.drop_outdated_pages(inode).await;
         if may_grow || attributes.size > size_before {
             // If a `setattr` makes the file longer, the kernel takes the new part for a hole, and zeroes it in its old
@@ -308,14 +311,14 @@ impl Revalidator {
         }
         let has_shrunk = {
             let state = inode.state.lock();
-            state.size() < state.kernel_size()
+            state.size() < state.kernel_size.get()
         };
         if has_shrunk {
             self.resizer.shrink(inode).await;
         }
         let begin = |state: &mut State| {
             let size = state.size();
-            state.let_kernel_grow(size);
+            state.kernel_size.let_grow(size);
             state.ceiling.raise(size);
             if !state.has_outdated_pages() && !state.ceiling.has_zeros_below(size, size) {
                 return Err(state.visible_attributes());
@@ -332,7 +335,7 @@ impl Revalidator {
         state.end_dropping_outdated_pages();
         let newest = state.visible_attributes();
         let size = if state.has_outdated_pages() { size } else { newest.size };
-        state.let_kernel_grow(size);
+        state.kernel_size.let_grow(size);
         Attributes { size, ..newest }
     }
 }

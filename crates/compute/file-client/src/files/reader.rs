@@ -113,7 +113,7 @@ impl Reader {
             fills_shared_pages && contents.as_ref().is_ok_and(|it| end_of(&range, it) < range.end);
         let mut state = inode.state.lock();
         // The kernel would show zeros for lost bytes that its size still counts.
-        let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size());
+        let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size.get());
         if state.losses.since(file.losses_at_open).is_err() && (would_be_padded || !file.is_onlooker()) {
             contents = contents.and(Err(FileError::Unreadable));
         }
@@ -156,7 +156,7 @@ impl Reader {
             let (has_grown, is_below_ceiling) = {
                 let mut state = inode.state.lock();
                 // When its size grows, the kernel zeroes what it has beyond the old one. Against a twin, that would be a store.
-                let limit = state.kernel_size().min(state.ceiling.limit_of_reads());
+                let limit = state.kernel_size.get().min(state.ceiling.limit_of_reads());
                 if shorten(&mut pieces, limit.saturating_sub(range.start)) {
                     state.distrust_cache();
                 }

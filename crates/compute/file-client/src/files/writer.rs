@@ -229,7 +229,12 @@ impl Writer {
             state.losses.note_write_back(batch);
         }
         let range = write.offset..write.offset + data.len() as u64;
-        state.let_kernel_grow(range.end);
+        let zeroed: Vec<_> = state.kernel_size.pages_zeroed_before(write.offset).collect();
+        if write.source == Source::WriteBack {
+            state.kernel_size.let_grow(range.end);
+        } else {
+            state.kernel_size.note_extension(range.end);
+        }
         if write.source == Source::WriteThrough {
             state.ceiling.note_cached_write(&range);
         }
@@ -240,6 +245,11 @@ impl Writer {
             Source::WriteThrough => state.exposure.take_stale(&range, write.sequence),
             Source::Direct | Source::WriteBack => Default::default(),
         };
+        if write.source == Source::WriteThrough && !zeroed.is_empty() {
+            whole.extend(zeroed);
+            whole.sort_unstable();
+            whole.dedup();
+        }
         // A store to a page that lacks these bytes must not undo the write, so that page's twin must lack them too.
         if with_twins && through_cache {
             state.twins.update(write.offset, data, &whole);

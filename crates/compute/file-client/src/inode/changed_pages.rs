@@ -83,7 +83,7 @@ fn doubtful_pages(state: &State, plan: &Plan) -> Vec<Doubtful> {
 /// Only the rest of the last page may stay cached, if it is zeros and the kernel's size is not going to cover it.
 fn is_wrong_beyond_end(state: &State, part: &Range<u64>) -> bool {
     let may_stay =
-        !part.start.is_multiple_of(PAGE_BYTES) && state.kernel_size().max(state.size()) <= part.start;
+        !part.start.is_multiple_of(PAGE_BYTES) && state.kernel_size.get().max(state.size()) <= part.start;
     state.twins.get(part).is_some_and(|twin| !may_stay || twin.iter().any(|&byte| byte != 0))
 }
 

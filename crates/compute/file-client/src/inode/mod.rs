@@ -10,6 +10,7 @@ mod folder;
 mod handle_counts;
 pub mod handles;
 mod kernel_copy;
+mod kernel_size;
 mod layouts;
 pub mod lease_state;
 mod locks;
@@ -46,6 +47,7 @@ use self::folder::{CachedListing, KernelPlace};
 use self::handle_counts::HandleCounts;
 use self::handles::ORPHAN_LIFETIME_MIN;
 use self::kernel_copy::KernelCopy;
+use self::kernel_size::KernelSize;
 pub use self::layouts::Layouts;
 use self::lease_state::LeaseState;
 use self::locks::LockOwners;
@@ -169,8 +171,6 @@ pub struct State {
     is_unnamed: bool,
     /// The kernel's pages are no older than this version. `None` if they are in doubt.
     cached_version: Option<DataVersion>,
-    /// The size that the kernel has once it has taken our answers, and seldom more.
-    kernel_size: u64,
     /// The version whose size the kernel was given in the answer to its last truncation.
     truncated_version: Option<DataVersion>,
     /// The reads that wait for the ceiling, with their pages locked.
@@ -187,6 +187,7 @@ pub struct State {
     pub handles: HandleCounts,
     pub lease: LeaseState,
     pub kernel_copy: KernelCopy,
+    pub kernel_size: KernelSize,
     pub ceiling: Ceiling,
     pub exposure: Exposure,
     pub twins: Twins,
@@ -214,7 +215,7 @@ impl State {
             was_linked: attributes.links > 1,
             is_unnamed: false,
             cached_version: Some(attributes.version),
-            kernel_size: attributes.size,
+            kernel_size: KernelSize::new(attributes.size),
             truncated_version: None,
             short_reads: Vec::new(),
             lacks_twins: false,
@@ -257,10 +258,6 @@ impl State {
 
     pub fn cached_version(&self) -> Option<DataVersion> {
         self.cached_version
-    }
-
-    pub fn kernel_size(&self) -> u64 {
-        self.kernel_size
     }
 
     pub fn owner(&self) -> Owner {
@@ -308,14 +305,15 @@ impl State {
         self.mapping.note_outdated_until(self.pending.newest_batch());
     }
 
-    /// The kernel has taken this size, or will take it from an answer for which it holds the inode's lock.
+    /// For an answer that sets the size under the inode's lock.
     pub fn note_kernel_size(&mut self, size: u64) {
-        self.kernel_size = size;
+        self.kernel_size.note_answer(size, self.size());
     }
 
     /// For the answer to a forced `setattr`.
     pub fn offer_to_kernel(&mut self, attributes: &Attributes) {
-        (self.kernel_copy, self.kernel_size) = (KernelCopy::offered(attributes), attributes.size);
+        self.kernel_copy = KernelCopy::offered(attributes);
+        self.note_kernel_size(attributes.size);
     }
 
     pub fn note_answer_to_truncation(&mut self, size: u64) {
@@ -392,11 +390,6 @@ impl State {
     /// But for its count of links, which matters only after a lookup.
     pub fn kernel_is_current(&self) -> bool {
         self.kernel_copy.has_permissions_of(&self.attributes) && !self.has_outdated_pages()
-    }
-
-    /// Call it before any answer that may make the kernel take this size.
-    pub fn let_kernel_grow(&mut self, size: u64) {
-        self.kernel_size = self.kernel_size.max(size);
     }
 
     pub fn size(&self) -> u64 {

@@ -27,7 +27,7 @@ pub struct SizePromise(Arc<Inode>, u64);
 
 impl SizePromise {
     pub fn make(inode: &Arc<Inode>, state: &mut State, size: u64, thread: u32) -> Self {
-        state.let_kernel_grow(size);
+        state.kernel_size.let_grow(size);
         Self(inode.clone(), state.ceiling.promise(size, thread))
     }
 }

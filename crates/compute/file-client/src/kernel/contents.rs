@@ -287,10 +287,14 @@ impl Volume {
             }
             if growth.is_some() {
                 client.committer.sync(&file).await?;
-                file.inode.state.lock().let_kernel_grow(range.end);
+                file.inode.state.lock().kernel_size.let_grow(range.end);
                 client.namespace.extend(&file.inode, range.end).await?;
             }
-            Ok(prepare_answer(&client, &file, None, growth).await)
+            let promise = prepare_answer(&client, &file, None, growth).await;
+            if growth.is_some() {
+                pinned_pages::raise_before_extension(&client.kernel_cache, &file.inode, range.end).await;
+            }
+            Ok(promise)
         };
         self.serve(caller, reply, work, |reply, _promise| reply.ok());
     }

@@ -21,7 +21,7 @@ const ATTEMPTS_MAX: u32 = 100;
 
 /// Whether the write's offset leaves room for doubt that it appends just if its descriptor does.
 pub fn is_in_doubt(file: &OpenFile, write: Write, length: u32) -> bool {
-    let end = file.inode.state.lock().kernel_size();
+    let end = file.inode.state.lock().kernel_size.get();
     // While a touch waits for this write, the kernel may have yet to take that size.
     let is_end_known = file.inode.touching.try_lock().is_ok();
     !is_end_known || if write.append { write.offset != end } else { write.offset + u64::from(length) > end }
@@ -61,7 +61,7 @@ pub async fn refuse_rollback(client: &Client, inode: &Inode, size: u64, thread: 
         let state = inode.state.lock();
         // Under a delegation no other machine writes, so a kernel that is up to date stays so.
         let knows_end = delegated.is_some_and(|it| state.kernel_has_size_of(it.version));
-        !inode.is_shared() || size > state.kernel_size() || knows_end
+        !inode.is_shared() || size > state.kernel_size.get() || knows_end
     };
     if is_harmless {
         return Ok(());

@@ -263,7 +263,7 @@ impl KernelCache {
                 _ = notifiers.begin_drop(&inode, pages).await;
             }
             let mut state = inode.state.lock();
-            let size = state.size().max(state.kernel_size());
+            let size = state.size().max(state.kernel_size.get());
             state.ceiling.end_check(&range, size, ticket);
             inode.drops.send_modify(|drops| drops.under_way -= 1);
         };

@@ -121,7 +121,7 @@ impl Loans {
             is_kernel_current: state.kernel_is_current()
                 && state.kernel_copy.has_links_of(known)
                 && is_in_place
-                && state.kernel_size() == known.size,
+                && state.kernel_size.get() == known.size,
             has_writer: state.handles.has_writer() || !state.pending.is_empty(),
         }
     }

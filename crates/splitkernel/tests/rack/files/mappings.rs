@@ -99,6 +99,31 @@ fn two_nodes_that_grow_a_mapped_file_zero_none_of_each_others_bytes() {
     assert!(std::fs::read(rack.files().join("file")).unwrap() == [b'x'; 50 * RECORDS]);
 }
 
+/// An `fsync` that waits for a silent mapper keeps the inode's lock, so the append reaches the mapping before its size does.
+#[test]
+fn extending_a_mapped_file_zeroes_no_append_whose_size_the_kernel_has_yet_to_learn() {
+    let (rack, mut mapper, mut appender) = Puppet::pair();
+    let silent = super::SecondMount::of(&rack);
+    mapper.run(&format!("{LIBC}; import threading, time; from itertools import takewhile"));
+    mapper.run("start = lambda call: ((thread := threading.Thread(target=call)).start(), thread.join(0.3), thread)[2]");
+    for (name, call) in
+        [("a", "pwrite(f, b'a', 299)"), ("b", "ftruncate(f, 300)"), ("c", "posix_fallocate(f, 0, 300)")]
+    {
+        std::fs::write(rack.files().join(name), [b'a'; 100]).unwrap();
+        let _open = std::fs::File::options().read(true).write(true).open(silent.folder.join(name)).unwrap();
+        mapper.run(&format!("f = open('{name}', O_RDWR); m = libc.mmap(None, 4096, 3, 1, f, c.c_long(0))"));
+        silent.signal(sk_testkit::procfs::Signal::STOP);
+        mapper
+            .run(&format!("pwrite(f, b'a', 0); threads = [start(lambda: fsync(f)), start(lambda: {call})]"));
+        appender.begin(&format!("f = open('{name}', O_WRONLY); pwrite(f, b'b' * 100, 100); close(f)"));
+        mapper.run("[time.sleep(0.01) for _ in takewhile(lambda _: c.string_at(m + 150, 1) != b'b', range(200))]; c.memset(m, 97, 1)");
+        silent.signal(sk_testkit::procfs::Signal::CONT);
+        assert_eq!(appender.outcome(), "None");
+        mapper.run("[thread.join() for thread in threads]; fsync(f)");
+        assert_eq!(std::fs::read(rack.files().join(name)).unwrap()[100..200], [b'b'; 100], "{call}");
+    }
+}
+
 /// Runs one of shared memory's promises on this file.
 fn holds_for(file: &str, promise: &str) {
     let ((_folder, program), rack) = (semantics::build("writers"), Rack::up(""));
