@@ -1,18 +1,15 @@
 //! The inodes that a node has leased, and the answers that they give.
 
+mod neighbours;
+mod steps;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 
 use sk_file_tree::{Body, Directory, File, Inode, Tree, xattr_bytes};
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkLocation, CommitMode, Contents, FileError, FileKind, FileTime, Grant,
-    Identity, InodeId, Layout, LeaseMode, Name, NamesReply, NewInode, Place, Query, Step,
+    Attributes, ChunkLocation, Contents, FileError, FileKind, FileTime, Grant, InodeId, Layout, LeaseMode,
+    Name, NamesReply, NewInode, Place, Query,
 };
-
-/// A file forgets the chunks that have been overwritten each time that it has this many more.
-const CHUNKS_BETWEEN_PRUNINGS: usize = 32;
-/// As many as one want can bring the node that has recalled them.
-const FILES_NEAR_MAX: usize = 4096;
 
 type Result<T> = std::result::Result<T, FileError>;
 
@@ -249,134 +246,6 @@ impl Cache {
         }
     }
 
-    /// All that it touches must be delegated.
-    pub fn check_permission(&self, change: &Change, user: Option<&Identity>) -> Result<()> {
-        user.map_or(Ok(()), |user| self.tree.check_permission(change, user))
-    }
-
-    /// All that it touches must be delegated. Also gives the inode that it leaves without a name, if any.
-    pub fn apply(&mut self, step: &Step) -> Result<(Changed, Option<InodeId>)> {
-        let touched = step.change.touched(|parent, name| self.find(parent, name).flatten());
-        let orphans = self.tree.orphans_ever();
-        let bytes_before = self.bytes_of_names_in(&step.change);
-        let id = self.tree.change_with_contents(step.change.clone(), step.number, step.at)?;
-        self.entry_bytes = self.entry_bytes + self.bytes_of_names_in(&step.change) - bytes_before;
-        let changed = self.tree.changed(self.tree.inode(id)?.attributes, step.change.directory());
-        self.uses += 1;
-        let directories = match step.change {
-            Change::Unlink { parent, .. } | Change::RemoveDirectory { parent, .. } => vec![parent],
-            Change::Rename { parent, new_parent, .. } => vec![parent, new_parent],
-            _ => Vec::new(),
-        };
-        for &directory in &directories {
-            let departed = touched.iter().copied().filter(|inode| !directories.contains(inode)).collect();
-            self.leases.entry(directory).and_modify(|lease| lease.departed = departed);
-        }
-        for inode in touched {
-            self.leases.entry(inode).and_modify(|lease| lease.last_use = self.uses);
-        }
-        match &step.change {
-            Change::Create { parent, name, .. } => {
-                let lease = Lease::new(LeaseMode::Exclusive, self.uses);
-                self.leases.insert(
-                    id,
-                    Lease {
-                        has_contents: true,
-                        is_visited: changed.attributes.kind != FileKind::Directory,
-                        made_after_syncs: Some(self.syncs),
-                        ..lease
-                    },
-                );
-                self.follow_name(*parent, name);
-            }
-            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name } => {
-                self.follow_name(*parent, name)
-            }
-            Change::Rename { parent, name, new_parent, new_name, .. } => {
-                self.follow_name(*parent, name);
-                self.follow_name(*new_parent, new_name);
-            }
-            Change::Commit(commit) => {
-                let chunks = &mut self.leases.get_mut(&id).expect("it is delegated").chunks;
-                for new in &commit.chunks {
-                    let holders = new.receipts.iter().map(|receipt| receipt.disk).collect();
-                    chunks.push(ChunkLocation { id: new.id, length: new.length, holders });
-                }
-                chunks.sort_by_key(|chunk| chunk.id);
-                if commit.mode == CommitMode::Overwrite
-                    && chunks.len().is_multiple_of(CHUNKS_BETWEEN_PRUNINGS)
-                {
-                    let used: BTreeSet<_> = self
-                        .tree
-                        .inode(id)?
-                        .file()?
-                        .extents
-                        .ending_after(0)
-                        .map(|extent| extent.chunk)
-                        .collect();
-                    chunks.retain(|chunk| used.contains(&chunk.id));
-                }
-            }
-            _ => {}
-        }
-        let orphan = self.tree.orphan(orphans);
-        if let Some(kept) = orphan.and_then(|orphan| self.tree.inode(orphan).ok()).cloned() {
-            // Whether it lives on is for the names group to decide.
-            self.tree.remove_orphan(orphans);
-            self.tree.insert(kept);
-        }
-        Ok((changed, orphan))
-    }
-
-    /// Takes back a delegated file's last step, which has appended its newest chunk.
-    pub fn undo_append(&mut self, before: Attributes) {
-        let inode = self.tree.inode_mut(before.inode).expect("it is delegated");
-        inode.attributes = before;
-        let Body::File(file) = &mut inode.body else { unreachable!("only files are appended to") };
-        for removed in file.extents.cut(before.size..u64::MAX) {
-            self.leases
-                .entry(before.inode)
-                .and_modify(|lease| lease.chunks.retain(|chunk| chunk.id != removed.chunk));
-        }
-    }
-
-    /// For a step that has been saved. Its chunk may have been stored only after it was taken.
-    pub fn note_holders(&mut self, change: &Change) {
-        for new in change.new_chunks() {
-            if let Some(lease) = self.leases.get_mut(&change.subject())
-                && let Ok(index) = lease.chunks.binary_search_by_key(&new.id, |chunk| chunk.id)
-            {
-                lease.chunks[index].holders = new.receipts.iter().map(|receipt| receipt.disk).collect();
-            }
-        }
-    }
-
-    fn bytes_of_names_in(&self, change: &Change) -> usize {
-        let bytes = |parent: &InodeId, name: &Name| {
-            self.tree.find(*parent, name).ok().flatten().map_or(0, |_| entry_bytes(name))
-        };
-        match change {
-            Change::Create { parent, name, .. }
-            | Change::Link { parent, name, .. }
-            | Change::Unlink { parent, name }
-            | Change::RemoveDirectory { parent, name } => bytes(parent, name),
-            Change::Rename { parent, name, new_parent, new_name, .. } => {
-                bytes(parent, name) + bytes(new_parent, new_name)
-            }
-            _ => 0,
-        }
-    }
-
-    /// After a change to this name of a delegated directory.
-    fn follow_name(&mut self, parent: InodeId, name: &Name) {
-        if let Some(&before) = self.names.get(&parent).and_then(|names| names.get(name)) {
-            self.set_place(before, None);
-        }
-        if let Ok(Some(child)) = self.tree.find(parent, name) {
-            self.set_place(child, Some((parent, name.clone())));
-        }
-    }
-
     fn set_place(&mut self, id: InodeId, place: Option<Place>) {
         let Some(lease) = self.leases.get_mut(&id).filter(|lease| lease.place != place) else { return };
         if let Some((parent, name)) = std::mem::replace(&mut lease.place, place.clone())
@@ -440,61 +309,6 @@ impl Cache {
         let mut all: Vec<_> = self.leases.iter().map(|(id, lease)| (lease.last_use, *id)).collect();
         all.sort_unstable();
         all
-    }
-
-    /// The leased files in this directory, or beside this file. Of very many it gives the first, or those that follow the file.
-    pub fn files_near(&self, id: InodeId) -> Vec<InodeId> {
-        let place =
-            self.leases.get(&id).and_then(|lease| lease.place.clone()).filter(|_| !self.is_directory(id));
-        let (directory, name) = place.unwrap_or((id, Name::new()));
-        let Some(names) = self.names.get(&directory) else { return Vec::new() };
-        let children =
-            names.range::<Name, _>(&name..).chain(names.range::<Name, _>(..&name)).map(|(_, &child)| child);
-        children.filter(|&child| !self.is_directory(child)).take(FILES_NEAR_MAX).collect()
-    }
-
-    pub fn parent(&self, id: InodeId) -> Option<InodeId> {
-        Some(self.leases.get(&id)?.place.as_ref()?.0)
-    }
-
-    /// The leased inodes that are known to lie below this directory.
-    pub fn descendants(&self, directory: InodeId) -> Vec<InodeId> {
-        let children = |id| self.names.get(&id).into_iter().flat_map(BTreeMap::values).copied();
-        let (mut found, mut next): (Vec<_>, _) = (children(directory).collect(), 0);
-        while let Some(&id) = found.get(next) {
-            found.extend(children(id));
-            next += 1;
-        }
-        found
-    }
-
-    /// Notes that a file is being read. If one of the `window` before or after it has been too, gives the chunks
-    /// of the others that are in one piece of at most `bytes_max`, and were not given before.
-    pub fn next_to_read(&mut self, id: InodeId, window: usize, bytes_max: u32) -> Vec<ChunkLocation> {
-        let Some(lease) = self.leases.get_mut(&id) else { return Vec::new() };
-        let was_foreseen = std::mem::replace(&mut lease.is_visited, true);
-        let Some((parent, name)) = lease.place.clone() else { return Vec::new() };
-        let names = &self.names[&parent];
-        let later = names.range::<Name, _>((Bound::Excluded(&name), Bound::Unbounded)).take(window);
-        let earlier = names.range::<Name, _>(..&name).rev().take(window);
-        let is_visited = |(_, other): (_, &InodeId)| self.leases[other].is_visited;
-        let is_a_series = earlier.clone().chain(later.clone()).any(is_visited);
-        // Half a window at a time, so that the requests share their wake-ups.
-        if !is_a_series || (was_foreseen && later.clone().take(window / 2).all(is_visited)) {
-            return Vec::new();
-        }
-        let mut chunks = Vec::new();
-        // An interpreter reads a package's modules in no order.
-        for (_, other) in later.chain(earlier) {
-            let lease = self.leases.get_mut(other).expect("only leased inodes have names here");
-            if !std::mem::replace(&mut lease.is_visited, true)
-                && let [chunk] = &lease.chunks[..]
-                && chunk.length <= bytes_max
-            {
-                chunks.push(chunk.clone());
-            }
-        }
-        chunks
     }
 }
 

@@ -1,0 +1,124 @@
+//! Changes to names and attributes. Each is made in a scratch folder's local copy, under a delegation, or by the names group.
+
+use std::time::Instant;
+
+use sk_protocol::storage::{
+    Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest, NewInode,
+};
+use sk_protocol::version::Version;
+
+use super::{Session, expect_reply};
+use crate::Hold;
+
+impl Session {
+    pub async fn change(&self, change: Change) -> Result<Changed, FileError> {
+        self.change_for(change, None).await
+    }
+
+    /// Makes the change only if the user may, as things are at that moment. In a scratch folder the kernel knows best.
+    pub async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<Changed, FileError> {
+        self.change_then(change, user, |changed| changed).await
+    }
+
+    /// From now on, a change fails if this says so of its [subject](Change::subject). Only the first call counts.
+    pub fn refuse_changes_to(&self, is_sealed: impl Fn(InodeId) -> bool + Send + Sync + 'static) {
+        _ = self.0.is_sealed.set(Box::new(is_sealed));
+    }
+
+    /// Makes a file and opens it.
+    pub async fn create(
+        &self,
+        parent: InodeId,
+        name: Name,
+        inode: NewInode,
+        user: Option<&Identity>,
+    ) -> Result<(Changed, Hold), FileError> {
+        self.make_and_hold(Change::Create { parent, name, inode }, user).await
+    }
+
+    /// The same for a file that has no name, and lives only as long as it is held.
+    pub async fn create_unnamed(
+        &self,
+        parent: InodeId,
+        inode: NewInode,
+        user: Option<&Identity>,
+    ) -> Result<(Changed, Hold), FileError> {
+        self.make_and_hold(Change::CreateUnnamed { parent, inode }, user).await
+    }
+
+    async fn make_and_hold(
+        &self,
+        change: Change,
+        user: Option<&Identity>,
+    ) -> Result<(Changed, Hold), FileError> {
+        if self.drafts().enter(change.subject()).await.is_some() {
+            self.check_not_fenced().await?;
+        }
+        let hold = |changed: Changed| (changed, self.hold(changed.attributes.inode));
+        self.change_then(change, user, hold).await
+    }
+
+    /// An older member of the names group could not read these changes.
+    async fn check_supported(&self, change: &Change) -> Result<(), FileError> {
+        let is_new = matches!(change, Change::SetXattr { .. } | Change::CreateUnnamed { .. });
+        if is_new { self.require_version(Version(12)).await } else { Ok(()) }
+    }
+
+    /// Calls `finish` while the change still counts as under way.
+    async fn change_then<T>(
+        &self,
+        change: Change,
+        user: Option<&Identity>,
+        finish: impl FnOnce(Changed) -> T,
+    ) -> Result<T, FileError> {
+        if self.0.is_sealed.get().is_some_and(|is_sealed| is_sealed(change.subject())) {
+            return Err(FileError::NotPermitted);
+        }
+        if !matches!(change, Change::SetLock { .. })
+            && change.touched(|_, _| None).into_iter().any(InodeId::is_read_only)
+        {
+            return Err(FileError::ReadOnly);
+        }
+        self.check_supported(&change).await?;
+        if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
+            self.0.client.expect_room();
+            self.0.quotas.expect_room();
+        }
+        if let Some(draft) = self.drafts().enter(change.subject()).await {
+            return self.change_draft(draft, change, finish).await;
+        }
+        let Some(leases) = self.leases() else { return self.change_stored(change, user, finish).await };
+        match self.change_leased(leases, &change, user, finish).await? {
+            Ok(outcome) => Ok(outcome),
+            Err(finish) => self.change_stored(change, user, finish).await,
+        }
+    }
+
+    pub(super) async fn change_stored<T>(
+        &self,
+        change: Change,
+        user: Option<&Identity>,
+        finish: impl FnOnce(Changed) -> T,
+    ) -> Result<T, FileError> {
+        let mut refused_at = None;
+        loop {
+            let under_way = self.0.ledger.begin_change();
+            match self.ask(NamesRequest::Change(under_way.id, change.clone(), user.cloned())).await {
+                Err(FileError::Leased(inode)) => {
+                    drop(under_way);
+                    self.make_way(inode).await?
+                }
+                Err(FileError::OverQuota) => {
+                    // A change that is under way keeps removed files from being destroyed.
+                    drop(under_way);
+                    if !self.0.quotas.wait_for_room(*refused_at.get_or_insert_with(Instant::now)).await {
+                        return Err(FileError::OverQuota);
+                    }
+                }
+                reply => {
+                    return expect_reply!(reply?, NamesReply::Changed(changed) => finish(changed));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Storing new chunks, and committing them to files.
+
+use bytes::Bytes;
+use sk_protocol::storage::{
+    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChunkKind, Commit, CommitMode, Extent, FileError, FileTime,
+    INLINE_BYTES_MAX, InodeId,
+};
+
+use super::Session;
+use crate::StoredChunk;
+use crate::ledger::Uncommitted;
+
+impl Session {
+    /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
+    pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(ChunkKind::Ordinary), data).await
+    }
+
+    /// Like [`Session::store`], but leaves a small chunk to its commit, so that the two cost one sync.
+    pub async fn store_or_inline(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        match data.len() {
+            1..=INLINE_BYTES_MAX => Ok(StoredChunk::inline(self.new_chunk(ChunkKind::Ordinary), data)),
+            _ => self.store(data).await,
+        }
+    }
+
+    /// Like [`Session::store`], for [a scratch file](sk_protocol::storage::ChunkId::is_scratch).
+    pub async fn store_scratch(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(ChunkKind::Scratch), data).await
+    }
+
+    /// Like [`Session::store`], for [compaction](sk_protocol::storage::ChunkId::is_compacted).
+    pub async fn store_compacted(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_as(self.new_chunk(ChunkKind::Compacted), data).await
+    }
+
+    pub(super) fn new_chunk(&self, kind: ChunkKind) -> Uncommitted {
+        self.0.ledger.new_chunk(kind)
+    }
+
+    async fn store_as(&self, uncommitted: Uncommitted, data: Bytes) -> Result<StoredChunk, FileError> {
+        assert!((1..=CHUNK_BYTES_MAX).contains(&data.len()));
+        let blocks = Blocks::seal(uncommitted.id, data);
+        self.unless_ended(self.0.client.store(uncommitted, blocks)).await
+    }
+
+    /// When this returns, the bytes are in the file for good.
+    pub async fn commit(
+        &self,
+        inode: InodeId,
+        mode: CommitMode,
+        extents: Vec<Extent>,
+        chunks: &[StoredChunk],
+        written_at: FileTime,
+    ) -> Result<Attributes, FileError> {
+        self.change_naming(chunks, || {
+            let chunks = chunks.iter().map(StoredChunk::describe).collect();
+            Change::Commit(Commit { inode, mode, extents: extents.clone(), chunks, written_at })
+        })
+        .await
+    }
+
+    /// See [`Change::Rewrite`].
+    pub async fn rewrite(&self, inode: InodeId, old: &[Extent], chunk: StoredChunk) -> Result<(), FileError> {
+        let change = || Change::Rewrite { inode, old: old.into(), chunk: chunk.describe() };
+        self.change_naming(std::slice::from_ref(&chunk), change).await.map(drop)
+    }
+
+    async fn change_naming(
+        &self,
+        chunks: &[StoredChunk],
+        change: impl Fn() -> Change,
+    ) -> Result<Attributes, FileError> {
+        loop {
+            match self.change(change()).await {
+                Err(FileError::NotDurable) => self.store_again(chunks).await?,
+                Err(error) => return Err(error),
+                Ok(changed) => {
+                    chunks.iter().for_each(|chunk| chunk.uncommitted.mark_committed());
+                    return Ok(changed.attributes);
+                }
+            }
+        }
+    }
+
+    /// Renews the receipts that lapsed because a node restarted or left between `store` and `commit`.
+    pub(super) async fn store_again(&self, chunks: &[StoredChunk]) -> Result<(), FileError> {
+        for chunk in chunks {
+            self.locate(&chunk.location()).await?;
+            if !self.0.client.map().is_durable(&chunk.describe()) {
+                self.unless_ended(self.0.client.store_again(chunk)).await?;
+            }
+        }
+        Ok(())
+    }
+}
