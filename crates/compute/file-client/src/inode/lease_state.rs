@@ -215,9 +215,9 @@ impl LeaseState {
     }
 
     /// The lender has nothing else to do, so it may lend a name that has been used only once.
-    pub fn order_in_idle_time(&mut self, standing: Standing) {
+    pub fn order_in_idle_time(&mut self, standing: Standing, is_folder_leased: bool) {
         self.awaits_idle_time = false;
-        if standing.allows_loan() && self.lent_name.is_none() && self.place().is_some() {
+        if standing.allows_loan() && self.lent_name.is_none() && is_folder_leased {
             self.advance(Order::None, Order::Queued);
         }
     }

@@ -67,7 +67,12 @@ impl Lender<'_> {
             Order::InIdleTime(_) => {
                 let mut state = inode.state.lock();
                 let standing = self.loans.standing(&state);
-                state.lease.order_in_idle_time(standing);
+                // Otherwise each of the lookups would ask the names group.
+                let is_folder_leased = state
+                    .lease
+                    .place()
+                    .is_some_and(|(folder, _)| self.loans.session.leased(*folder).is_some());
+                state.lease.order_in_idle_time(standing, is_folder_leased);
             }
         }
         if inode.state.lock().lease.begin_loan() {

@@ -161,7 +161,7 @@ impl World {
                     && self.random.random_ratio(1, 100) =>
             {
                 let standing = self.standing(id);
-                self.inode(id).state.order_in_idle_time(standing);
+                self.inode(id).state.order_in_idle_time(standing, true);
                 self.orders.push(id);
             }
             _ => {}
