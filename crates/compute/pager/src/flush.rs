@@ -1,9 +1,14 @@
 //! Gets a job's private memory to the memory nodes, and out of the cache.
 
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sk_cache::reclaim::Flushed;
+use sk_cache::table::PAGE;
 use sk_memory_client::MemoryLost;
+use sk_protocol::page::SpaceId;
 
 use crate::JobMemory;
 use crate::job::Job;
@@ -12,6 +17,12 @@ use crate::job::Job;
 const EMPTY_CACHE_BYTES: u64 = 1 << 20;
 /// Once nothing has left the cache for this long, what remains cannot be evicted.
 const EVICTION_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A frozen job's CPUs are idle, so its flush takes up to this many of them.
+const THREADS_MAX: usize = 4;
+const STRIPE_PAGES: u64 = 8192;
+/// Beyond every page of an address space.
+const END: u64 = 1 << 52;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FlushError {
@@ -28,13 +39,15 @@ impl JobMemory {
     ///
     /// It passes over pages that cannot be read, as those of a process that is exiting.
     pub fn flush(&self) -> Result<(), MemoryLost> {
-        self.write_back_all();
+        self.write_back_all(1);
         self.job.pages.flush()
     }
 
     /// The same for a job that is frozen. After a success, the memory nodes have the latest version of every page.
     pub fn flush_frozen(&self) -> Result<(), FlushError> {
-        let is_complete = self.write_back_all();
+        let cpus = self.job.cpus.get().map_or(1, Vec::len).min(THREADS_MAX);
+        let stripes = self.cached_bytes().div_ceil(STRIPE_PAGES * PAGE);
+        let is_complete = self.write_back_all(cpus.min(stripes as usize / self.job.processes().len().max(1)));
         self.job.pages.flush()?;
         if self.is_killed() || self.job.signals.is_closed() {
             return Err(FlushError::Killed);
@@ -59,22 +72,45 @@ impl JobMemory {
         sk_sys::heap::give_back_free_memory();
     }
 
-    /// Says whether every page could be read.
-    fn write_back_all(&self) -> bool {
-        let (Job { signals, reclaimer, cache, .. }, mut is_complete) = (&*self.job, true);
+    /// Says whether every page could be read. Each thread takes the next stripe of a space.
+    fn write_back_all(&self, threads: usize) -> bool {
+        let mut is_complete = true;
         for paged in self.job.processes() {
-            let mut from = 0;
-            signals.wait_until(Duration::MAX, || {
-                loop {
-                    match reclaimer.flush(cache, paged.space.id, from) {
-                        Flushed::Until(page) => from = page,
-                        Flushed::Skipped(page) => (from, is_complete) = (page, false),
-                        Flushed::Blocked => return signals.is_closed(),
-                        Flushed::All => return true,
-                    }
+            let (id, next) = (paged.space.id, AtomicU64::new(0));
+            let work = || {
+                let mut is_complete = true;
+                while let from @ ..END = next.fetch_add(STRIPE_PAGES, Relaxed) {
+                    next.fetch_max(self.write_back(id, from..from + STRIPE_PAGES, &mut is_complete), Relaxed);
                 }
+                is_complete
+            };
+            is_complete &= std::thread::scope(|scope| {
+                let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+                let helpers: Vec<_> = (1..threads).map_while(spawn).collect();
+                helpers.into_iter().fold(work(), |all, helper| all & helper.join().expect("a panic aborts"))
             });
+            if threads > 1 {
+                // The thread that sent the layout may not have been the last to write.
+                self.write_back(id, END..END + 1, &mut is_complete);
+            }
         }
         is_complete
+    }
+
+    /// Writes back at least these pages, and gives the first that it has not looked at.
+    fn write_back(&self, id: SpaceId, mut pages: Range<u64>, is_complete: &mut bool) -> u64 {
+        let Job { signals, reclaimer, cache, .. } = &*self.job;
+        signals.wait_until(Duration::MAX, || {
+            while !pages.is_empty() {
+                match reclaimer.flush(cache, id, pages.start) {
+                    Flushed::Until(page) => pages.start = page,
+                    Flushed::Skipped(page) => (pages.start, *is_complete) = (page, false),
+                    Flushed::Blocked if !signals.is_closed() => return false,
+                    Flushed::Blocked | Flushed::All => pages = END..END,
+                }
+            }
+            true
+        });
+        pages.start
     }
 }

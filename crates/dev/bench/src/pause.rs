@@ -55,6 +55,9 @@ pub struct Options {
     /// Its cache, in percent of that
     #[arg(long, default_value_t = 25)]
     cache: u64,
+    /// It uses one, and the others help to save it
+    #[arg(long, default_value_t = 1)]
+    cpus: usize,
     #[arg(long, default_value_t = 5)]
     times: usize,
     #[arg(long, default_value = "move")]
@@ -64,7 +67,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let (mib, cpus) = (options.memory.0.div_ceil(MIB), options.rack.compute_cpus(2)?);
+    let (mib, cpus) = (options.memory.0.div_ceil(MIB), options.rack.compute_cpus(options.cpus.max(2))?);
     let (reserved, cache) = (mib + 256, mib * options.cache / 100);
     // A checkpoint doubles the memory of this job.
     let copies = if options.by == Cause::Checkpoint { 3 } else { 2 };
@@ -74,9 +77,10 @@ pub fn run(options: Options) -> Result<()> {
     );
     let rack = Rack::up(&options.rack, &shape)?;
     let ask = |command: &str| output_of(&mut rack.command(command));
+    let job_cpus = options.cpus;
     let requeue = if options.by == Cause::Checkpoint { "--requeue" } else { "--no-requeue" };
     let submit = format!(
-        "submit --parsable {requeue} -D /rack --mem {reserved}M --cache {cache}M -- /usr/bin/python3 -c"
+        "submit --parsable -c {job_cpus} {requeue} -D /rack --mem {reserved}M --cache {cache}M -- /usr/bin/python3 -c"
     );
     let id = output_of(rack.command(&submit).args([JOB, &(mib * MIB).to_string()]))?;
     let id = id.trim();

@@ -289,23 +289,27 @@ fn claim(
 pub fn next_to_flush(cache: &Cache, id: SpaceId, from: Page) -> Result<Batch, Option<()>> {
     cache.shards.with_all(|all| {
         let space = all.spaces.get(&id).filter(|space| !space.is_closing).ok_or(Some(()))?;
-        if !space.may_be_read() || !all.shards.iter().all(|shard| shard.parts[&id].is_quiet(&ALL_PAGES)) {
-            return Err(None);
-        }
         let first_in = |shard: &Shard| {
             let mut regions = shard.parts[&id].table.regions.range(from / REGION..);
             regions.find_map(|(index, region)| {
                 region.cached_places().map(|place| index * REGION + place).find(|&page| page >= from)
             })
         };
-        let firsts = all.shards.iter_mut().filter_map(|shard| Some((first_in(shard)?, shard)));
-        let Some((first, shard)) = firsts.min_by_key(|(first, _)| *first) else {
+        let next =
+            all.shards.iter().enumerate().filter_map(|(index, shard)| Some((first_in(shard)?, index))).min();
+        // Only the last step looks at the whole space, or a flush would take quadratic time and wait for every fault.
+        let passed = next.map_or(ALL_PAGES, |(first, _)| from..aligned_around(first, REGION).end);
+        if !space.may_be_read() || !all.shards.iter().all(|shard| shard.parts[&id].is_quiet(&passed)) {
+            return Err(None);
+        }
+        let Some((first, index)) = next else {
             let tables = all.shards.iter().map(|shard| &shard.parts[&id].table);
             let mut banked: Vec<_> = tables.flat_map(|table| table.banked(&ALL_PAGES)).collect();
             banked.sort_unstable_by_key(|(pages, _)| pages.start);
             cache.store.set_layout(id, space.layout.mappings(&banked));
             return Err(Some(()));
         };
+        let shard = &mut all.shards[index];
         let end = aligned_around(first, REGION)
             .end
             .min(space.layout.at(first).expect("a cached page is mapped").pages.end);

@@ -212,7 +212,7 @@ impl<F: Page> Shard<F> {
             space.pages += pages as u64;
             space.shared_pages += shared_pages as u64;
         }
-        for (&space, layout) in &self.layouts {
+        for (&space, layout) in self.layouts.iter().filter(|(space, _)| !space.is_kept()) {
             usage.spaces.entry(space).or_default().layout = Some(layout.clone());
         }
     }
