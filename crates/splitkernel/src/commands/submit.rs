@@ -60,7 +60,7 @@ pub struct Arguments {
     /// Do not
     #[arg(long)]
     no_requeue: bool,
-    /// Take a checkpoint this often, from which a requeued job goes on; write it as for --time
+    /// Take a checkpoint this often, from which a requeued job goes on; write it as for --time [default: 10 or more]
     #[arg(long, value_name = "TIME", value_parser = syntax::seconds, overrides_with = "no_checkpoint")]
     checkpoint_every: Option<u64>,
     /// Take none, so that a requeued job always begins again

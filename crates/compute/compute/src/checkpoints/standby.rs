@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 use sk_protocol::checkpoints::{self, Schedule};
 use sk_protocol::manager::Request;
 use sk_protocol::placement::Pressure;
+use sk_protocol::size::GIB;
 
 use super::{Purpose, list, save, thaw, unless_ended};
 use crate::jobs::{Job, Presence};
@@ -16,6 +17,8 @@ use crate::shim::FreezerOrder;
 const DEFAULT_INTERVAL: Duration = Duration::from_secs(600);
 /// Unless it has asked for more, a job runs so many times as long as its last checkpoint took before it gets the next.
 const RUNS_PER_COST: u32 = 64;
+/// What a job's first checkpoint is expected to take, for each GiB in its cache.
+const FIRST_COST_PER_GIB: Duration = Duration::from_secs(2);
 /// After a void or a refusal, the next try comes no sooner than this. It doubles with each refusal.
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 /// Only the names group knows whether somebody else has voided a checkpoint.
@@ -53,13 +56,14 @@ pub async fn keep_protecting(monitor: Arc<Monitor>, job: Arc<Job>) {
         }
         let (tries, is_paused) = (presence.tries, presence.is_paused || !presence.is_here);
         drop(presence);
-        let due_at = tries.ended_at.saturating_add(gap(schedule, tries.cost, tries.setbacks));
-        // Until the audit has passed with them, only a job that has asked for checkpoints gets them.
-        let is_wanted = schedule != Schedule::Default || !tries.cost.is_zero();
+        let cached_bytes = job.running.get().map_or(0, |it| it.shim.last_status().cached_bytes);
+        let cost =
+            if tries.cost.is_zero() { FIRST_COST_PER_GIB * (cached_bytes / GIB) as u32 } else { tries.cost };
+        let due_at = tries.ended_at.saturating_add(gap(schedule, cost, tries.setbacks));
         is_due = tokio::select! {
             biased;
             () = job.ending() => return,
-            () = job.clock.reaches(due_at), if is_wanted && !is_paused => true,
+            () = job.clock.reaches(due_at), if !is_paused => true,
             () = tokio::time::sleep(CHECK_INTERVAL) => false,
         };
     }
