@@ -30,9 +30,16 @@ A *run* is one history from the program's beginning, with a random id and a fold
 | `OneHistory` | A run's files or an attempt's log lack a step or have one twice. A completed job's files and log differ. A mark that a reader saw is gone. A run went on after another had got its lock. The program found its memory or files wrong |
 | `SyncedData` | A step that any attempt printed after `fsync` or an unlock is gone, or a reader got an error |
 | `OnlyItsJobsDie` | An attempt died on a node that had no fault left to explain it |
-| `KeptCheckpoint` | A job began again after one machine's failure, although `checkpoint` had succeeded and nothing had voided it |
+| `KeptCheckpoint` | A job began again after one machine's failure, although `checkpoint` had succeeded and nothing had voided it. A later move or suspension excuses that, since the job then has none until it has taken a new one |
 | `NoHang` | A job printed nothing for 35 s of the time for which the rack was whole |
 
 One loss is allowed. A job on the writer's own node may have seen unsynced writes that died with that node, provided that the run did not go on to complete.
 
 An earlier trial limited a job's whole time, and so could not tell a hang from a slow host. This one limits silences.
+
+A fault of a random compute node often met no such job: the first run struck eight nodes, and only six attempts died. So the target `movable` is a node on which one is running.
+
+## Snapshots of the files
+
+With `--file-snapshots` a mount reads 24 of the load's registers in each snapshot. Those count as reads that lasted as long as `snapshot create`, so the usual check of reads judges them.
+It reads them again six seconds later, and they must not have changed. A snapshot voids the checkpoint of every job that has written since, so the two options exclude each other.

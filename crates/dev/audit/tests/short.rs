@@ -43,7 +43,7 @@ fn fsynced_data_survives_kills_pauses_wipes_old_disks_and_power_loss() {
 
 #[test]
 fn a_domain_that_loses_power_costs_only_its_own_jobs() {
-    audit(&["--trusted-network", "--domains"], &["power-loss:domain"]);
+    audit(&["--trusted-network", "--domains", "--moves", "--checkpoints"], &["power-loss:domain"]);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn damage_to_a_nodes_plain_compressed_and_spilled_pages_costs_no_job() {
 #[test]
 fn members_with_an_empty_or_old_disk_catch_up_from_snapshots_over_encrypted_links() {
     audit(
-        &["--snapshots", "--small-file-cache"],
+        &["--snapshots", "--small-file-cache", "--file-snapshots"],
         &["empty-disk:manager,old-disk:manager", "empty-disk:names-leader,old-disk:storage"],
     );
 }

@@ -3,23 +3,45 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Findings, Promise};
-use crate::record::{FileRequest, Record, Time};
+use crate::record::{FileRequest, FileSnapshot, Record, Time};
 use crate::worker::files::{Answer, Operation, Register};
 
 pub fn check(record: &Record, found: &mut Findings) {
-    for event in &record.files {
+    let mut requests = record.files.clone();
+    for snapshot in &record.file_snapshots {
+        requests.extend(reads_of(snapshot, found));
+    }
+    for event in &requests {
         if let Some(bad) = event.answer.as_ref().filter(|answer| is_wrong_in_itself(answer)) {
             let evidence =
                 format!("{:?} gave {bad:?} after {:.1} s", event.operation, event.ended - event.began);
             found.add(Promise::SyncedData, event.ended, evidence);
         }
     }
-    check_reads(&record.files, found);
+    check_reads(&requests, found);
     check_surveys(&record.files, found);
     check_counts(&record.files, found);
     if let Some(ending) = &record.ending {
         check_log(&record.files, &ending.log, found);
     }
+}
+
+/// A snapshot counts as having read its files while it was being taken, and must never change afterwards.
+fn reads_of(
+    &FileSnapshot { began, ended, ref reads }: &FileSnapshot,
+    found: &mut Findings,
+) -> Vec<FileRequest> {
+    for (register, answers) in reads.iter().filter(|(_, [first, last])| first != last) {
+        found.add(Promise::SyncedData, ended, format!("{register:?} changed in a snapshot: {answers:?}"));
+    }
+    let request = |(register, [first, _]): &(Register, [Answer; 2])| FileRequest {
+        nodes: Vec::new(),
+        operation: Operation::Read(*register),
+        began,
+        ended,
+        answer: Some(first.clone()),
+    };
+    reads.iter().map(request).collect()
 }
 
 fn is_wrong_in_itself(answer: &Answer) -> bool {

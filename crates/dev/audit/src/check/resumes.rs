@@ -182,9 +182,14 @@ impl Ended<'_> {
             return;
         }
         for (number, _) in self.job.restarts().into_iter().filter(|(_, has_resumed)| !has_resumed) {
-            let order = self.job.orders.iter().rfind(|order| {
-                order.verb == Verb::Checkpoint && order.refusal.is_none() && order.attempt == Some(number)
-            });
+            // A job that has moved or resumed since has no checkpoint until it has taken a new one.
+            let mut orders = self
+                .job
+                .orders
+                .iter()
+                .filter(|order| order.refusal.is_none() || order.verb != Verb::Checkpoint);
+            let order = orders.rfind(|order| order.attempt == number);
+            let order = order.filter(|order| order.verb == Verb::Checkpoint && order.is_within_run);
             // A job's end voids its checkpoint, and so does a second death before it has a new one.
             let is_void =
                 self.attempts[number].marks().len() == STEPS || self.attempts[number + 1].run().is_none();

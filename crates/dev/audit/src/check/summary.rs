@@ -74,7 +74,7 @@ pub fn print(records: &[Record]) {
     let total = |count: fn(&Record) -> usize| records.iter().map(count).sum::<usize>();
     println!(
         "{} faults; {} rounds of loads and stores; {} file operations, {} of them syncs; {} workers, {} of them \
-         killed or refused; {} batch jobs accepted; copies of {} files counted on disks; {} visits by a second user",
+         killed or refused; {} batch jobs accepted; copies of {} files counted on disks; {} visits by a second user; {} snapshots read",
         total(|record| record.faults.len()),
         total(|record| record.memory.len()),
         total(|record| record.files.len()),
@@ -84,6 +84,7 @@ pub fn print(records: &[Record]) {
         total(|record| record.submissions.iter().filter(|submission| submission.id.is_ok()).count()),
         total(|record| copies::due(record).len()),
         total(|record| record.visits.len()),
+        total(|record| record.file_snapshots.len()),
     );
     print_movable_jobs(records.iter().flat_map(|record| &record.movable_jobs).collect());
 }

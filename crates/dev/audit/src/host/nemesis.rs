@@ -15,8 +15,8 @@ use super::machines::Machines;
 use super::scenario::{Length, Scenario, Target};
 use crate::check::{HANG_SECONDS, NEWS_SECONDS, OUTAGE_SECONDS};
 use crate::load::status::Status;
-use crate::load::{Load, TIME_LIMIT_MINUTES, poll};
-use crate::record::{Event, Fault, Inspection, Kind, LOGIN, Recorder, now, role};
+use crate::load::{Load, MOVABLE_JOB, TIME_LIMIT_MINUTES, poll};
+use crate::record::{Event, Fault, Inspection, Kind, LOGIN, Listing, Recorder, now, role};
 
 const LONG: Duration = Duration::from_secs(7);
 const LASTING: Duration = Duration::from_secs(14);
@@ -119,6 +119,11 @@ impl Nemesis<'_> {
                 Some((status.leader.clone()?, status.names_leader()?.name.clone()))
             })?;
         let first_compute = "compute-0".to_owned();
+        let listings = targets.contains(&Target::Movable).then(|| self.machines.rack.json("jobs --active"));
+        let listings: Vec<Listing> = listings.and_then(Result::ok).unwrap_or_default();
+        let movable =
+            listings.iter().filter(|job| job.name.starts_with(MOVABLE_JOB) && job.state == "RUNNING");
+        let hosts = movable.filter_map(|job| job.node.as_ref());
         let spared = taken.len();
         for target in targets {
             let (of_role, favourite) = match target {
@@ -132,6 +137,9 @@ impl Nemesis<'_> {
                 }
                 Target::Compute => ("compute", None),
                 Target::Paging => ("compute", Some(&first_compute)),
+                Target::Movable => {
+                    ("compute", hosts.clone().filter(|node| !taken.contains(node)).choose(&mut self.random))
+                }
                 Target::Memory => ("memory", None),
                 Target::Storage => ("storage", Some(&names_leader).filter(|_| self.random.random())),
                 Target::Manager => ("manager", Some(&leader).filter(|_| self.random.random())),

@@ -51,6 +51,8 @@ pub enum Target {
     Compute,
     /// The compute node whose job never stops paging.
     Paging,
+    /// A compute node on which one of the jobs of `--moves` is running, if there is one.
+    Movable,
     Memory,
     Storage,
     Manager,

@@ -3,6 +3,7 @@
 mod batch;
 mod client;
 mod conversation;
+mod file_snapshots;
 mod mount;
 mod movable;
 mod second_user;
@@ -33,6 +34,8 @@ use crate::worker::memory;
 pub const TIME_LIMIT_MINUTES: u32 = 24 * 60;
 /// The name of jobs that only lengthen the managers' log before the load begins.
 pub const BALLAST_JOB: &str = "ballast";
+/// How the names of the jobs of `--moves` begin.
+pub const MOVABLE_JOB: &str = "movable";
 const SAMPLE_PAUSE: Duration = Duration::from_millis(200);
 const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
 /// Counting their parents, and room for batch jobs.
@@ -69,6 +72,11 @@ pub struct Options {
     /// Give those jobs checkpoints too, and count how many resume after their node's failure
     #[arg(long, requires = "moves")]
     checkpoints: bool,
+    // Gains a check of snapshots under faults. Off because each one ends all delegations, and voids the checkpoints of
+    // jobs that write. Turn it on for some runs after changing the names group. See journal/auditing-resumed-jobs.md.
+    /// Take snapshots of the files all the time, and read each one twice
+    #[arg(long, conflicts_with = "checkpoints")]
+    file_snapshots: bool,
 }
 
 /// What all clients need.
@@ -220,6 +228,11 @@ impl Load {
                 movable::run_until_stopped(&self.shared, &other, self.movable_jobs, self.seed)
             });
             let submitter = scope.spawn(move || batch::submit_until_stopped(&self.shared, &folder));
+            if self.shared.options.file_snapshots {
+                scope.spawn(|| {
+                    file_snapshots::take_until_stopped(&self.shared, self.mounts[0].path(), self.seed)
+                });
+            }
             if self.shared.options.second_user {
                 scope.spawn(|| second_user::visit_until_stopped(&self.shared));
             }

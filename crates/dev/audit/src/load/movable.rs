@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sk_testkit::TIMEOUT;
 
-use super::{Shared, poll};
+use super::{MOVABLE_JOB, Shared, poll};
 use crate::command::output_of;
 use crate::record::movable::{Attempt, MovableJob, Order, Reading, Verb};
 use crate::record::{Event, Listing, now};
@@ -72,7 +72,7 @@ impl<'a> Tended<'a> {
     /// Refusals are left to the stream of short batch jobs, which checks them.
     fn submit(shared: &'a Shared, folder: &Path, number: usize) -> Option<Self> {
         let program = *Program::value_variants().iter().cycle().nth(number)?;
-        let (name, root) = (format!("movable-{number}"), shared.folder_in_jobs());
+        let (name, root) = (format!("{MOVABLE_JOB}-{number}"), shared.folder_in_jobs());
         let worker = format!(
             "{root}/sk-audit movable-worker {} {root}/{name}",
             program.to_possible_value()?.get_name()
@@ -137,8 +137,8 @@ impl<'a> Tended<'a> {
                 let refusal = self.run(&format!("{} {}", format!("{verb:?}").to_lowercase(), self.id)).err();
                 let ended = now();
                 let is_same = self.listing().is_some_and(|after| after.attempt == listing.attempt);
-                let attempt = (lines > 0 && is_same).then_some(listing.attempt as usize);
-                job.orders.push(Order { verb, began, ended, attempt, refusal });
+                let (attempt, is_within_run) = (listing.attempt as usize, lines > 0 && is_same);
+                job.orders.push(Order { verb, began, ended, attempt, is_within_run, refusal });
             }
         }
         job.ended = now();

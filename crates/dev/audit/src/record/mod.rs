@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use self::movable::MovableJob;
 use crate::worker::deposits::Deposit;
-use crate::worker::files::{Answer, Operation};
+use crate::worker::files::{Answer, Operation, Register};
 use crate::worker::memory::Round;
 
 pub const EVENTS: &str = "events.jsonl";
@@ -134,6 +134,7 @@ pub enum Event {
     Job(Job),
     Memory(MemoryRequest),
     File(FileRequest),
+    FileSnapshot(FileSnapshot),
     Submission(Submission),
     MovableJob(MovableJob),
     Sample(Sample),
@@ -185,6 +186,15 @@ pub struct FileRequest {
     /// With no answer, when the job's death was reported. It may have no effect after that.
     pub ended: Time,
     pub answer: Option<Answer>,
+}
+
+/// One `splitkernel snapshot create` that succeeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileSnapshot {
+    pub began: Time,
+    pub ended: Time,
+    /// What the snapshot showed at once, and just before it was deleted.
+    pub reads: Vec<(Register, [Answer; 2])>,
 }
 
 /// One `splitkernel submit`, and the `wait` for it.
@@ -287,6 +297,7 @@ pub struct Record {
     pub jobs: Vec<Job>,
     pub memory: Vec<MemoryRequest>,
     pub files: Vec<FileRequest>,
+    pub file_snapshots: Vec<FileSnapshot>,
     pub submissions: Vec<Submission>,
     pub movable_jobs: Vec<MovableJob>,
     pub samples: Vec<Sample>,
@@ -303,6 +314,7 @@ impl Record {
                 Event::Job(job) => record.jobs.push(job),
                 Event::Memory(request) => record.memory.push(request),
                 Event::File(request) => record.files.push(request),
+                Event::FileSnapshot(snapshot) => record.file_snapshots.push(snapshot),
                 Event::Submission(submission) => record.submissions.push(submission),
                 Event::MovableJob(job) => record.movable_jobs.push(job),
                 Event::Sample(sample) => record.samples.push(sample),

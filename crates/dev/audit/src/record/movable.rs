@@ -61,8 +61,10 @@ pub struct Order {
     pub verb: Verb,
     pub began: Time,
     pub ended: Time,
-    /// The attempt that had set up its files before this, and was still the job's latest afterwards.
-    pub attempt: Option<usize>,
+    /// The job's latest attempt before this.
+    pub attempt: usize,
+    /// Whether that attempt had set up its files before this, and was still the latest afterwards.
+    pub is_within_run: bool,
     /// What the command said, if it failed.
     pub refusal: Option<String>,
 }

@@ -130,6 +130,19 @@ impl Register {
         Answer::Versions(oldest, newest)
     }
 
+    pub fn read(self, root: &Path) -> io::Result<Answer> {
+        let (path, offset) = self.place(root);
+        let mut file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Answer::Versions(0, 0)),
+            opened => opened?,
+        };
+        let mut bytes = Vec::new();
+        io::Seek::seek(&mut file, io::SeekFrom::Start(offset))?;
+        file.take(self.length() as u64).read_to_end(&mut bytes)?;
+        bytes.resize(self.length(), 0);
+        Ok(self.versions(&bytes))
+    }
+
     /// Of a file that is this register alone, and that nobody is writing.
     fn uncached_version(self, file: &File) -> io::Result<u32> {
         fadvise(file, 0, None, Advice::DontNeed)?;
@@ -185,7 +198,7 @@ impl Worker {
     fn perform(&mut self, operation: Operation) -> io::Result<Answer> {
         match operation {
             Operation::Write(register, version) => self.write(register, version)?,
-            Operation::Read(register) => return self.read(register),
+            Operation::Read(register) => return register.read(&self.root),
             Operation::Append(client, number) => {
                 let mut log = File::options().append(true).create(true).open(self.root.join("log"))?;
                 log.write_all(&record(client, number))?;
@@ -224,19 +237,6 @@ impl Worker {
         file.write_all(&contents)?;
         file.sync_all()?;
         fs::rename(draft, path)
-    }
-
-    fn read(&self, register: Register) -> io::Result<Answer> {
-        let (path, offset) = register.place(&self.root);
-        let mut file = match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Answer::Versions(0, 0)),
-            opened => opened?,
-        };
-        let mut bytes = Vec::new();
-        io::Seek::seek(&mut file, io::SeekFrom::Start(offset))?;
-        file.take(register.length() as u64).read_to_end(&mut bytes)?;
-        bytes.resize(register.length(), 0);
-        Ok(register.versions(&bytes))
     }
 
     fn replace(&mut self, client: u32, version: u32, sync: bool) -> io::Result<Answer> {

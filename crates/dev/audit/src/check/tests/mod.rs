@@ -391,3 +391,22 @@ fn a_sick_machine_must_be_named_and_may_not_stall_others_nor_lose_jobs_to_brief_
     let flapping = [fault(Kind::Flap, "compute-0", 10.0, 14.0)];
     assert_eq!(broken_by_job(&flapping, 13.5, Exit::Signal(9), KILLED), [OnlyItsJobsDie]);
 }
+
+#[test]
+fn a_snapshot_that_misses_a_synced_write_shows_a_later_one_or_changes_is_caught() {
+    let write = |version, began| {
+        let (operation, answer) = (Operation::Write(SHARED, version), Some(Answer::Saved));
+        FileRequest { nodes: Vec::new(), operation, began, ended: began + 1.0, answer }
+    };
+    let broken_by = |versions: [u32; 2]| {
+        let reads = vec![(SHARED, versions.map(|version| Answer::Versions(version, version)))];
+        let file_snapshots = vec![FileSnapshot { began: 5.0, ended: 7.0, reads }];
+        broken(&Record {
+            files: vec![write(1, 1.0), write(2, 5.5), write(3, 8.0)],
+            file_snapshots,
+            ..quiet()
+        })
+    };
+    assert_eq!([[1, 1], [2, 2]].map(broken_by), [[]; 2]);
+    assert_eq!([[0, 0], [3, 3], [1, 2]].map(broken_by), [[SyncedData]; 3]);
+}

@@ -37,7 +37,8 @@ fn resumed() -> MovableJob {
             verb: Verb::Checkpoint,
             began: 4.0,
             ended: 5.0,
-            attempt: Some(0),
+            attempt: 0,
+            is_within_run: true,
             refusal: None,
         }],
         attempts: Ok(vec![attempt("compute-0", 1, &drawn(0, 0..15)), attempt("compute-1", 1, &history)]),
@@ -149,7 +150,8 @@ fn a_death_on_a_node_that_did_not_fail_is_caught() {
 #[test]
 fn beginning_again_in_spite_of_a_checkpoint_is_caught() {
     assert_eq!(broken_after(begin_again), [KeptCheckpoint]);
-    let voids: [fn(&mut MovableJob); 3] = [
+    let voids: [fn(&mut MovableJob); 4] = [
+        |job| job.orders.push(Order { verb: Verb::Move, ..job.orders[0].clone() }),
         |job| job.program = Program::Counter,
         |job| job.readings.push(reading(None, contents(1, &[]))),
         |job| job.orders[0].refusal = Some("splitkernel: there is no room".into()),
