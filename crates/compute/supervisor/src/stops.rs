@@ -18,6 +18,11 @@ const MOST_LIKELY: usize = 4;
 /// After so many stops of likely threads, the others have their turn.
 const MOST_SHORTCUTS: u32 = 64;
 const NAP: Duration = Duration::from_micros(10);
+/// The shortest that the scheduler allows. Of the threads that are ready, it runs those with short slices first.
+const SLICE: Duration = Duration::from_micros(100);
+/// A new process stops some twenty times within this long, and each stop would have to wake our CPU.
+const STARTING: Duration = Duration::from_millis(4);
+const SPIN: Duration = Duration::from_micros(150);
 
 /// The stops of a job's threads, with room to put back those that were taken too early.
 ///
@@ -29,14 +34,18 @@ pub struct Stops {
     likely: VecDeque<Tracee>,
     /// How many of their stops have been taken since the last search.
     shortcuts: u32,
+    has_had_many_threads: bool,
+    /// The job's.
+    cpus: usize,
+    /// That of a process.
+    last_birth: Option<Instant>,
 }
 
 impl Stops {
-    pub fn new() -> io::Result<Self> {
-        // A nap would otherwise last 50 µs longer than it was meant to.
-        rustix::thread::set_current_timer_slack(NonZero::new(1000))?;
-        let (backlog, likely) = Default::default();
-        Ok(Self { alarm: Alarm::for_this_thread()?, backlog, likely, shortcuts: 0 })
+    pub fn new(cpus: usize) -> io::Result<Self> {
+        let (backlog, likely, shortcuts, has_had_many_threads, last_birth) = Default::default();
+        let alarm = Alarm::for_this_thread()?;
+        Ok(Self { alarm, backlog, likely, shortcuts, has_had_many_threads, cpus, last_birth })
     }
 
     /// The next stop of any thread, or perhaps `None` once `deadline` has passed.
@@ -49,6 +58,15 @@ impl Stops {
 
     /// The same, for a job that has so many `threads`. It takes about as long however many of them sleep.
     pub fn next_among(&mut self, threads: usize, deadline: Instant) -> io::Result<Option<(Tracee, Stop)>> {
+        if threads > FEW_THREADS && !std::mem::replace(&mut self.has_had_many_threads, true) {
+            // A stopped thread may hold a lock that the others keep waking for, so we must not queue behind them all.
+            _ = sk_sys::scheduling::set_slice(0, SLICE);
+            // A nap would otherwise last 50 µs longer than it was meant to.
+            _ = rustix::thread::set_current_timer_slack(NonZero::new(1000));
+        }
+        if let found @ Some(_) = self.spin_for_new_process(threads)? {
+            return Ok(found);
+        }
         let is_worthwhile =
             threads > FEW_THREADS && self.backlog.is_empty() && self.shortcuts < MOST_SHORTCUTS;
         let likely = is_worthwhile
@@ -60,8 +78,26 @@ impl Stops {
         Ok(found)
     }
 
+    pub fn note_birth(&mut self, tracee: Tracee, is_process: bool) {
+        self.expect(tracee);
+        self.last_birth = is_process.then(Instant::now).or(self.last_birth);
+    }
+
+    /// Only a job with no more threads than CPUs can spare one of them for this.
+    fn spin_for_new_process(&mut self, threads: usize) -> io::Result<Option<(Tracee, Stop)>> {
+        let began = Instant::now();
+        let may_spin =
+            (2..=self.cpus).contains(&threads) && self.last_birth.is_some_and(|it| began - it < STARTING);
+        while may_spin && began.elapsed() < SPIN {
+            if let found @ Some(_) = self.ready()? {
+                return Ok(found);
+            }
+        }
+        Ok(None)
+    }
+
     /// The thread is likely to stop soon.
-    pub fn expect(&mut self, tracee: Tracee) {
+    fn expect(&mut self, tracee: Tracee) {
         self.likely.retain(|&other| other != tracee);
         self.likely.push_front(tracee);
         self.likely.truncate(MOST_LIKELY);

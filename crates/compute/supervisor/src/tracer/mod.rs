@@ -107,7 +107,8 @@ impl Tracer {
         requests: Receiver<Request>,
         paging_requests: Receiver<SyncSender<()>>,
     ) -> io::Result<Self> {
-        let (job, stops, mut tracees) = (Rc::new(job), Stops::new()?, Tracees::default());
+        let (stops, job, mut tracees) =
+            (Stops::new(job.machine.cpus.len())?, Rc::new(job), Tracees::default());
         let first = Tracee::seize(pid)?;
         tracees.add_light_process(first);
         Ok(Self {
@@ -368,7 +369,7 @@ impl Tracer {
         if lifecycle::add_child(&self.job, &mut self.tracees, parent, child, call)? {
             self.scan.look_soon();
         }
-        self.stops.expect(child);
+        self.stops.note_birth(child, self.tracees.task(child).process == child);
         if let Some(stop) = self.unclaimed.claim(child) {
             self.stops.put_back(child, stop);
         }
