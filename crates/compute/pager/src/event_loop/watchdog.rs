@@ -3,6 +3,7 @@
 //! While they poll it takes no lock, since the holder might be the very poller that it has to rescue.
 
 use std::mem::MaybeUninit;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
@@ -19,6 +20,8 @@ use crate::signals::{ALARM, DOORBELL, Signals};
 /// Polling starts when this many faults come with no gap as long as [`QUIET`].
 const BUSY_FAULTS: usize = 16;
 const QUIET: Duration = Duration::from_millis(2);
+/// But not before the job has had this many in all. Polling would cost a short job more CPU time than the rest of its life.
+const FIRST_FAULTS: usize = 256;
 /// How often the pollers are checked, and so the longest that a preempted one holds up a fault.
 const INTERVAL: Duration = Duration::from_millis(1);
 /// Polling ends after this many checks with no fault.
@@ -36,11 +39,12 @@ pub struct Watchdog {
     thread: OnceLock<Option<Thread>>,
     /// Faults in a row, and when the last came.
     pace: Mutex<(usize, Instant)>,
+    faults: AtomicUsize,
 }
 
 impl Watchdog {
     pub fn new() -> Self {
-        Self { thread: OnceLock::new(), pace: Mutex::new((0, Instant::now())) }
+        Self { thread: OnceLock::new(), pace: Mutex::new((0, Instant::now())), faults: 0.into() }
     }
 
     /// Takes faults that a sleeping loop has served, and says whether they have become frequent.
@@ -48,7 +52,7 @@ impl Watchdog {
         let (Some(mut pace), now) = (self.pace.try_lock(), Instant::now()) else { return false };
         let in_a_row = if now - pace.1 < QUIET { pace.0 + faults } else { 0 };
         *pace = (in_a_row % BUSY_FAULTS, now);
-        in_a_row >= BUSY_FAULTS
+        self.faults.fetch_add(faults, Relaxed) >= FIRST_FAULTS && in_a_row >= BUSY_FAULTS
     }
 
     pub fn call(&self, all: &Arc<EventLoops>) {
