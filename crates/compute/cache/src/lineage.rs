@@ -26,6 +26,10 @@ pub struct Birth {
 }
 
 impl Lineage {
+    pub fn is_sibling_of(&self, other: &Self) -> bool {
+        self.birth.zip(other.birth).is_some_and(|(ours, theirs)| ours.parent == theirs.parent)
+    }
+
     /// Returns the child's. `regions` are all of the parent's.
     pub fn fork<'a>(
         &mut self,

@@ -101,12 +101,13 @@ impl Planner<'_, '_> {
         let part = self.locked.shard.part(id).0;
         let entry = part.table.entry(page);
         let is_cached = entry.has(Entry::CACHED);
+        let is_only_clean = entry.has(Entry::CLEAN) && !entry.has(Entry::SHARED);
         let is_protected = match self.fault.kind {
             // It may be old news, and protection is too dear to give up on a guess.
-            FaultKind::Unknown if !is_mapped || (entry.is_settled() && entry.has(Entry::PROTECTED)) => {
+            FaultKind::Unknown if !is_mapped || (entry.is_settled() && is_only_clean) => {
                 return Plan::Ignore;
             }
-            FaultKind::Unknown => is_cached && part.is_being_protected(&here),
+            FaultKind::Unknown => entry.has(Entry::SHARED) || (is_cached && part.is_being_protected(&here)),
             kind => kind == FaultKind::Protected,
         };
         let is_last_access = cache.host.is_killed() && space.is_pinned(page);
@@ -272,8 +273,9 @@ impl Planner<'_, '_> {
             let window = overlap(&aligned_around(page, miss.geometry.batch), &miss.mapping);
             advice.pages =
                 part.table.select(&window, |entry| entry.has(Entry::STORED) && !entry.has(Entry::CACHED));
-            cache.active.lock(&*cache.host).moved_in(advice.pages.len() as u64);
+            self.move_in(space, &mut advice.pages);
         }
+        let part = self.locked.shard.part(id).0;
         // The cache may be larger than the reservation, and no fault waits while guesses are dropped.
         if cache.budget.may_be_outgrown() {
             advice.pages.retain(|&other| other == page || part.table.entry(other).has(Entry::STORED));
@@ -282,6 +284,23 @@ impl Planner<'_, '_> {
             advice.pages = vec![page];
         }
         advice
+    }
+
+    /// For a runner that is about to get `pages` in bulk.
+    fn move_in(&self, space: &AddressSpace, pages: &mut Vec<Page>) {
+        let (page, now) = (self.fault.waiter.page, self.cache.budget.now());
+        let mut active = self.cache.active.lock(&*self.cache.host);
+        if let Some(predecessor) = active.succession.predecessor_of(self.id(), now)
+            && self
+                .locked
+                .spaces
+                .get(&predecessor.space)
+                .is_some_and(|it| it.lineage.is_sibling_of(&space.lineage))
+            && let Some(region) = self.locked.shard.parts[&predecessor.space].table.region(page)
+        {
+            predecessor.narrow(pages, page, region, now);
+        }
+        active.moved_in(pages.len() as u64);
     }
 
     /// Cuts `pages` down to what there is room and a buffer for. Takes that room, unless only one page is left.

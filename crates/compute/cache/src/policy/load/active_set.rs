@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use sk_protocol::page::SpaceId;
 
+use super::succession::Succession;
 use crate::space::Waiter;
 
 /// How many faults a thread that was not thrashing may take during a quantum, before it has to queue too.
@@ -24,6 +25,7 @@ pub struct ActiveSet {
     pub has_leavers: bool,
     /// One region of these threads' is to be evicted, to see whether they come for it.
     pub to_probe: Vec<u32>,
+    pub succession: Succession,
 }
 
 pub(super) struct Member {
@@ -137,7 +139,11 @@ impl ActiveSet {
 
     pub fn end_quantum(&mut self) {
         self.relent(0);
-        *self = Self { released: std::mem::take(&mut self.released), ..Self::default() };
+        *self = Self {
+            released: std::mem::take(&mut self.released),
+            succession: self.succession,
+            ..Self::default()
+        };
     }
 }
 

@@ -14,6 +14,8 @@ pub const BULK_DISCOUNT: u64 = 16;
 const FEW_MOVES: u64 = 16;
 /// With less CPU time than this for each fault, the error in a fault's cost can be larger than the work.
 const LEAST_MEASURABLE_WORK: Duration = Duration::from_micros(40);
+/// With this much, a miss costs next to nothing beside the work.
+const LONG_WORK: Duration = Duration::from_millis(1);
 /// A thread is taken to lack at least this share of its pages.
 const LEAST_ABSENT: f64 = 1.0 / 16.0;
 
@@ -66,10 +68,19 @@ impl Effort {
         work.max(self.cpu.mul_f64(LEAST_WORK)).div_duration_f64(self.time)
     }
 
-    /// Another measure of progress, in references a second, for threads that do so little between faults that CPU time cannot tell.
-    pub fn reference_rate(&self) -> Option<f64> {
-        (self.cpu < LEAST_MEASURABLE_WORK * self.faults.all as u32)
-            .then(|| self.references / self.time.as_secs_f64())
+    /// Another measure of progress, in references a second.
+    pub fn reference_rate(&self) -> f64 {
+        self.references / self.time.as_secs_f64()
+    }
+
+    /// The threads do so little between their faults that CPU time says nothing of their progress.
+    pub fn is_all_faults(&self) -> bool {
+        self.cpu < LEAST_MEASURABLE_WORK * self.faults.all as u32
+    }
+
+    /// Whatever holds the threads up, such as a lack of CPUs, it is not the cache.
+    pub fn hardly_faults(&self) -> bool {
+        self.cpu > LONG_WORK * self.faults.cost() as u32
     }
 
     /// Near 0 when each thread has memory of its own, and near 1 when many share theirs.

@@ -9,6 +9,7 @@ mod effort;
 mod history;
 mod quantum;
 mod queue;
+mod succession;
 #[cfg(test)]
 mod tests;
 

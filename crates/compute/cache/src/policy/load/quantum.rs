@@ -16,6 +16,8 @@ const POOR_ROUNDS: u32 = 2;
 const AT_RANDOM: f32 = 0.25;
 /// A larger cache lacks colder pages, so the same reference rate stands for about this much more work.
 const SKEW: f64 = 1.75;
+/// And it goes on falling, by up to this factor, as replacement learns which pages are cold.
+const LENIENCY: f64 = 1.3;
 /// A quantum lasts this many times as long as its runners took to move in, within these bounds.
 const STAY: u32 = 12;
 const SHORTEST_QUANTUM: Duration = Duration::from_secs(2);
@@ -75,6 +77,8 @@ pub struct Quantum {
     work: f64,
     /// Pages brought in bulk since the runners were last at ease.
     moved: u64,
+    /// Faults since the runners last moved in.
+    faults: u64,
     /// The pages of each runner when they were last at ease.
     footprint: Option<u64>,
     poor_rounds: u32,
@@ -86,8 +90,14 @@ impl Quantum {
     pub(super) fn new(together: &Effort, threads: usize, concurrency: Concurrency) -> Self {
         let concurrency =
             Concurrency { extra: concurrency.extra.min(threads.saturating_sub(2)), ..concurrency };
-        let (together, together_reference_rate) = (together.progress(), together.reference_rate());
-        Self { together, threads, together_reference_rate, concurrency, ..Self::default() }
+        let together_reference_rate = together.is_all_faults().then(|| together.reference_rate());
+        Self {
+            together: together.progress(),
+            threads,
+            together_reference_rate,
+            concurrency,
+            ..Self::default()
+        }
     }
 
     pub fn runners(&self) -> usize {
@@ -102,6 +112,7 @@ impl Quantum {
     pub fn goes_on(&mut self, round: &Round) -> bool {
         let (progress, runners) = (round.effort.progress(), self.runners().min(round.contenders.max(1)));
         self.time += round.effort.time;
+        self.faults = if round.is_moving_in() { 0 } else { self.faults + round.effort.faults.all };
         self.work += self.credit(round) * round.effort.time.as_secs_f64();
         // After a change of phase, running together may be far better than it was.
         if round.effort.sharing() > SHARING || round.contenders > 2 * self.threads {
@@ -109,7 +120,7 @@ impl Quantum {
         }
         let limit = round.occupancy.limit;
         self.moved += round.moved;
-        if progress > AT_EASE * runners as f64 {
+        if progress > AT_EASE * runners as f64 || (round.effort.hardly_faults() && !round.is_moving_in()) {
             if round.contenders <= runners {
                 return false;
             }
@@ -126,9 +137,10 @@ impl Quantum {
 
     /// A round's progress, by whichever measure compares it better with running together.
     fn credit(&self, round: &Round) -> f64 {
-        let rates = round.effort.reference_rate().zip(self.together_reference_rate);
-        let gain =
-            rates.filter(|_| round.refault_chance > AT_RANDOM).map_or(0.0, |(now, then)| SKEW * now / then);
+        // Runners that have only just moved in have yet to lose any page.
+        let may_be_random = round.refault_chance > AT_RANDOM || self.faults < round.occupancy.limit / 4;
+        let together = self.together_reference_rate.filter(|_| may_be_random);
+        let gain = together.map_or(0.0, |together| SKEW * round.effort.reference_rate() / together);
         round.effort.progress().max(gain * self.together)
     }
 
@@ -152,7 +164,10 @@ impl Quantum {
         let credit = self.credit(round);
         let steady =
             *self.steady.insert(self.steady.map_or(credit, |steady| steady + (credit - steady) / 8.0));
-        let is_poor = is_crowded || credit.max(steady) < self.together;
+        let has_done_well =
+            self.time > SHORTEST_QUANTUM && self.has_paid() && round.refault_chance > AT_RANDOM;
+        let is_poor =
+            is_crowded || credit.max(steady) * if has_done_well { LENIENCY } else { 1.0 } < self.together;
         self.poor_rounds = if is_poor { self.poor_rounds + 1 } else { 0 };
         if self.poor_rounds >= POOR_ROUNDS && is_crowded {
             self.concurrency.crowd =

@@ -98,3 +98,9 @@ fn a_runner_that_nearly_fits_keeps_its_quantum_although_its_cpu_time_is_all_faul
     assert!(!goes_on(500.0, 0.5), "it lacks too much");
     assert!(!goes_on(1500.0, 0.0), "it goes round its pages in a cycle, and so misses them all");
 }
+
+#[test]
+fn a_runner_that_lacks_only_a_cpu_gets_no_longer_a_quantum_than_one_at_ease() {
+    let starved = |runners| Effort { faults: Faults::default(), ..effort(runners, 0.3, 0.0) };
+    assert_eq!(quantum(&mut History::default(), LIMIT, starved).len(), 20);
+}
