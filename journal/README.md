@@ -39,12 +39,14 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [load-control](load-control.md): letting threads that thrash take turns
 - [compression](compression.md): whether to keep evicted pages compressed on the compute node
 - [forks-and-the-cache](forks-and-the-cache.md): charging once for what forked processes share
+- [paging-a-family](paging-a-family.md): the bound for forked workers, fork servers, delayed forks, and shared memory's wake-ups
 - [metering-copies](metering-copies.md): letting forked processes copy on write at the kernel's speed
 - [borrowing-from-relatives](borrowing-from-relatives.md): copying a missed page from a forked process that has it
 - [sizing-the-cache](sizing-the-cache.md): dividing a node's cache among its jobs
 
 ## Running unchanged programs
 
+- [many-processes](many-processes.md): what a process costs the supervisor, alone and among thousands
 - [supervising-calls](supervising-calls.md): how the pager learns of `munmap`, `fork` and their kin, and what a stop costs
 - [moving-jobs](moving-jobs.md): suspending in place, and handing a frozen job's pages, `/tmp` and right to run to another node
 - [standby-checkpoints](standby-checkpoints.md): pages that outlive their compute node, and suspensions that free it
