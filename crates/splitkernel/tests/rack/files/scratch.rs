@@ -77,12 +77,13 @@ fn var_tmp_is_private_and_apart_from_tmp_and_moves_with_its_job() {
 }
 
 #[test]
-fn thousands_of_small_files_in_tmp_that_are_soon_removed_are_never_sent() {
+fn many_small_files_in_tmp_that_are_soon_removed_are_never_sent() {
     let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
     let mut job = Puppet::on(&rack, "compute-0");
     // A file is sent once it is 5 s old, so a slow machine makes fewer.
     job.run("import time; from itertools import takewhile; chdir('/tmp')");
-    let work = "end = time.time() + 1.5; [Path(str(n)).write_text('x' * 2000) for n in takewhile(lambda _: time.time() < end, range(3000))]; [unlink(name) for name in listdir()]";
+    let work = "end = time.time() + 1.5; [Path(str(n)).write_text('x' * 2000) for n in takewhile(lambda _: time.time() < end, range(600))]; [unlink(name) for name in listdir()]";
     let entries = super::small_files::log_entries_for(&rack, &mut job, work);
-    assert!(entries < 300, "{entries} log entries for up to 3,000 files");
+    assert!(entries < 40, "{entries} log entries for up to 600 files");
 }

@@ -34,10 +34,12 @@ pub struct Demand {
     burst: Option<Burst>,
     records: HashMap<(InodeId, bool), Record>,
     walk: Option<(u32, Instant)>,
-    /// The last directory that was leased without its entries, and how often in a row.
+    /// The last directory that was wanted and did not come with its entries, and how often in a row.
     too_large: Option<(InodeId, u32)>,
     /// The directory in which an inode was last made.
     last_filled: Option<InodeId>,
+    /// The last that was found to have too many entries for a grant.
+    last_large: Option<InodeId>,
     next_listing_at: Option<Instant>,
     /// The count of uses from which a file's neighbours may be wanted again, shared and exclusively.
     next_neighbours_at: [u64; 2],
@@ -96,9 +98,17 @@ impl Demand {
         self.last_filled = Some(directory);
     }
 
+    pub fn is_filling(&self, directory: InodeId) -> bool {
+        self.last_filled == Some(directory)
+    }
+
+    pub fn note_large(&mut self, directory: InodeId) {
+        self.last_large = Some(directory);
+    }
+
     /// Whoever adds names to a large directory has no use for thousands of its older files.
     pub fn is_filling_large_directory(&self, directory: InodeId) -> bool {
-        self.last_filled == Some(directory) && self.too_large.is_some_and(|(large, _)| large == directory)
+        self.is_filling(directory) && self.last_large == Some(directory)
     }
 
     /// For a file that is not leased, in a directory that is. `uses` counts all uses of the node's leases.

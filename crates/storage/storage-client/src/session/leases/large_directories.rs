@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use sk_protocol::storage::{InodeId, Name, NamesReply, PAGE_ITEMS_MAX, Query};
+use sk_protocol::storage::{
+    InodeId, LeaseMode, LeaseScope, Listing, Name, NamesReply, PAGE_ITEMS_MAX, Query, Want,
+};
 
 use super::Leases;
 use super::cache::entry_bytes;
@@ -14,12 +16,16 @@ impl Session {
     pub(super) async fn complete_lease(&self, leases: &Leases, directory: InodeId) -> bool {
         let began = Instant::now();
         let is_due = {
-            let state = &mut *leases.state.lock();
-            let cache = &state.holder.cache;
-            let lacks_entries = cache.mode(directory).is_some()
-                && cache.is_directory(directory)
-                && !cache.has_entries(directory);
-            lacks_entries && state.demand.earns_listing(directory, began)
+            let super::State { holder, demand, .. } = &mut *leases.state.lock();
+            let may_be_large = match holder.cache.mode(directory) {
+                Some(_) => holder.cache.is_directory(directory) && !holder.cache.has_entries(directory),
+                // A directory that this node has just recalled can be delegated to it, but not leased for a listing.
+                None => demand.is_filling(directory),
+            };
+            if may_be_large && holder.cache.mode(directory).is_some() {
+                demand.note_large(directory);
+            }
+            may_be_large && demand.earns_listing(directory, began)
         };
         if !is_due {
             return false;
@@ -30,21 +36,40 @@ impl Session {
         state.holder.cache.has_entries(directory)
     }
 
-    /// Gives up if the directory changes meanwhile, or is too large even for this.
+    /// The entries count only if the lease has the same attributes, whose version moves with every change to them.
     async fn list_into_lease(&self, leases: &Leases, directory: InodeId) -> Option<()> {
-        let leased = self.leased(directory)?;
-        let (mut entries, mut bytes, mut after) = (Vec::new(), 0, Some(Name::new()));
-        while let Some(name) = after {
-            let reply = self.ask_query(Query::List { directory, after: name, limit: PAGE_ITEMS_MAX }).await;
-            let Ok(NamesReply::Listing(page)) = reply else { return None };
-            bytes += page.entries.iter().map(|(name, ..)| entry_bytes(name)).sum::<usize>();
-            if page.directory != leased || bytes > ENTRY_BYTES_MAX {
+        let listing = self.list_whole(directory).await?;
+        if self.leased(directory).is_none() && listing.entries.len() > PAGE_ITEMS_MAX as usize {
+            let want =
+                Want { has_entries: true, ..Want::new(directory, LeaseMode::Exclusive, LeaseScope::Inode) };
+            let ticket = leases.state.lock().holder.want(want);
+            self.wait_for(leases, |holder| holder.has_served(ticket)).await.ok()?;
+        }
+        leases.state.lock().holder.cache.add_entries(listing.directory, listing.entries);
+        Some(())
+    }
+
+    /// Gives up if the directory changes meanwhile, or is too large even for this.
+    async fn list_whole(&self, directory: InodeId) -> Option<Listing> {
+        let page_after =
+            async |after| match self.ask_query(Query::List { directory, after, limit: PAGE_ITEMS_MAX }).await
+            {
+                Ok(NamesReply::Listing(page)) => Some(page),
+                _ => None,
+            };
+        let bytes_of =
+            |page: &Listing| page.entries.iter().map(|(name, ..)| entry_bytes(name)).sum::<usize>();
+        let mut whole = page_after(Name::new()).await?;
+        let mut bytes = bytes_of(&whole);
+        while whole.more {
+            let page = page_after(whole.entries.last()?.0.clone()).await?;
+            bytes += bytes_of(&page);
+            if page.directory != whole.directory || bytes > ENTRY_BYTES_MAX {
                 return None;
             }
-            after = page.entries.last().filter(|_| page.more).map(|(name, ..)| name.clone());
-            entries.extend(page.entries);
+            whole.more = page.more;
+            whole.entries.extend(page.entries);
         }
-        leases.state.lock().holder.cache.add_entries(leased, entries);
-        Some(())
+        Some(whole)
     }
 }
