@@ -3,7 +3,7 @@
 use sk_testkit::{Rack, wait_until};
 
 use super::Puppet;
-use crate::storage::{HOME_INODES, stored_inodes};
+use crate::storage::{HOME_INODES, SCRATCH_SUBFOLDERS, stored_inodes};
 
 #[test]
 fn names_in_tmp_do_not_wait_for_storage_nodes() {
@@ -32,8 +32,9 @@ fn a_large_tmp_moves_to_storage_nodes_unnoticed_and_is_reclaimed() {
     let before = stored_inodes(&rack) + HOME_INODES;
     let mut job = rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("scratch.py")]);
     let made: u64 = job.read_line().parse().unwrap();
-    // Its `/tmp` and `/var/tmp` are two more, in its scratch folder.
-    wait_until("the storage nodes have every name", || stored_inodes(&rack) == before + made + 2);
+    wait_until("the storage nodes have every name", || {
+        stored_inodes(&rack) == before + made + SCRATCH_SUBFOLDERS
+    });
     job.write_line("go on");
     job.finish().succeeded();
     wait_until("they are reclaimed", || stored_inodes(&rack) == before);
