@@ -15,7 +15,7 @@ mod rewrite;
 mod sessions;
 mod silence;
 pub mod silences_copy;
-pub(crate) mod snapshots;
+mod snapshots;
 mod trash;
 
 use std::collections::HashMap;

@@ -3,10 +3,12 @@
 //! While a snapshot is awaited, nothing is delegated, and holders take no new steps. It is taken once the last delegation
 //! has ended. So it has every file that was closed before, and shows one instant of the whole rack.
 
+use sk_protocol::config::SnapshotSchedule;
 use sk_protocol::storage::{
     AdminChange, Attributes, DataVersion, FileError, FileKind, FileTime, InodeId, Listing, Name, NamesReply,
     NewInode, Query, SNAPSHOTS_MAX, SNAPSHOTS_NAME, Schedule, SnapshotInfo, is_snapshot_name,
 };
+use sk_protocol::version::Version;
 
 use super::{Names, Outcome};
 
@@ -60,7 +62,38 @@ impl Names {
         &self.snapshots.list
     }
 
-    pub fn last_period(&self, schedule: Schedule) -> Option<i64> {
+    /// A schedule that is switched off keeps the snapshots that it has.
+    pub fn scheduled_changes(&self, kept: SnapshotSchedule, now: FileTime) -> Vec<AdminChange> {
+        let schedules = [
+            (Schedule::Hourly, kept.hourly, 3600, "hourly-%Y-%m-%dT%H"),
+            (Schedule::Daily, kept.daily, 86_400, "daily-%Y-%m-%d"),
+        ];
+        let mut changes = Vec::new();
+        for (schedule, count, seconds, pattern) in schedules {
+            if count == 0 || self.rack_version() < Version(13) {
+                continue;
+            }
+            let period = now.seconds / seconds;
+            if let Some(time) = chrono::DateTime::from_timestamp_secs(now.seconds)
+                && self.last_period(schedule) != Some(period)
+            {
+                let name = time.format(pattern).to_string();
+                changes.push(AdminChange::RequestSnapshot {
+                    name,
+                    token: rand::random(),
+                    period: Some((schedule, period)),
+                });
+            }
+            let taken =
+                self.snapshots().iter().filter(|it| it.schedule == Some(schedule) && it.taken.is_some());
+            changes.extend(
+                taken.rev().skip(count.into()).map(|it| AdminChange::DeleteSnapshot { token: it.token }),
+            );
+        }
+        changes
+    }
+
+    fn last_period(&self, schedule: Schedule) -> Option<i64> {
         self.snapshots.last_periods.get(&schedule).copied()
     }
 

@@ -6,7 +6,6 @@ use sk_protocol::config::SnapshotSchedule;
 use sk_protocol::version::Version;
 
 use super::*;
-use crate::leader::snapshots::scheduled_changes;
 use crate::names::Usage;
 
 /// All that a client can see below a folder, by path.
@@ -152,7 +151,7 @@ fn the_schedule_keeps_the_newest_of_its_own_snapshots() {
     let by_hand = rack.snapshot().to_string();
     for seconds in (0..3 * 86_400).step_by(900) {
         let (kept, now) = (SnapshotSchedule { hourly: 2, daily: 2 }, FileTime { seconds, nanoseconds: 0 });
-        scheduled_changes(&rack.names, kept, now).into_iter().for_each(|change| rack.administer(change));
+        rack.names.scheduled_changes(kept, now).into_iter().for_each(|change| rack.administer(change));
     }
     let names: Vec<_> = rack.names.snapshots().iter().map(|it| &it.name).collect();
     assert_eq!(
