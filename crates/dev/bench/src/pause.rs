@@ -12,10 +12,11 @@ use sk_protocol::size::{ByteSize, MIB};
 use crate::harness::rack::{Rack, RackOptions, output_of};
 
 /// It counts in every page. At each `SIGUSR1` it prints the longest that it has stood still since the last, by the wall
-/// clock. At the end it checks its memory, and times writing all of that to a file and reading it back.
+/// clock. At the end it checks its memory, and times writing up to 1 GiB of that to a file and reading it back.
 const JOB: &str = r#"
 import os, random, signal, sys, time
-size, block = int(sys.argv[1]), lambda at: random.Random(at).randbytes(1 << 20)
+size, noise = int(sys.argv[1]), random.randbytes(2 << 20)
+block = lambda at: noise[at >> 20:][:1 << 20]
 data = bytearray(size)
 for at in range(0, size, 1 << 20): data[at:at + (1 << 20)] = block(at)
 longest, last, passes = 0, time.time(), 0
@@ -31,6 +32,7 @@ while not os.path.exists("/rack/done"):
     passes += 1
 for at in range(0, size, 4096): data[at] = (data[at] - passes) % 256
 assert all(data[at:at + (1 << 20)] == block(at) for at in range(0, size, 1 << 20))
+del data[1 << 30:]
 began = time.time()
 with open("/rack/dump", "wb") as file: file.write(data); os.fsync(file.fileno())
 with open("/rack/dump", "rb") as file: file.readinto(data)
@@ -46,7 +48,7 @@ enum Cause {
     Suspension,
 }
 
-/// Times how long a move or a checkpoint pauses a job, beside writing and reading its whole memory
+/// Times how long a move or a checkpoint pauses a job, beside writing and reading its memory
 #[derive(clap::Args)]
 pub struct Options {
     /// The job's memory
@@ -117,7 +119,7 @@ pub fn run(options: Options) -> Result<()> {
         time_recovery(&rack, id)?;
     }
     fs::write(rack.files().join("done"), "")?;
-    println!("writing and reading its whole memory: {:.3} s", line(options.times + 1)?);
+    println!("writing and reading its memory, or the first GiB of that: {:.3} s", line(options.times + 1)?);
     ask(&format!("wait {id}")).map(drop)
 }
 

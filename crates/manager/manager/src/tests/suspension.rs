@@ -10,8 +10,12 @@ use super::*;
 use crate::state::stored::Cause;
 
 impl Rack {
-    pub(super) fn upgraded(mut self) -> Self {
-        self.apply(Command::RaiseVersion { version: Version(13), as_of: self.state.members.view.epoch });
+    pub(super) fn upgraded(self) -> Self {
+        self.at(Version(13))
+    }
+
+    pub(super) fn at(mut self, version: Version) -> Self {
+        self.apply(Command::RaiseVersion { version, as_of: self.state.members.view.epoch });
         self
     }
 
