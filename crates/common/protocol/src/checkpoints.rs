@@ -6,8 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::job::Timestamp;
 use crate::page::SpaceId;
+use crate::timestamp::Timestamp;
 use crate::typed_number;
 use crate::version::Version;
 
