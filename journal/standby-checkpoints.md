@@ -38,3 +38,32 @@ It also leaves out robust lists. Killing the copy would otherwise mark mutexes i
 **What failed.** A suspended job first resumed from its live spaces, since a full node could drop a checkpoint just before it heard of the suspension. One test in four then found all its pages gone.
 When the original is killed, its pid 1 can die before its shim, which then frees each space as for any exit. A move had the same hole if its original was killed during the rehearsal.
 Both now use kept spaces, in one *pinned* generation that no node drops. The view then needs no kinds of checkpoint.
+
+**Preempted jobs stay in place.** A check of 25 things that others can do to a suspended job's files found seven after which no node could rebuild it, such as renaming its working folder. The owner of a preempted job has not asked for that risk.
+
+## The pause
+
+`sk-bench pause`, with a cache of 25%, on eight CPUs of a busy host. In seconds:
+
+| Job | Cause | The job's pauses | The commands, which also flush while it runs |
+|---|---|---|---|
+| 1 GiB | Move | 0.21, 0.15, 0.13, 0.16 | 0.5 to 1.0 |
+| 1 GiB | Checkpoint | 0.08, 0.11, 0.10, 0.09 | 0.4 to 0.6 |
+| 1 GiB | `suspend` and `resume` | 0.32, 0.41, 0.32, 0.35 | The same |
+| 16 GiB, four CPUs | Move | 2.8, 2.4, 2.0 | 7.8 to 23 |
+| The same, with the new flush | Move | 1.0, 1.1, 1.6 | 9.7 to 12.5 |
+| 8 GiB, four CPUs, the new flush | Checkpoint | 0.32, 0.47, 0.78 | 5.4 to 8.1 |
+
+Writing one GiB to `/rack` and reading it back took 3.3 to 6.0 s. The two rows of 16 GiB are one run each, and their builds differ by other changes to paging too. Neither 32 GiB nor CRIU was timed.
+
+**The new flush.** Each step waited until no page of the whole space was busy, and looked at every region to find that out. It now looks only at the pages that it passes, so a frozen job can be flushed by up to four threads.
+By itself, in a lightly optimised build with a job of 2 GiB, that took the pause from 0.46 to 0.55 s to 0.36 to 0.49 s, in two alternate runs of three moves. We had expected the first flush to gain as well, and it did not clearly.
+
+**The interval** is 64 times the whole command, and at least ten minutes. So a job loses at most 1.6% even if it stood still for all of that. The job of 1 GiB loses 0.1% at most. These follow from the table, and no long job was timed.
+
+**After a kill,** the death was reported in 0.05 s. The job had a node 8.7 s after it, which is the wait for a node that may only be cut off, and ran 0.1 s later with 1 GiB and 0.5 s later with 8 GiB.
+
+## The simulator
+
+1,500 seeds took 71,584 checkpoints, and resumed 1,970 jobs after a fence and 11,354 after a suspension. They found that `inspect` would have listed kept layouts.
+All eight bugs of `scripts/plant-bugs checkpoints` were caught, planted behind a switch in one build. Seven took under 20 seeds. The incoming node that still wants dropped pages took 1,418, which is more than the tests run.
