@@ -67,6 +67,7 @@ impl Queue {
             is_stored: false,
             held_signals: Vec::new(),
             protection: None,
+            peak: None,
             moving: None,
             suspended: Default::default(),
         };
