@@ -88,6 +88,7 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     for (key, value) in only_slurms {
         program.set_variable(key, value.map(|value| value.replace('\0', "")));
     }
+    program.set_variable("SPLITKERNEL_CONTAINER_IMAGE", program.image.clone());
     // The caller's own temporary folder is not in the job's `/tmp`, and anywhere else is read-only.
     program.environment.retain(|(key, value)| key != "TMPDIR" || !is_below_host_tmp(Path::new(value)));
 }

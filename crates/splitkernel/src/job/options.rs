@@ -39,6 +39,9 @@ pub struct JobOptions {
     /// The directory to start in [default: this one if the job can see it, else /tmp]
     #[arg(short = 'D', long, alias = "workdir", value_name = "DIR")]
     pub chdir: Option<PathBuf>,
+    /// Run it with this unpacked image, a folder among the rack's files, as its read-only root
+    #[arg(long, value_name = "DIR")]
+    pub container_image: Option<PathBuf>,
     /// Run on this compute node
     #[arg(short = 'w', long, value_name = "NODE")]
     pub nodelist: Option<NodeList>,
@@ -142,6 +145,9 @@ impl JobOptions {
 
     /// An attached job, named after `program` unless it is given a name.
     pub async fn spec(&self, queue: &Queue, tasks: &TaskOptions, program: &Path) -> Result<JobSpec> {
+        if self.container_image.is_some() {
+            queue.require(Program::IMAGE_SINCE, "--container-image").await?;
+        }
         let name = || program.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let (tasks, resources) = self.resources(queue, tasks).await?;
         let dependency = match &self.dependency {
@@ -213,6 +219,11 @@ impl JobOptions {
     }
 
     /// Warns if the job cannot start where its caller is.
+    /// As jobs see it.
+    pub fn image(&self, paths: &Paths) -> Option<PathBuf> {
+        self.container_image.as_deref().map(|image| paths.starting_directory(Some(image)))
+    }
+
     pub fn program(&self, paths: &Paths, arguments: Vec<OsString>) -> Program {
         let directory = paths.starting_directory(self.chdir.as_deref());
         let mut program = sk_compute::inherit_from_caller();
@@ -225,6 +236,7 @@ impl JobOptions {
         }
         // The paths that a job holds stay good in the jobs that it starts.
         program.files_alias = program.variable(FILES_VARIABLE).map(Into::into);
+        program.image = self.image(paths);
         Program { arguments, directory, directory_is_required: self.chdir.is_some(), ..program }
     }
 }

@@ -9,6 +9,7 @@ mod cache_sizing;
 mod checkpoints;
 mod compaction;
 mod compute_faults;
+mod container_images;
 mod containment;
 mod core_files;
 mod dashboard;

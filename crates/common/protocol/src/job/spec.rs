@@ -12,6 +12,7 @@ use crate::checkpoints::Schedule;
 use crate::ids::{JobId, NodeName};
 use crate::sharing::Queueing;
 use crate::size::ByteSize;
+use crate::version::Version;
 
 /// A timer panics if its deadline is just short of the end of time.
 const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -51,9 +52,15 @@ pub struct Program {
     /// As under `nohup`. Bit 0 is signal 1.
     pub ignored_signals: u64,
     pub limits: Vec<(Limit, u64)>,
+    /// A folder among the rack's files that takes the place of the node's system image.
+    #[serde(with = "crate::path_bytes::optional", default, skip_serializing_if = "crate::codec::is_default")]
+    pub image: Option<PathBuf>,
 }
 
 impl Program {
+    /// An older node would ignore the image, and run its own system's program.
+    pub const IMAGE_SINCE: Version = Version(13);
+
     pub fn variable(&self, key: &str) -> Option<&OsStr> {
         self.environment.iter().find(|(other, _)| other == key).map(|(_, value)| &**value)
     }

@@ -5,6 +5,7 @@
 //! runtime and one small buffer. Its only other thread keeps the job in `pids` of its own.
 
 mod clocks;
+mod container;
 mod home;
 mod host;
 mod log;

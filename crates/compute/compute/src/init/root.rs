@@ -53,6 +53,9 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
     for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
         bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
     }
+    if let Some(image) = &launch.program.image {
+        super::container::replace_root(image, launch).with_context(|| format!("cannot use the image {}", image.display()))?;
+    }
 
     // Unlike `pivot_root`, this needs no unmounting. It also makes the kernel refuse new user namespaces,
     // in which a job could mount a local tmpfs (user_namespaces(7)).

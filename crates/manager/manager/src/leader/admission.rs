@@ -39,6 +39,9 @@ pub fn admit(
     if spec.batch.as_ref().is_some_and(|batch| batch.checkpoints != Schedule::Default) {
         members.view.version.require(checkpoints::SINCE, "an option for checkpoints")?;
     }
+    if spec.batch.as_ref().is_some_and(|batch| batch.program.image.is_some()) {
+        members.view.version.require(sk_protocol::job::Program::IMAGE_SINCE, "--container-image")?;
+    }
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
     }

@@ -57,7 +57,7 @@ pub struct Arguments {
     #[arg(long, short_alias = 'O', alias = "overcommit")]
     overlap: bool,
     /// Run a step in this job of yours, as to look into it. Add --overlap if its steps use all its CPUs
-    #[arg(long, value_name = "ID", conflicts_with_all = ["test_only", "report"])]
+    #[arg(long, value_name = "ID", conflicts_with_all = ["test_only", "report", "container_image"])]
     jobid: Option<JobName>,
     /// Only say whether a job of its own would be accepted
     #[arg(long)]
@@ -93,6 +93,12 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
     }
     if !rack.is_seen_from_a_job() || arguments.test_only {
         return start_job(rack, arguments).await;
+    }
+    if arguments.options.container_image.is_some() {
+        ensure!(
+            arguments.options.image(&Paths::new(rack, &rack.config()?, None)?) == step::own_image(),
+            "a step has its job's root, so give --container-image to sbatch"
+        );
     }
     // The job's pid 1 knows steps by this name.
     rustix::thread::set_name(c"srun")?;

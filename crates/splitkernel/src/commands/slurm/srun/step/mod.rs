@@ -284,15 +284,21 @@ impl Step {
             format!("--cpus-per-task={cpus}"),
             format!("--mem={}K", self.memory.unwrap_or(job.memory).0 >> 10),
             format!("--job-name={}.{}", job.id, part.number),
-            "--".into(),
         ];
+        let image = own_image().into_iter().flat_map(|image| ["--container-image".into(), image.into()]);
         let step = Step { part: Some(part.clone()), seconds: None, ..Streams::for_child_job(self) };
         Ok(options
             .into_iter()
             .map(Into::into)
+            .chain(image)
+            .chain(["--".into()])
             .chain(super::command_for(&step, &program.arguments)?)
             .collect())
     }
+}
+
+pub fn own_image() -> Option<PathBuf> {
+    std::env::var_os("SPLITKERNEL_CONTAINER_IMAGE").map(Into::into)
 }
 
 /// This is how `squeue -s` and `scancel` find the step.

@@ -1,0 +1,57 @@
+//! `--container-image`
+
+use std::fs;
+use std::process::Command;
+
+use sk_testkit::{Rack, binary, finish};
+
+use crate::sharing::{assert_refused, await_gate, gate, open, submit};
+
+/// The image has a few programs with their libraries, and links where a careless mount would follow them.
+fn rack_with_image() -> Rack {
+    const MAKE: &str = r#"mkdir -m 777 all; mkdir -p image/etc image/var; cd image
+        programs=$(for name in sh cat ls sleep touch; do echo /bin/$name; done)
+        cp -L --parents $programs $(ldd $programs "$0" | grep -o '[[:space:]]/[^ ]*' | sort -u) .
+        echo inside > etc/marker; ln -s etc/marker link; ln -s /rack/all tmp; ln -s /rack/all/hosts etc/hosts"#;
+    let rack = Rack::up("--compute 2 --memory 2");
+    finish(Command::new("sh").args(["-ec", MAKE]).arg(binary()).current_dir(rack.files())).succeeded();
+    rack
+}
+
+#[test]
+fn a_job_its_steps_and_its_visitors_have_the_image_as_their_root_also_after_a_move() {
+    let rack = rack_with_image();
+    let alice = rack.account(1001);
+    let look = "cat /link /etc/hostname; ls / /etc; touch /tmp/a /var/tmp/a /dev/shm/a /rack/all/a; ! touch /bin/sh && ! touch /new";
+    let mut run = alice.command(&format!("run -w compute-1 -D /rack --container-image {}/image -- sh -ec", rack.files().display()));
+    let seen = finish(run.arg(look).env("PATH", "/bin")).succeeded().replace('\n', " ");
+    assert!(seen.starts_with("inside compute-1 /: bin dev etc lib lib64 link proc rack run sys tmp var  /etc: group "), "{seen}");
+
+    let steps = submit(&alice, "--container-image /rack/image -N 2 --mem 128M -o steps", "/run/splitkernel-bin/srun /bin/cat /link");
+    rack.cli(&format!("wait {steps}")).succeeded();
+    let job = submit(&alice, "--container-image /rack/image -o moved", &format!("{}; cat /link", gate("job")));
+    await_gate(&rack, "job");
+    alice.cli(&format!("move {job}")).succeeded();
+    assert_eq!(alice.cli(&format!("srun --jobid {job} --pty /bin/cat /link")).succeeded().trim(), "inside");
+    open(&rack, "job");
+    rack.cli(&format!("wait {job}")).succeeded();
+    let read = |name| fs::read_to_string(rack.files().join("all").join(name)).unwrap();
+    assert_eq!([read("steps"), read("moved")], ["inside\ninside\n", "inside\n"]);
+}
+
+#[test]
+fn an_image_is_refused_if_it_is_missing_closed_to_the_user_or_not_the_racks() {
+    let rack = rack_with_image();
+    rack.shell("", "cd /rack; mkdir -m 700 closed; mv image closed; ln -s /proc/1/root magic; ln -s /usr system");
+    let bob = rack.account(1002);
+    for (image, why) in [
+        ("ubuntu:24.04", "No such file"),
+        ("/rack/closed/image", "Permission denied"),
+        ("/rack/closed", "Permission denied"),
+        ("/rack/system", "not among the rack's files"),
+        ("/rack/magic", "cannot use the image /rack/magic"),
+    ] {
+        assert_refused(bob.cli(&format!("run --container-image {image} -- /bin/ls")), why);
+    }
+    rack.cli("run --container-image /rack/closed/image -- /bin/ls").succeeded();
+}
