@@ -319,7 +319,12 @@ impl ManagerClient {
     }
 
     /// See [`Request::NotePeak`].
-    pub async fn note_peak(&self, job: &VirtualNode, order: OrderNumber, bytes: u64) -> Result<(), ManagerError> {
+    pub async fn note_peak(
+        &self,
+        job: &VirtualNode,
+        order: OrderNumber,
+        bytes: u64,
+    ) -> Result<(), ManagerError> {
         ask!(self, Request::NotePeak { node: job.compute, attempt: job.attempt, order, bytes }, Response::Done => ())
     }
 

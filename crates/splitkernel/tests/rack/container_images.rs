@@ -23,13 +23,26 @@ fn a_job_its_steps_and_its_visitors_have_the_image_as_their_root_also_after_a_mo
     let rack = rack_with_image();
     let alice = rack.account(1001);
     let look = "cat /link /etc/hostname; ls / /etc; touch /tmp/a /var/tmp/a /dev/shm/a /rack/all/a; ! touch /bin/sh && ! touch /new";
-    let mut run = alice.command(&format!("run -w compute-1 -D /rack --container-image {}/image -- sh -ec", rack.files().display()));
+    let mut run = alice.command(&format!(
+        "run -w compute-1 -D /rack --container-image {}/image -- sh -ec",
+        rack.files().display()
+    ));
     let seen = finish(run.arg(look).env("PATH", "/bin")).succeeded().replace('\n', " ");
-    assert!(seen.starts_with("inside compute-1 /: bin dev etc lib lib64 link proc rack run sys tmp var  /etc: group "), "{seen}");
+    assert!(
+        seen.starts_with(
+            "inside compute-1 /: bin dev etc lib lib64 link proc rack run sys tmp var  /etc: group "
+        ),
+        "{seen}"
+    );
 
-    let steps = submit(&alice, "--container-image /rack/image -N 2 --mem 128M -o steps", "/run/splitkernel-bin/srun /bin/cat /link");
+    let steps = submit(
+        &alice,
+        "--container-image /rack/image -N 2 --mem 128M -o steps",
+        "/run/splitkernel-bin/srun /bin/cat /link",
+    );
     rack.cli(&format!("wait {steps}")).succeeded();
-    let job = submit(&alice, "--container-image /rack/image -o moved", &format!("{}; cat /link", gate("job")));
+    let job =
+        submit(&alice, "--container-image /rack/image -o moved", &format!("{}; cat /link", gate("job")));
     await_gate(&rack, "job");
     alice.cli(&format!("move {job}")).succeeded();
     assert_eq!(alice.cli(&format!("srun --jobid {job} --pty /bin/cat /link")).succeeded().trim(), "inside");
@@ -42,7 +55,10 @@ fn a_job_its_steps_and_its_visitors_have_the_image_as_their_root_also_after_a_mo
 #[test]
 fn an_image_is_refused_if_it_is_missing_closed_to_the_user_or_not_the_racks() {
     let rack = rack_with_image();
-    rack.shell("", "cd /rack; mkdir -m 700 closed; mv image closed; ln -s /proc/1/root magic; ln -s /usr system");
+    rack.shell(
+        "",
+        "cd /rack; mkdir -m 700 closed; mv image closed; ln -s /proc/1/root magic; ln -s /usr system",
+    );
     let bob = rack.account(1002);
     for (image, why) in [
         ("ubuntu:24.04", "No such file"),

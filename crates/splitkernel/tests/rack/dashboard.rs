@@ -60,6 +60,26 @@ fn the_page_shows_nodes_repair_the_queue_and_a_jobs_history() {
 }
 
 #[test]
+fn the_page_shows_shares_suspended_jobs_and_the_age_of_checkpoints() {
+    use crate::sharing::{await_gate, gate, shared_rack, submit};
+    let rack = shared_rack();
+    rack.cli("shares set --account physics --members 1001 --cpus 7").succeeded();
+    for (uid, command) in [(1001, "checkpoint"), (1002, "suspend")] {
+        let job = submit(&rack.account(uid), "--requeue", &gate(command));
+        await_gate(&rack, command);
+        rack.cli(&format!("{command} {job}")).succeeded();
+    }
+    let (_server, address) = serve(&rack, "");
+    let page = wait_for("the page has both jobs", || {
+        Some(in_browser(&format!("http://{address}/?group=running")))
+            .filter(|page| page.contains("1 suspended"))
+    });
+    for expected in ["account physics", "1 of 7", "user 1002", " old<"] {
+        assert!(page.contains(expected), "no {expected} in {page}");
+    }
+}
+
+#[test]
 fn a_large_rack_is_a_map_and_thousands_of_jobs_can_be_filtered() {
     let rack = Rack::up("--compute 9");
     rack.cli("submit -J early --wait -- true").succeeded();

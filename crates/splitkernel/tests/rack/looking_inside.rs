@@ -83,6 +83,20 @@ fn a_visitor_is_paged_keeps_its_job_in_place_and_ends_with_its_command_or_its_jo
 }
 
 #[test]
+fn a_job_does_not_resume_from_a_checkpoint_that_is_older_than_a_visit() {
+    let rack = Rack::up("--compute 2 --memory 2");
+    rack.shell("", "mkdir -m 777 /rack/all");
+    let alice = rack.account(1001);
+    let job = submit(&alice, "--requeue", &format!("echo began >> starts; {}", gate("job")));
+    await_gate(&rack, "job");
+    alice.cli(&format!("checkpoint {job}")).succeeded();
+    rack.kill(finish(&mut visit(&alice, &job, "--pty", "hostname")).succeeded().trim());
+    open(&rack, "job");
+    rack.cli(&format!("wait {job}")).succeeded();
+    assert_eq!(read(&rack, "starts"), "began\nbegan\n");
+}
+
+#[test]
 fn steps_are_listed_signalled_and_cancelled_one_by_one() {
     let rack = Rack::up("--compute 2 --memory 2");
     rack.shell("", "mkdir -m 777 /rack/all");

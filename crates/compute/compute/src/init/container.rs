@@ -21,7 +21,17 @@ use crate::sandbox::{IMAGE_DIR, in_image};
 
 /// These stay as any job has them.
 const KEPT: [&str; 12] = [
-    "/dev", "/proc", "/rack", "/run", "/sys", "/tmp", "/var/tmp", "/etc/group", "/etc/hostname", "/etc/hosts", "/etc/passwd",
+    "/dev",
+    "/proc",
+    "/rack",
+    "/run",
+    "/sys",
+    "/tmp",
+    "/var/tmp",
+    "/etc/group",
+    "/etc/hostname",
+    "/etc/hosts",
+    "/etc/passwd",
     "/etc/resolv.conf",
 ];
 /// Each entry of a folder that has something kept below it takes a mount.
@@ -31,17 +41,24 @@ const PLACE: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 /// Call it once the job's usual root is complete.
 pub fn replace_root(image: &Path, launch: &Launch) -> anyhow::Result<()> {
     let usual = File::open(IMAGE_DIR)?;
-    let locate = |path: &Path| openat2(&usual, path, PLACE, Mode::empty(), ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS);
+    let locate = |path: &Path| {
+        openat2(&usual, path, PLACE, Mode::empty(), ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS)
+    };
     let image = privileges::as_user(&launch.user, || Ok(locate(image)?))?;
-    ensure!(fstat(&image)?.st_dev == fstat(locate("/rack".as_ref())?)?.st_dev, "it is not among the rack's files");
+    ensure!(
+        fstat(&image)?.st_dev == fstat(locate("/rack".as_ref())?)?.st_dev,
+        "it is not among the rack's files"
+    );
 
-    let mut paths: Vec<_> = KEPT.map(Path::new).into_iter().chain(launch.mounts.keys().map(PathBuf::as_path)).collect();
+    let mut paths: Vec<_> =
+        KEPT.map(Path::new).into_iter().chain(launch.mounts.keys().map(PathBuf::as_path)).collect();
     paths.push(&launch.rack_dir);
     paths.sort();
     paths.dedup_by(|later, earlier| later.starts_with(earlier));
     let mut kept = BTreeMap::new();
     for (path, place) in paths.into_iter().filter_map(|path| Some((path, locate(path).ok()?))) {
-        let copy = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
+        let copy =
+            OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
         kept.insert(path, open_tree(place, "", copy | OpenTreeFlags::AT_EMPTY_PATH)?);
     }
 
@@ -75,7 +92,9 @@ fn mirror(folder: &OwnedFd, at: &Path, kept: &[&Path], launch: &Launch) -> anyho
         match FileType::from_raw_mode(fstat(&source)?.st_mode) {
             FileType::Directory if leads_to_kept => mirror(&source, &path, kept, launch)?,
             _ if leads_to_kept => anyhow::bail!("its {} is no folder", path.display()),
-            FileType::Symlink => rustix::fs::symlink(rustix::fs::readlinkat(&source, "", Vec::new())?, target)?,
+            FileType::Symlink => {
+                rustix::fs::symlink(rustix::fs::readlinkat(&source, "", Vec::new())?, target)?
+            }
             FileType::Directory | FileType::RegularFile => {
                 make_mount_point(&target, &source)?;
                 bind_open(source.as_fd(), &target, Access::ReadOnly)?;

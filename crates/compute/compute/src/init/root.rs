@@ -54,7 +54,8 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
         bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
     }
     if let Some(image) = &launch.program.image {
-        super::container::replace_root(image, launch).with_context(|| format!("cannot use the image {}", image.display()))?;
+        super::container::replace_root(image, launch)
+            .with_context(|| format!("cannot use the image {}", image.display()))?;
     }
 
     // Unlike `pivot_root`, this needs no unmounting. It also makes the kernel refuse new user namespaces,
