@@ -5,6 +5,7 @@ mod cancelling;
 mod clients;
 mod commands;
 mod manuals;
+mod month;
 mod output_files;
 mod scripts;
 mod signals;
