@@ -101,6 +101,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [an-archive-of-jobs](an-archive-of-jobs.md): where records of ended jobs are kept, each once, and how they expire whatever the date
 - [looking-inside](looking-inside.md): who forks a program into a running job, and a core file that leaves its process unchanged
+- [container-images](container-images.md): how root mounts a tree that a user can change
 - [fair-share](fair-share.md): whose job is next, backfill without starving large jobs, and whom to suspend for an urgent one
 - [deciding-on-the-leader](deciding-on-the-leader.md): a log of decisions, so that heuristics can change, and a queue that is indexed by what it waits for
 - [old-disks-in-raft](old-disks-in-raft.md): replicas that may have forgotten their votes and logs
@@ -264,6 +265,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [fenced-fstat](bugs/fenced-fstat.md): a fenced node's `fstat` stayed out of date
 - [stale-unlinked-descriptors](bugs/stale-unlinked-descriptors.md): `fstat` of an unlinked FIFO or folder gave `ESTALE`
 - [order-lost-in-a-hold](bugs/order-lost-in-a-hold.md): a suspended job did not resume while no new one could start
+- [log-waits-for-a-snapshot](bugs/log-waits-for-a-snapshot.md): a commit could wait 90 ms for the disk
 - [no-blocks](bugs/no-blocks.md): `tar -S` archived zeros in place of a file that was still open
 - [time-of-the-close](bugs/time-of-the-close.md): a file got the time of its `close`, so `make` kept a stale target
 - [lock-cycles](bugs/lock-cycles.md): cycles of `fcntl` locks, and two upgrades of a `flock`, waited for ever

@@ -50,3 +50,6 @@ One rack on four CPUs of a busy machine, built at `opt-level = 1`, with 200,000 
 | The archive, on each storage node | 1.3 MB |
 | The managers' leader after 50,000, 100,000 and 200,000 jobs, and after the queries | 62, 74, 80 and 82 MiB |
 | Its followers | 46, 51, 54 and 54 MiB |
+
+With 200,000 full records over 30 days, each with a report and random figures (`rack/slurm/month.rs`), `sacct` with eight columns took 2.2, 2.3 and 2.7 s, and 0.5 to 0.7 s for a user who has a tenth of them.
+That was also at `opt-level = 1`, on eight CPUs, before any segments had been merged.
