@@ -26,8 +26,11 @@ fn a_visitor_is_inside_the_job_with_its_owners_rights_and_nobody_else_may_send_o
     let (alice, bob) = (rack.account(1001), rack.account(1002));
     let facts = "id; hostname; echo $SLURM_JOB_ID $HOME; readlink /proc/self/ns/*; cat /tmp/note /proc/self/cgroup; ls / /proc/self/fd; \
                  grep -E '^(Cap|NoNew|Seccomp:|Cpus_allowed)' /proc/self/status; head -1 /proc/meminfo";
-    let job =
-        submit(&alice, "--mem 64M", &format!("echo mine > /tmp/note; ({facts}) > facts; {}", gate("job")));
+    let job = submit(
+        &alice,
+        "--mem 64M --private-network",
+        &format!("echo mine > /tmp/note; ({facts}) > facts; {}", gate("job")),
+    );
     await_gate(&rack, "job");
     assert_eq!(finish(&mut visit(&alice, &job, "", facts)).succeeded(), read(&rack, "facts"));
     let on_terminal = finish(&mut visit(&alice, &job, "--pty", &format!("tty; ({facts}) | cat; exit 7")));

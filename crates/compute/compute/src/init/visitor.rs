@@ -91,7 +91,9 @@ fn enter(pid_namespace: u64) -> anyhow::Result<()> {
     cgroup::join_that_of(init).context("cannot join its cgroup")?;
     let open = |name: &str| File::open(format!("/proc/{init}/{name}"));
     let root = open("root")?;
-    for namespace in ["ns/pid", "ns/ipc", "ns/uts", "ns/cgroup", "ns/time_for_children", "ns/mnt"].map(open) {
+    for namespace in
+        ["ns/pid", "ns/ipc", "ns/uts", "ns/net", "ns/cgroup", "ns/time_for_children", "ns/mnt"].map(open)
+    {
         setns(namespace?, CloneFlags::empty()).context("cannot enter its namespaces")?;
     }
     Ok(change_root(root)?)
