@@ -90,7 +90,8 @@ impl Quantum {
     pub(super) fn new(together: &Effort, threads: usize, concurrency: Concurrency) -> Self {
         let concurrency =
             Concurrency { extra: concurrency.extra.min(threads.saturating_sub(2)), ..concurrency };
-        let together_reference_rate = together.is_all_faults().then(|| together.reference_rate());
+        let together_reference_rate =
+            (threads > 1 && together.is_all_faults()).then(|| together.reference_rate());
         Self {
             together: together.progress(),
             threads,
