@@ -110,11 +110,10 @@ impl JobMemory {
     /// that the meter could count.
     pub fn expect_copies(&self, bytes: u64) {
         let Job { cache, reclaimer, .. } = &*self.job;
-        if cache.budget().discount() > 0 {
-            cache.budget().charge_faults(bytes.div_ceil(PAGE).min(cache.budget().geometry().limit));
-            reclaimer.count_shared_pages(cache);
-            cache.settle();
-        }
+        // Even if all shared pages are protected now, the first copy may lift that and leave the rest to the meter.
+        cache.budget().charge_faults(bytes.div_ceil(PAGE).min(cache.budget().geometry().limit));
+        reclaimer.count_shared_pages(cache);
+        cache.settle();
     }
 
     pub fn account(&self) -> Account {

@@ -13,7 +13,7 @@ use super::errands::{Errands, Verdict};
 use super::file_calls::FileCalls;
 use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
-use super::tracees::{ExitAction, Reason, Tracees};
+use super::tracees::{ExitAction, Memory, Reason, Tracees};
 use super::{
     adoption, direct_io, effects, file_mappings, former_sockets, ignored_signals, layout_calls, seals,
     signals, usage, virtual_node,
@@ -157,6 +157,10 @@ impl Trap<'_> {
             Call::Layout(call) => self.begin_layout_call(call)?,
             Call::LockAll { flags } => Some(lock_all(flags)),
             Call::Copy { bytes } => {
+                // A forked child's faults wait for no room until it has an agent, and no scan can interrupt this call.
+                if let Memory::Forked(_) = self.tracees.space_of(tracee).memory {
+                    self.adopt_if_there_is_room()?;
+                }
                 job.memory.expect_copies(bytes);
                 None
             }
