@@ -21,6 +21,9 @@ pub trait Fetcher {
     /// Has exactly these versions put side by side in `chunk`.
     fn submit(&mut self, wanted: Vec<PageVersion>, chunk: Chunk, is_prefetch: bool);
 
+    /// While this is set, requests may be kept back, to be sent together.
+    fn set_corked(&mut self, _is_corked: bool) {}
+
     /// A chunk that is complete, or one that has failed, in which case the job has been killed.
     fn poll(&mut self, now: Instant) -> Option<Result<Chunk, Chunk>>;
 }
@@ -212,6 +215,7 @@ impl<F: Fetcher> Lane<F> {
         let (wanted, is_prefetch) = (std::mem::take(&mut fill.wanted), fill.is_prefetch);
         *(if is_prefetch { &mut self.prefetches } else { &mut self.demands }) += 1;
         let key = self.fills.insert((fill, wanted.len().div_ceil(CHUNK_PAGES)));
+        self.fetcher.set_corked(true);
         for (first, wanted) in (0..).step_by(CHUNK_PAGES).zip(wanted.chunks(CHUNK_PAGES)) {
             self.fetcher.submit(
                 wanted.into(),
@@ -219,6 +223,7 @@ impl<F: Fetcher> Lane<F> {
                 is_prefetch,
             );
         }
+        self.fetcher.set_corked(false);
     }
 
     /// The copy is checked like any fetched page, so it does not matter what the relative is doing to its own.

@@ -96,6 +96,10 @@ impl sk_cache::Fetcher for Fetcher {
         );
     }
 
+    fn set_corked(&mut self, is_corked: bool) {
+        self.reads.set_corked(is_corked);
+    }
+
     fn poll(&mut self, now: Instant) -> Option<Result<Chunk, Chunk>> {
         let fetched = self.reads.poll(now)?;
         Some(match fetched.outcome {

@@ -40,6 +40,11 @@ impl<B: DerefMut<Target = [u8]>> Fetcher<B> {
         self.buffers[index] = Some(into);
     }
 
+    /// While this is set, requests by TCP are kept back, so that they share a system call. Unset it before polling.
+    pub fn set_corked(&mut self, is_corked: bool) {
+        self.driver.set_corked(is_corked);
+    }
+
     /// Receives a few dozen pages at most, those of demand reads first. A read comes back once all its pages
     /// have matched their digests.
     pub fn poll(&mut self, now: Instant) -> Option<Fetched<B>> {

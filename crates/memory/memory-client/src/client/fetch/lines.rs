@@ -28,6 +28,8 @@ pub struct Lines {
     connector: Arc<Connector>,
     waker: Arc<Waker>,
     slots: BTreeMap<Key, Slot>,
+    /// The lines that have requests to send, while those are kept back.
+    corked: Option<Vec<Key>>,
 }
 
 struct Slot {
@@ -42,7 +44,7 @@ enum State {
 
 impl Lines {
     pub fn new(connector: Arc<Connector>, waker: Arc<Waker>) -> Self {
-        Self { connector, waker, slots: BTreeMap::new() }
+        Self { connector, waker, slots: BTreeMap::new(), corked: None }
     }
 
     /// Returns a time that is no later than the request's deadline.
@@ -58,12 +60,24 @@ impl Lines {
             State::Connecting { waiting, .. } => waiting.add(context.now, request),
             State::Open { line, .. } => {
                 line.ask(context.now, context.reads, request, timeout);
-                if let Err(error) = slot.flush(key, context.selector) {
-                    self.close(context, key, Some(error.into()));
+                match &mut self.corked {
+                    Some(keys) => keys.push(key),
+                    None => self.flush(context, key),
                 }
             }
         }
         context.now + timeout
+    }
+
+    pub fn set_corked(&mut self, context: &mut Context, is_corked: bool) {
+        let keys = std::mem::replace(&mut self.corked, is_corked.then(Vec::new));
+        keys.into_iter().flatten().for_each(|key| self.flush(context, key));
+    }
+
+    fn flush(&mut self, context: &mut Context, key: Key) {
+        if let Some(Err(error)) = self.slots.get_mut(&key).map(|slot| slot.flush(key, context.selector)) {
+            self.close(context, key, Some(error.into()));
+        }
     }
 
     /// Takes up the connections that have been made, or have failed.

@@ -109,6 +109,12 @@ impl Driver {
         read
     }
 
+    pub fn set_corked(&mut self, is_corked: bool) {
+        let context =
+            &mut Context { now: self.last_activity, reads: &mut self.reads, selector: &mut self.selector };
+        self.lines.set_corked(context, is_corked);
+    }
+
     pub fn poll(
         &mut self,
         now: Instant,
