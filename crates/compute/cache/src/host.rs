@@ -26,6 +26,11 @@ pub trait Host: Send + Sync {
     /// That thread may try its access now. It must still be resumed.
     fn end_spin(&self, _: SpaceId, _: Page) {}
 
+    /// Whether hundreds of threads are waiting for pages.
+    fn has_crowd(&self) -> bool {
+        false
+    }
+
     /// There is something to prefetch or to reclaim.
     fn has_work(&self);
 

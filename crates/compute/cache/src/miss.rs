@@ -428,6 +428,7 @@ fn miss<'a>(cache: &Cache, space: &AddressSpace, table: &'a PageTable, fault: &F
             && total > 8 * REGION
             && total < budget.reservation() / 4 * 3,
         fits: budget.fits(),
+        is_in_crowd: cache.host.has_crowd(),
     }
 }
 

@@ -42,6 +42,8 @@ pub struct Signals {
     is_polling: AtomicBool,
     pub pollers: Box<[Poller]>,
     pub spins: Spins,
+    /// Processes whose threads are woken in bulk. Pollers would get no CPU among those.
+    pub crowds: AtomicU32,
     /// For the threads that serve shared pages.
     pub requests: Bell,
     /// The threads that have the kernel drop shared pages, one for each [`Purpose`].
@@ -85,6 +87,7 @@ impl Signals {
             is_polling,
             pollers,
             spins: Spins::default(),
+            crowds: 0.into(),
             requests: Bell::new(bell()?),
             invalidators: Default::default(),
             statistics,
@@ -200,6 +203,10 @@ impl Host for Signals {
 
     fn end_spin(&self, space: SpaceId, page: Page) {
         self.spins.for_page(space, page).inspect(|spin| spin.release());
+    }
+
+    fn has_crowd(&self) -> bool {
+        self.crowds.load(Relaxed) > 0
     }
 
     fn has_work(&self) {

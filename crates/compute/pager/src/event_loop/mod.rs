@@ -52,8 +52,6 @@ pub struct EventLoops {
     started: Mutex<usize>,
     /// Loops that are in the middle of an eviction.
     evicting: Apart<AtomicUsize>,
-    /// Processes whose threads are woken in bulk. Pollers would get no CPU among those.
-    crowds: AtomicUsize,
     /// As [`Lanes::stamp`]s: when a poller last had nothing to do, and before when reclaiming is no use.
     last_idle: Apart<AtomicU64>,
     next_reclaim: Apart<AtomicU64>,
@@ -111,7 +109,6 @@ impl EventLoops {
             watchdog: Watchdog::new(),
             started,
             evicting,
-            crowds: AtomicUsize::new(0),
             last_idle,
             next_reclaim,
             last_vacant,
@@ -156,9 +153,9 @@ impl EventLoops {
     fn tend_crowd(self: &Arc<Self>, process: Arc<Process>) {
         let all = self.clone();
         let _ = self.job.spawn("crowd", move || {
-            all.crowds.fetch_add(1, Relaxed);
+            all.job.signals.crowds.fetch_add(1, Relaxed);
             process.crowd.tend(&process.uffd);
-            all.crowds.fetch_sub(1, Relaxed);
+            all.job.signals.crowds.fetch_sub(1, Relaxed);
         });
     }
 

@@ -29,12 +29,12 @@ impl EventLoop {
             is_behind.then_some(RETRY)
         };
         // Until another loop has made room, a crowd's faults are best left in the kernel's queue.
-        if all.crowds.load(SeqCst) > 0 && job.cache.is_short_of_room() && !has_worked {
+        if signals.crowds.load(SeqCst) > 0 && job.cache.is_short_of_room() && !has_worked {
             std::thread::sleep(SPIN);
         }
         let served = self.serve_reported(timeout);
         self.run_ahead_and_wake();
-        if served > 0 && all.crowds.load(SeqCst) == 0 && all.watchdog.count_faults(served) {
+        if served > 0 && signals.crowds.load(SeqCst) == 0 && all.watchdog.count_faults(served) {
             all.watchdog.call(&all);
         }
     }

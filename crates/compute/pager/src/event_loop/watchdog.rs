@@ -135,7 +135,7 @@ fn watch(all: &EventLoops) -> bool {
         }
         quiet_checks = if served == 0 && !is_any_at_work { quiet_checks + 1 } else { 0 };
         trouble = trouble.saturating_sub(served);
-        if trouble >= MOST_TROUBLE || all.crowds.load(Relaxed) > 0 {
+        if trouble >= MOST_TROUBLE || signals.crowds.load(Relaxed) > 0 {
             return false;
         }
     }

@@ -71,6 +71,8 @@ pub struct Miss<'a> {
     pub is_roomy: bool,
     /// The cache has grown to hold the whole job, so nothing fetched can be wasted.
     pub fits: bool,
+    /// Hundreds of other threads have their turns between two misses of this one.
+    pub is_in_crowd: bool,
 }
 
 pub struct Advice {

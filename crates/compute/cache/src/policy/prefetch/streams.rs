@@ -23,6 +23,9 @@ const WIDEST_GAP: i64 = 1;
 /// So many misses in a row do not come near each other by chance.
 const NEARBY_MISSES: u64 = 3;
 
+/// A stream in a crowd is too slow ever to grow, so it starts with more. Thousands of windows must still fit the cache.
+const RUN_IN_A_CROWD: u64 = 3;
+
 #[derive(Default)]
 pub struct Streams {
     /// Each with how many misses there had been when it was last seen.
@@ -146,7 +149,8 @@ impl Streams {
 }
 
 fn is_fresh(miss: &Miss, entry: Entry) -> bool {
-    entry.has(Entry::CACHED) && entry.age(miss.now) <= miss.geometry.limit / 8
+    entry.has(Entry::CACHED)
+        && entry.age(miss.now) <= miss.geometry.limit / if miss.is_in_crowd { 1 } else { 8 }
 }
 
 /// A stream also starts with a miss that has two regions behind it that have just been used up, one after the other.
@@ -186,6 +190,7 @@ fn start(miss: &Miss) -> Option<Stream> {
     let behind = if upwards { miss.page - 1 } else { miss.page + 1 };
     let run = match miss.table.entry(miss.page).has(Entry::STORED) {
         _ if behind / REGION != miss.page / REGION && is_whole(behind) => REGION,
+        true if miss.is_in_crowd => RUN_IN_A_CROWD,
         true => 2,
         // It was filled ahead once before, and evicted untouched.
         false if miss.table.entry(miss.page).has_been_cached() && !miss.fits => 2,

@@ -13,6 +13,7 @@ pub struct Program {
     by_address: Vec<Box<dyn Prefetcher>>,
     by_thread: Vec<Box<dyn Prefetcher>>,
     pages: u64,
+    is_in_crowd: bool,
     pub misses: u64,
     pub fetched: u64,
 }
@@ -31,7 +32,17 @@ impl Program {
         }
         let policies = Policies::default();
         let (by_address, by_thread) = (policies.by_address(1), policies.by_thread());
-        Self { table, ledger, now: Tick(0), by_address, by_thread, pages, misses: 0, fetched: 0 }
+        Self {
+            table,
+            ledger,
+            now: Tick(0),
+            by_address,
+            by_thread,
+            pages,
+            is_in_crowd: false,
+            misses: 0,
+            fetched: 0,
+        }
     }
 
     pub fn touch(&mut self, page: Page) {
@@ -51,6 +62,7 @@ impl Program {
             now,
             geometry,
             refault_chance: 0.0,
+            is_in_crowd: self.is_in_crowd,
             is_roomy: false,
             fits: false,
         };
@@ -87,6 +99,17 @@ fn a_pass_up_through_buffers_that_each_lie_below_the_last_takes_about_one_miss_a
         // The first two regions of the smallest buffers take over a hundred misses each.
         assert!(program.misses < 500, "buffers of {pages} pages: {program:?}");
     }
+}
+
+#[test]
+fn thousands_of_short_scans_that_take_turns_get_several_pages_a_miss() {
+    let mut program = Program { is_in_crowd: true, ..Program::evicted(4000 * 64) };
+    program.by_address.retain(|prefetcher| !prefetcher.is_last_resort());
+    program.by_thread.clear();
+    for step in 0..17 {
+        (0..4000).for_each(|scan| program.touch(scan * 64 + step));
+    }
+    assert!(program.misses <= 4000 * 8, "{program:?}");
 }
 
 #[test]
