@@ -26,6 +26,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [forecasts](forecasts.md): lock-free look-ups and nearly optimal eviction in long loops, and what bounds sort and PageRank
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [holding-frames](holding-frames.md): evicting with no write protection, a little at a time, and what else a page costs
+- [the-cost-of-a-page](the-cost-of-a-page.md): how near the mechanism is to its roofline, and what did not bring it nearer
 - [filling-in-chunks](filling-in-chunks.md): why a large fill needs no buffer, and so stays a huge page
 - [rebuilding-the-pager](rebuilding-the-pager.md): shards, event loops, and what a miss must cost
 - [against-the-old-pager](against-the-old-pager.md): every group, timed alternately, and what each new design gave

@@ -25,4 +25,6 @@ when idle. Their page faults had taken 2.8 s of CPU time in the JVM job.
 | Thousands of pages touched a second, dirty | 431, 525 | 513, 571 |
 | The same, clean | 751 | 952 |
 
+Sending the eight requests of a region in one system call then took asking from 0.20 to 0.05 µs a page.
+
 The dirty scan is now bound by the memory nodes, whose three pollers take 4.8 µs a page.

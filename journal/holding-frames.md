@@ -28,7 +28,7 @@ The same program does not catch the lack of the rule for forks, as a fork in a f
 | Completing a region ends it | 1 |
 | The second look, after the hold | 461 |
 
-One gap is left: an operator who switches smaller huge pages on under a running job is noticed only within 100 ms.
+One gap was left: an operator who switched smaller huge pages on under a running job was noticed only within 100 ms. It has since been [closed](bugs/small-huge-pages-noticed-late.md).
 
 ## What each change gained
 
