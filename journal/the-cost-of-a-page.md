@@ -66,3 +66,22 @@ Pinning the threads from outside shows what there is to gain: 51, 42 and 51 µs 
 
 Promoting the pollers of all occupied CPUs for one wake-up raised the time on four CPUs to 29% in one run and 5% in another, and misses took 63 and 52 µs against 55 and 63.
 With a watchdog that woke only every 4 ms it was 52%. On a loaded machine the scheduler hardly searches for an idle CPU, so this should be tried again on a quiet one.
+
+## Suspected regressions
+
+Each was timed alternately with `ee1418c`. None showed consistently, but the noise would hide 15%. Spawning and the stall at a crash lean towards slower.
+
+| Case | `ee1418c` | Later | Which build |
+|---|---|---|---|
+| A cache of 125%: Polars, matmul, xz, SQLite, JVM, in seconds | 3.8, 3.3, 7.5, 6.5, 6.7 | 3.6, 3.2, 4.9, 6.3, 7.4 | `0b8bd5f3` |
+| 50%: Polars, matmul, SQLite | 5.9, 7.5, 19.0 | 6.7, 6.5, 15.6 | With these changes |
+| xz at 25% | 21.9 | 21.8 | With these changes |
+| `sk-bench spawn`, µs more than natively | 1,306, 1,572, 1,272 | 1,522, 1,486, 1,995 | `0b8bd5f3` |
+| The same, while tests loaded the machine | 1,261, 1,323, 1,335, 1,401 | 1,137, 1,319, 1,315, 1,733 | `3fcf14e` |
+| The stall at a memory node's crash, ms | 22, 16, 14, 23 | 20, 31, 20, 25 | `0b8bd5f3` |
+| The same, when calm stalls were as long | 21, 23, 27, 29 | 25, 22, 40, 23 | With these changes |
+| Polars at 25% with 48 memory nodes, seconds | 10.0 | 9.1 | `0b8bd5f3` |
+
+The stall when a node falls silent was 810 to 985 ms, against 759 to 865. Writes alone to 48 nodes could not be compared, as today's benchmark does not speak that build's protocol.
+
+To three nodes, writes of 64 pages from as many regions still take 9.2 µs a page of their CPU time. By the profile, about a third of that is idle polling.
