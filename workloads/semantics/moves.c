@@ -428,23 +428,23 @@ PROMISE(moves_neither_cut_a_sleep_short_nor_begin_it_again) {
 }
 
 static void *sleep_for_long(void *how) {
-    struct timespec time = {3};
+    struct timespec time = {6};
     int word = 0;
     if (how == (void *)0) CHECK(syscall(SYS_nanosleep, &time, NULL) == 0);
-    if (how == (void *)1) CHECK(poll(NULL, 0, 3000) == 0);
+    if (how == (void *)1) CHECK(poll(NULL, 0, 6000) == 0);
     if (how == (void *)2) FAILS(syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &time), ETIMEDOUT);
     return NULL;
 }
 
-// It is to be moved only once it is ready. Sleeps that began again then would take 5.3 s or more.
+// It is to be moved only once it is ready. Sleeps that began again then would take 9 s or more.
 PROMISE(a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time) {
     pthread_t sleepers[3];
     double began = now();
     for (long how = 0; how < 3; how++) sleepers[how] = start_thread(sleep_for_long, (void *)how);
-    usleep(2300000);
+    sleep(3);
     puts("ready"), fflush(stdout);
     for (int how = 0; how < 3; how++) CHECK(pthread_join(sleepers[how], NULL) == 0);
-    CHECK(now() - began < 5.3);
+    CHECK(now() - began < 9);
     await_moves();
 }
 

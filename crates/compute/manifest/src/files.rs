@@ -50,7 +50,13 @@ pub enum Volume {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Inode {
     /// The number decides. The path is where it was last seen, and is used if it still leads there.
-    Stored { volume: Volume, number: u64, path: CString },
+    Stored {
+        volume: Volume,
+        number: u64,
+        path: CString,
+        #[serde(default)]
+        is_folder: bool,
+    },
     /// A file of the system image, of `/proc` or of `/sys`, or a device. `device` and `number` are as the job saw them.
     Local { path: CString, device: u64, number: u64, fingerprint: Option<u64> },
     /// The pipe that pid 1 gives the job under this descriptor.

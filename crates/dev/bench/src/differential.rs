@@ -1,5 +1,6 @@
 //! Runs `workloads/differential` on plain Linux and as jobs with a tiny cache, and compares what they print.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
@@ -43,7 +44,9 @@ const MOST_CPUS_A_JOB: usize = 2;
 
 pub fn run(options: Options) -> Result<()> {
     let cpus = options.rack.compute_cpus(Cpus::allowed()?.count().div_ceil(2))?;
-    let rack = Rack::up(&options.rack, &format!("--node-memory 16G --compute-cpus {cpus}"))?;
+    let nodes = if options.moving { 2 } else { 1 };
+    let rack =
+        Rack::up(&options.rack, &format!("--compute {nodes} --node-memory 16G --compute-cpus {cpus}"))?;
     let built = TempDir::new()?;
     let native = workloads::compile("differential", built.path())?;
     rack.upload(built.path(), "bin")?;
@@ -95,17 +98,22 @@ fn compare(
 
 /// Returns once the job has ended.
 fn keep_moving(rack: &Rack, id: &str) -> Result<Output> {
-    let (mut waiter, mut tries, mut moves) =
-        (rack.command(&format!("wait {id}")).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?, 0, 0);
+    let (mut waiter, mut refusals, mut moves) = (
+        rack.command(&format!("wait {id}")).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?,
+        BTreeSet::new(),
+        0,
+    );
     let status = loop {
         std::thread::sleep(TIME_BETWEEN_MOVES);
         if let Some(status) = waiter.try_wait()? {
             break status;
         }
-        tries += 1;
-        moves += u32::from(rack.command(&format!("move {id}")).output()?.status.success());
+        let moved = rack.command(&format!("move {id}")).output()?;
+        moves += u32::from(moved.status.success());
+        refusals.extend((!moved.status.success()).then_some(moved.stderr));
     };
-    println!("job {id} was moved {moves} times, in {tries} tries");
+    println!("job {id} was moved {moves} times");
+    refusals.iter().for_each(|refusal| print!("    {}", String::from_utf8_lossy(refusal)));
     let stdout = output_of(&mut rack.command(&format!("logs {id}")))?.into();
     Ok(Output { status, stdout, stderr: std::fs::read(rack.files().join(format!("{id}.errors")))? })
 }

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 
-use sk_testkit::{Rack, procfs, wait_until};
+use sk_testkit::{Rack, finish, procfs, wait_until};
 
 use crate::batch::submit;
 use crate::suspending::log;
@@ -59,6 +59,7 @@ def until(name):
     while not os.path.exists("/rack/" + name): time.sleep(0.05)
 if "SLURM_RESTART_COUNT" in os.environ: exit()
 early, own = socket(), create_server(("127.0.0.1", 0))
+older = create_connection(own.getsockname()), own.accept()
 print(own.getsockname()[1]); until("act")
 {act}
 print("acted"); until("go")'"#
@@ -116,6 +117,31 @@ fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
     for (id, (name, _, expected)) in ids.iter().zip(cases) {
         assert_eq!((ends_as_resumed(&rack, id), &*output(name)), (true, expected));
     }
+}
+
+#[test]
+fn a_suspended_job_goes_on_whatever_has_become_of_its_files_names() {
+    let rack = Rack::up("--compute 1");
+    let on_rack = |script: &str| _ = finish(rack.command("run -D /rack -- sh -c").arg(script)).succeeded();
+    on_rack("mkdir -p a/work/gone && echo input > a/in && echo open > a/held && chmod -R 777 a");
+    let script = "exec 3<../held 4<gone; echo here > file; echo ready
+        until [ -e /rack/go ]; do sleep 0.05; done; cat - file; cat <&3; ls /proc/self/fd/4/; /bin/pwd -P";
+    let owner = rack.account(61_001);
+    let mut submit = owner.command("submit --parsable -D /rack/a/work -i ../in -o out --wrap");
+    let id = finish(submit.arg(script)).succeeded().trim().to_owned();
+    wait_until("it is ready", || fs::read(rack.files().join("a/work/out")).is_ok_and(|it| !it.is_empty()));
+    rack.cli(&format!("suspend {id}")).succeeded();
+    wait_until("it has left its node", || rack.json(&format!("jobs {id}"))[0]["node"].is_null());
+    on_rack(
+        "rm a/in && chmod 0 a/held && rmdir a/work/gone && mkdir b && mv a b/c && mkdir -p a/work && touch go",
+    );
+    // Its kernel must not know the folders already.
+    crash_compute_nodes(&rack);
+    rack.cli(&format!("resume {id}")).succeeded();
+    rack.cli(&format!("wait {id}")).succeeded();
+    let output = fs::read_to_string(rack.files().join("b/c/work/out")).unwrap();
+    assert_eq!(output, "ready\ninput\nhere\nopen\n/rack/b/c/work\n");
+    assert!(!rack.files().join("a/work/out").exists());
 }
 
 #[test]

@@ -101,8 +101,9 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     let mut replay = Replay::plan(&launch);
     if let Some(seed) = &seed {
         clocks::continue_from(seed.clocks).context("cannot set its clocks")?;
-        launch.batch.as_mut().context("only a batch job can resume")?.append = true;
-        // Its processes have a folder and signal handlers of their own by now.
+        let batch = launch.batch.as_mut().context("only a batch job can resume")?;
+        (batch.append, batch.input) = (true, None);
+        // Its processes have an input, a folder and signal handlers of their own by now.
         (launch.program.directory_is_required, launch.program.ignored_signals) = (false, 0);
     }
     root::enter(&launch)?;
@@ -120,7 +121,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         program::link_files_alias(&launch.program);
         warnings.extend(program::enter_directory(&launch.program)?);
         if let Some(batch) = &launch.batch {
-            let (streams, mut outputs) = Outputs::open(batch, &launch.user)?;
+            let (streams, mut outputs) = Outputs::open(batch, &launch.user, launch.output_mark.as_ref())?;
             match &mut replay {
                 Some(replay) => replay.open_files(&mut outputs)?,
                 None if launch.resumes => outputs.continue_spans(launch.output_mark.as_ref()),

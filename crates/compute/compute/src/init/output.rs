@@ -71,6 +71,12 @@ fn create(path: &Path, keeps_contents: bool) -> io::Result<File> {
     check_outlasts_job(&file).map(|()| file)
 }
 
+/// Gives nothing unless `path` still leads the user to this inode.
+fn reopen(path: &Path, inode: u64) -> Option<File> {
+    std::fs::metadata(path).ok().filter(|found| found.is_file() && found.ino() == inode)?;
+    open(OpenOptions::new().append(true).custom_flags(OUTPUT_FILE_FLAGS), path).ok()
+}
+
 /// Refuses an output file that would vanish with the job that we are in.
 pub fn check_outlasts_job(file: &File) -> io::Result<()> {
     let found = file.metadata()?;
@@ -84,15 +90,29 @@ pub fn check_outlasts_job(file: &File) -> io::Result<()> {
 impl Outputs {
     /// Also returns the job's three standard streams. As with Slurm, errors go with the output unless they
     /// have a file of their own.
-    pub fn open(batch: &BatchOutput, user: &User) -> anyhow::Result<([OwnedFd; 3], Self)> {
-        let create = |path: &Path| {
-            create(path, batch.append)
-                .with_context(|| format!("cannot create the output file {}", path.display()))
-        };
+    ///
+    /// A job that goes on from a `mark` has its files open already, so none is made for it.
+    pub fn open(
+        batch: &BatchOutput,
+        user: &User,
+        mark: Option<&OutputMark>,
+    ) -> anyhow::Result<([OwnedFd; 3], Self)> {
         let mut outputs = Self::default();
-        let output = outputs.add(batch.output.as_deref().map(create).transpose()?, user)?;
+        let mut add = |place: usize, path: Option<&Path>| {
+            let Some(path) = path else { return anyhow::Ok(outputs.add(None, user)?) };
+            let Some(span) = mark.and_then(|mark| *mark.spans.get(place)?) else {
+                let file = create(path, batch.append)
+                    .with_context(|| format!("cannot create the output file {}", path.display()))?;
+                return Ok(outputs.add(Some(file), user)?);
+            };
+            Ok(match reopen(path, span.inode) {
+                Some(file) => outputs.add(Some(file), user)?,
+                None => outputs.add_lost()?,
+            })
+        };
+        let output = add(0, batch.output.as_deref())?;
         let error = match &batch.error {
-            Some(path) if batch.error != batch.output => outputs.add(Some(create(path)?), user)?,
+            Some(path) if batch.error != batch.output => add(1, Some(path))?,
             _ => output.try_clone()?,
         };
         let input = batch.input.as_deref().unwrap_or(Path::new("/dev/null"));
@@ -123,6 +143,20 @@ impl Outputs {
         self.sinks.push(Sink {
             pipe,
             target: file.map(Target::File),
+            span,
+            held: Vec::new(),
+            held_until: None,
+        });
+        Ok(stream)
+    }
+
+    /// Stands for an output file that only the job still has.
+    fn add_lost(&mut self) -> io::Result<OwnedFd> {
+        let nowhere = OpenOptions::new().write(true).open("/dev/null")?;
+        let (stream, span) = (nowhere.try_clone()?.into(), Some(OutputSpan::default()));
+        self.sinks.push(Sink {
+            pipe: None,
+            target: Some(Target::File(nowhere)),
             span,
             held: Vec::new(),
             held_until: None,

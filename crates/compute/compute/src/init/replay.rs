@@ -42,7 +42,7 @@ impl Replay {
         for (file, earlier) in outputs.files().zip(&self.mark.spans) {
             let mut reader = None;
             if let Some((file, span)) = file {
-                let earlier = earlier.filter(|earlier| earlier.inode == span.inode);
+                let earlier = earlier.filter(|earlier| earlier.inode == span.inode && span.inode != 0);
                 let earlier =
                     earlier.context("its output file is not the one that it had at its checkpoint")?;
                 // Other writers' lines must not be repeated, and we cannot tell them from the job's.

@@ -61,7 +61,7 @@ pub struct Volume {
     misses_syncs: bool,
     colocation: Colocation,
     read_ahead: Option<ReadAheadThread>,
-    stand_ins: StandIns,
+    stand_ins: Arc<StandIns>,
     lock_waiters: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
 }
 
@@ -127,7 +127,7 @@ impl Volume {
             misses_syncs: false,
             colocation: Colocation::default(),
             read_ahead,
-            stand_ins: StandIns::default(),
+            stand_ins: Arc::default(),
             lock_waiters: Arc::default(),
         };
         let settings = MountSettings {

@@ -12,6 +12,7 @@ use sk_sys::stand_in::{Role, StandIn};
 use super::Volume;
 use crate::Result;
 use crate::client::Client;
+use crate::inode::directory;
 use crate::inode::lease_state::Lifetimes;
 use crate::names::namespace::SCRATCH_LIFETIME;
 
@@ -24,8 +25,19 @@ impl Volume {
             return reply.error(Errno::ENOTTY);
         };
         // Other jobs use the names in `/rack` meanwhile.
-        self.stand_ins.plan(stand_in.clone(), (!is_scratch).then_some(caller.thread));
+        let (stand_ins, thread) = (self.stand_ins.clone(), (!is_scratch).then_some(caller.thread));
         let work = async move |client: Arc<Client>| {
+            // The kernel would move a folder to the name that it stood in for. It learns the true place instead.
+            if let Role::File(number) = stand_in.role
+                && let found = attributes(&client, InodeId(number)).await?
+                && (found.kind == FileKind::Directory && found.links > 0)
+            {
+                if !is_scratch {
+                    client.moved_folders.show(found).await?;
+                }
+                return Err(FileError::IsDirectory);
+            }
+            stand_ins.plan(stand_in.clone(), thread);
             client.kernel_cache.drop_name_now(is_scratch, INodeNo(stand_in.folder), stand_in.name).await;
             Ok(())
         };
@@ -79,17 +91,22 @@ impl Volume {
     }
 }
 
-/// Counts a reference that is about to go to the kernel. A folder is refused, since the kernel would move it.
+/// Counts a reference that is about to go to the kernel.
 async fn remember(client: &Client, folder: InodeId, file: InodeId) -> Result<Attributes> {
     let sharing = client.inodes.get(folder)?.sharing;
     loop {
         let asked_at = Instant::now();
-        let attributes = client.session.attributes(file).await?;
-        if attributes.kind == FileKind::Directory {
-            return Err(FileError::IsDirectory);
-        }
+        let attributes = attributes(client, file).await?;
         if let Some(inode) = client.inodes.remember_if_current(attributes, sharing, asked_at) {
             return Ok(inode.learn(attributes, asked_at));
         }
+    }
+}
+
+/// Nothing holds a folder that has been removed, but a process can go on working in it.
+async fn attributes(client: &Client, inode: InodeId) -> Result<Attributes> {
+    match client.session.attributes(inode).await {
+        Err(FileError::InodeGone) => Ok(Attributes { links: 0, ..directory(inode, 0o755) }),
+        found => found,
     }
 }

@@ -94,6 +94,13 @@ impl MovedFolders {
         }
     }
 
+    /// Returns once the kernel knows the folder at its present place.
+    pub async fn show(&self, folder: Attributes) -> Result<()> {
+        let (top, path) = self.path_of(folder).await?;
+        self.kernel_cache.prober().look_up(top, path).await;
+        Ok(())
+    }
+
     async fn look_up_new_name(&self, thread: u32, goal: InodeId) {
         if let Some(name) = system_calls::new_name(thread).await
             && let Some(folder) = self.folder_at(goal, &name).await

@@ -57,6 +57,7 @@ pub struct Options {
 struct Row {
     state: String,
     node: Option<String>,
+    reason: Option<String>,
     #[serde(default)]
     resumed: bool,
 }
@@ -152,16 +153,22 @@ impl<'a> Trial<'a> {
         totals.count(&undisturbed, "with checkpoints");
         let (mut length, wanted) = (undisturbed.took, totals.kills + kills);
         while totals.kills < wanted && undisturbed.verdict == Verdict::Right {
-            let (moment, mut victim) = (length.mul_f64(rand::random()), None);
+            let (moment, mut victim, mut told) = (length.mul_f64(rand::random()), None, BTreeSet::new());
             let outcome = self.run(options, |id, row, began| {
+                told.extend(row.reason);
                 if let Some(node) = row.node.filter(|_| victim.is_none() && began.elapsed() >= moment) {
-                    let shown = output_of(&mut self.rack.command(&format!("jobs {id}")))?;
+                    told.extend(
+                        output_of(&mut self.rack.command(&format!("jobs {id}")))?
+                            .lines()
+                            .next()
+                            .map(String::from),
+                    );
                     self.rack.node(&node)?.signal(Signal::KILL)?;
-                    victim = Some((node, shown));
+                    victim = Some(node);
                 }
                 Ok(())
             })?;
-            let Some((node, shown)) = victim else {
+            let Some(node) = victim else {
                 totals.count(&outcome, "ended before the kill");
                 length = outcome.took;
                 continue;
@@ -171,8 +178,7 @@ impl<'a> Trial<'a> {
                 (totals.kills + 1, totals.resumed + usize::from(outcome.has_resumed));
             let sequel = if outcome.has_resumed { "resumed" } else { "began again" };
             totals.count(&outcome, &format!("killed at {:.1} s, {sequel}", moment.as_secs_f64()));
-            let reasons = shown.lines().filter(|line| !outcome.has_resumed && line.contains("checkpoint"));
-            reasons.for_each(|reason| println!("    {}", reason.trim()));
+            told.iter().filter(|_| !outcome.has_resumed).for_each(|line| println!("    {line}"));
         }
         Ok(())
     }

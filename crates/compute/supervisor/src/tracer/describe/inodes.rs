@@ -87,11 +87,11 @@ impl<'a> Inodes<'a> {
                 describe_pipe(
                     link,
                     found,
-                    is_named.then(|| self.add(Inode::Stored { volume, number, path })),
+                    is_named.then(|| self.add(Inode::Stored { volume, number, path, is_folder: false })),
                 )?
             }
             (FileType::RegularFile | FileType::Directory, Some(volume), _) => {
-                Inode::Stored { volume, number, path }
+                Inode::Stored { volume, number, path, is_folder: kind.is_dir() }
             }
             (FileType::RegularFile, ..) if device == self.kernel_memory => {
                 Inode::Memory { contents: fs::read(link)? }

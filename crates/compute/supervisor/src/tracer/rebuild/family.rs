@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use libc::*;
 use sk_manifest::{INIT_GROUP, INIT_SESSION, Live, Manifest, PeerCredentials, Pid, Process, State};
 use sk_sys::agent::FINAL_CALL;
@@ -195,7 +195,9 @@ impl Builder<'_> {
             SYS_execveat,
             &[stash.inode(live.program), empty, arguments, empty, AT_EMPTY_PATH as u64],
         )?;
-        caller.run_until(Resume::ToSyscall, Stop::Executed)?;
+        caller
+            .run_until(Resume::ToSyscall, Stop::Executed)
+            .with_context(|| format!("process {pid} cannot execute its program"))?;
         caller.finish_call()?;
         caller.workspace = workspace_for(caller.tracee, Some(live))?;
         install_workspace(&mut caller)?;

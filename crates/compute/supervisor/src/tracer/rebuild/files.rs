@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use libc::*;
 use rustix::fs::OFlags;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
-use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile, Volume};
+use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile};
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use sk_sys::seccomp::NotificationFd;
 
@@ -18,7 +18,7 @@ use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
 use crate::batch::{Batch, Caller};
 use crate::identity::{Identity, fingerprint};
 use crate::job::Job;
-use crate::procfs::{self, Fields};
+use crate::procfs;
 
 /// `F_GETFL` can show these, which matter only to the first open of a name.
 const FLAGS_OF_LOOKUP: i32 = O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_TMPFILE;
@@ -101,13 +101,14 @@ fn find(
 ) -> Result<()> {
     match inode {
         Inode::Stream(_) => ensure!(identify(seed, place)?.kind.is_fifo(), "it is no longer a pipe"),
-        Inode::Stored { volume, number, path } => {
+        Inode::Stored { volume, number, path, is_folder } => {
             let is_it = |found: Identity| {
                 (found.device, found.number) == (names.mounts.device(volume.path()), *number)
             };
             if !locate(seed, path, place).and_then(|()| identify(seed, place)).is_ok_and(is_it) {
                 let file = names.open_as(*volume, *number, path).context("it has been removed or renamed")?;
                 lend(job, seed, file, place)?;
+                ensure!(identify(seed, place)?.kind.is_dir() == *is_folder, "it has been removed");
                 removed.entry(path.clone()).or_default().push(place);
             }
         }
@@ -171,16 +172,9 @@ fn reopen(batch: &mut Batch, descriptor: u64, flags: i32) {
 fn open(job: &Job, seed: &mut Caller, inode: &Inode, place: u64, flags: i32) -> Result<()> {
     let flags = flags & !(FLAGS_OF_LOOKUP | O_DIRECT);
     let Err(error) = seed.make(|batch| reopen(batch, place, flags)) else { return Ok(()) };
-    // A file can be open in a way that its mode forbids, as when `cp` copies a read-only one. We open it for the job if
-    // the job could change that mode anyway. Shared memory is all the job's own, though root makes some of it.
-    let user = Fields::of(seed.tracee.0, "status")?.number("Uid:", 10)?;
-    let is_own = match inode {
-        Inode::Stored { volume, .. } => {
-            *volume == Volume::SharedMemory || u64::from(identify(seed, place)?.owner[0]) == user
-        }
-        _ => false,
-    };
-    ensure!(is_own && error.kind() == io::ErrorKind::PermissionDenied, error);
+    // A file can be open in a way that its mode forbids, as when `cp` copies a read-only one, or after a `chmod`. Both the
+    // inode and the flags are what the kernel said of the frozen job.
+    ensure!(matches!(inode, Inode::Stored { .. }) && error.kind() == io::ErrorKind::PermissionDenied, error);
     let (link, flags) =
         (procfs::descriptor_path(seed.tracee.0, place as i32), OFlags::from_bits_retain(flags as u32));
     lend(job, seed, rustix::fs::open(link, flags | OFlags::CLOEXEC, rustix::fs::Mode::empty())?, FIRST_NEW)

@@ -31,7 +31,7 @@ impl<'a> Names<'a> {
         Ok(Self { job, seed, mounts: Mounts::of(seed)? })
     }
 
-    /// Opens an inode for reading, though `path` no longer leads to it.
+    /// Opens an inode for reading, though `path` no longer leads the job's user to it.
     pub fn open_as(&self, volume: Volume, number: u64, path: &CStr) -> io::Result<OwnedFd> {
         let (folders, name) = split(path);
         // We make the files behind shared anonymous memory through our own mount.
@@ -40,6 +40,19 @@ impl<'a> Names<'a> {
         let (mut folder, missing) = descend(if is_ours { "/".into() } else { self.root() }, &folders)?;
         if Identity::of(own_path(&folder))?.device != self.mounts.device(volume.path()) {
             return self.open_by_number(volume, number);
+        }
+        let is_it = |file: &File| Identity::of(own_path(file)).is_ok_and(|found| found.number == number);
+        let reopen = |file: &File| {
+            Ok(rustix::fs::open(own_path(file), OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?)
+        };
+        let present = rustix::fs::openat(
+            &folder,
+            name,
+            OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC,
+            Mode::empty(),
+        );
+        if let Some(file) = present.ok().map(File::from).filter(|file| !is_ours && is_it(file)) {
+            return reopen(&file);
         }
         for name in missing {
             folder = self.open_stand_in(volume, &folder, name, Role::Folder)?;
@@ -51,12 +64,8 @@ impl<'a> Names<'a> {
                 }
                 file => file?,
             };
-            if Identity::of(own_path(&file))?.number == number {
-                return Ok(rustix::fs::open(
-                    own_path(&file),
-                    OFlags::NONBLOCK | OFlags::CLOEXEC,
-                    Mode::empty(),
-                )?);
+            if is_it(&file) {
+                return reopen(&file);
             }
         }
         Err(io::ErrorKind::ResourceBusy.into())
@@ -76,7 +85,7 @@ impl<'a> Names<'a> {
     fn open_stand_in(&self, volume: Volume, folder: &File, name: &OsStr, role: Role) -> io::Result<File> {
         // Dropping a folder's name would cut off those who work in it.
         if open_folder(folder, name).is_ok() {
-            return Err(io::ErrorKind::AlreadyExists.into());
+            return self.open_stand_in(volume, folder, &[name, "~".as_ref()].join("".as_ref()), role);
         }
         let stand_in = StandIn { folder: Identity::of(own_path(folder))?.number, name: name.into(), role };
         let (name, flags) = match (name.is_empty(), volume) {

@@ -50,6 +50,9 @@ impl Rebuilt<'_> {
         old_vdso.map(|(address, contents)| self.leader().tracee.patch(address, &contents)).transpose()?;
         memory::write_unpaged_pages(&self.leader(), &live.space, from)?;
         let paged_files = self.paged_files()?;
+        self.leader()
+            .call(SYS_fchdir, &[stash.inode(live.directory)])
+            .context("it cannot enter its working folder")?;
         self.take_descriptors(filled_epolls)?;
         // An agent keeps the credentials of its birth.
         for saved in &live.threads {
@@ -98,7 +101,6 @@ impl Rebuilt<'_> {
                 }
             }
         }
-        batch.call(SYS_fchdir, &[stash.inode(live.directory)]);
         for &Descriptor { number, file, closes_on_exec, .. } in &live.descriptors {
             batch.call(
                 SYS_dup3,

@@ -23,7 +23,12 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
     // Connections come before listeners, since each borrows the address of one of its ends to listen at.
     for (index, socket) in all() {
         let SocketState::Connected { peer, .. } = socket.state else { continue };
-        if peer.is_none_or(|peer| peer.0 > index.0) {
+        // The end that has `SO_REUSEADDR` was most likely the server's, and is again.
+        let rank = |index: FileIndex| {
+            let mut options = socket_at(index).into_iter().flat_map(|it| &it.options);
+            (options.all(|it| (it.level, it.name) != (SOL_SOCKET, SO_REUSEADDR)), index.0)
+        };
+        if peer.is_none_or(|peer| rank(peer) > rank(index)) {
             let other = peer.and_then(socket_at);
             let closed = socket
                 .former_addresses
@@ -92,17 +97,43 @@ fn make_bound(batch: &mut Batch, descriptor: u64, socket: &Socket) {
 
 /// Leaves `socket` at [`FIRST_NEW`], and its peer at [`SECOND_NEW`].
 fn connect(seed: &mut Caller, socket: &Socket, peer: Option<&Socket>) -> Result<()> {
-    let mut batch = seed.batch();
     if socket.family == AF_UNIX {
+        let mut batch = seed.batch();
         let ends = batch.reserve(1);
         batch.call(SYS_socketpair, &[AF_UNIX as u64, socket.kind as u64, 0, ends]);
         return Ok(seed.run(batch).map(drop)?);
     }
+    connect_by_tcp(seed, socket, peer, make_for_port).or_else(|_| {
+        seed.call(SYS_close_range, &[FIRST_NEW, THIRD_NEW])?;
+        connect_by_tcp(seed, socket, peer, make_bound)
+    })
+}
+
+/// Has `connect` choose the socket's old port. Unlike `bind`, that shares a port with other connections, closed ones too.
+fn make_for_port(batch: &mut Batch, descriptor: u64, socket: &Socket) {
+    const IP_LOCAL_PORT_RANGE: i32 = 51;
+    make_bound(batch, descriptor, &Socket { address: None, ..socket.clone() });
+    let mut host = socket.address.clone().unwrap_or_default();
+    let [_, _, high, low, ..] = &mut host[..] else { return };
+    let port = u32::from(u16::from_be_bytes([high, low].map(std::mem::take)));
+    set_option(batch, descriptor, SOL_IP, IP_LOCAL_PORT_RANGE, &(port << 16 | port).to_ne_bytes());
+    set_option(batch, descriptor, SOL_IP, IP_BIND_ADDRESS_NO_PORT, &1i32.to_ne_bytes());
+    let address = batch.put(&host);
+    batch.call(SYS_bind, &[descriptor, address, host.len() as u64]);
+}
+
+fn connect_by_tcp(
+    seed: &mut Caller,
+    socket: &Socket,
+    peer: Option<&Socket>,
+    make_peer: fn(&mut Batch, u64, &Socket),
+) -> Result<()> {
+    let mut batch = seed.batch();
     let (own, peer) = socket.address.as_deref().zip(peer).context("a TCP connection has only one end")?;
     let destination = in_family(own, peer.family).context("a TCP connection has an impossible address")?;
     let source = peer.address.as_deref().and_then(|it| in_family(it, socket.family));
     make_bound(&mut batch, FIRST_NEW, socket);
-    make_bound(&mut batch, SECOND_NEW, peer);
+    make_peer(&mut batch, SECOND_NEW, peer);
     batch.call(SYS_listen, &[FIRST_NEW, 1]);
     // After a failure so far, the address could be a stranger's.
     seed.run(batch)?;
