@@ -3,7 +3,7 @@
 //! The thread goes on sleeping for a moment, and its timer then shows in the kernel's list of all timers. That list names
 //! no owners. But no other timer comes and goes with the thread, and is set to the same nanosecond each time.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -14,8 +14,9 @@ use super::ERESTART_RESTARTBLOCK;
 use crate::batch::Caller;
 use crate::procfs;
 
-/// The list changes while it is read, so it can lack a timer.
-const NAPS_MAX: usize = 8;
+/// The list changes while it is read, so on a busy machine it always lacks a few timers.
+const SIGHTINGS_NEEDED: usize = 3;
+const NAPS_MAX: usize = 24;
 const LOOK_INTERVAL: Duration = Duration::from_micros(30);
 const FALLING_ASLEEP_MAX: Duration = Duration::from_millis(250);
 
@@ -27,18 +28,20 @@ pub enum Finding {
 }
 
 pub fn find(caller: &mut Caller) -> io::Result<Finding> {
-    let mut candidates = HashSet::new();
+    let (mut sightings, mut others) = (HashMap::<u64, usize>::new(), HashSet::new());
     for _ in 0..NAPS_MAX {
         let (result, while_asleep) = nap(caller)?;
         if result != ERESTART_RESTARTBLOCK {
             return Ok(Finding::Over(result as i64));
         }
-        let while_asleep = while_asleep?;
-        if let [&expiry] = Vec::from_iter(while_asleep.intersection(&candidates))[..] {
+        while_asleep?.into_iter().for_each(|timer| *sightings.entry(timer).or_default() += 1);
+        others.extend(sleepers_timers()?);
+        sightings.retain(|timer, _| !others.contains(timer));
+        let recurring = sightings.iter().filter(|&(_, &count)| count > 1);
+        if let [(&expiry, SIGHTINGS_NEEDED..)] = Vec::from_iter(recurring)[..] {
             let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
             return Ok(Finding::Deadline(Instant::now() + Duration::from_nanos(expiry).saturating_sub(now)));
         }
-        candidates = &while_asleep - &sleepers_timers()?;
     }
     Ok(Finding::Nothing)
 }
