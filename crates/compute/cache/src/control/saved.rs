@@ -52,9 +52,8 @@ pub fn warm_pages(cache: &Cache, id: SpaceId, index: u64) -> Vec<Page> {
     cache.shards.with(index * REGION, |locked| {
         let region = locked.shard.parts.get(&id).and_then(|part| part.table.region(index * REGION));
         let Some(region) = region.filter(|region| !region.whole) else { return Vec::new() };
-        let is_warm = |entry: Entry| {
-            entry.is_settled() && entry.has(Entry::STORED) && !entry.has(Entry::SHARED | Entry::GUESSED)
-        };
+        let is_warm =
+            |entry: Entry| entry.is_settled() && entry.has(Entry::STORED) && !entry.has(Entry::SHARED);
         region_pages(index).filter(|&page| is_warm(region.entry(page))).collect()
     })
 }
