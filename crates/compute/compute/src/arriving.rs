@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use sk_protocol::checkpoints::Generation;
 use sk_protocol::job::{JobState, Orphans};
 
-use crate::checkpoints::restoring;
+use crate::checkpoints::{output, restoring};
 use crate::control::ToInit;
 use crate::jobs::{Arrival, Job};
 use crate::monitor::Monitor;
@@ -68,6 +68,9 @@ pub async fn take_over(
         job.stop(JobState::Completed, "it can be rebuilt".into());
         bail!("it was only a trial");
     }
+    output::check(job_files, job.earlier.get())
+        .await
+        .map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
     if let Some((checkpoint, _)) = &claimed {
         checkpoint.check().await.map_err(|reason| restoring::give_up(job, &reason))?;
     }

@@ -103,6 +103,9 @@ pub struct OutputMark {
     pub log: PathBuf,
     /// For standard output, and then for standard error if that has a file of its own. A device or a FIFO has none.
     pub spans: Vec<Option<OutputSpan>>,
+    /// Of a standby checkpoint's output files. It shows whether somebody has rewritten one since.
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub fingerprint: Option<u64>,
 }
 
 /// The part of a log or an output file that has been added since the program began.

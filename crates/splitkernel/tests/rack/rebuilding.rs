@@ -90,6 +90,13 @@ fn a_private_network_has_its_own_ports_and_still_leads_to_the_rack() {
     let id = submit(&rack, "--private-network", &script);
     rack.cli(&format!("wait {id}")).succeeded();
     assert_eq!(log(&rack, &id), "RUNNING\n");
+
+    let id = submit(&rack, "--private-network", "readlink /proc/self/ns/net; sleep 1000");
+    wait_until("it has begun", || !log(&rack, &id).is_empty());
+    assert_eq!(
+        rack.cli(&format!("srun --jobid {id} readlink /proc/self/ns/net")).succeeded(),
+        log(&rack, &id)
+    );
     assert!(rack.cli("submit -N 2 --private-network -- true").refusal().contains("several nodes"));
 }
 

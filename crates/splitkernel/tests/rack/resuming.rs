@@ -86,13 +86,14 @@ fn relay_path() -> String {
 
 #[test]
 fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
-    let rack = Rack::up("--compute 2");
+    let rack = Rack::up("--compute 3");
     let script = "echo one; until [ -e /rack/act ]; do sleep 0.05; done; echo two > /dev/stderr
         until [ -e /rack/more ]; do sleep 0.05; done; echo three; until [ -e /rack/go ]; do sleep 0.05; done; echo four";
     let cases = [
         ("kept", "", "one two three one two three four "),
         ("emptied", "--open-mode truncate", "one two three four "),
         ("shared", "", "one other two three three four "),
+        ("rewritten", "", "somebody else's lines one two three four "),
     ];
     let ids =
         cases.map(|(name, mode, _)| submit(&rack, &format!("--requeue -o /rack/{name} {mode}"), script));
@@ -112,10 +113,11 @@ fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
     rack.cli(&format!("checkpoint {}", ids.join(" "))).succeeded();
     touch(&rack, "more");
     all_print("three");
+    fs::write(rack.files().join("rewritten"), "somebody else's lines\n").unwrap();
     crash_compute_nodes(&rack);
     touch(&rack, "go");
     for (id, (name, _, expected)) in ids.iter().zip(cases) {
-        assert_eq!((ends_as_resumed(&rack, id), &*output(name)), (true, expected));
+        assert_eq!((ends_as_resumed(&rack, id), &*output(name)), (name != "rewritten", expected));
     }
 }
 

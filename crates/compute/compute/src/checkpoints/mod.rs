@@ -3,6 +3,7 @@
 //! A checkpoint is a set of kept spaces on the memory nodes, and a record in the names group. The record has the job's
 //! `/tmp`, a folder of root's with its manifest, and a [`Note`]. Committing the record is the step that makes it count.
 
+pub mod output;
 pub mod restoring;
 pub mod standby;
 pub mod storing;
@@ -78,8 +79,11 @@ async fn save(
         if let Some(obstacle) = saved.standby_obstacle.clone().filter(|_| purpose == Purpose::Standby) {
             bail!(obstacle);
         }
-        let (kept, output_mark) =
+        let (kept, mut output_mark) =
             tokio::join!(running.shim.order(FreezerOrder::Keep(generation)), job.drain_output());
+        if purpose == Purpose::Standby {
+            output_mark.fingerprint = Some(output::fingerprint(&running.files, &output_mark).await?);
+        }
         kept.map(|()| (saved, output_mark))
     };
     let (saved, output_mark) = unless_ended(job, freeze).await?;

@@ -216,7 +216,10 @@ impl Init {
                     ToInit::Drain { printed_bytes } => {
                         self.outputs.drain()?;
                         let (log, spans) = (self.log_path.clone(), self.outputs.spans(&printed_bytes));
-                        control::send(monitor, &FromInit::Drained(OutputMark { log, spans }))?;
+                        control::send(
+                            monitor,
+                            &FromInit::Drained(OutputMark { log, spans, fingerprint: None }),
+                        )?;
                     }
                     ToInit::Replay => {
                         self.replay.take().map(|replay| replay.make(&mut self.outputs)).transpose()?;

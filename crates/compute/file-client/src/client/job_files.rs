@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use sk_protocol::storage::{FileError, MadeNames};
+use sk_protocol::storage::{FileError, InodeId, MadeNames};
 
 use crate::callers::jobs::JobRecord;
 use crate::client::Client;
+use crate::inode::range_reader::RangeReader;
 
 /// Once it is dropped, the job's pages are cached only as far as the node's own bound has room, and its checkpoint is voided.
 pub struct JobFiles {
@@ -79,6 +80,16 @@ impl JobFiles {
     /// Reads that the kernel's cache has answered are not counted.
     pub fn bytes_read_and_written(&self) -> (u64, u64) {
         (self.record.read_bytes.load(Ordering::Relaxed), self.record.written_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Reads what has been committed of a file that is open on this node.
+    pub async fn read_committed(
+        &self,
+        inode: u64,
+        range: std::ops::Range<u64>,
+    ) -> Result<Vec<u8>, FileError> {
+        let inode = self.client.inodes.get(InodeId(inode))?;
+        Ok(RangeReader::committed(&self.client.session, &inode).read(range).await?.concat())
     }
 
     /// The time during which at least one of its requests was unanswered.
