@@ -50,6 +50,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [many-processes](many-processes.md): what a process costs the supervisor, alone and among thousands
 - [supervising-calls](supervising-calls.md): how the pager learns of `munmap`, `fork` and their kin, and what a stop costs
 - [moving-jobs](moving-jobs.md): suspending in place, and handing a frozen job's pages, `/tmp` and right to run to another node
+- [resuming-jobs](resuming-jobs.md): peers, output, connections and the cache of a job that moves or resumes
 - [standby-checkpoints](standby-checkpoints.md): pages that outlive their compute node, and suspensions that free it
 - [rebuilding-jobs](rebuilding-jobs.md): a new shim has the job's own unprivileged processes rebuild it from a manifest
 - [parking-and-freezing](parking-and-freezing.md): one way to keep a thread stopped, and holding a whole job still

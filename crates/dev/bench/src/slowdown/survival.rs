@@ -56,6 +56,7 @@ pub struct Options {
 #[derive(Deserialize)]
 struct Row {
     state: String,
+    attempt: u32,
     node: Option<String>,
     reason: Option<String>,
     #[serde(default)]
@@ -73,6 +74,7 @@ struct Trial<'a> {
 struct Outcome {
     verdict: Verdict,
     took: Duration,
+    was_requeued: bool,
     has_resumed: bool,
 }
 
@@ -168,12 +170,12 @@ impl<'a> Trial<'a> {
                 }
                 Ok(())
             })?;
-            let Some(node) = victim else {
+            victim.map(|node| output_of(&mut self.rack.command(&format!("start {node}")))).transpose()?;
+            if !outcome.was_requeued && outcome.verdict == Verdict::Right {
                 totals.count(&outcome, "ended before the kill");
                 length = outcome.took;
                 continue;
-            };
-            output_of(&mut self.rack.command(&format!("start {node}")))?;
+            }
             (totals.kills, totals.resumed) =
                 (totals.kills + 1, totals.resumed + usize::from(outcome.has_resumed));
             let sequel = if outcome.has_resumed { "resumed" } else { "began again" };
@@ -195,25 +197,30 @@ impl<'a> Trial<'a> {
             rack.command(&format!("submit --parsable {resources} {options} -D /rack/{} --", job.name));
         let (id, began) = (output_of(submit.args(COMMAND).env_clear().envs(environment()))?, Instant::now());
         let (id, folder) = (id.trim(), rack.files().join(&job.name));
-        let (exit, has_resumed) = loop {
+        let (exit, row) = loop {
             sleep(LOOK_INTERVAL);
             let row = self.row(id)?;
             match &*row.state {
-                "COMPLETED" => break (Verdict::Right, row.resumed),
+                "COMPLETED" => break (Verdict::Right, row),
                 _ if began.elapsed() > conditions.time_limit => {
                     output_of(&mut rack.command(&format!("cancel {id}")))?;
-                    break (Verdict::TimedOut, row.resumed);
+                    break (Verdict::TimedOut, row);
                 }
                 "RUNNING" => disturb(id, row, began)?,
                 "PENDING" | "COMPLETING" => {}
                 _ => {
                     let told = ["jobs", "logs"]
                         .map(|it| output_of(&mut rack.command(&format!("{it} {id}"))).unwrap_or_default());
-                    break (Verdict::Failed(told.concat()), row.resumed);
+                    break (Verdict::Failed(told.concat()), row);
                 }
             }
         };
-        let outcome = Outcome { took: began.elapsed(), verdict: job.judge(exit, &folder), has_resumed };
+        let outcome = Outcome {
+            took: began.elapsed(),
+            verdict: job.judge(exit, &folder),
+            was_requeued: row.attempt > 0,
+            has_resumed: row.resumed,
+        };
         if outcome.verdict != Verdict::Right {
             rack.print_logs();
         }
