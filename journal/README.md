@@ -90,6 +90,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [large-folders](large-folders.md): leasing a folder that is too large for a grant
 - [private-var-tmp](private-var-tmp.md): a job's own `/var/tmp`
 - [login-delegations](login-delegations.md): a login machine takes leases while it copies a tree
+- [small-files-measured](small-files-measured.md): what the benchmark of small files found, and what is left
 - [extended-attributes](extended-attributes.md): extended attributes, ACLs and `O_TMPFILE`
 - [second-designs-for-files](second-designs-for-files.md): what was tried for each missed target, and why memory nodes cache no files
 - [file-speed](file-speed.md): reading and writing through FUSE on the job's own cores

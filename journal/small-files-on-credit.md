@@ -25,7 +25,7 @@ The simulator has its own sender, so only the test on a rack showed it.
 ## What each change gains
 
 These are seconds for steps of `workloads/files/step`, with 2,000 files, from one build with temporary switches. Each is a single run as root, with the whole rack on two CPUs of an overloaded host,
-and its storage nodes lightly optimised. The first and last runs had everything on, so a difference of under 2x means nothing. `sk-bench file-work` has not been run.
+and its storage nodes lightly optimised. The first and last runs had everything on, so a difference of under 2x means nothing. [`sk-bench file-work`](small-files-measured.md) came later.
 
 | Switched off | `tar x` | `ls -lR`, five times | `rm -r` | 1,000 `echo >>` | 500 renames | 200 SQLite commits |
 |---|---|---|---|---|---|---|
