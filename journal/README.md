@@ -24,6 +24,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [looking-far-ahead](looking-far-ahead.md): following a long loop, so that the cache keeps just what it will want
 - [compiling-slices](compiling-slices.md): runahead by dataflow graphs, which gained little by themselves
 - [forecasts](forecasts.md): lock-free look-ups and nearly optimal eviction in long loops, and what bounds sort and PageRank
+- [making-frames-count](making-frames-count.md): where a small cache goes, and the settings that gain nothing
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [holding-frames](holding-frames.md): evicting with no write protection, a little at a time, and what else a page costs
 - [the-cost-of-a-page](the-cost-of-a-page.md): how near the mechanism is to its roofline, and what did not bring it nearer

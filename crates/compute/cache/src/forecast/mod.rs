@@ -7,7 +7,7 @@
 mod directory;
 mod prediction;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

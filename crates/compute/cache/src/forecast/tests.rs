@@ -11,7 +11,7 @@ use crate::policy::Policies;
 use crate::table::{Entry, REGION, Tick};
 use crate::{Fatal, Host, Outgoing, PageStore, Settings, Waiter};
 
-const SPACE: SpaceId = SpaceId(0);
+pub const SPACE: SpaceId = SpaceId(0);
 const TABLE: u64 = 1 << 15;
 const LIMIT: u64 = TABLE / 2;
 
@@ -36,7 +36,8 @@ impl PageStore for Nobody {
     fn drop_space(&self, _: SpaceId) {}
 }
 
-fn half_cached_table() -> Cache {
+/// Its even pages are cached.
+pub fn half_cached_table() -> Cache {
     let settings = Settings {
         limit: LIMIT,
         reservation: u64::MAX,
@@ -106,7 +107,9 @@ fn run(cache: &Cache, count: usize) -> Outcome {
         fetched += due.len() as u64 + 1;
         if cache.budget.counts().cached > LIMIT + 256 {
             victims = pages_not_awaited(cache);
-            cache.windows.adjust_lead(victims.len() as f32 / LIMIT as f32);
+            cache
+                .windows
+                .adjust_lead(victims.len() as f32 / LIMIT as f32, (victims.len() as u64) < LIMIT / 2);
         }
         while cache.budget.counts().cached > LIMIT && !victims.is_empty() {
             set(cache, victims.swap_remove(random.random_range(0..victims.len())), 0);
@@ -132,6 +135,20 @@ fn its_lead_grows_only_as_it_proves_right_and_the_next_loop_regains_it_sooner() 
     let settled = run(&cache, 10 * TABLE as usize).lead;
     assert!((TABLE as usize..2 * TABLE as usize).contains(&settled), "{settled}");
     assert!(Forecast::new(&cache, SPACE).unwrap().useful_lead().abs_diff(settled as u64) < TABLE / 8);
+}
+
+#[test]
+fn a_long_lead_that_an_earlier_loop_has_left_shrinks_once_the_cache_is_all_awaited() {
+    let cache = half_cached_table();
+    let mut earlier = Forecast::new(&cache, SPACE).unwrap();
+    earlier.extend(&cache, &vec![0; 1 << 20]);
+    (0..20).for_each(|_| cache.windows.adjust_lead(0.9, false));
+    assert!(earlier.useful_lead() > 16 * TABLE);
+    drop(earlier);
+    let mut later = Forecast::new(&cache, SPACE).unwrap();
+    later.extend(&cache, &Vec::from_iter(0..TABLE));
+    cache.windows.adjust_lead(0.0, true);
+    assert!(later.useful_lead() < TABLE);
 }
 
 #[test]

@@ -91,13 +91,14 @@ impl Windows {
     }
 
     /// Takes the share of the cache that forecasts cover and do not await. A longer lead would keep some of that.
-    pub(crate) fn adjust_lead(&self, spare: f32) {
+    /// `is_mostly_awaited` says that they hold more than half of the cache.
+    pub(crate) fn adjust_lead(&self, spare: f32, is_mostly_awaited: bool) {
         let listed: u64 =
             self.open_windows().map(|(_, window)| window.end.saturating_sub(window.start)).sum();
         let factor = (1.0 + GAIN * (spare / SPARE).ln()).max(0.8);
         let (old, new) = (self.lead.load(Relaxed), (listed as f32 * factor) as u64);
-        // Windows that have yet to reach the lead say nothing against it. That lets it outlast the end of a loop.
-        if factor < 1.0 && listed > old / 2 || new > old {
+        // Windows that have only just begun say nothing against the lead. That lets it outlast the end of a loop.
+        if (factor < 1.0 && (is_mostly_awaited || listed > old / 2)) || new > old {
             self.lead.store(new.clamp(SHORTEST_LEAD, LONGEST_LEAD), Relaxed);
         }
     }

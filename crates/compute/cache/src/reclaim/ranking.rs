@@ -101,3 +101,28 @@ impl Judge for AboveThreshold<'_> {
             .for_each(|learner| learner.watch(&cache.outcomes, estimator, space, region, victims));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::forecast::Forecast;
+    use crate::forecast::tests::{SPACE, half_cached_table};
+
+    #[test]
+    fn a_page_whose_use_is_foreseen_goes_last_but_can_go() {
+        let cache = half_cached_table();
+        cache.budget.advance(1 << 20);
+        let rank = |page| {
+            cache.shards.with(page, |locked| {
+                Ranking::new(&cache, None).of(SPACE, locked.shard.parts[&SPACE].table.region(page)?, page)
+            })
+        };
+        let mut forecast = Forecast::new(&cache, SPACE).unwrap();
+        forecast.extend(&cache, &[2]);
+        forecast.extend(&cache, &[4; 2000]);
+        assert_eq!(rank(2), Some(Rank::Awaited));
+        assert!(Rank::Awaited < Rank::InGrace(0) && Rank::InGrace(u32::MAX) < Rank::Stale(i32::MIN));
+        forecast.pass(forecast.end() - 1);
+        assert_eq!([rank(2), rank(4)], [rank(6), Some(Rank::Awaited)], "once passed, it is like any other");
+    }
+}

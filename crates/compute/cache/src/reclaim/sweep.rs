@@ -19,7 +19,7 @@ const SAMPLES: u64 = 256;
 /// Forecasts leave only a few pages to choose from, and the others cost little to rank.
 const SAMPLES_UNDER_FORECASTS: u64 = 1024;
 /// One page in this many may be evicted at any time. Fewer make better victims, but sparser batches that take longer to find.
-const ELIGIBLE_SHARE: usize = 8;
+const ELIGIBLE_SHARE: usize = 16;
 
 #[derive(Default)]
 pub struct Sweep {
@@ -196,7 +196,7 @@ impl Sweep {
         let others = samples.partition_point(|&(rank, _)| rank > Rank::Awaited);
         let threshold =
             samples.get((samples.len() / ELIGIBLE_SHARE).min(others / 2)).map_or(Rank::Awaited, |it| it.0);
-        cache.windows.adjust_lead(spare as f32 / samples.len().max(1) as f32);
+        cache.windows.adjust_lead(spare as f32 / samples.len().max(1) as f32, others < samples.len() / 2);
         cache.stream_life.store(stream_life(cache, samples.iter().map(|&(_, entry)| entry)), Relaxed);
         (self.survey, self.survey_lasts) = (Survey { threshold, stripes }, geometry.limit / 32);
         self.has_surveyed = true;

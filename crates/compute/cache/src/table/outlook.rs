@@ -113,7 +113,10 @@ impl Outlook {
     #[inline]
     pub fn note_use(&self, page: Page) -> bool {
         let (word, old) = (&self.group(page).used, self.group(page).used.load(Relaxed));
-        word.store(old | bit(page), Relaxed);
+        // A needless store would take the line from the other CPUs.
+        if old & bit(page) == 0 {
+            word.store(old | bit(page), Relaxed);
+        }
         old & bit(page) != 0
     }
 
