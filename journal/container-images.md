@@ -11,3 +11,6 @@
 The tmpfs covers the usual root at the same path, so the shim and the supervisor needed no change, and such a job can be moved.
 
 **Left open.** `srun` is linked against the node's glibc, and runs inside the image.
+
+**A mistake.** At first pid 1 and a visitor looked up the user's name inside the image, while still root. glibc would then load any library that the image's `nsswitch.conf` named, so any user could have become root on the node.
+A review found it before any release. The name is now looked up first (`the_node_never_consults_an_images_name_service`). Nothing that may load a library can go between the change of root and the dropping of privileges.

@@ -71,3 +71,16 @@ fn an_image_is_refused_if_it_is_missing_closed_to_the_user_or_not_the_racks() {
     }
     rack.cli("run --container-image /rack/closed/image -- /bin/ls").succeeded();
 }
+
+/// If it did, this image would make the name of the home a number, and another could have root load a library.
+#[test]
+fn the_node_never_consults_an_images_name_service() {
+    let rack = rack_with_image();
+    fs::write(rack.files().join("image/etc/nsswitch.conf"), "passwd: absent\n").unwrap();
+    let user = rack.account(65534);
+    let job = submit(&user, "--container-image /rack/image", &format!("echo $HOME > home; {}", gate("job")));
+    await_gate(&rack, "job");
+    let mut visit = user.command(&format!("srun --jobid {job} --pty /bin/sh -c"));
+    let homes = finish(visit.arg("echo $HOME $(/bin/cat /rack/all/home)")).succeeded();
+    assert_eq!(homes.trim(), "/rack/.home/nobody /rack/.home/nobody");
+}

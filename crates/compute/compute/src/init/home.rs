@@ -14,8 +14,18 @@ use crate::control::Launch;
 /// Where the homes are if the rack has a folder there, and not in `/rack`.
 pub const MOUNTED_HOMES: &str = "/home";
 
+/// The user's name, if it had to be looked up before the root was changed.
+pub struct EarlyName(Option<String>);
+
+impl EarlyName {
+    /// A look-up loads the libraries that `/etc/nsswitch.conf` names. Inside an image, root would so run the user's code.
+    pub fn for_job(launch: &Launch) -> Self {
+        Self(launch.program.image.is_some().then(|| name_of(&launch.user)))
+    }
+}
+
 /// The caller's own home if that is on the rack. Otherwise the user's folder among the homes, which is made if need be.
-pub fn find(launch: &Launch) -> anyhow::Result<PathBuf> {
+pub fn find(launch: &Launch, EarlyName(name): EarlyName) -> anyhow::Result<PathBuf> {
     let is_on_rack =
         |path: &Path| path.starts_with("/rack") || launch.mounts.keys().any(|at| path.starts_with(at));
     let inherited = launch.program.variable("HOME").map(Path::new);
@@ -24,7 +34,7 @@ pub fn find(launch: &Launch) -> anyhow::Result<PathBuf> {
     }
     let is_mounted = launch.mounts.contains_key(Path::new(MOUNTED_HOMES));
     let homes = &if is_mounted { MOUNTED_HOMES.into() } else { Path::new("/rack").join(HOMES_NAME) };
-    let home = homes.join(name_of(&launch.user));
+    let home = homes.join(name.unwrap_or_else(|| name_of(&launch.user)));
     if !is_folder_of(&home, launch.user.uid) {
         rustix::process::umask(rustix::fs::Mode::empty());
         // Another job may have been quicker.

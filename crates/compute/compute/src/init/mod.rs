@@ -106,9 +106,10 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         // Its processes have an input, a folder and signal handlers of their own by now.
         (launch.program.directory_is_required, launch.program.ignored_signals) = (false, 0);
     }
+    let name = home::EarlyName::for_job(&launch);
     root::enter(&launch)?;
     let mut warnings = Vec::new();
-    match home::find(&launch) {
+    match home::find(&launch, name) {
         Ok(home) => launch.program.set_variable("HOME", Some(home)),
         Err(error) => {
             // The caller's own may be the very folder that somebody else has prepared.

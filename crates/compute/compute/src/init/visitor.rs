@@ -47,6 +47,7 @@ fn start(monitor: &UnixStream) -> anyhow::Result<(Visitor, i32)> {
     let streams = control::receive_descriptors(monitor)?.context("no streams were sent")?;
     let Visit { pid_namespace, job, program, terminal } = control::receive(monitor)?;
     let job = Arc::into_inner(job).expect("it was just decoded");
+    let name = home::EarlyName::for_job(&job);
     let program = with_variables_of(&job.program, program);
     let launch = Launch { program, terminal, script: None, batch: None, resumes: false, ..job };
     rustix::process::setsid()?;
@@ -62,7 +63,7 @@ fn start(monitor: &UnixStream) -> anyhow::Result<(Visitor, i32)> {
     let (wait_for_go, go) = io::pipe()?;
     let Some(pid) = fork_single_threaded()? else {
         drop((go, terminal, own_root));
-        become_visitor(launch, streams, wait_for_go)
+        become_visitor(launch, name, streams, wait_for_go)
     };
     change_root(own_root)?;
     let pid_in_job = Tracee(pid).pid_namespace()?.id_of(pid)?;
@@ -103,10 +104,10 @@ fn change_root(root: File) -> rustix::io::Result<()> {
     rustix::process::fchdir(root).and_then(|()| rustix::process::chroot("."))
 }
 
-fn become_visitor(mut launch: Launch, streams: [OwnedFd; 3], go: io::PipeReader) -> ! {
+fn become_visitor(mut launch: Launch, name: home::EarlyName, streams: [OwnedFd; 3], go: io::PipeReader) -> ! {
     // It does nothing in the job before it has been admitted.
     _ = rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(&go, PollFlags::IN)], None));
-    let home = home::find(&launch).unwrap_or_else(|_| "/tmp".into());
+    let home = home::find(&launch, name).unwrap_or_else(|_| "/tmp".into());
     launch.program.set_variable("HOME", Some(home));
     rustix::process::umask(rustix::fs::Mode::from_bits_truncate(launch.program.umask));
     match privileges::as_user(&launch.user, || program::enter_directory(&launch.program)) {
