@@ -367,6 +367,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [read-threads-wait-for-frames](bugs/read-threads-wait-for-frames.md): all read threads of a full memory node could wait for frames that only they free
 - [write-queued-for-a-suspect](bugs/write-queued-for-a-suspect.md): a write that was queued for a suspected memory node was not done until that was fenced
 - [populating-shared-pages](bugs/populating-shared-pages.md): a forked child that had the kernel copy its pages in one call could exceed the cache
+- [call-restarted-twice](bugs/call-restarted-twice.md): a thread that was paused twice in a blocked `write` went on two bytes before its call
 - [workers-crowd-one-group](bugs/workers-crowd-one-group.md): forked workers' pages all went to one pair of memory nodes
 - [forks-copied-whole-tables](bugs/forks-copied-whole-tables.md): forks' page tables filled a memory node's DRAM, and others waited 10 s (lone pages on a huge disk still can)
 - [shrunk-or-slow-spill-disk](bugs/shrunk-or-slow-spill-disk.md): a full or slow spill disk killed a job that would have outlived its node

@@ -39,6 +39,13 @@ Two smaller things went wrong too. A held worker kept 15 MiB for good, in region
 
 With all this the pool took 28.9 s, with 566,000 faults.
 
+Later we ran one pair at each size against `0b8bd5f`, by when other changes to the pager were in too. That build's controller happened to choose well.
+
+| Seconds, and thousands of misses | 75% | 50% | 25% |
+|---|---|---|---|
+| Before | 11.0, 44 | 10.3, 5 | 34.2, 587 |
+| After | 8.0, 2 | 12.3, 5 | 30.9, 456 |
+
 ## Successors
 
 The first runner does 13 of the 16 tasks. Each of the others then moved in by whole regions, of which a seventh is pages that no lookup uses, and missed about 50,000 times for its one task.

@@ -241,6 +241,11 @@ impl Restart {
     }
 
     fn rest(&self, thread: &ThreadMemory, registers: &Registers) -> Option<(Registers, Kind)> {
+        // A thread can stop again once the kernel has sent it back to its `syscall`, which left its return address in `rcx`.
+        // Then `rax` has the call's number, and no count of bytes.
+        if registers.rax == registers.orig_rax && registers.rip.wrapping_add(2) == registers.rcx {
+            return None;
+        }
         if self.control_room > 0 && messages::is_partly_done(thread, registers) {
             return Some((*registers, Kind::RestOfMessage));
         }
