@@ -24,10 +24,11 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_PER_GIB: Duration = Duration::from_secs(2);
 /// They pass through the manager's log.
 const ORPHANS_MAX: usize = 1024;
+pub const MANIFEST_NAME: &str = "checkpoint";
 static ROOT: User = User { uid: 0, gid: 0, groups: Vec::new() };
 
 pub fn checkpoint_path(monitor: &Monitor, folder: AttemptId) -> PathBuf {
-    monitor.mounts.scratch(folder).join("checkpoint")
+    monitor.mounts.scratch(folder).join(MANIFEST_NAME)
 }
 
 pub fn time_allowed(job: &Job) -> Duration {

@@ -83,6 +83,25 @@ fn a_suspended_job_is_killed_by_cancel_and_dies_with_its_node_if_it_could_not_le
 }
 
 #[test]
+fn a_suspended_job_whose_checkpoint_is_lost_fails_when_it_is_resumed() {
+    let rack = Rack::up("--compute 1");
+    let id = submit(&rack, "", "for _ in 1 2 3 4; do sleep 1000 & done; echo; wait");
+    wait_until("it has begun", || !log(&rack, &id).is_empty());
+    rack.cli(&format!("suspend {id}")).succeeded();
+    // A power loss of the whole rack can do this, since large scratch chunks are not synced.
+    rack.cli("down").succeeded();
+    let folders = (0..3).map(|index| rack.disk(&format!("storage-{index}")).join("chunks"));
+    folders
+        .flat_map(|folder| fs::read_dir(folder).unwrap())
+        .for_each(|chunk| fs::remove_file(chunk.unwrap().path()).unwrap());
+    rack.cli("up");
+    rack.cli(&format!("resume {id}"));
+    wait_until("it has ended", || field(&rack, &id, "state") == "NODE_FAIL");
+    assert!(field(&rack, &id, "reason").contains("lost its checkpoint"), "{}", field(&rack, &id, "reason"));
+    rack.wait_until_replicated();
+}
+
+#[test]
 fn a_suspended_job_leaves_nothing_on_its_node_and_resumes_on_any() {
     let rack = Rack::up("--compute 2");
     let id = start_holder(&rack, "--cache 32M");

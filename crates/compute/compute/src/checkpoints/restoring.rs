@@ -12,7 +12,7 @@ use sk_protocol::storage::FileError;
 use super::{Note, fresh_folder_name};
 use crate::jobs::Job;
 use crate::monitor::Monitor;
-use crate::moving::CheckpointFolder;
+use crate::moving::{CheckpointFolder, MANIFEST_NAME};
 
 /// The job's last node leaves the checkpoint within moments, or else is fenced.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(20);
@@ -40,6 +40,10 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
         claimed => claimed.context("its checkpoint could not be claimed")?,
     };
     job.presence.lock().await.checkpoint = Some((checkpoint, generation));
+    // The shim could only die of that, which says nothing of whether another try would help.
+    if files.check_readable(name, MANIFEST_NAME).await == Err(FileError::Unreadable) {
+        return Err(give_up(job, "the storage nodes have lost its checkpoint"));
+    }
     let (in_rack, in_tmp) =
         tokio::join!(files.orphans_among(found.in_rack), files.orphans_among(found.in_tmp));
     job.go_on_from(Progress { orphans: Orphans { in_rack, in_tmp }, ..progress });

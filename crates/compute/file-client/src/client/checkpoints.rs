@@ -1,12 +1,13 @@
 //! Saves the files of a frozen job as a checkpoint, and gives them to the node that resumes the job.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{
-    CheckpointChange, CheckpointId, CheckpointSpec, DataVersion, FileError, FileKind, InodeId,
+    CheckpointChange, CheckpointId, CheckpointSpec, DataVersion, FileError, FileKind, InodeId, scratch_name,
 };
 
 use crate::callers::standbys::Standby;
@@ -15,6 +16,7 @@ use crate::{FileClient, JobFiles, Mounts, Result};
 
 pub const VOIDED_ELSEWHERE: &str =
     "somebody else has used a file or lock that it has changed, or the storage nodes needed the room";
+const CHECKED_BYTES: u32 = 4 << 20;
 const CLAIM_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct CheckpointPlan {
@@ -157,6 +159,17 @@ impl FileClient {
                     try_join_all(folders.iter().map(|&folder| self.0.scratch.adopt(folder))).await?;
                     return Ok(checkpoint);
                 }
+            }
+        }
+    }
+
+    /// Reads a whole file of a scratch folder. Fails with `Unreadable` if every copy of a part is lost.
+    pub async fn check_readable(&self, folder: AttemptId, name: &str) -> Result<()> {
+        let (path, mut offset) = (Path::new(&scratch_name(folder)).join(name), 0);
+        loop {
+            match self.0.namespace.read_path(InodeId::SCRATCH, &path, offset, CHECKED_BYTES).await?.1.len() {
+                0 => return Ok(()),
+                length => offset += length as u64,
             }
         }
     }
