@@ -54,7 +54,7 @@ Copies of changed libraries are not built: they need a store for the whole rack,
 | Mix and hard | 149 | 0 | 15 of 15 | 14 | 11. The others were killed in their first second |
 | Everyday | 207 | 2, while Dask read `/proc` | 4 of 5 | 5 | 2, before the change to ports. PostgreSQL was killed in its first second |
 
-Spark did not end within 200 s, either with 89 moves or after it had begun again. It took 118 s with checkpoints alone. No run gave a wrong answer.
+Spark did not end within 200 s, either with 89 moves or after it had begun again. It took 118 s with checkpoints alone. With a cache of 75% and more time, it gave its native output after 132 moves. No run gave a wrong answer.
 
 Of the three promises of `workloads/semantics` that had run out of time while moved, two now pass. The third signals every pid from its own to its child's, and a child that is born after a move has a pid some three million higher.
 The differential fuzzer gave the same as Linux over 15,000 operations and 114 moves.
