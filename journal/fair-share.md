@@ -62,6 +62,8 @@ Putting every job's peak in the heartbeats would spare that, at a cost in every 
 
 No loan is recorded, so a new leader needs nothing. But a test then showed that changing a running job's QOS hid the borrower, and would have woken its lenders. That is now refused while the rack is overcommitted.
 
+Lending is `f1a214e`, and was reverted. An admitted job is promised room for its whole reservation at all times, and a lender would have it only when the borrower ends. Neither the simulator nor the audit covered it.
+
 ## Mistakes on the way
 
 - A later claim that held no idle CPU still set the time by which a node's idle CPUs were needed, and so stopped all backfill there. A unit test caught it.

@@ -13,9 +13,6 @@ use crate::version::Version;
 /// Nothing in this module may be sent or stored before the rack has this version.
 pub const SINCE: Version = Version(12);
 
-/// From this version on, urgent jobs borrow what suspended jobs have reserved and not used.
-pub const LENDING_SINCE: Version = Version(13);
-
 /// Slurm's quality of service. Jobs start in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Qos {

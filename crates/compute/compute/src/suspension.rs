@@ -42,9 +42,6 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
         if (!is_to_pause || refusal.is_some()) && std::mem::take(&mut is_suspended) {
             resume(monitor, job, running).await;
         }
-        if let (Wanted::Suspended { order, .. }, true) = (wanted, is_suspended) {
-            storing::report_peak(monitor, job, running, order).await;
-        }
         answer(monitor, job, wanted, refusal);
         if let Wanted::Moved { stay } = wanted
             && moving::hand_over(monitor, job, running, stay).await

@@ -318,16 +318,6 @@ impl ManagerClient {
         Self { timeout: None, ..self.clone() }.ask(request).await.is_ok()
     }
 
-    /// See [`Request::NotePeak`].
-    pub async fn note_peak(
-        &self,
-        job: &VirtualNode,
-        order: OrderNumber,
-        bytes: u64,
-    ) -> Result<(), ManagerError> {
-        ask!(self, Request::NotePeak { node: job.compute, attempt: job.attempt, order, bytes }, Response::Done => ())
-    }
-
     /// See [`Request::HoldSignal`].
     pub async fn hold_signal(
         &self,

@@ -187,27 +187,3 @@ fn a_job_is_not_suspended_with_a_lock_that_the_urgent_one_needs() {
     open(&rack, "long");
     assert_eq!(order_of(&rack, &[long, urgent]), "ab");
 }
-
-#[test]
-fn an_urgent_job_runs_on_a_rack_whose_memory_is_all_reserved() {
-    let rack = shared_rack();
-    let (alice, bob) = (rack.account(1001), rack.account(1002));
-    rack.cli("shares set --user 1002 --privileged yes").succeeded();
-    let all_mib = rack.json("status")["reservable_bytes"].as_u64().unwrap() >> 20;
-    let large = submit(
-        &alice,
-        &format!("--mem {}M", all_mib * 3 / 4),
-        &format!("{}; printf a >> order", gate("large")),
-    );
-    await_gate(&rack, "large");
-    let urgent = submit(
-        &bob,
-        &format!("--qos urgent --mem {}M", all_mib * 2 / 3),
-        &format!("{}; printf b >> order", gate("urgent")),
-    );
-    await_gate(&rack, "urgent");
-    open(&rack, "large");
-    assert_eq!(show(&rack, &large, "%T"), "SUSPENDED");
-    open(&rack, "urgent");
-    assert_eq!(order_of(&rack, &[large, urgent]), "ba");
-}

@@ -168,13 +168,6 @@ pub enum Request {
         order: OrderNumber,
         refusal: Option<String>,
     },
-    /// Precedes the answer to an order to suspend: the frozen attempt has never held more memory than this. Since version 13.
-    NotePeak {
-        node: NodeId,
-        attempt: AttemptId,
-        order: OrderNumber,
-        bytes: u64,
-    },
     /// Lets a suspended job go on as soon as there is room. Answered with the job.
     Resume {
         job: JobId,

@@ -37,7 +37,6 @@ pub async fn store(
         if trial.state != JobState::Completed {
             bail!("it could not be rebuilt: {}", trial.reason.unwrap_or_default());
         }
-        report_peak(monitor, job, running, order).await;
         // Should the shim die before the answer, the manager is asked whose the job is.
         presence.is_here = false;
         presence.is_here = !monitor.membership.manager().stored(&job.node, order).await;
@@ -56,18 +55,4 @@ pub async fn store(
         job.clock.set_running(true);
     }
     outcome
-}
-
-/// For a job that is frozen for a suspension. If the manager does not hear of it, none of the job's reservation is lent.
-pub async fn report_peak(monitor: &Monitor, job: &Job, running: &Running, order: OrderNumber) {
-    const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
-    if monitor.membership.watch().borrow().version < sk_protocol::sharing::LENDING_SINCE {
-        return;
-    }
-    let report = async {
-        let status = running.shim.status().await?;
-        let bytes = status.report.peak_memory_bytes.max(status.used_bytes);
-        anyhow::Ok(monitor.membership.manager().note_peak(&job.node, order, bytes).await?)
-    };
-    _ = tokio::time::timeout(TIMEOUT, report).await;
 }

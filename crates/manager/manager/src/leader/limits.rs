@@ -159,15 +159,6 @@ pub(super) fn check_update(
             {
                 return Err(format!("job {id} is no longer pending"));
             }
-            // Only the classes of the jobs that have started show who has borrowed memory from whom.
-            JobChange::Qos(_)
-                if queue.reserved_bytes > members.reservable_bytes()
-                    && tasks.iter().any(|task| task.start.is_some()) =>
-            {
-                return Err(format!(
-                    "job {id} has started, and keeps its QOS while more memory is reserved than the rack has"
-                ));
-            }
             JobChange::TimeLimitSeconds(_) if tasks.iter().all(|task| task.state == JobState::Completing) => {
                 return Err(format!("job {id} is being ended already"));
             }

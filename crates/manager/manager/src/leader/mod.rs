@@ -16,7 +16,6 @@ mod fair_share;
 pub(crate) mod forgetting;
 mod job_ids;
 mod ledger;
-mod lending;
 mod limits;
 pub(crate) mod moving;
 mod pass;
@@ -34,7 +33,6 @@ use sk_protocol::checkpoints;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobReport, JobSpec, JobState, Outcome, Timestamp, Usage, shortened};
 use sk_protocol::manager::{Since, Token};
-use sk_protocol::sharing::LENDING_SINCE;
 use sk_protocol::version::Version;
 use sk_protocol::view::MemberState;
 
@@ -204,9 +202,6 @@ impl Leader {
             Command::Join(application) => admission::check_application(application)?,
             Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
             Command::ForgetNode { node } => admission::check_can_forget(self.draft.state(), *node)?,
-            Command::NotePeak { .. } => {
-                self.draft.state().members.view.version.require(LENDING_SINCE, "lending memory")?
-            }
             Command::Revoke { .. } => {
                 self.draft.state().members.view.version.require(Version(13), "revoking a credential")?;
             }

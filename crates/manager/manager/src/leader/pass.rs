@@ -8,8 +8,7 @@ use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{JobSpec, Timestamp};
 
 use super::backfill::{Deadlines, deadline};
-use super::lending::Loans;
-use super::preemption::{Plan, Victims};
+use super::preemption::Victims;
 use super::rooms::{Room, has_enough_nodes};
 use super::waiting::{Class, Obstacle, Shape};
 use crate::state::queue::{Job, Priority};
@@ -29,7 +28,6 @@ pub(super) struct Pass<'a> {
     deadlines: &'a Deadlines,
     /// Only an urgent job that does not fit needs these.
     victims: OnceCell<Victims>,
-    loans: Option<Loans>,
     free_dram: u64,
     is_idle: bool,
     claims: usize,
@@ -67,7 +65,6 @@ impl<'a> Pass<'a> {
             now,
             deadlines,
             victims: OnceCell::new(),
-            loans: None,
             free_dram: queue.unexpected_dram(members),
             is_idle: queue.running_jobs() == 0,
             claims: 0,
@@ -119,8 +116,6 @@ impl<'a> Pass<'a> {
         let job = &queue.jobs[&id];
         let (spec, expected) = (queue.spec_of(job), queue.expectation(job));
         let (resources, reservation, priority) = (&spec.resources, spec.reservation().0, Priority::of(spec));
-        let loan = reservation.saturating_sub(self.free_memory);
-        let has_loan = class.is_urgent() && loan > 0 && self.loans().has(loan);
         // A job on several nodes borrows no CPUs, since those that it would find on one might be gone before it had the rest.
         let end = deadline(self.now, queue.terms_of(job).time_limit_seconds).filter(|_| spec.nodes() == 1);
         let fits = |room: &Room| {
@@ -150,7 +145,7 @@ impl<'a> Pass<'a> {
         let lent = self.lent.get(&spec.parent).copied().unwrap_or(0);
         let is_borrowed = reservation <= queue.borrowable_bytes(job).saturating_sub(lent);
         let memory = if is_borrowed { 0 } else { reservation };
-        let mut has_memory = memory <= self.free_memory || has_loan;
+        let has_memory = memory <= self.free_memory;
         let has_room = fits(room)
             && has_memory
             && others.iter().all(|&other| self.rooms[other].has_cpus_for_steps(spec, priority));
@@ -192,39 +187,12 @@ impl<'a> Pass<'a> {
         }
         self.rooms[first].jobs += 1;
         self.free_memory = self.free_memory.saturating_sub(memory);
-        if class.is_urgent() && loan > 0 {
-            let can_get_cpus = starts || self.plans_for(&shares).is_some();
-            match can_get_cpus.then(|| self.loans().take(loan)).flatten() {
-                // Those that make way for its memory may free enough CPUs too.
-                Some(victims) if !has_loan => {
-                    shares.iter().for_each(|&(place, share)| self.rooms[place].keep(share, None));
-                    return Verdict::Waits { victims, gathers: true };
-                }
-                taken => has_memory = taken.is_some(),
-            }
-        }
         if !starts {
             return self.claim(&shares, class, has_memory);
         }
         self.lent.insert(spec.parent, lent + reservation - memory);
         shares.into_iter().for_each(|(place, share)| self.rooms[place].take(share));
         Verdict::Starts(grant)
-    }
-
-    /// Whether a suspended job need not wait for memory that an urgent one has borrowed, or is about to.
-    pub fn reclaim_memory(&mut self, id: JobId) -> bool {
-        let queue = &self.state.queue;
-        (self.loans.is_none() && queue.reserved_bytes <= self.reservable_bytes)
-            || self.loans().reclaim(queue, id)
-    }
-
-    fn loans(&mut self) -> &mut Loans {
-        self.loans.get_or_insert_with(|| Loans::new(self.state))
-    }
-
-    fn plans_for(&self, shares: &[(usize, Share)]) -> Option<Vec<Plan>> {
-        let victims = self.victims.get_or_init(|| Victims::new(&self.state.queue));
-        shares.iter().map(|&(place, share)| victims.plan(&self.rooms[place], share)).collect()
     }
 
     fn claim(&mut self, shares: &[(usize, Share)], class: Class, has_memory: bool) -> Verdict {
@@ -235,8 +203,9 @@ impl<'a> Pass<'a> {
         self.claims += 1;
         let mut victims = Vec::new();
         // Nobody is suspended for a job that could not start even then.
-        let plans = (class.is_urgent() && has_memory).then(|| self.plans_for(shares)).flatten();
-        if let Some(candidates) = self.victims.get_mut() {
+        if let Some(candidates) = self.victims.get_mut().filter(|_| class.is_urgent() && has_memory) {
+            let plans: Option<Vec<_>> =
+                shares.iter().map(|&(place, share)| candidates.plan(&self.rooms[place], share)).collect();
             victims.extend(plans.into_iter().flatten().flat_map(|plan| candidates.carry_out(plan)));
         }
         let gathers = shares.iter().any(|&(place, _)| self.rooms[place].free.cpus > 0) || !has_memory;

@@ -11,7 +11,7 @@ use sk_protocol::sharing::Qos;
 
 use super::rooms::Room;
 use crate::state::Queue;
-use crate::state::stored::{Phase, Share, Start};
+use crate::state::stored::{Phase, Share};
 
 /// The lowest class goes first, and in it the job that started last, whose cache is likely to be the smallest.
 type Candidate = Reverse<(Qos, Timestamp, JobId)>;
@@ -32,19 +32,6 @@ pub(super) struct Plan {
     jobs: Vec<Candidate>,
 }
 
-/// For a job that no other waits for.
-pub(super) fn may_be_suspended(queue: &Queue, head: JobId) -> bool {
-    let job = &queue.jobs[&head];
-    let is_free = |start: &Start| {
-        start.phase() == Phase::Resumed
-            && start.suspension.as_ref().is_none_or(|it| it.refusal.is_none())
-            && start.move_under_way().is_none()
-    };
-    job.state == JobState::Running
-        && queue.terms_of(job).queueing.qos != Qos::Urgent
-        && job.start.as_deref().is_some_and(is_free)
-}
-
 impl Victims {
     pub fn new(queue: &Queue) -> Self {
         let mut victims = Self { candidates: BTreeMap::new(), leaving: BTreeSet::new() };
@@ -52,9 +39,14 @@ impl Victims {
             let head = queue.head_of(id);
             let (job, qos) = (&queue.jobs[&head], queue.terms_of(&queue.jobs[&head]).queueing.qos);
             let Some((start, own)) = job.start.as_ref().zip(queue.jobs[&id].start.as_ref()) else { continue };
+            let has_refused = start.suspension.as_ref().is_some_and(|it| it.refusal.is_some());
             match start.phase() {
                 Phase::Suspending | Phase::Frozen => drop(victims.leaving.insert(head)),
-                _ if may_be_suspended(queue, head) => {}
+                Phase::Resumed
+                    if job.state == JobState::Running
+                        && qos != Qos::Urgent
+                        && !has_refused
+                        && start.move_under_way().is_none() => {}
                 _ => continue,
             }
             for (node, share) in own.shares() {

@@ -295,9 +295,10 @@ impl Walk<'_> {
     }
 
     fn is_exhausted_for(&self, class: Class) -> bool {
-        // Steps and urgent jobs can do without free memory too.
+        // Only steps can do without free memory.
         self.waits >= WAITS_MAX
-            || (needs_free_cpus(class) && (self.pass.free_memory == 0 || !self.pass.has_cpus_on(|_| true)))
+            || (class != Class::Child && self.pass.free_memory == 0)
+            || (needs_free_cpus(class) && !self.pass.has_cpus_on(|_| true))
     }
 
     fn serve_seniors(&mut self, class: Class) -> Vec<JobId> {
@@ -358,11 +359,7 @@ impl Walk<'_> {
     /// Suspended jobs hold memory, so they go before all but urgent jobs.
     fn resume_those_that_fit(&mut self) {
         let queue = &self.pass.state.queue;
-        let decide = |&id| {
-            self.pass
-                .reclaim_memory(id)
-                .then(|| resuming::decide(&mut self.pass.rooms, queue, id, self.now))?
-        };
+        let decide = |&id| resuming::decide(&mut self.pass.rooms, queue, id, self.now);
         self.outcome.decisions.extend(queue.resuming.iter().filter_map(decide));
     }
 }

@@ -6,7 +6,6 @@ use sk_protocol::view::{Member, MemberState};
 
 use super::capacity::{reservable_bytes, suits};
 use super::draft::Draft;
-use super::lending::lendable_bytes;
 use crate::state::RackState;
 use crate::state::ending::node_failure;
 use crate::state::queue::{Priority, Queue};
@@ -36,9 +35,8 @@ pub(super) fn break_deadlock(draft: &mut Draft) -> bool {
         member.state == MemberState::Suspected
             || (member.state == MemberState::Up && !members.is_ready(node.name))
     };
-    let has_lent = |id| lendable_bytes(queue, id) > 0 && queue.reserved_bytes > members.reservable_bytes();
     if queued_children(queue).next().is_none()
-        || !queue.running().all(|(_, id)| waits_for_a_child(queue, id) || has_lent(id))
+        || !queue.running().all(|(_, id)| waits_for_a_child(queue, id))
         || members.of_role(Role::Compute).chain(members.of_role(Role::Memory)).any(is_returning)
         || members.admission_hold().is_some()
     {

@@ -19,7 +19,6 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Begin { node, .. }
             | Request::Ended { node, .. }
             | Request::Suspended { node, .. }
-            | Request::NotePeak { node, .. }
             | Request::Saved { node, .. }
             | Request::AwaitMove { node, .. }
             | Request::Rehearsed { node, .. }

@@ -153,9 +153,6 @@ impl Monitor {
                 command(Command::Suspended { node, attempt, order, refusal: refusal.map(shortened) }, ROOT)
                     .await
             }
-            Request::NotePeak { node, attempt, order, bytes } => {
-                command(Command::NotePeak { node, attempt, order, bytes }, ROOT).await
-            }
             Request::Resume { job, uid } => {
                 self.command_on(job, by, Command::Resume { job, uid }.into(), uid).await
             }

@@ -39,7 +39,7 @@ pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
 pub use queue::{Admitted, Queue, ROOT};
 pub use starting::Grant;
 pub use stored::Past;
-use stored::{Allowances, Cause, Kind, Peak, RecentUse, Target, Use};
+use stored::{Allowances, Cause, Kind, RecentUse, Target, Use};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -101,13 +101,6 @@ pub enum Command {
         attempt: AttemptId,
         order: OrderNumber,
         refusal: Option<String>,
-    },
-    /// See [`sk_protocol::manager::Request::NotePeak`].
-    NotePeak {
-        node: NodeId,
-        attempt: AttemptId,
-        order: OrderNumber,
-        bytes: u64,
     },
     /// Queues a suspended job.
     Resume {
@@ -374,9 +367,6 @@ impl RackState {
             Command::Suspend { job, cause } => queue.suspend(now, job, cause)?,
             Command::Suspended { node, attempt, order, refusal } => {
                 queue.note_suspended(now, node, attempt, order, refusal);
-            }
-            Command::NotePeak { node, attempt, order, bytes } => {
-                queue.note_peak(node, attempt, Peak { order, bytes })
             }
             Command::Resume { job, uid } => queue.resume(now, job, uid)?,
             Command::BeginMove { job, to } => queue.begin_move(job, to)?,

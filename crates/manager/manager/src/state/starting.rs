@@ -67,7 +67,6 @@ impl Queue {
             is_stored: false,
             held_signals: Vec::new(),
             protection: None,
-            peak: None,
             moving: None,
             suspended: Default::default(),
         };

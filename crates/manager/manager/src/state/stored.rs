@@ -213,15 +213,6 @@ pub struct Start {
     /// What its node has last said.
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub protection: Option<Protection>,
-    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
-    pub peak: Option<Peak>,
-}
-
-/// The most memory that an attempt had held when it was frozen on this order.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Peak {
-    pub order: OrderNumber,
-    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

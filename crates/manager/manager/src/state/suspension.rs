@@ -16,7 +16,7 @@ use sk_protocol::job::{BEING_SUSPENDED, JobState, Order, TimeSuspended, Timestam
 use sk_protocol::manager::OrderNumber;
 
 use super::queue::{Job, Queue, ROOT};
-use super::stored::{Cause, Peak, Phase, Start, Suspension};
+use super::stored::{Cause, Phase, Start, Suspension};
 
 impl Start {
     pub fn phase(&self) -> Phase {
@@ -110,14 +110,6 @@ impl Queue {
             self.change_suspension(attempt.job, |it| it.phase = Phase::Frozen);
             self.change_start(attempt.job, |start| start.suspended.since = Some(now));
             self.nearly_suspended.push(head);
-        }
-    }
-
-    pub(super) fn note_peak(&mut self, node: NodeId, attempt: AttemptId, peak: Peak) {
-        if self.node_of(attempt) == Some(node)
-            && self.suspension_of(attempt.job).is_some_and(|it| it.order == peak.order)
-        {
-            self.change_start(attempt.job, |start| start.peak = Some(peak));
         }
     }
 

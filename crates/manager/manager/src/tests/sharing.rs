@@ -6,7 +6,6 @@ use sk_protocol::manager::OrderNumber;
 use sk_protocol::sharing::{HeldBy, Holder, JobChange, Limited, Qos, Queueing, Setting};
 
 use super::*;
-use crate::state::stored::{Cause, Phase};
 
 const HOUR: u64 = 3600;
 
@@ -206,58 +205,16 @@ fn an_urgent_job_passes_over_one_that_cannot_be_suspended_and_gets_all_its_nodes
     assert_eq!(jobs.iter().filter(|&&job| rack.state_of(job) == Suspended).count(), 2);
 }
 
-fn urgent_with_gib(gib: u64) -> JobSpec {
-    let mut spec = with_qos(Qos::Urgent, job_of(0, 1));
-    spec.resources.memory = ByteSize(gib * GIB);
-    spec
-}
-
-impl Rack {
-    /// Answers the order to suspend this job, which must have one.
-    fn freeze_at(&mut self, id: JobId, peak_gib: u64) {
-        let (JobInfo { attempt, compute, .. }, start) =
-            (self.job(id), self.state.queue.jobs[&id].start.clone().unwrap());
-        assert_eq!(start.phase(), Phase::Suspending);
-        let (node, order) = (compute.unwrap().0, start.suspension.unwrap().order);
-        self.apply(Command::NotePeak { node, attempt, order, bytes: peak_gib * GIB });
-        self.apply(Command::Suspended { node, attempt, order, refusal: None });
-    }
-
-    fn is_left_alone(&self, id: JobId) -> bool {
-        self.state.queue.jobs[&id].start.as_ref().unwrap().phase() == Phase::Resumed
-    }
-}
-
 #[test]
-fn nobody_stays_suspended_or_is_asked_again_for_an_urgent_job_that_lacks_memory() {
+fn nobody_is_suspended_for_an_urgent_job_that_lacks_memory() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let first = rack.submit(attached(4, 3));
-    let urgent = rack.submit(urgent_with_gib(2));
-    rack.freeze_at(first, 3);
-    rack.apply(Command::Members(Vec::new()));
-    assert!(rack.is_left_alone(first));
+    let mut spec = with_qos(Qos::Urgent, job_of(0, 1));
+    spec.resources.memory = ByteSize(2 * GIB);
+    let urgent = rack.submit(spec);
+    rack.answer_orders(usize::MAX, None);
+    assert_eq!(rack.state_of(first), Running);
     rack.assert_waits(urgent, "memory");
-}
-
-#[test]
-fn an_urgent_job_borrows_only_what_suspended_jobs_have_not_used_and_they_wait_for_its_return() {
-    let mut rack = Rack { doubts_its_leader: true, ..Rack::new(1, &[16, 16]) };
-    let jobs = [8, 6, 2].map(|gib| rack.submit(attached(1, gib)));
-    let urgent = rack.submit(urgent_with_gib(5));
-    assert!(rack.is_left_alone(jobs[1]));
-    rack.freeze_at(jobs[0], 5);
-    assert_eq!(rack.state_of(urgent), Pending);
-    rack.freeze_at(jobs[1], 3);
-    let ordinary = rack.submit(job_of(2, 1));
-    let states = |rack: &Rack| [jobs[0], jobs[1], urgent, ordinary].map(|job| rack.state_of(job));
-    for (job, qos) in [(urgent, Qos::Normal), (jobs[0], Qos::Urgent)] {
-        assert!(matches!(rack.update(job, 0, JobChange::Qos(qos)), Reply::Refused(_)));
-    }
-    assert!(states(&rack) == [Suspended, Suspended, Running, Pending] && rack.is_left_alone(jobs[2]));
-    rack.end(jobs[2], Completed);
-    assert_eq!(states(&rack), [Running, Suspended, Running, Pending]);
-    rack.end(urgent, Completed);
-    assert_eq!(states(&rack), [Running, Running, Completed, Running]);
 }
 
 #[test]
@@ -278,7 +235,7 @@ fn a_suspended_job_resumes_while_no_new_job_may_start_though_an_urgent_one_waits
     let mut rack = Rack::new(1, &[4, 4, 4]);
     rack.submit(with_qos(Qos::Urgent, job_of(0, 2)));
     let job = rack.submit(job_of(1, 2));
-    rack.apply(Command::Suspend { job, cause: Cause::User(1) });
+    rack.apply(Command::Suspend { job, cause: crate::state::stored::Cause::User(1) });
     rack.answer_orders(usize::MAX, None);
     rack.fence("storage-0");
     rack.fence("storage-1");
