@@ -131,6 +131,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 - [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU
 - [checking-the-new-formats](checking-the-new-formats.md): what independent reading, and clients' records under faults, found in the conversion, the archive and the new leader
 - [checking-moves-and-lent-names](checking-moves-and-lent-names.md): the same for moves, preemption, held frames and the faster file client
+- [checking-checkpoints-and-snapshots](checking-checkpoints-and-snapshots.md): the same for checkpoints, guards, snapshots, login leases and images
 - [ten-times-the-size](ten-times-the-size.md): what would break first
 
 ## Bugs
