@@ -33,7 +33,7 @@ Each has a test that fails without its fix. All but the last three were seen on 
 | A value that had been loaded went back to an older one | [Its writer had been killed](#writers-that-are-killed) | The kill waits |
 | A job with `--mem 64M` kept 400 MiB until it chose to end | [Long paths](#long-paths) | |
 | A small job made its shim take 900 MiB | The same | |
-| A job was killed because one of its processes was, while it had a `vfork` child | The tracer had let a thread go from its exit, and so missed the result of its `munmap` | Most calls can be finished by looking. [The rest](../docs/status.md#known-defects) still end the job |
+| A job was killed because one of its processes was, while it had a `vfork` child | The tracer had let a thread go from its exit, and so missed the result of its `munmap` | Most calls can be finished by looking. [The rest](../docs/known-issues.md) still end the job |
 | A load after a `write` gave the old bytes | [A timeout](#a-timeout-that-stood-for-a-fact) | A probe |
 | A job went 62 pages over its cache | A punched hole's room was free before the kernel had dropped its pages | They keep it until then |
 | And 46 pages over, with our own cure for killed writers | Reads wait for no room where pages are being dropped, and that was now the whole file | It is dropped in runs of 16 cached pages |
@@ -121,7 +121,7 @@ So one exception to P1 is left, and the documents call it that. We cannot tell a
 
 ## Left
 
-[The known defects](../docs/status.md#known-defects) have the kills that we cannot hold back, and the bytes of a write that has yet to return. A job that answers its own page faults slowly can
+[The known defects](../docs/known-issues.md) have the kills that we cannot hold back, and the bytes of a write that has yet to return. A job that answers its own page faults slowly can
 [keep a file locked](../SECURITY.md#what-does-not-hold) for as long as it runs. From outside, that looks like a long write from evicted memory.
 
 ## A request that the agent never got

@@ -189,4 +189,4 @@ No run has seen a wrong load, a lost sync, or a job that was lost or started twi
 | Repair and writes stood still for 2.4 s after a memory node froze. Seen once | A node that had rejoined could have its next link refused for seconds. That is fixed, and `a_link_that_follows_a_forgotten_one_is_welcome_at_the_first_try` fails without the fix |
 | Reads waited up to 10.2 s for a frozen storage node's copy of a chunk that had just been overwritten | [Fixed](storage-design.md#a-read-that-waited-for-a-frozen-node) |
 | After the whole rack lost power, four file clients waited 30 s on forgotten connections | [Fixed](auditing.md#what-it-found). The longest wait in 20 such losses on `262f057` was 5.9 s |
-| On `262f057`, `status` showed all copies present for 13 s from the cut of a link between storage nodes, and then 764 chunks short | Cut to about a second by 44e4476. [What is left](../docs/status.md#known-defects) |
+| On `262f057`, `status` showed all copies present for 13 s from the cut of a link between storage nodes, and then 764 chunks short | Cut to about a second by 44e4476. [What is left](../docs/known-issues.md) |

@@ -128,8 +128,8 @@ fn tests_left_out(module: &str, documents: &[&str]) -> Vec<String> {
 }
 
 #[test]
-fn the_readme_names_every_test_of_an_open_bug() {
-    assert_none(&tests_left_out("known_issues", &["README.md"]));
+fn the_known_issues_name_every_test_of_an_open_bug() {
+    assert_none(&tests_left_out("known_issues", &["docs/known-issues.md"]));
 }
 
 #[test]
