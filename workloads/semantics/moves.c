@@ -517,3 +517,16 @@ PROMISE(no_clock_goes_back_at_a_move) {
     struct tms ticks;
     CHECK(times(&ticks) != -1 && ticks.tms_utime + ticks.tms_stime >= 16 && ticks.tms_cutime + ticks.tms_cstime >= 16);
 }
+
+PROMISE(a_zombie_keeps_its_cpu_time_over_a_move) {
+    pid_t child = IN_CHILD(while (!has_used_a_fifth_of_a_second(CLOCK_THREAD_CPUTIME_ID)));
+    CHECK(waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT) == 0);
+    await_moves();
+
+    struct rusage usages[2];
+    CHECK(wait4(child, NULL, 0, usages) == child && !getrusage(RUSAGE_CHILDREN, usages + 1));
+    for (struct rusage *usage = usages; usage < usages + 2; usage++) {
+        timeradd(&usage->ru_utime, &usage->ru_stime, &usage->ru_utime);
+        CHECK(usage->ru_utime.tv_sec > 0 || usage->ru_utime.tv_usec > 190000);
+    }
+}

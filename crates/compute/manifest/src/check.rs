@@ -160,7 +160,12 @@ pub mod tests {
         };
         let first =
             Process { pid: FIRST, parent: None, group: FIRST, session: 0, state: State::Live(live.into()) };
-        let state = State::Zombie { status: 0, name: c"true".into() };
+        let state = State::Zombie {
+            status: 0,
+            name: c"true".into(),
+            times: Default::default(),
+            uncredited: Default::default(),
+        };
         Manifest {
             processes: vec![first.clone(), Process { pid: FIRST + 1, parent: Some(FIRST), state, ..first }],
             inodes: vec![Inode::Stream(1)],

@@ -47,7 +47,16 @@ pub struct Process {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum State {
     Live(Box<Live>),
-    Zombie { status: i32, name: CString },
+    Zombie {
+        status: i32,
+        name: CString,
+        /// What `wait4` is to report, which includes its children's times.
+        #[serde(default)]
+        times: CpuTimes,
+        /// The part of that which its parent's `usage_of_children` lacks.
+        #[serde(default)]
+        uncredited: CpuTimes,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

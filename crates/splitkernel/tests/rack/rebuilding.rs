@@ -68,6 +68,7 @@ promises! {
     a_move_keeps_parents_groups_sessions_orphans_and_zombies,
     moves_neither_cut_a_sleep_short_nor_begin_it_again,
     no_clock_goes_back_at_a_move,
+    a_zombie_keeps_its_cpu_time_over_a_move,
 }
 
 #[test]

@@ -19,7 +19,7 @@ use std::io;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use sk_manifest::{Clocks, Manifest, Pid, Process, Refusal, State};
+use sk_manifest::{Clocks, CpuTimes, Manifest, Pid, Process, Refusal, State};
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::Tracee;
 
@@ -69,7 +69,16 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         } else {
             match procfs::stat(process.0)?[52] as i32 {
                 status if libc::WCOREDUMP(status) => return not_now(blame("has just dumped core".into())),
-                status => State::Zombie { status, name },
+                status => {
+                    let (earlier, uncredited) =
+                        (job.resumed.borrow().of_process(pid), times_of_zombie(process)?);
+                    State::Zombie {
+                        status,
+                        name,
+                        times: earlier.own + earlier.children + uncredited,
+                        uncredited,
+                    }
+                }
             }
         };
         let parent = parent.map(|thread| job.pids.borrow().own_pid(thread)).transpose()?;
@@ -90,6 +99,16 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
     Ok(Description::new(manifest, spaces))
+}
+
+/// As this node's kernel has counted them, with its children's.
+fn times_of_zombie(process: Tracee) -> std::io::Result<CpuTimes> {
+    let fields = procfs::stat(process.0)?;
+    let [system, childrens_user, childrens_system] =
+        [15, 16, 17].map(|number| Duration::from_millis(fields[number] * 10));
+    // Its clock is exact, and `stat` has only whole ticks.
+    let total = Duration::from(nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(process.0))?.now()?);
+    Ok(CpuTimes { user: total.saturating_sub(system) + childrens_user, system: system + childrens_system })
 }
 
 /// Every process, zombies too, with the thread whose child it is. Parents come first.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 
 use rustix::fs::makedev;
-use sk_manifest::{FileIndex, FileKind, Inode, Manifest, Socket};
+use sk_manifest::{FileIndex, FileKind, Inode, Manifest, Socket, State};
 use sk_sys::ptrace::Tracee;
 
 use super::stash::Stash;
@@ -60,19 +60,29 @@ pub fn plan(manifest: &Manifest, seed: Tracee, stash: &Stash, found: &[Identity]
             .flat_map(|live| live.threads.iter().map(move |it| (it, live.threads[0].tid)))
     };
     let leaders: HashMap<_, _> = threads().map(|(thread, leader)| (thread.tid, leader)).collect();
-    let processes = manifest.processes.iter().filter_map(|process| {
-        let (live, heir) = (process.live()?, process.parent.map(|thread| leaders[&thread]));
-        Some((
-            process.pid,
-            EarlierTimes { own: live.usage.times, children: live.usage_of_children.times, heir },
-        ))
-    });
+    let mut processes = HashMap::<_, EarlierTimes>::new();
+    // Parents come first.
+    for process in &manifest.processes {
+        let heir = process.parent.map(|thread| leaders[&thread]);
+        let earlier = match process.state {
+            State::Live(ref live) => {
+                EarlierTimes { own: live.usage.times, children: live.usage_of_children.times, heir }
+            }
+            State::Zombie { times, uncredited, .. } => {
+                if let Some(parent) = heir.and_then(|heir| processes.get_mut(&heir)) {
+                    parent.children = parent.children + uncredited;
+                }
+                EarlierTimes { own: times, ..EarlierTimes::default() }
+            }
+        };
+        processes.insert(process.pid, earlier);
+    }
     Ok(Resumed {
         generation,
         devices,
         numbers,
         sockets,
         threads: threads().map(|(it, _)| (it.tid, it.times)).collect(),
-        processes: processes.collect(),
+        processes,
     })
 }
