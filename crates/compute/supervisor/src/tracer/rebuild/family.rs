@@ -103,7 +103,7 @@ impl Family {
             builder.caller(parent).call(SYS_wait4, &[helper as u64, 0, __WALL as u64])?;
         }
         for process in &manifest.processes {
-            if let State::Zombie { status, name } = &process.state {
+            if let State::Zombie { status, name, .. } = &process.state {
                 builder.caller(process.pid).make(|batch| {
                     let name = batch.put(name.to_bytes_with_nul());
                     batch.prctl(PR_SET_NAME, &[name]);
