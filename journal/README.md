@@ -268,6 +268,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stale-working-folder](bugs/stale-working-folder.md): `stat` of `.` or `/rack` was up to a second old
 - [seekdir-skips-names](bugs/seekdir-skips-names.md): `seekdir` skipped files after others had been removed
 - [extension-zeroes-an-append](bugs/extension-zeroes-an-append.md): extending a mapped file zeroed another node's append
+- [zombie-lost-its-cpu-time](bugs/zombie-lost-its-cpu-time.md): after a move, `wait4` gave no CPU time for a child that had already exited
 - [fenced-fstat](bugs/fenced-fstat.md): a fenced node's `fstat` stayed out of date
 - [stale-unlinked-descriptors](bugs/stale-unlinked-descriptors.md): `fstat` of an unlinked FIFO or folder gave `ESTALE`
 - [order-lost-in-a-hold](bugs/order-lost-in-a-hold.md): a suspended job did not resume while no new one could start
