@@ -61,3 +61,20 @@ Sort schedules its merges by what is ready. The logs of runs that fetched over 3
 that Belady's policy needs, which is about 130,000, and each turn wants other pages. Which merge runs next is decided by a priority queue, beyond what a slice can see.
 If threads finish their first phase one after another, as under load control, the lower merges can run alone, and each fits the cache. We take that to be the runs of 2.1 to 2.7 million pages. It is inferred from sort's
 scheduling, and no run forced it. Load control compares the present rates of work, so it cannot see that later gain.
+
+## The nine jobs afterwards
+
+These are three alternating runs at a 25% cache on a quiet machine, with seed 90417. They include all other changes to paging since `ee1418c`.
+
+| | `ee1418c` | `012211b` |
+|---|---|---|
+| sort | 8.47, 5.63, 5.71 | 5.55, 3.95, 5.93 |
+| polars | 1.58, 2.13, 1.83 | 2.47, 1.85, 1.76 |
+| matmul | 7.64, 7.03, 6.59 | 3.41, 4.86, 3.90 |
+| xz | 3.43, 2.88, 4.41 | 3.30, 2.74, 3.73 |
+| duckdb | 5.19, 5.83, 6.63 | 5.67, 3.93, 6.00 |
+| sqlite | 8.09, 7.05, 7.67 | 5.79, 6.07, 5.51 |
+| pagerank | 11.71, 9.53, 14.56 | 4.80, 5.35, 6.86 |
+| jvm | 13.44, 8.94, 8.79 | 7.22, 6.97, 6.42 |
+| pool | 12.79, 11.50, 15.64 | 8.04, 7.82, 8.54 |
+| Geometric mean | 6.77, 5.98, 6.80 | 4.82, 4.44, 4.98 |
