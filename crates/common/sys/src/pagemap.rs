@@ -52,12 +52,7 @@ impl Pagemap {
 
     /// The parts of `range` that have pages.
     pub fn populated(&self, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-        match self.scan(range.clone(), IS_PRESENT | IS_SWAPPED) {
-            Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => {
-                self.populated_before_linux_6_7(range)
-            }
-            result => result,
-        }
+        self.scan(range, IS_PRESENT | IS_SWAPPED)
     }
 
     /// Whether one huge page backs all of `range`.
@@ -79,23 +74,6 @@ impl Pagemap {
                 break;
             }
             range.start = runs[count - 1][1];
-        }
-        Ok(found)
-    }
-
-    fn populated_before_linux_6_7(&self, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-        const STEP: u64 = 64 << 20;
-        let mut found: Vec<Range<u64>> = Vec::new();
-        for start in range.clone().step_by(STEP as usize) {
-            let entries = self.entries(start..range.end.min(start + STEP))?;
-            for (address, _) in
-                (start..).step_by(PAGE as usize).zip(entries).filter(|(_, entry)| entry.is_held())
-            {
-                match found.last_mut() {
-                    Some(last) if last.end == address => last.end += PAGE,
-                    _ => found.push(address..address + PAGE),
-                }
-            }
         }
         Ok(found)
     }

@@ -9,7 +9,6 @@ use linux_raw_sys::{general, ioctl};
 pub struct UserfaultfdSupport {
     pub write_protect: bool,
     pub fork_events: bool,
-    pub moves: bool,
 }
 
 pub fn userfaultfd() -> io::Result<UserfaultfdSupport> {
@@ -29,6 +28,5 @@ pub fn userfaultfd() -> io::Result<UserfaultfdSupport> {
     Ok(UserfaultfdSupport {
         write_protect: has(general::UFFD_FEATURE_PAGEFAULT_FLAG_WP),
         fork_events: has(general::UFFD_FEATURE_EVENT_FORK),
-        moves: has(general::UFFD_FEATURE_MOVE),
     })
 }

@@ -37,16 +37,6 @@ pub fn set_slice(thread: i32, slice: Duration) -> io::Result<()> {
     }
 }
 
-/// How many times the calling thread has lost its CPU to another.
-pub fn preemptions() -> u64 {
-    let mut usage = std::mem::MaybeUninit::<libc::rusage>::zeroed();
-    // SAFETY: the kernel writes one `rusage`, for which all zeros are valid too.
-    unsafe {
-        libc::getrusage(libc::RUSAGE_THREAD, usage.as_mut_ptr());
-        usage.assume_init().ru_nivcsw as u64
-    }
-}
-
 /// Whether `thread` is one of this process's.
 pub fn is_own_thread(thread: u32) -> bool {
     // SAFETY: signal 0 sends nothing.

@@ -27,7 +27,6 @@ const FEATURE_WRITE_PROTECT: u64 = general::UFFD_FEATURE_PAGEFAULT_FLAG_WP as u6
 const FEATURE_EVENT_FORK: u64 = general::UFFD_FEATURE_EVENT_FORK as u64;
 const FEATURE_EVENT_REMAP: u64 = general::UFFD_FEATURE_EVENT_REMAP as u64;
 const FEATURE_THREAD_ID: u64 = general::UFFD_FEATURE_THREAD_ID as u64;
-const FEATURE_MOVE: u64 = general::UFFD_FEATURE_MOVE as u64;
 const COPY_WITHOUT_WAKING: u64 = general::UFFDIO_COPY_MODE_DONTWAKE as u64;
 const COPY_PROTECTED: u64 = general::UFFDIO_COPY_MODE_WP as u64;
 const UNPROTECT_WITHOUT_WAKING: u64 = 2;
@@ -36,12 +35,6 @@ const MODE_WRITE_PROTECT: u64 = general::UFFDIO_REGISTER_MODE_WP as u64;
 
 #[derive(Debug)]
 pub struct Userfaultfd(OwnedFd);
-
-/// What the kernel can do beyond the features that we insist on.
-#[derive(Clone, Copy, Debug)]
-pub struct Features {
-    pub can_move: bool,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
@@ -80,15 +73,13 @@ impl AsFd for Userfaultfd {
 
 impl Userfaultfd {
     /// Agrees on features with the kernel. It must come first, and only once; forks inherit the result.
-    pub fn enable(&self) -> io::Result<Features> {
+    pub fn enable(&self) -> io::Result<()> {
         let needed = FEATURE_WRITE_PROTECT | FEATURE_EVENT_FORK | FEATURE_EVENT_REMAP | FEATURE_THREAD_ID;
         // SAFETY: sets a flag on a descriptor that we own.
         if unsafe { libc::fcntl(self.0.as_raw_fd(), libc::F_SETFL, libc::O_NONBLOCK) } < 0 {
             return Err(io::Error::last_os_error());
         }
-        let mut api = [0xAA, needed, 0];
-        self.control(API, &mut api)?;
-        Ok(Features { can_move: api[1] & FEATURE_MOVE != 0 })
+        self.control(API, &mut [0xAA, needed, 0])
     }
 
     /// Asks for the missing-page and write-protect faults of `range`.
@@ -117,7 +108,7 @@ impl Userfaultfd {
         self.control(WRITE_PROTECT, &mut [range.start, range.end - range.start, UNPROTECT_WITHOUT_WAKING])
     }
 
-    /// Makes every access to these missing pages fail, and wakes those that wait. Needs Linux 6.6.
+    /// Makes every access to these missing pages fail, and wakes those that wait.
     pub fn poison(&self, range: Range<u64>) -> io::Result<()> {
         self.control(POISON, &mut [range.start, range.end - range.start, 0, 0])
     }

@@ -3,6 +3,7 @@
 use std::io;
 
 use rustix::io::Errno;
+use sk_sys::procfs::{field, read_of_thread, stat_field};
 
 /// Lets a test be such a kernel.
 #[cfg(test)]
@@ -13,8 +14,8 @@ pub static IN_EXECVE: parking_lot::RwLock<()> = parking_lot::RwLock::new(());
 pub fn last_cpu(thread: u32) -> io::Result<usize> {
     #[cfg(test)]
     drop(IN_EXECVE.read());
-    let text = std::fs::read(format!("/proc/{thread}/task/{thread}/stat"))?;
-    parse(&String::from_utf8_lossy(&text)).ok_or(io::ErrorKind::InvalidData.into())
+    let stat = read_of_thread(thread, "stat")?;
+    stat_field(&stat, 39).and_then(|cpu| cpu.parse().ok()).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 pub fn this_thread() -> u32 {
@@ -23,20 +24,12 @@ pub fn this_thread() -> u32 {
 
 /// This never waits. In doubt, it says yes.
 pub fn is_runnable(thread: u32) -> bool {
-    match std::fs::read(format!("/proc/{thread}/task/{thread}/status")) {
-        Ok(status) => {
-            let state = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(b"State:\t"));
-            state.is_none_or(|state| state.starts_with(b"R"))
-        }
+    match read_of_thread(thread, "status") {
+        Ok(status) => field(&status, "State:").is_none_or(|state| state.starts_with('R')),
         Err(error) => !is_gone(&error),
     }
 }
 
 fn is_gone(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::SRCH))
-}
-
-/// proc_pid_stat(5): `processor` is the 37th field after the name.
-fn parse(text: &str) -> Option<usize> {
-    text.rsplit_once(") ")?.1.split(' ').nth(36)?.parse().ok()
 }

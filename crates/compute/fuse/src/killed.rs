@@ -8,7 +8,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
+use sk_sys::procfs::{field, has_kill};
 
 use crate::watchdog::Connections;
 
@@ -32,11 +32,9 @@ fn is_killed_server(process: &Path) -> bool {
         return false;
     }
     let status = read(&process.join("status"));
-    let field = |name| value_of(name, &status).unwrap_or_default();
-    let pending = u64::from_str_radix(field("ShdPnd:"), 16).unwrap_or(0);
+    let field = |name| field(&status, name).unwrap_or_default();
     // A live server's child has its descriptors until `exec`, so a signal alone will do only for a shim, which is a pid 1.
-    field("State:").starts_with('Z')
-        || (pending >> (Signal::KILL.as_raw() - 1) & 1 == 1 && field("NSpid:").ends_with("\t1"))
+    field("State:").starts_with('Z') || (has_kill(&status, "ShdPnd:") && field("NSpid:").ends_with("\t1"))
 }
 
 /// Says whether it had any.
@@ -48,7 +46,7 @@ fn abort_connections_of(process: &Path) -> bool {
         (connection() == Some(number) && is_killed_server(process)).then(|| abort.write(b"1"))
     };
     let served = descriptors_of(process)
-        .filter_map(|descriptor| abort(&|| value_of("fuse_connection:", &read(&descriptor))?.parse().ok()));
+        .filter_map(|descriptor| abort(&|| field(&read(&descriptor), "fuse_connection:")?.parse().ok()));
     let mounted = entries_of(&process.join("task")).filter_map(|thread| abort(&|| shared_memory_of(&thread)));
     served.chain(mounted).count() > 0
 }
@@ -57,8 +55,8 @@ fn abort_connections_of(process: &Path) -> bool {
 fn shared_memory_of(thread: &Path) -> Option<u32> {
     // Root's, and pid 1 of its namespace, so that no job can pass for one.
     let status = read(&thread.join("status"));
-    value_of("Uid:", &status).filter(|&users| users == "0\t0\t0\t0")?;
-    value_of("NStgid:", &status).filter(|ids| ids.ends_with("\t1"))?;
+    field(&status, "Uid:").filter(|&users| users == "0\t0\t0\t0")?;
+    field(&status, "NStgid:").filter(|ids| ids.ends_with("\t1"))?;
     let mounts = read(&thread.join("mountinfo"));
     let mount = mounts.lines().find(|line| line.contains(" - fuse splitkernel-shm "))?;
     mount.split(' ').nth(2)?.strip_prefix("0:")?.parse().ok()
@@ -75,8 +73,4 @@ fn entries_of(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 
 fn read(file: &Path) -> String {
     fs::read_to_string(file).unwrap_or_default()
-}
-
-fn value_of<'a>(label: &str, text: &'a str) -> Option<&'a str> {
-    text.lines().find_map(|line| line.strip_prefix(label)).map(str::trim)
 }

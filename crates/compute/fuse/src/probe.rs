@@ -3,7 +3,7 @@
 //! A thread of ours reads the page. That takes no lock if the page is valid. If it is not, only the write or a reader can
 //! have it locked. So a probe that is blocked, after every reader has let go, is blocked by the write.
 
-use std::fs::{File, read_to_string};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::gettid;
+use sk_sys::procfs;
 
 pub struct Probe {
     thread: Arc<OnceLock<i32>>,
@@ -66,14 +67,13 @@ impl Probe {
 
 /// For one of our own threads. A wait for one of our answers can be interrupted, and so does not show as `D`.
 fn waits_for_a_lock(thread: i32) -> bool {
-    read_to_string(format!("/proc/self/task/{thread}/status")).is_ok_and(|it| it.contains("\nState:\tD"))
+    procfs::read(format_args!("self/task/{thread}"), "status").is_ok_and(|it| it.contains("\nState:\tD"))
 }
 
 /// How long a thread has run, unless it is asleep or gone.
 ///
 /// Its `stat` could wait for an `execve`, and that for us. These two files take no lock.
 pub fn time_if_runnable(thread: u32) -> Option<Duration> {
-    read_to_string(format!("/proc/{thread}/wchan")).ok().filter(|place| place == "0")?;
-    let times = read_to_string(format!("/proc/{thread}/schedstat")).ok()?;
-    times.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    procfs::read(thread, "wchan").ok().filter(|place| place == "0")?;
+    procfs::scheduled_times(&procfs::read(thread, "schedstat").ok()?).map(|(ran, _)| ran)
 }

@@ -113,8 +113,8 @@ impl Scheduler for Job {
     }
 
     fn cpu_time(&self, thread: u32) -> Option<Duration> {
-        let nanoseconds = read_of_thread(self, thread, "schedstat")?.split(' ').next()?.parse().ok()?;
-        Some(Duration::from_nanos(nanoseconds).saturating_sub(self.signals.spins.time_spun(thread)))
+        let (ran, _) = sk_sys::procfs::scheduled_times(&read_of_thread(self, thread, "schedstat")?)?;
+        Some(ran.saturating_sub(self.signals.spins.time_spun(thread)))
     }
 
     fn activity(&self, thread: u32) -> Activity {
@@ -129,8 +129,7 @@ impl Scheduler for Job {
 }
 
 fn read_of_thread(job: &Job, thread: u32, file: &str) -> Option<String> {
-    let id = job.resolve(thread)?;
-    std::fs::read_to_string(format!("/proc/{id}/task/{id}/{file}")).ok()
+    sk_sys::procfs::read_of_thread(job.resolve(thread)?, file).ok()
 }
 
 /// Records how much memory the job really has, which the books cannot tell while processes may share pages.

@@ -91,8 +91,8 @@ impl JobMemory {
     }
 
     pub(crate) fn adopt_as(&self, id: SpaceId, uffd: Userfaultfd, agent: Agent) -> io::Result<Space> {
-        let features = uffd.enable()?;
-        let process = Process::new(uffd, features, self.job.pipes.clone());
+        uffd.enable()?;
+        let process = Process::new(uffd, self.job.pipes.clone());
         process.attach(agent)?;
         let paged = self.job.add_as(id, process);
         control::adopt(&self.job.cache, paged.space.clone());

@@ -17,7 +17,7 @@ use sk_sys::frame_pipe::MOST_FRAMES;
 use sk_sys::pagemap::Pagemap;
 use sk_sys::process_memory::ProcessMemory;
 use sk_sys::scheduling;
-use sk_sys::userfaultfd::{Features, MOVE, MOVE_WITHOUT_WAKING, Userfaultfd};
+use sk_sys::userfaultfd::{MOVE, MOVE_WITHOUT_WAKING, Userfaultfd};
 use sk_time_budget::time;
 use zerocopy::IntoBytes;
 
@@ -42,7 +42,6 @@ const MOST_FAILURES: u32 = 16;
 #[repr(align(128))]
 pub struct Process {
     pub uffd: Userfaultfd,
-    pub features: Features,
     pub crowd: Crowd,
     pipes: Arc<Pipes>,
     inside: OnceLock<Inside>,
@@ -72,8 +71,8 @@ struct Staging {
 }
 
 impl Process {
-    pub fn new(uffd: Userfaultfd, features: Features, pipes: Arc<Pipes>) -> Self {
-        Self { uffd, features, crowd: Crowd::default(), pipes, inside: OnceLock::new() }
+    pub fn new(uffd: Userfaultfd, pipes: Arc<Pipes>) -> Self {
+        Self { uffd, crowd: Crowd::default(), pipes, inside: OnceLock::new() }
     }
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
@@ -186,7 +185,7 @@ impl sk_cache::Process for Process {
     /// From outside a process the kernel installs only 4 KiB pages, at twice the cost of fetching them.
     fn stage(&self, pieces: &[Piece], is_prefetch: bool) -> Option<Slot> {
         let _timer = time!("install: stage a huge page", REGION_BYTES / PAGE_BYTES);
-        let inside = self.inside().ok().filter(|_| self.features.can_move)?;
+        let inside = self.inside().ok()?;
         let slot = inside.take_slot(is_prefetch)?;
         let addresses = inside.addresses_of(slot);
         let is_huge = inside.has_huge_slots()
@@ -328,7 +327,7 @@ impl Inside {
             return Ok(Vec::new());
         }
         let vectors: Vec<[u64; 2]> = runs.iter().map(|run| [run.start, run.end - run.start]).collect();
-        // One call costs one TLB shootdown. Kernels before 6.13 refuse it, and take a call for each run.
+        // One call costs one TLB shootdown. It stops at the first run that the kernel refuses, and the rest take a call each.
         let all = [
             self.agent.pidfd_number() as u64,
             self.agent.data_address(),

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use sk_sys::tunnel::{self, HEADER_BYTES};
+use sk_test_sys::tunnel::{self, HEADER_BYTES};
 
 const DEVICE: &str = "wire";
 const MAX_PACKET_BYTES: usize = HEADER_BYTES + (1 << 16);

@@ -44,7 +44,6 @@ pub fn examine(role: Role) -> Vec<Finding> {
             Finding::required("FUSE", fuse()),
             Finding::required("namespaces", namespaces()),
             Finding::required("supervision", supervision()),
-            Finding::advised("page moves", page_moves()),
             Finding::advised("job cgroups", job_cgroups()),
             Finding::advised("job sockets", job_sockets()),
             Finding::advised("priority", priority()),
@@ -111,14 +110,6 @@ fn io_uring() -> Outcome {
     sk_sys::anchor::Anchor::new().map(drop).map_err(|error| {
         format!("cannot use io_uring ({error}); set kernel.io_uring_disabled to 0 or 1, and allow it in any seccomp profile")
     })
-}
-
-fn page_moves() -> Outcome {
-    let support = sk_sys::probe::userfaultfd();
-    demand(
-        support.is_ok_and(|support| support.moves),
-        "pages have to be copied; Linux 6.8 or later is faster",
-    )
 }
 
 fn job_cgroups() -> Outcome {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use sk_sys::procfs;
 
 const HELP_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -38,8 +39,8 @@ impl Process {
     /// The boot and the clock tick in which it started: field 22 in proc_pid_stat(5).
     fn birth(&self) -> Option<String> {
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
-        Some(format!("{} {}", stat.rsplit_once(") ")?.1.split(' ').nth(19)?, boot.trim()).trim().into())
+        let stat = procfs::read(self.pid, "stat").ok()?;
+        Some(format!("{} {}", procfs::stat_field(&stat, 22)?, boot.trim()).trim().into())
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {
@@ -51,14 +52,12 @@ impl Process {
 
     /// Whether it has been sent `SIGKILL` or is exiting already.
     pub fn is_dying(&self) -> bool {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap_or_default();
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-        let pending = field("ShdPnd:").and_then(|mask| u64::from_str_radix(mask, 16).ok()).unwrap_or(0);
-        pending & 1 << (libc::SIGKILL - 1) != 0 || field("VmSize:").is_none()
+        let status = procfs::read(self.pid, "status").unwrap_or_default();
+        procfs::has_kill(&status, "ShdPnd:") || procfs::field(&status, "VmSize:").is_none()
     }
 
     pub fn is_named(&self, name: &str) -> bool {
-        fs::read_to_string(format!("/proc/{}/comm", self.pid)).is_ok_and(|own| own.trim_end() == name)
+        procfs::read(self.pid, "comm").is_ok_and(|own| own.trim_end() == name)
     }
 
     pub fn has_ended(&self) -> bool {

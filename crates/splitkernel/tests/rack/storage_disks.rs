@@ -72,7 +72,7 @@ fn the_dead_disk_of_a_spare_is_named_and_its_copies_are_made_good() {
     let disk = OwnDisk::mount(rack.disk("storage-3"), script);
     bring_back(&rack, "storage-3");
     let mut job = job_with_a_scratch_file(&rack);
-    sk_sys::power_cut::drop_unsynced_writes(&File::open(&disk.0).unwrap()).unwrap();
+    sk_test_sys::power_cut::drop_unsynced_writes(&File::open(&disk.0).unwrap()).unwrap();
     wait_until_status_says(&rack, "storage-3: its disk has failed");
     assert_eq!(rack.node("storage-3").state, "sick");
     rack.wait_until_replicated();

@@ -72,7 +72,8 @@ fn monitors_have_one_shape_and_never_import_each_other() {
     }
 }
 
-/// The workspace's lints deny it, so it is enough that every crate takes those, and only one lifts that.
+/// The workspace's lints deny it, so it is enough that every crate takes those, and only `sys` and the tests' own
+/// `test-sys` lift that.
 #[test]
 fn unsafe_code_is_only_in_sys() {
     for name in layers().keys().filter(|name| *name != "sys") {
@@ -80,7 +81,7 @@ fn unsafe_code_is_only_in_sys() {
     }
     let mut files = files_ending_in("rs");
     files.retain(|file| file != Path::new(file!()) && read(file).contains("(unsafe_code"));
-    assert_eq!(files, [crates()["sys"].join("src/lib.rs")]);
+    assert_eq!(files, ["sys", "test-sys"].map(|name| crates()[name].join("src/lib.rs")));
 }
 
 #[test]

@@ -40,8 +40,8 @@ impl Process {
 pub fn processes() -> Vec<Process> {
     let describe = |pid: u32| {
         let stat = read(pid, "stat");
-        let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
-        let rest: Vec<_> = rest.split_whitespace().collect();
+        let (name, _) = stat.split_once('(')?.1.rsplit_once(')')?;
+        let rest: Vec<_> = sk_sys::procfs::stat_fields(&stat).collect();
         // The fields are numbered as in proc_pid_stat(5).
         let field = |number: usize| rest.get(number - 3)?.parse::<u64>().ok();
         Some(Process {

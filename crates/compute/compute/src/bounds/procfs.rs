@@ -1,15 +1,8 @@
 //! Reading the shim's `/proc`, whose processes may be gone at any moment.
 
 use std::cmp::Ordering;
-use std::fs;
 
-pub fn numbers_in(folder: &str) -> impl Iterator<Item = u32> + use<> {
-    fs::read_dir(folder)
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
-}
+pub use sk_sys::procfs::numbers_in;
 
 /// The threads of the job and its pid 1, without the shim's.
 pub fn job_threads() -> Vec<u32> {
@@ -19,7 +12,7 @@ pub fn job_threads() -> Vec<u32> {
 
 /// Empty if the process is gone. Its name may be any bytes.
 pub fn read(pid: u32, file: &str) -> String {
-    String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default()).into_owned()
+    sk_sys::procfs::read(pid, file).unwrap_or_default()
 }
 
 pub fn sum_of(text: &str, labels: &[&str]) -> u64 {

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use sk_sys::procfs::{scheduled_times, stat_field};
+
 use super::procfs::{numbers_in, read};
 
 #[derive(Default)]
@@ -46,10 +48,8 @@ impl Starvation {
 
 impl Times {
     fn of(thread: u32, serves_faults: bool) -> Option<Self> {
-        let text = read(thread, "schedstat");
-        let mut times = text.split(' ').map_while(|number| number.parse().ok()).map(Duration::from_nanos);
-        let is_runnable =
-            || read(thread, "stat").rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('R'));
-        Some(Self { ran: times.next()?, waited: times.next()?, is_due: serves_faults && is_runnable() })
+        let (ran, waited) = scheduled_times(&read(thread, "schedstat"))?;
+        let is_due = serves_faults && stat_field(&read(thread, "stat"), 3) == Some("R");
+        Some(Self { ran, waited, is_due })
     }
 }

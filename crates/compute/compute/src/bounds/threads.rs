@@ -21,9 +21,9 @@ pub struct Stat {
 impl Stat {
     pub fn of(thread: u32) -> Option<Self> {
         let stat = read(thread, &format!("task/{thread}/stat"));
-        let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+        let fields: Vec<_> = sk_sys::procfs::stat_fields(&stat).collect();
         let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-        let (state, faults) = (fields[0].chars().next()?, field(10)? + field(12)?);
+        let (state, faults) = (fields.first()?.chars().next()?, field(10)? + field(12)?);
         Some(Self {
             state,
             faults,

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 
 use fuser::{OpenAccMode, OpenFlags};
 use sk_protocol::storage::{Attributes, Identity, Xattrs};
+use sk_sys::procfs;
 
 use crate::Result;
 
@@ -24,10 +25,8 @@ pub fn of_thread(thread: u32, uid: u32, gid: u32) -> Option<Identity> {
         return None;
     }
     let status = thread_file(thread, "status");
-    // The kernel escapes a newline in the thread's name, so that cannot pass for a field.
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
-    let groups = numbers(field("Groups:")).chain([gid]).collect();
-    let capabilities = u64::from_str_radix(field("CapEff:").trim(), 16).unwrap_or(0);
+    let groups = numbers(procfs::field(&status, "Groups:").unwrap_or_default()).chain([gid]).collect();
+    let capabilities = procfs::mask(&status, "CapEff:").unwrap_or(0);
     let privileged_over = match capabilities & CAPABILITIES_OVER_FILES {
         0 => Vec::new(),
         _ => thread_file(thread, "uid_map").lines().filter_map(mapped_users).collect(),
@@ -38,7 +37,7 @@ pub fn of_thread(thread: u32, uid: u32, gid: u32) -> Option<Identity> {
 /// The process's id in its own pid namespace, or zero if it has gone.
 pub fn own_pid(process: u32) -> u32 {
     let status = thread_file(process, "status");
-    status.lines().find_map(|line| numbers(line.strip_prefix("NSpid:")?).last()).unwrap_or(0)
+    procfs::field(&status, "NSpid:").and_then(|ids| numbers(ids).last()).unwrap_or(0)
 }
 
 pub fn is_for_running(flags: OpenFlags) -> bool {
@@ -70,7 +69,7 @@ pub fn check_open(
 
 /// Empty if the thread is gone.
 pub fn thread_file(thread: u32, name: &str) -> String {
-    String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/{name}")).unwrap_or_default()).into_owned()
+    procfs::read(thread, name).unwrap_or_default()
 }
 
 fn numbers(text: &str) -> impl Iterator<Item = u32> {

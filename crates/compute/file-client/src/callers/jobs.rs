@@ -321,11 +321,8 @@ impl Caller {
 /// Or is exiting already, and has given up its memory.
 fn is_killed(thread: u32) -> bool {
     let status = thread_file(thread, "status");
-    let masks =
-        status.lines().filter_map(|line| line.strip_prefix("SigPnd:\t").or(line.strip_prefix("ShdPnd:\t")));
-    let has_kill =
-        |mask| u64::from_str_radix(mask, 16).is_ok_and(|mask| mask & 1 << (libc::SIGKILL - 1) != 0);
-    !status.contains("\nVmSize:") || masks.into_iter().any(has_kill)
+    let has_kill = |label| sk_sys::procfs::has_kill(&status, label);
+    !status.contains("\nVmSize:") || has_kill("SigPnd:") || has_kill("ShdPnd:")
 }
 
 impl Drop for Caller {

@@ -241,7 +241,7 @@ impl EventLoop {
             match paged.process.uffd.next_event()? {
                 Some(Event::Fault(fault)) => return Ok(Some(fault)),
                 Some(Event::Fork(uffd)) => {
-                    let child = job.add(Process::new(uffd, paged.process.features, job.pipes.clone()));
+                    let child = job.add(Process::new(uffd, job.pipes.clone()));
                     fork::add_child(&job.cache, paged.space.id, child.space.clone())
                         .map_err(|_| io::Error::other("a process forked unseen"))?;
                     self.all.listen_to(&child)?;

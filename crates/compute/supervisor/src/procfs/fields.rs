@@ -54,7 +54,7 @@ pub fn number(digits: &str, radix: u32) -> io::Result<u64> {
 /// The fields of a task's `stat`, under the numbers that proc_pid_stat(5) gives them. The first three are zero.
 pub fn stat(pid: i32) -> io::Result<[u64; 53]> {
     let text = read(pid, "stat")?;
-    let mut fields = text.rsplit_once(") ").ok_or_else(malformed)?.1.split_ascii_whitespace().skip(1);
+    let mut fields = sk_sys::procfs::stat_fields(&text).skip(1);
     let mut all = [0; 53];
     for value in &mut all[4..] {
         *value = number(fields.next().ok_or_else(malformed)?, 10)?;

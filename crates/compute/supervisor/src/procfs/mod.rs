@@ -6,12 +6,13 @@ mod mappings;
 mod signals;
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rustix::process::Rlimit;
+use sk_sys::procfs::{field, numbers_in, read};
 
 pub use self::descriptors::*;
 pub use self::fields::*;
@@ -127,12 +128,11 @@ pub fn own_pid(pid: i32) -> Option<i32> {
 
 /// The job's live processes that nobody traces, which only the agent's code can make.
 pub fn untraced_processes() -> Vec<i32> {
-    let entries = std::fs::read_dir("/proc").into_iter().flatten().flatten();
     let is_untraced = |&pid: &i32| {
         let has_our_filter = filters(pid).ok() > filters(std::process::id() as i32).ok();
         has_our_filter && status_field(pid, "TracerPid:").is_ok_and(|it| it == "0") && !has_exited(pid)
     };
-    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter(is_untraced).collect()
+    numbers_in("/proc").map(|pid| pid as i32).filter(is_untraced).collect()
 }
 
 pub struct Limits(String);
@@ -143,7 +143,7 @@ impl Limits {
     }
 
     pub fn get(&self, name: &str) -> io::Result<Rlimit> {
-        let line = self.0.lines().find_map(|line| line.strip_prefix(name)).ok_or_else(malformed)?;
+        let line = field(&self.0, name).ok_or_else(malformed)?;
         let mut values = line.split_ascii_whitespace().map(|value| value.parse().ok());
         Ok(Rlimit { current: values.next().flatten(), maximum: values.next().flatten() })
     }
@@ -152,21 +152,13 @@ impl Limits {
 /// What follows `label` in the task's status.
 pub fn status_field(pid: i32, label: &str) -> io::Result<String> {
     let text = read(pid, "status")?;
-    text.lines().find_map(|line| Some(line.strip_prefix(label)?.trim().to_owned())).ok_or_else(malformed)
-}
-
-fn read(pid: i32, file: &str) -> io::Result<String> {
-    // These files claim to be empty, so `fs::read` would begin with tiny reads.
-    let mut bytes = Vec::with_capacity(8192);
-    File::open(format!("/proc/{pid}/{file}"))?.take(u64::MAX).read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
+    field(&text, label).map(str::to_owned).ok_or_else(malformed)
 }
 
 /// Fields count from 1. The second is the task's name, which may hold anything.
 fn stat_field(pid: i32, number: usize) -> io::Result<String> {
     let text = read(pid, "stat")?;
-    let field = text.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(number - 3));
-    field.map(str::to_owned).ok_or_else(malformed)
+    sk_sys::procfs::stat_field(&text, number).map(str::to_owned).ok_or_else(malformed)
 }
 
 fn malformed() -> io::Error {

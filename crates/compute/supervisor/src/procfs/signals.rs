@@ -25,10 +25,7 @@ pub struct Signals {
 impl Signals {
     pub fn of(pid: i32) -> io::Result<Self> {
         let status = super::read(pid, "status")?;
-        let set = |label| {
-            let digits = status.lines().find_map(|line| line.strip_prefix(label)).ok_or_else(malformed)?;
-            u64::from_str_radix(digits.trim(), 16).map_err(|_| malformed())
-        };
+        let set = |label| sk_sys::procfs::mask(&status, label).ok_or_else(malformed);
         let pending = set("SigPnd:")? | set("ShdPnd:")?;
         Ok(Self { pending, blocked: set("SigBlk:")?, ignored: set("SigIgn:")?, caught: set("SigCgt:")? })
     }

@@ -7,7 +7,7 @@ use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use sk_sys::tunnel::open_tap;
+use sk_test_sys::tunnel::open_tap;
 
 /// More are lost, as in any switch.
 const FRAMES_MAX: usize = 20_000;

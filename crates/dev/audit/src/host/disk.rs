@@ -29,7 +29,7 @@ impl Disk {
 
     /// Call it while the node is frozen, and kill the node before [`Disk::power_on`].
     pub fn cut_power(&self) -> Result<()> {
-        Ok(sk_sys::power_cut::drop_unsynced_writes(&File::open(&self.mount_point)?)?)
+        Ok(sk_test_sys::power_cut::drop_unsynced_writes(&File::open(&self.mount_point)?)?)
     }
 
     pub fn power_on(&self) -> Result<()> {

@@ -227,7 +227,7 @@ impl Worker {
                 self.open.insert(path.clone(), open_or_create(&path)?);
             }
             match is_mapped {
-                true => sk_sys::mapped_file::store_at(&self.open[&path], &contents, offset as usize)?,
+                true => sk_test_sys::mapped_file::store_at(&self.open[&path], &contents, offset as usize)?,
                 false => self.open[&path].write_all_at(&contents, offset)?,
             }
             return self.open[&path].sync_all();

@@ -9,7 +9,7 @@ use std::{io, thread};
 
 use anyhow::Result;
 use sk_protocol::size::MIB;
-use sk_sys::measuring::Ballast;
+use sk_test_sys::ballast::Ballast;
 
 use crate::harness::cpus::Cpus;
 use crate::harness::procfs::huge_page_bytes;

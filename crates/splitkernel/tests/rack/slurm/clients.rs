@@ -49,7 +49,7 @@ fn dask_jobqueue_starts_workers_computes_and_cancels_them() {
 #[test]
 fn open_mpi_starts_a_rank_for_each_task_on_one_node() {
     // `mpirun` keeps to the loopback interface only where there is no other.
-    sk_sys::tunnel::unshare_network().unwrap();
+    sk_test_sys::tunnel::unshare_network().unwrap();
     sk_testkit::finish(std::process::Command::new("ip").args(["link", "set", "lo", "up"])).succeeded();
     let login = Login::up("--compute 1");
     fs::write(login.path("sum.c"), include_str!("with_mpi.c")).unwrap();

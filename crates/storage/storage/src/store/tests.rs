@@ -255,7 +255,7 @@ async fn a_chunk_survives_a_kill_in_the_middle_of_its_move_and_then_a_power_loss
 
     ChunkStore::open(&folder, None).unwrap().compact_packs().await;
     sync_names();
-    sk_sys::power_cut::drop_unsynced_writes(&unsynced).unwrap();
+    sk_test_sys::power_cut::drop_unsynced_writes(&unsynced).unwrap();
     assert!(disk.run("cp --sparse=always image after; umount --lazy disk; mount -o loop after disk"));
     assert_eq!(ChunkStore::open(&folder, None).unwrap().check(id).await, Ok(5000));
 }

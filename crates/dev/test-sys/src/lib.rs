@@ -1,0 +1,8 @@
+//! The `unsafe` code that only tests, benchmarks and the audit need. It is not shipped.
+
+#![allow(unsafe_code)]
+
+pub mod ballast;
+pub mod mapped_file;
+pub mod power_cut;
+pub mod tunnel;
