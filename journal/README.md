@@ -9,6 +9,7 @@ which it was taken. [docs/performance.md](../docs/performance.md) has the presen
 
 - [a-kernel-in-user-space](a-kernel-in-user-space.md): why jobs are ordinary Linux processes, paged from outside
 - [laying-out-the-tree](laying-out-the-tree.md): folders by role, and modules that import in one direction
+- [tidying-the-manual](tidying-the-manual.md): the manual's words, and the old results that left it
 - [naming-the-fields](naming-the-fields.md): the encoding of messages, and what names cost
 - [upgrading-a-running-rack](upgrading-a-running-rack.md): ranges of versions, and when the rack's own may rise
 - [failure-domains](failure-domains.md): keeping copies apart when machines fail together
