@@ -9,6 +9,8 @@ const PAGE: u64 = PAGE_BYTES as u64;
 const RECORD_BYTES: u64 = 107;
 /// What the handle takes, of that.
 pub const HANDLE_BYTES: u64 = 48;
+/// About what the records of a region with a single page take.
+pub const REGION_BYTES: u64 = 800;
 /// The program itself, its threads and its links.
 const IDLE_BYTES: u64 = 10 * MIB;
 const MESSAGE_BYTES: u64 = MAX_PAGES as u64 * PAGE;
@@ -33,6 +35,9 @@ pub struct Budget {
     pub promised_bytes: u64,
     /// The most pages in one pull, whose answer passes through the heap.
     pub pull_pages: usize,
+    /// Larger blocks of the heap go back to the kernel when they are freed. Each census and plan lists all regions, and
+    /// the allocator would otherwise keep several times the size of those lists.
+    pub largest_kept_block_bytes: i32,
 }
 
 impl Budget {
@@ -52,6 +57,7 @@ impl Budget {
             target_bytes: writes_bytes - 4 * step,
             promised_bytes: (repair_bytes - spill_bytes / PAGE * RECORD_BYTES) / (PAGE + RECORD_BYTES) * PAGE,
             pull_pages: ((capacity_bytes / 1024 / PAGE) as usize).clamp(16, REGION_PAGES),
+            largest_kept_block_bytes: (capacity_bytes / 128).clamp(MIB / 2, 8 * MIB) as i32,
         }
     }
 

@@ -15,7 +15,7 @@ pub use sk_sys::frames::SharedFrame;
 use sk_sys::frames::{Frame, FramePool};
 use tokio::time::{sleep, timeout};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, REGION_BYTES};
 use crate::disk::Disk;
 use crate::store::Media;
 
@@ -35,6 +35,9 @@ pub struct Pool {
     pub budget: Budget,
     /// What tables and lists take of the heap. Frames make way for it.
     records_bytes: AtomicU64,
+    /// An estimate of the records of regions that are newer than the last census. A job that scatters single pages adds
+    /// megabytes of them between one census and the next.
+    uncounted_bytes: AtomicU64,
     /// Records are counted again when this much is in use, or the node is short.
     recount_bytes: AtomicU64,
     /// Whether the reserve is being refilled. Only demand starts that, so an idle node holds no spare memory.
@@ -53,6 +56,7 @@ impl Pool {
             frames: FramePool::reserve(budget.frames_bytes.min(1 << 60) as usize)?,
             budget,
             records_bytes: AtomicU64::new(0),
+            uncounted_bytes: AtomicU64::new(0),
             recount_bytes: AtomicU64::new(0),
             is_refilling: Mutex::new(false),
             refill_began: Condvar::new(),
@@ -100,7 +104,21 @@ impl Pool {
     }
 
     fn less_records(&self, ceiling_bytes: u64) -> u64 {
-        ceiling_bytes.saturating_sub(self.records_bytes.load(Ordering::Relaxed))
+        ceiling_bytes.saturating_sub(self.all_records_bytes())
+    }
+
+    fn all_records_bytes(&self) -> u64 {
+        self.records_bytes.load(Ordering::Relaxed) + self.uncounted_bytes()
+    }
+
+    pub fn uncounted_bytes(&self) -> u64 {
+        self.uncounted_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn expect_regions(&self, count: usize) {
+        if count > 0 {
+            self.uncounted_bytes.fetch_add(count as u64 * REGION_BYTES, Ordering::Relaxed);
+        }
     }
 
     fn allocate(&self, count: usize, ceiling_bytes: u64) -> Option<Vec<Frame>> {
@@ -126,7 +144,7 @@ impl Pool {
 
     /// Frames and records.
     pub fn used_bytes(&self) -> u64 {
-        self.frames_bytes() + self.records_bytes.load(Ordering::Relaxed)
+        self.frames_bytes() + self.all_records_bytes()
     }
 
     /// Whether records alone leave no room for the largest write.
@@ -138,9 +156,9 @@ impl Pool {
         self.used_bytes() > self.recount_bytes.load(Ordering::Relaxed)
     }
 
-    /// Takes what the census has counted.
-    pub fn set_records(&self, counted: u64) {
-        let Budget { writes_bytes, short_bytes, .. } = self.budget;
+    /// Takes what the census has counted, in place of what was [uncounted](Self::uncounted_bytes) when it began.
+    pub fn set_records(&self, counted: u64, was_uncounted: u64) {
+        let short_bytes = self.budget.short_bytes;
         // The allocator keeps what records once took. Asking for it stalls other threads, so wait until it matters.
         let mut bytes = counted.max(self.records_bytes.load(Ordering::Relaxed));
         if bytes - counted > bytes / 8 && self.frames_bytes() + bytes > short_bytes / 4 * 3 {
@@ -148,9 +166,16 @@ impl Pool {
             bytes = counted;
         }
         self.records_bytes.store(bytes, Ordering::Relaxed);
-        self.frames.withhold(bytes.min(writes_bytes.saturating_sub(self.frames_bytes())));
+        self.uncounted_bytes.fetch_sub(was_uncounted, Ordering::Relaxed);
+        self.make_way_for_records();
         // New pages' records are smaller than they are, so they cannot use up the other half unseen.
         self.recount_bytes.store(self.used_bytes().min(short_bytes).midpoint(short_bytes), Ordering::Relaxed);
+    }
+
+    /// Gives the kernel back as many free frames as records take.
+    pub fn make_way_for_records(&self) {
+        let free_bytes = self.budget.writes_bytes.saturating_sub(self.frames_bytes());
+        self.frames.withhold(self.all_records_bytes().min(free_bytes));
     }
 
     pub fn is_stuck(&self) -> bool {
@@ -244,6 +269,17 @@ mod tests {
     use sk_protocol::size::{GIB, MIB};
 
     use super::*;
+
+    #[tokio::test]
+    async fn new_regions_take_room_from_writes_before_any_census_has_counted_them() {
+        let pool = Pool::start(Budget::new(32 * MIB, 0)).unwrap();
+        let all = pool.budget.writes_bytes as usize / PAGE_BYTES;
+        pool.set_stuck(true);
+        pool.expect_regions(1000);
+        assert!(pool.frames_for_a_write(all).await.is_none());
+        pool.set_records(0, pool.uncounted_bytes());
+        assert_eq!(pool.used_bytes(), 0);
+    }
 
     #[tokio::test]
     async fn writes_take_the_last_frames_before_repair_only_if_the_disk_is_full_too() {

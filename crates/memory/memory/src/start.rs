@@ -29,8 +29,10 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         context.name
     );
     let disk = open_disk(&context, capacity.0)?;
-    let pool = Pool::start(Budget::new(capacity.0, disk.as_ref().map_or(0, |disk| disk.size_bytes)))
-        .with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
+    let budget = Budget::new(capacity.0, disk.as_ref().map_or(0, |disk| disk.size_bytes));
+    sk_sys::heap::map_blocks_from(budget.largest_kept_block_bytes);
+    let pool =
+        Pool::start(budget).with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
     let (changes, reads) = (context.listener.accept(CHANGES), reads::Offered::on(&context.listener));
     let membership = Membership::join(&context, capacity.0, 0).await?;
     let sharers = |role| neighbours(&context, role).filter(|node| node.cpus == context.node().cpus).count();

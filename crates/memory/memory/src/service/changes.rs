@@ -176,7 +176,7 @@ async fn receive_pages(monitor: &Monitor, change: &Change, receiver: &mut Receiv
         start = end;
     }
     monitor.written_bytes.inc_by((pages.len() * PAGE_BYTES) as u64);
-    monitor.store.prefetch_records(change.job, pages);
+    monitor.pool.expect_regions(monitor.store.prefetch_records(change.job, pages));
     Ok(match damaged {
         Some(at) => Arrival::Damaged(pages[at]),
         None => Arrival::Intact(frames.into_iter().map(SharedFrame::from).collect()),

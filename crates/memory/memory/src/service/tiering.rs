@@ -119,8 +119,9 @@ struct Round {
 fn round(monitor: &Monitor) -> Round {
     let (pool, store) = (&monitor.pool, &monitor.store);
     let (me, view) = (monitor.membership.id(), monitor.membership.view());
+    let was_uncounted = pool.uncounted_bytes();
     let mut census = store.census(monitor.now(), me, &view.placement);
-    account(monitor, &census);
+    account(monitor, &census, was_uncounted);
     let is_short = pool.used_bytes() > pool.budget.short_bytes;
     let holdings = if is_short || store.slots.used() > 0 {
         std::mem::take(&mut census.holdings)
@@ -149,14 +150,14 @@ fn round(monitor: &Monitor) -> Round {
     Round { was_short: is_short, has_moved }
 }
 
-fn account(monitor: &Monitor, census: &Census) {
+fn account(monitor: &Monitor, census: &Census, was_uncounted: u64) {
     let total = |count: fn(&crate::store::Counts) -> u64| -> u64 {
         census.regions.iter().map(|region| count(&region.counts)).sum()
     };
     let handles = monitor.pool.frames_bytes() / PAGE + monitor.store.slots.used();
     let lists_bytes: u64 = census.holdings.values().map(|holding| holding.records_bytes).sum();
     let records_bytes = lists_bytes + handles * HANDLE_BYTES;
-    monitor.pool.set_records(records_bytes);
+    monitor.pool.set_records(records_bytes, was_uncounted);
     monitor.figures.records_bytes.store(records_bytes, Ordering::Relaxed);
     let on_disk = census.regions.iter().filter(|region| region.is_first_copy).map(|one| one.counts.spilled);
     let figures = &monitor.figures;
@@ -196,6 +197,7 @@ fn carry_out(monitor: &Monitor, plan: &Mutex<Plan>, deadline: Duration) -> u64 {
         }
         if total > 0 {
             plan.lock().note_progress();
+            monitor.pool.make_way_for_records();
         }
         // A page that could not be read is wanted from now on.
         if store.wanted_count(store.group_of(next.job.attempt, next.region)) > 0 {

@@ -138,10 +138,11 @@ impl Plan {
     pub fn new(mut census: Census, means: Means, target_bytes: u64, is_short: bool) -> Self {
         census.regions.sort_unstable_by_key(|region| region.idle);
         let mut victims: Vec<_> = census.regions.iter().flat_map(|region| region.ways_out(means)).collect();
-        victims.sort_by_key(|&(harm, _)| Reverse(harm));
+        // This sort keeps the order of equals without a second copy of the list.
+        victims.sort_by_cached_key(|&(harm, _)| Reverse(harm));
         let recalls = census.regions.iter().rev().filter_map(RegionUse::way_back);
         let mut recalls: Vec<_> = recalls.filter(|_| !is_short).collect();
-        recalls.sort_by_key(|recall| (recall.is_first_copy, recall.worth));
+        recalls.sort_by_cached_key(|recall| (recall.is_first_copy, recall.worth));
         Self { target_bytes, is_short, worst: None, spares_first_copies: false, victims, recalls }
     }
 

@@ -116,8 +116,11 @@ impl<F: Page> Store<F> {
     }
 
     /// Loads into the CPU's cache what a write of these pages will change, overlapping the misses as a read does.
-    pub fn prefetch_records(&self, job: JobKey, pages: &[PageVersion]) {
+    /// Returns how many regions the write will add.
+    pub fn prefetch_records(&self, job: JobKey, pages: &[PageVersion]) -> usize {
+        let mut new_regions = 0;
         self.with_regions(job, pages, |runs, regions| {
+            new_regions += regions[..runs.len()].iter().filter(|region| region.is_none()).count();
             let runs = || runs.iter().zip(regions).filter_map(|(run, region)| Some((run, region?)));
             runs().for_each(|(_, region)| _ = std::hint::black_box(region.sole_space()));
             let mut newest = Vec::with_capacity(pages.len());
@@ -128,6 +131,7 @@ impl<F: Page> Store<F> {
                 std::hint::black_box(index.map(|index| region.contents_at(index).is_here()));
             }
         });
+        new_regions
     }
 
     /// Cuts the pages into runs that lie in one region each, and shows `visit` several at a time, with their regions.
