@@ -10,7 +10,8 @@ use crate::cache::{Cache, Prefetch};
 use crate::chunk::{CHUNK_PAGES, Chunk, ChunkBuffers};
 use crate::fill::{self, Fill};
 use crate::host::Fatal;
-use crate::miss::{self, Deferred, Fault, FaultKind, NoRoom, Plan, Planner};
+use crate::miss::{Deferred, Fault, FaultKind, Plan, Planner};
+use crate::prefetching::{self, NoRoom};
 use crate::shard::Protection;
 use crate::space::{Reading, Space, Waiter};
 use crate::table::{Inheritance, Origin, PAGE, Page, SHARED_SPACE, STRIPE};
@@ -154,10 +155,10 @@ impl<F: Fetcher> Lane<F> {
                 (Err(NoRoom), 4 * geometry.batch)
             }
             Prefetch::Window(space, window) => {
-                (miss::claim_window(cache, *space, window), 4 * geometry.batch)
+                (prefetching::claim_window(cache, *space, window), 4 * geometry.batch)
             }
             Prefetch::Scattered(space, pages) => {
-                (miss::claim_scattered(cache, *space, pages), 8 * pages.len() as u64)
+                (prefetching::claim_scattered(cache, *space, pages), 8 * pages.len() as u64)
             }
         };
         match claimed {

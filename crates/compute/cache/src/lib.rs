@@ -43,6 +43,7 @@ pub mod load;
 mod miss;
 mod outgoing;
 pub mod policy;
+mod prefetching;
 mod process;
 pub mod reclaim;
 mod refaults;
