@@ -5,6 +5,8 @@ Designs that lost are in the history, under the commits that the files name. [do
 each part works now, and [the glossary](../docs/glossary.md) has the words. A figure here is true of the commit and the machine on
 which it was taken. [docs/performance.md](../docs/performance.md) has the present ones.
 
+Models wrote the code, the tests and these pages. "We", "author" and "tester" all mean models.
+
 ## The whole
 
 - [a-kernel-in-user-space](a-kernel-in-user-space.md): why jobs are ordinary Linux processes, paged from outside

@@ -1,7 +1,7 @@
 # Attacking the fixes
 
 **Problem.** Half an hour with the code of `2a0fa89` gave wrong bytes, hangs and ways into other jobs, after audits with thousands of faults had found none.
-Once those were fixed, people who had written none of the fixes read the code again in order to break it. [An earlier pass](following-the-kernel.md#a-second-attack) took the
+Once those were fixed, models that had written none of the fixes read the code again in order to break it. [An earlier pass](following-the-kernel.md#a-second-attack) took the
 supervisor. This one began with what was newest: shared memory in the cache, the zygote, the meter, the bounds without cgroups, and cold pages.
 
 ## Why the audits missed the wrong bytes
@@ -80,7 +80,7 @@ A write that has its page locked now waits 3 to 8 ms, in four tries on a busy ho
 
 ## One more reading
 
-Somebody who had written none of the above then took what it had left, and read it and everything else that was new. Each finding was seen on a running rack, and its test fails without the fix.
+A model that had written none of the above then took what it had left, and read it and everything else that was new. Each finding was seen on a running rack, and its test fails without the fix.
 
 | Found | Cause | Cure |
 |---|---|---|

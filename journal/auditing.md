@@ -202,7 +202,7 @@ So these and the other commands now have sessions too. Again no limit, request o
 
 ## Were the tests made easier?
 
-Somebody who changed none of them compared every test with `2a0fa89`'s, and looked at two older changes.
+A model that changed none of them compared every test with `2a0fa89`'s, and looked at two older changes.
 
 | Test | Finding |
 |---|---|
@@ -255,7 +255,7 @@ Held against each promise in the documents, the load and faults had these gaps, 
 
 The first long run with mapped writes reported five garbled words in 283,000 operations. Each was a read that overlapped a `pwrite` on another node, just after a mapped write, and
 each word held bytes of exactly those two versions. We guessed that the read had lost its chunks halfway, took it that Linux does the same, and taught the audit to accept such words (`ef40318`).
-Both were wrong. A reviewer raced `pread` against `pwrite` on ext4 and tmpfs: 49,213 of 391,851 reads were mixed, and none within an aligned word. And a read that loses a chunk starts its window again.
+Both were wrong. An independent check raced `pread` against `pwrite` on ext4 and tmpfs: 49,213 of 391,851 reads were mixed, and none within an aligned word. And a read that loses a chunk starts its window again.
 
 The cause was the windows. A layout comes 64 extents at a time at first, stores are saved as runs of changed bytes, and so a window could end within a word. The next one was of the newer version.
 

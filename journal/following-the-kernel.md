@@ -84,7 +84,7 @@ one shared CPU, where 20 s had got through less than a third.
 
 ## A second attack
 
-Somebody who had written none of this then read it in order to break it. Six jobs stored, forked, moved, locked and protected memory from four threads
+A model that had written none of this then read it in order to break it. Six jobs stored, forked, moved, locked and protected memory from four threads
 for 40 s each, with caches of 16 to 200 MiB, and saw no wrong byte. The defects were where the kernel does something that no call of ours shows.
 
 **Futex words.** When a `futex` call must store to its word, the kernel takes the fault without leave to wait, and a userfaultfd then gives `EFAULT`.

@@ -1,6 +1,6 @@
 # Running Slurm's scripts unchanged
 
-Harrowgate's jobs are Slurm scripts. At `2a0fa89` we had Slurm's option names and little else, and four things went wrong
+Most batch jobs are Slurm scripts. At `2a0fa89` we had Slurm's option names and little else, and four things went wrong
 with no message: `#SBATCH` lines were comments, a queued script ran as it was when it started, output from a folder that the
 job could not see vanished with its `/tmp`, and a time limit was a bare `SIGKILL`.
 

@@ -16,7 +16,7 @@ left as they were all exited 0 with wrong answers. So a checkpoint may be used o
 
 ## What a review found
 
-A reader who had not written the code found five faults in the first version, before any job had used it.
+A model that had not written the code found five faults in the first version, before any job had used it.
 
 - A claim met the dead holder's lapsing lease on a guarded file, recalled it, and so voided the very checkpoint that it was claiming. It now waits.
 - A suspended job was lost as soon as somebody removed one of its results. Its record now watches no names.

@@ -1,6 +1,6 @@
 # Why the audits missed so much
 
-[The audit](auditing.md) passed thousands of faults while about a hundred bugs stood, several of which lost synced data. People who read the code in order to
+[The audit](auditing.md) passed thousands of faults while about a hundred bugs stood, several of which lost synced data. Models that read the code in order to
 break it found them, each with a short program. [The index](README.md#bugs) has them by kind. The audit had caught planted bugs, but we had planted only those that we had thought of.
 
 ## Five reasons

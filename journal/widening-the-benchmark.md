@@ -10,7 +10,7 @@ same bytes for all nine jobs before and after its generators moved to a shared f
 
 ## Which jobs are set aside
 
-Choosing by hand would let us set aside the ones that look easy, or hard. Drawing three of nine could take away a whole kind, and leave
+Choosing them ourselves would let us set aside the ones that look easy, or hard. Drawing three of nine could take away a whole kind, and leave
 nothing like it to tune on. So the nine were named first, in three families, and from each the one whose name has the lowest SHA-256 was set aside.
 
 | Family | For tuning | Set aside |

@@ -11,7 +11,7 @@
 **Cause.** 1: `run` wrote up to 512 KiB at once, and a pipe keeps only 4 KiB whole. 2 and 3: a batch job's output is a pipe, which cuts a longer write when it is full. Pid 1 appended the parts separately.
 
 **Fix.** 1: `run` and `srun` write at most 4 KiB at once, up to a line's end. 2: after a read of a pipe that may have been full, pid 1 keeps an unfinished line of up to 64 KiB for its rest, or for 5 s.
-`run` does the same if its output is a file, where a reviewer found the same tears. Neither holds anything back of output that has a zero byte, since binary records have newlines anywhere.
+`run` does the same if its output is a file, where an independent check found the same tears. Neither holds anything back of output that has a zero byte, since binary records have newlines anywhere.
 
 **Tests.** `jobs_that_share_a_pipe_tear_none_of_each_others_lines`, `jobs_that_share_an_output_file_tear_none_of_each_others_long_lines`,
 `jobs_that_append_to_one_file_by_run_tear_none_of_each_others_long_lines`, `only_text_from_a_pipe_that_may_have_been_full_waits_for_its_lines_end`.
