@@ -1,0 +1,270 @@
+//! The part of an attempt in which it has a shim, CPUs, a cache and folders.
+
+use std::convert::Infallible;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use sk_file_client::JobFiles;
+use sk_protocol::checkpoints::Schedule;
+use sk_protocol::codec;
+use sk_protocol::job::{Exit, JobState, Outcome, Program};
+use sk_protocol::storage::FileError;
+
+use super::{Attempt, Wiring};
+use crate::bounds::Bounds;
+use crate::bounds::cgroup::JobGroup;
+use crate::checkpoints::{self, standby};
+use crate::control::Launch;
+use crate::jobs::Running;
+use crate::monitor::Monitor;
+use crate::process::InitProcess;
+use crate::program::describe_job;
+use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
+use crate::stop::Stop;
+use crate::{arriving, sandbox, self_fence, suspension, watch};
+
+/// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Attempt {
+    /// Lends the job a shim, its CPUs, memory and folders, runs it, and takes them back.
+    pub(super) async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
+        let (monitor, node) = (&self.monitor, &self.job.node);
+        describe_job(&mut program, node, &self.spec, self.array_task);
+        let (source, checkpoint) = match arriving::open_checkpoint(monitor, &self.job).await {
+            Ok(opened) => opened.unzip(),
+            Err(error) => return self.outcome(Err(error), false),
+        };
+        let has_standbys = self.spec.checkpoint_schedule() != Schedule::Never;
+        let resumes = checkpoint.is_some();
+        let Spare { process, socket, init_socket } = match monitor.spares.take().await {
+            Ok(spare) => spare,
+            Err(error) => return self.outcome(Err(error), false),
+        };
+        monitor.memory.delegate(node.memory_id());
+        let mut views = monitor.membership.watch();
+        let admission = Admission {
+            node: node.clone(),
+            cpus: monitor.cpus.lock().take(node.memory_id(), node.resources.cpus as usize),
+            cache_bytes: monitor.cache.lock().add(node, Instant::now()),
+            bounds: monitor.bounds.of_job(&node.resources),
+            view: views.borrow_and_update().clone(),
+            checkpoint: source,
+        };
+        let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
+        let (shim, admitted) = Shim::admit(socket, admission, self.listener());
+        _ = self.job.shim.set(shim.clone());
+        let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
+        let (streams, terminal, batch) = match wiring {
+            Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),
+            Wiring::Batch(batch) => (Vec::new(), None, Some(batch)),
+        };
+        let start = async {
+            let limited = process.group.as_ref().map(|group| group.limit(bounds, &cpus));
+            limited.transpose().context("cannot limit its cgroup")?;
+            // If the node is fenced, `publish_files` below keeps the outcome from anybody.
+            let make_tmp = async {
+                if !resumes {
+                    let subfolders = sandbox::scratch::subfolders(monitor.membership.view().version);
+                    _ = monitor.files.create_scratch_with(node.attempt, &node.user, &subfolders).await;
+                }
+            };
+            let (shared_memory, ()) = tokio::join!(admitted, make_tmp);
+            let launch = Launch {
+                attempt: node.attempt,
+                node: node.compute.name,
+                node_addresses: monitor.node_names.addresses(),
+                user: node.user.clone(),
+                program,
+                cpus: cpus.clone(),
+                bounds,
+                files: monitor.mounts.files(),
+                scratch: monitor.mounts.scratch(node.attempt),
+                shared_memory: shared_memory?,
+                machine_files: machine_files.path.clone(),
+                mounts: monitor.context.config.mounts.clone(),
+                batch,
+                terminal,
+                script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
+                has_private_network: self.spec.batch.as_ref().is_some_and(|batch| batch.private_network),
+                rack_dir: monitor.context.rack_dir.clone(),
+                resumes,
+                output_mark: self
+                    .job
+                    .earlier
+                    .get()
+                    .and_then(|it| it.output_mark.as_deref())
+                    .map(codec::decode)
+                    .transpose()?,
+                has_standbys,
+            };
+            self.launch(launch.into(), streams, init_socket, &shim).await
+        };
+        let run = async {
+            let mut init = tokio::select! {
+                init = start => init?,
+                stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            };
+            if let Some(_checkpoint) = checkpoint {
+                arriving::take_over(monitor, &self.job, &mut init, &shim).await?;
+                self.start_clock();
+            }
+            let running = self.job.running.get().expect("it was launched");
+            if has_standbys {
+                tokio::spawn(standby::keep_protecting(monitor.clone(), self.job.clone()));
+            }
+            let rehearse = |job| self.start_trial(job);
+            let grace = Duration::from_secs(monitor.context.config.grace_seconds);
+            tokio::select! {
+                exit = init.run(&self.job, &shim) => exit,
+                () = suspension::follow_orders(monitor, &self.job, running, &rehearse) => anyhow::bail!("it has left"),
+                never = watch::keep_watching(&self.job, running, bounds, &monitor.jobs, grace) => match never {},
+            }
+        };
+        let exit = tokio::select! {
+            exit = run => exit,
+            death = process.death() => Err(death),
+            never = shim.keep_showing(views) => match never {},
+            never = self.stop_if_isolated(&shim) => match never {},
+        };
+        self.job.note_over();
+        let outcome = self.conclude(exit, process, &shim, bounds).await;
+        monitor.cpus.lock().give_back(node.memory_id());
+        monitor.cache.lock().remove(node.memory_id());
+        tokio::task::spawn_blocking(move || drop(machine_files));
+        let saved = match self.job.running.get() {
+            Some(running) => running.files.check_saved().await,
+            None => Ok(()),
+        };
+        // This also proves that the job did not end because its node was fenced.
+        monitor.publish_files().await;
+        match saved {
+            Err(error) => {
+                Outcome { report: outcome.report, ..Outcome::killed(JobState::Failed, lost_files(error)) }
+            }
+            Ok(()) => outcome,
+        }
+    }
+
+    /// Returns once the job's first process is traced, and waits to be let go.
+    async fn launch(
+        &self,
+        launch: Arc<Launch>,
+        streams: Vec<OwnedFd>,
+        init_socket: UnixStream,
+        shim: &Shim,
+    ) -> anyhow::Result<InitProcess> {
+        let since = Instant::now();
+        let mut init = InitProcess::new(init_socket, &streams.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
+        drop(streams);
+        init.prepare(&launch, self.monitor.logs.as_fd()).await?;
+        let pid_namespace = shim.trace().await?;
+        let files = self.admit_to_files(pid_namespace);
+        _ = self.job.running.set(Running {
+            shim: shim.clone(),
+            since,
+            clock: self.job.clock.clone(),
+            earlier_report: self.job.earlier.get().map(|it| it.report.clone()),
+            pid_namespace,
+            launch,
+            files,
+        });
+        self.monitor.jobs_started.inc();
+        Ok(init)
+    }
+
+    /// Ends the shim, in whatever state it is, and frees the job's memory. Afterwards no process is left but perhaps pid 1.
+    async fn conclude(
+        &self,
+        exit: anyhow::Result<Exit>,
+        process: ShimProcess,
+        shim: &Shim,
+        bounds: Bounds,
+    ) -> Outcome {
+        let (exit, used_groups, has_died) = match exit {
+            Ok(exit) => {
+                let finished = tokio::time::timeout(FINISH_TIMEOUT, shim.finish()).await;
+                let has_died = matches!(finished, Ok(Err(_)));
+                (Ok(exit), finished.ok().and_then(Result::ok), has_died)
+            }
+            // A dead shim is the better reason.
+            Err(error) => {
+                match shim
+                    .refresh()
+                    .await
+                    .err()
+                    .or(tokio::time::timeout(Duration::ZERO, process.death()).await.ok())
+                {
+                    None => (Err(error), None, false),
+                    Some(death) => (Err(death), None, true),
+                }
+            }
+        };
+        let has_exited = exit.is_ok();
+        let mut outcome = match process.group.as_ref().is_some_and(JobGroup::ran_out_of_memory) {
+            true => Outcome::killed(JobState::OutOfMemory, bounds.out_of_memory().reason),
+            false => self.outcome(exit, self.job.running.get().is_some()),
+        };
+        outcome.report = self.job.running.get().map(Running::report);
+
+        let (monitor, job, attempt) = (self.monitor.clone(), self.job.clone(), self.job.node.memory_id());
+        let ending = tokio::spawn(async move {
+            let status = if has_exited { process.reap().await } else { process.kill_and_reap().await };
+            if has_died {
+                tracing::error!(job = %attempt.job, ?status, "a job's shim died");
+            }
+            tokio::spawn(async move {
+                let unneeded = checkpoints::pages_unneeded(&monitor, &job, &*job.presence.lock().await);
+                drop(job);
+                unneeded.await;
+                monitor.memory.close_delegated(attempt, used_groups.as_deref());
+            });
+        });
+        // Taking the namespaces down is slow, and after an exit nobody needs to wait for it.
+        if !has_exited {
+            _ = ending.await;
+        }
+        outcome
+    }
+
+    fn admit_to_files(&self, pid_namespace: u64) -> JobFiles {
+        let job = Arc::downgrade(&self.job);
+        self.monitor.files.admit(self.job.node.user.uid, pid_namespace, move |error| {
+            job.upgrade().inspect(|job| job.stop(JobState::Failed, lost_files(error)));
+        })
+    }
+
+    fn listener(&self) -> impl Fn(Notice) + Send + Sync + use<> {
+        // The job holds its shim, which holds this.
+        let (job, membership) = (Arc::downgrade(&self.job), self.monitor.membership.clone());
+        move |notice| match notice {
+            Notice::Stop(Stop { state, reason }) => _ = job.upgrade().inspect(|job| job.stop(state, reason)),
+            Notice::MustVoid { number, reason } => {
+                let Some(job) = job.upgrade() else { return };
+                // It must not wait for a checkpoint that is being taken, which waits for the parked thread.
+                tokio::spawn(async move {
+                    let running = job.running.get().expect("it has been saved");
+                    running.files.void_checkpoint(&reason).await;
+                    running.shim.voided(number).await
+                });
+            }
+            Notice::Unreachable(peer, error) => membership.unreachable(peer, &error),
+        }
+    }
+
+    async fn stop_if_isolated(&self, shim: &Shim) -> Infallible {
+        let Monitor { context, membership, files, .. } = &*self.monitor;
+        let last_heard = || membership.last_heard().max(files.last_heard());
+        let Stop { state, reason } =
+            self_fence::guard(context.config.isolation_limit(), last_heard, |left| shim.run_for(left)).await;
+        self.job.stop(state, reason);
+        std::future::pending().await
+    }
+}
+
+fn lost_files(error: FileError) -> String {
+    format!("its last changes to files could not be saved: {error}")
+}

@@ -1,0 +1,256 @@
+//! The life of one attempt, from the manager's order to its outcome.
+
+mod execution;
+
+use std::convert::Infallible;
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sk_protocol::archive::log_path;
+use sk_protocol::compute::{Attach, WindowSize};
+use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+use crate::attach::{self, ATTACH_TIMEOUT, Pipes};
+use crate::control::{BatchOutput, ToInit};
+use crate::jobs::{Arrival, Job, Links};
+use crate::monitor::Monitor;
+use crate::program::FileNaming;
+use crate::stop::Stop;
+use crate::{earlier_run, suspension};
+
+/// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
+const MANAGER_TIMEOUT: Duration = Duration::from_millis(250);
+/// Within this the job's children have been killed, or else their nodes fenced.
+const CHILDREN_TIMEOUT: Duration = Duration::from_secs(5);
+const RETURN_POLL_PERIOD: Duration = Duration::from_millis(5);
+
+pub struct Attempt {
+    pub monitor: Arc<Monitor>,
+    pub job: Arc<Job>,
+    pub spec: Arc<JobSpec>,
+    pub array_task: Option<ArrayTask>,
+    pub may_have_run: bool,
+}
+
+/// Where a job's standard streams lead.
+enum Wiring {
+    Attached([OwnedFd; 3], Option<WindowSize>),
+    Batch(BatchOutput),
+}
+
+impl Attempt {
+    pub async fn run(self, attached: oneshot::Receiver<(Attach, Links)>) {
+        let (tell_run, outcome_for_run) = oneshot::channel();
+        let wired = match &self.spec.batch {
+            Some(batch) if !matches!(self.job.arrival, Arrival::Start) => {
+                Ok((batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
+            }
+            Some(batch) => {
+                drop(attached);
+                if self.may_have_run {
+                    self.stop_if_it_has_run().await;
+                }
+                self.begin().await.map(|()| (batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
+            }
+            None => self.attach(attached, outcome_for_run).await,
+        };
+        let outcome = match wired {
+            Ok((program, wiring)) => tokio::select! {
+                outcome = self.execute(program, wiring) => outcome,
+                never = self.warn_of_time_limit() => match never {},
+            },
+            Err(error) => self.outcome(Err(error), false),
+        };
+
+        let (monitor, attempt) = (&self.monitor, self.job.node.attempt);
+        if !self.is_this_nodes(&outcome).await {
+            return;
+        }
+        tracing::info!(job = %attempt.job, state = %outcome.state, reason = outcome.reason, "a job ended");
+        monitor.jobs.remove(attempt);
+        monitor.jobs_ended.inc();
+        let tell_manager = monitor.membership.manager().ended(&self.job.node, outcome.clone());
+        tokio::pin!(tell_manager);
+        let answer = tokio::time::timeout(MANAGER_TIMEOUT, &mut tell_manager).await;
+        if let Ok(Some(job)) = &answer
+            && job.state == JobState::Completing
+            && self.spec.batch.is_none()
+        {
+            _ = tokio::time::timeout(CHILDREN_TIMEOUT, monitor.membership.manager().watch(job)).await;
+        }
+        _ = tell_run.send(outcome);
+        if answer.is_err() {
+            _ = tell_manager.await;
+        }
+        _ = monitor.files.remove_scratch(attempt).await;
+    }
+
+    pub fn of_arrival(monitor: Arc<Monitor>, job: Job, array_task: Option<ArrayTask>) -> Self {
+        Self { monitor, spec: job.spec.clone(), job: job.into(), array_task, may_have_run: false }
+    }
+
+    /// Rehearses a saved job in the background, and runs it to its end if the manager agrees.
+    pub fn receive(self) {
+        let (monitor, job) = (self.monitor.clone(), self.job.clone());
+        // The next order may be for this job.
+        monitor.jobs.add(job.clone());
+        tokio::spawn(async move {
+            // A job that comes back may find its last stay still ending.
+            while !monitor.jobs.add(job.clone()) {
+                tokio::time::sleep(RETURN_POLL_PERIOD).await;
+            }
+            if let Arrival::Move = job.arrival
+                && let Err(error) = monitor.files.share_scratch(job.node.attempt).await
+            {
+                monitor.jobs.remove(job.node.attempt);
+                let refusal = format!("its /tmp could not be taken over: {error}");
+                monitor.membership.manager().rehearsed(&job.node, Some(refusal), false).await;
+                return;
+            }
+            drop(job);
+            self.run(oneshot::channel().1).await;
+        });
+    }
+
+    fn start_trial(&self, job: Job) -> JoinHandle<Outcome> {
+        let trial = Self::of_arrival(self.monitor.clone(), job, self.array_task);
+        let batch = self.spec.batch.as_ref().expect("only batch jobs are stored");
+        let (program, wiring) = (batch.program.clone(), Wiring::Batch(self.batch_output(batch)));
+        tokio::spawn(async move { trial.execute(program, wiring).await })
+    }
+
+    /// For a job of which nothing is left here. A rehearsal may have failed just after the manager had moved the job.
+    async fn is_this_nodes(&self, outcome: &Outcome) -> bool {
+        let (monitor, attempt) = (&self.monitor, self.job.node.attempt);
+        let mut presence = self.job.void_checkpoint("it has ended").await;
+        let (is_here, checkpoint) = (presence.is_here, presence.checkpoint.take());
+        drop(presence);
+        if is_here {
+            return true;
+        }
+        if let Some((checkpoint, _)) = checkpoint {
+            _ = checkpoint.leave().await;
+        }
+        // The manager may start the same attempt here again as soon as it has heard.
+        _ = monitor.files.remove_scratch(attempt).await;
+        monitor.jobs.remove(attempt);
+        let refusal = outcome.reason.clone().unwrap_or("it ended".into());
+        let is_lost =
+            matches!(self.job.arrival, Arrival::Restore { .. }) && outcome.state == JobState::NodeFail;
+        tracing::info!(job = %attempt.job, reason = refusal, "a job does not run here");
+        monitor.membership.manager().rehearsed(&self.job.node, Some(refusal), is_lost).await
+    }
+
+    async fn stop_if_it_has_run(&self) {
+        let reason = match earlier_run::is_on_record(&self.monitor, self.job.node.attempt).await {
+            Ok(false) => return,
+            Ok(true) => "it had already started, and `recover` has lost how it ended; see its output".into(),
+            Err(error) => format!("it may have started before `recover`, and {error:#}"),
+        };
+        self.job.stop(JobState::NodeFail, reason);
+    }
+
+    /// Waits for the manager's leave to run the job, and starts its clock.
+    async fn begin(&self) -> anyhow::Result<()> {
+        let (manager, node, attempt) =
+            (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
+        // `recover` ends every session, and this node may not have heard yet. A job that has not begun outlives that.
+        let leave = async {
+            self.monitor.files.confirm_session().await;
+            if attempt.attempt > 0 {
+                // It fails only on a fenced node, which gets no leave.
+                _ = self.monitor.files.forget_checkpoint(attempt.job).await;
+            }
+            manager.begin(node, attempt).await
+        };
+        // After a refusal comes an order to stop, or the news of a fence.
+        tokio::select! {
+            biased;
+            stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            Ok(()) = leave => {}
+        }
+        self.start_clock();
+        Ok(())
+    }
+
+    fn start_clock(&self) {
+        let (manager, node, attempt) =
+            (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
+        self.job.clock.set_running(true);
+        let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
+        self.job.limit_time(kill_wait, async move { manager.overdue(node, attempt).await });
+    }
+
+    async fn warn_of_time_limit(&self) -> Infallible {
+        if let Some(warning) = self.spec.warning {
+            // Sent at the very start, it would come before the program could catch it.
+            let moment = |limit: Duration| {
+                let delay = limit.saturating_sub(Duration::from_secs(warning.seconds_before));
+                if delay.is_zero() { limit / 2 } else { delay }
+            };
+            self.job.clock.reaches_moment_of(&self.job.time_limit, moment).await;
+            if !self.job.earlier.get().is_some_and(|it| it.is_warned) {
+                let mut presence = self.job.void_checkpoint("it was warned of its time limit").await;
+                presence.is_warned = true;
+                self.job.tell_init(ToInit::SignalTo(warning.recipients, warning.signal));
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn batch_output(&self, batch: &Batch) -> BatchOutput {
+        let attempt = self.job.node.attempt;
+        let mut naming = FileNaming::of_job(
+            attempt.job,
+            &self.spec.name,
+            self.array_task,
+            Some(self.job.earlier.get().map_or(self.job.node.compute.name, |it| it.first_node)),
+        );
+        naming.restarts = attempt.attempt;
+        let expand = |pattern: &PathBuf| naming.expand(pattern);
+        BatchOutput {
+            log: log_path(attempt),
+            log_limit: self.monitor.context.config.log_limit,
+            output: batch.output.as_ref().map(expand),
+            error: batch.error.as_ref().map(expand),
+            input: batch.input.as_ref().map(expand),
+            append: batch.open_mode.keeps_contents(attempt.attempt == 0),
+        }
+    }
+
+    async fn attach(
+        &self,
+        attached: oneshot::Receiver<(Attach, Links)>,
+        outcome: oneshot::Receiver<Outcome>,
+    ) -> anyhow::Result<(Program, Wiring)> {
+        let (attach, links) = tokio::select! {
+            Ok(attached) = attached => attached,
+            stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            () = tokio::time::sleep(ATTACH_TIMEOUT) => anyhow::bail!("its `run` command never attached"),
+            never = suspension::refuse_orders(&self.monitor, &self.job) => match never {},
+        };
+        self.begin().await?;
+        let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
+        tokio::spawn(attach::serve(self.job.clone(), links, pipes, outcome));
+        Ok((attach.program, Wiring::Attached(job_ends, attach.terminal)))
+    }
+
+    fn outcome(&self, exit: anyhow::Result<Exit>, started: bool) -> Outcome {
+        match (self.job.stop_reason(), exit) {
+            (Some(Stop { state, reason }), _) => Outcome::killed(state, reason),
+            (None, Ok(exit)) => {
+                let state = if exit == Exit::Code(0) { JobState::Completed } else { JobState::Failed };
+                Outcome { state, exit, reason: None, report: None }
+            }
+            (None, Err(error)) if started => Outcome::killed(JobState::Failed, format!("{error:#}")),
+            (None, Err(error)) => Outcome {
+                exit: Exit::Code(125),
+                ..Outcome::killed(JobState::Failed, format!("it could not start: {error:#}"))
+            },
+        }
+    }
+}
