@@ -2,24 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use sk_protocol::storage::AdminChange;
 use sk_protocol::version::Version;
 use sk_storage_client::StorageClient;
 use sk_transport::Peer;
 
 use crate::job::Queue;
-use crate::rack::Rack;
 
+/// The first version with snapshots and quotas.
+pub const SINCE: Version = Version(13);
 /// An election takes far less.
 const TIMEOUT: Duration = Duration::from_secs(30);
-
-pub async fn connect(rack: &Rack, feature: &str) -> Result<Queue> {
-    let queue = Queue::connect(rack)?.with_timeout();
-    let view = queue.while_rack_is_up(queue.manager.view()).await??;
-    view.version.require(Version(13), feature).map_err(|refusal| anyhow!(refusal))?;
-    Ok(queue)
-}
 
 /// A refusal by the storage nodes comes as their `FileError`.
 pub async fn administer(queue: &Queue, change: AdminChange) -> Result<()> {

@@ -7,7 +7,7 @@ use sk_protocol::checkpoints;
 use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::job::{JobInfo, JobState};
 
-use super::suspend::{Arguments, connect, find_started};
+use super::suspend::{Arguments, find_started};
 use crate::job::Queue;
 use crate::job::syntax::JobName;
 use crate::rack::Rack;
@@ -16,7 +16,7 @@ use crate::rack::Rack;
 const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = connect(rack, checkpoints::SINCE, "a checkpoint").await?;
+    let queue = Queue::connect_for(rack, checkpoints::SINCE, "a checkpoint").await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     for job in jobs {
         result = result.and(take(&queue, job).await);

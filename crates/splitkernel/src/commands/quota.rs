@@ -5,6 +5,7 @@ use serde::Serialize;
 use sk_protocol::size::ByteSize;
 use sk_protocol::storage::{AdminChange, DiskUsage};
 
+use crate::job::Queue;
 use crate::job::syntax::{self, count, limit};
 use crate::output::out_of;
 use crate::rack::Rack;
@@ -81,7 +82,7 @@ impl Listing {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = storage::connect(rack, "`quota`").await?;
+    let queue = Queue::connect_for(rack, storage::SINCE, "`quota`").await?;
     let Some(Command::Set { user: uid, bytes, files }) = arguments.command else {
         let listings = Listing::of_all(queue.archive()?.inventory().await?.users);
         return match arguments.json {

@@ -63,7 +63,7 @@ impl Listing {
 }
 
 pub async fn execute(rack: &Rack, Arguments { command }: Arguments) -> Result<()> {
-    let queue = storage::connect(rack, "`snapshot`").await?;
+    let queue = Queue::connect_for(rack, storage::SINCE, "`snapshot`").await?;
     match command {
         Command::Create { name } => create(&queue, name).await,
         Command::List { json } => {

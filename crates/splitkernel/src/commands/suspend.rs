@@ -1,6 +1,6 @@
 //! `splitkernel suspend` and `splitkernel resume`
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use sk_protocol::job::{BEING_RESUMED, BEING_SUSPENDED, JobInfo, JobState};
 use sk_protocol::version::Version;
 
@@ -18,7 +18,7 @@ pub struct Arguments {
 
 /// Returns once every job is suspended, or is known to run on. All are suspended at the same time.
 pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = connect(rack, Version(12), "suspending a job").await?;
+    let queue = Queue::connect_for(rack, Version(12), "suspending a job").await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     let mut under_way = Vec::new();
     for job in jobs {
@@ -33,7 +33,7 @@ pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 /// Does not wait for room.
 pub async fn resume(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = connect(rack, Version(12), "suspending a job").await?;
+    let queue = Queue::connect_for(rack, Version(12), "suspending a job").await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     let mut under_way = Vec::new();
     for job in jobs {
@@ -44,14 +44,6 @@ pub async fn resume(rack: &Rack, arguments: Arguments) -> Result<()> {
         result = result.and(until_resumed(&queue, job).await);
     }
     result
-}
-
-/// A manager of the last release would not understand the request.
-pub async fn connect(rack: &Rack, since: Version, feature: &str) -> Result<Queue> {
-    let queue = Queue::connect(rack)?.with_timeout();
-    let view = queue.while_rack_is_up(queue.manager.view()).await??;
-    view.version.require(since, feature).map_err(|refusal| anyhow!(refusal))?;
-    Ok(queue)
 }
 
 /// One bad id does not spare the other jobs, so its error is given beside them.

@@ -26,6 +26,7 @@ use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobInfo, JobSpec, JobState};
 use sk_protocol::manager::{JobFilter, PROBES};
+use sk_protocol::version::Version;
 use sk_transport::{CallError, Endpoint};
 
 use self::syntax::JobName;
@@ -54,6 +55,14 @@ impl Queue {
             .acting_as(caller()?.uid)
             .on_wait(|reason| output::notice(format_args!("waiting: {reason}")));
         Ok(Self { config, endpoint, manager })
+    }
+
+    /// For a command that nodes before version `since` would not understand. It gives up in the end.
+    pub async fn connect_for(rack: &Rack, since: Version, feature: &str) -> Result<Self> {
+        let queue = Self::connect(rack)?.with_timeout();
+        let view = queue.while_rack_is_up(queue.manager.view()).await??;
+        view.version.require(since, feature).map_err(anyhow::Error::msg)?;
+        Ok(queue)
     }
 
     /// Gives up in the end, and says why only then.
