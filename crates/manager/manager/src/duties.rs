@@ -231,8 +231,11 @@ impl Monitor {
     async fn retry_moves(self: Arc<Self>) {
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
-            let now = Timestamp::now();
-            if self.read(|state| next_for_a_drain(state, now).is_some() || has_retry_due(&state.queue, now)) {
+            let (now, upgraded) = (Timestamp::now(), self.survey(|survey| survey.upgraded_compute_nodes()));
+            self.proposer.set_upgraded(upgraded.clone());
+            if self.read(|state| {
+                next_for_a_drain(state, &upgraded, now).is_some() || has_retry_due(&state.queue, now)
+            }) {
                 _ = self.propose(Command::Members(Vec::new())).await;
             }
         }

@@ -64,6 +64,9 @@ impl Monitor {
 
     /// The command is refused if the attempt that it comes from has ended.
     pub async fn propose_for(&self, by: Option<AttemptId>, ask: Ask) -> Result<Reply, GroupError> {
+        if matches!(ask, Ask::Move(_) | Ask::Command(Command::Drain { .. })) {
+            self.proposer.set_upgraded(self.survey(|survey| survey.upgraded_compute_nodes()));
+        }
         self.proposer.propose(by, ask).await
     }
 

@@ -10,7 +10,7 @@ use sk_protocol::job::Timestamp;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::leader::{Ask, Leader};
+use crate::leader::{Ask, Leader, Upgraded};
 use crate::replicated::Replicated;
 use crate::state::{Command, Reply};
 
@@ -30,14 +30,19 @@ pub struct Proposer {
     requests: mpsc::Sender<Request>,
     /// The count of [`Group::censuses`] after which the log was last found whole.
     whole_after: watch::Sender<Option<u64>>,
+    upgraded: watch::Sender<Upgraded>,
 }
 
 impl Proposer {
     pub fn start(group: Group<Replicated>) -> Self {
         let (requests, waiting) = mpsc::channel(WAITING_MAX);
-        let whole_after = watch::Sender::default();
-        tokio::spawn(serve(group, waiting, whole_after.subscribe()));
-        Self { requests, whole_after }
+        let (whole_after, upgraded) = (watch::Sender::default(), watch::Sender::default());
+        tokio::spawn(serve(group, waiting, whole_after.subscribe(), upgraded.subscribe()));
+        Self { requests, whole_after, upgraded }
+    }
+
+    pub fn set_upgraded(&self, nodes: Upgraded) {
+        self.upgraded.send_replace(nodes);
     }
 
     /// Lets jobs start until the next census. Before the log has been found whole, the news that it has lost its end
@@ -61,6 +66,7 @@ async fn serve(
     group: Group<Replicated>,
     mut waiting: mpsc::Receiver<Request>,
     whole_after: watch::Receiver<Option<u64>>,
+    upgraded: watch::Receiver<Upgraded>,
 ) {
     let (mut status, mut leader, mut deadline) = (group.watch(), None, None);
     loop {
@@ -83,6 +89,7 @@ async fn serve(
         match current {
             Ok(mut current) => {
                 current.hold_starts(*whole_after.borrow() != Some(*group.censuses().borrow()));
+                current.set_upgraded(upgraded.borrow().clone());
                 let is_applied = commit(&group, &mut current, request, &mut waiting).await;
                 deadline =
                     if is_applied { current.next_deadline() } else { deadline.or(current.next_deadline()) };

@@ -187,7 +187,9 @@ impl Survey<'_> {
         let node = NodeId { name, incarnation: members.view.members.get(&name)?.incarnation };
         if let (jobs @ 1.., _) = queue.load_of(name) {
             let first = queue.loads[&name].jobs.iter().take(NAMED_JOBS_MAX);
-            let reasons: String = first.map(|&job| format!("; {}", why_not_moved(self.state, job))).collect();
+            let upgraded = self.upgraded_compute_nodes();
+            let reasons: String =
+                first.map(|&job| format!("; {}", why_not_moved(self.state, &upgraded, job))).collect();
             Some(format!("{jobs} jobs left{reasons}"))
         } else if let Some(job) = queue.job_that_needs(name) {
             Some(format!("job {job} needs it for its steps"))

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_membership::{ManagerClient, ManagerError};
+use sk_protocol::ids::{NodeId, Role};
 use sk_protocol::manager::{NodeInfo, NodeState, Upgrade};
 use sk_protocol::version::{Version, Versions};
 use sk_transport::Endpoint;
 use tokio::time::sleep;
 
+use crate::leader::Upgraded;
 use crate::monitor::Monitor;
 use crate::state::Command;
 use crate::status::{Survey, some_of};
@@ -25,6 +27,13 @@ impl Survey<'_> {
     pub fn upgrade(&self, nodes: &[NodeInfo]) -> Option<Upgrade> {
         let to = nodes.iter().filter_map(|node| node.version).max()?;
         (to > self.state.members.view.version).then(|| Upgrade { to, waits_for: self.obstacles(nodes, to) })
+    }
+
+    pub fn upgraded_compute_nodes(&self) -> Upgraded {
+        let members = &self.state.members;
+        let is_ahead =
+            |node: &NodeId| self.heard(node.name).is_some_and(|it| it.version > members.view.version);
+        members.of_role(Role::Compute).map(|(node, _)| node).filter(is_ahead).collect()
     }
 
     /// The version that the rack may rise to now.

@@ -38,7 +38,7 @@ use sk_protocol::view::MemberState;
 
 use self::draft::Draft;
 pub use self::job_ids::JobIds;
-pub use self::moving::MoveRequest;
+pub use self::moving::{MoveRequest, Upgraded};
 use self::schedule::Scheduler;
 use crate::state::{Change, Command, Entry, RackState, Reply};
 
@@ -102,6 +102,7 @@ pub struct Leader {
     draft: Draft,
     scheduler: Scheduler,
     holds_starts: bool,
+    upgraded: Upgraded,
 }
 
 impl Default for Leader {
@@ -112,7 +113,12 @@ impl Default for Leader {
 
 impl Leader {
     pub fn new(state: RackState) -> Self {
-        Self { scheduler: Scheduler::new(&state), draft: Draft::new(state), holds_starts: false }
+        Self {
+            scheduler: Scheduler::new(&state),
+            draft: Draft::new(state),
+            holds_starts: false,
+            upgraded: Upgraded::new(),
+        }
     }
 
     /// `era` rises when an operator's override may have lost the end of the log.
@@ -129,7 +135,7 @@ impl Leader {
     pub fn handle(&mut self, by: Option<AttemptId>, ask: Ask) -> Reply {
         let reply = self.draft.state().check_asker(by).and_then(|()| match ask {
             Ask::Submit(submit, ids) => self.submit(by, submit, ids),
-            Ask::Move(request) => moving::begin(&mut self.draft, by, request),
+            Ask::Move(request) => moving::begin(&mut self.draft, &self.upgraded, by, request),
             Ask::Command(command) => self.command(by, command),
         });
         self.place_pages();
@@ -151,8 +157,13 @@ impl Leader {
         self.holds_starts = holds;
     }
 
+    /// Only heartbeats tell a node's build, so it is not in the state.
+    pub fn set_upgraded(&mut self, nodes: Upgraded) {
+        self.upgraded = nodes;
+    }
+
     pub fn finish_entry(&mut self) -> Entry {
-        moving::relieve_draining_nodes(&mut self.draft);
+        moving::relieve_draining_nodes(&mut self.draft, &self.upgraded);
         self.scheduler.follow(&mut self.draft);
         if !self.holds_starts {
             self.scheduler.schedule(&mut self.draft);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use sk_protocol::ids::{AttemptId, JobId, NodeName};
+use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{Resources, Timestamp};
 use sk_protocol::version::Version;
 
@@ -27,11 +27,19 @@ pub struct MoveRequest {
     pub uid: u32,
 }
 
+/// The compute nodes whose build is newer than the rack's version. No other node can read what these save.
+pub type Upgraded = BTreeSet<NodeId>;
+
 pub(super) fn check_version(state: &RackState) -> Result<(), String> {
     state.members.view.version.require(Version(12), "moving a job")
 }
 
-pub(super) fn begin(draft: &mut Draft, by: Option<AttemptId>, request: MoveRequest) -> Result<Reply, String> {
+pub(super) fn begin(
+    draft: &mut Draft,
+    upgraded: &Upgraded,
+    by: Option<AttemptId>,
+    request: MoveRequest,
+) -> Result<Reply, String> {
     let (state, job) = (draft.state(), request.attempt.job);
     check_version(state)?;
     let start = state.queue.check_movable(job, request.uid)?;
@@ -39,18 +47,22 @@ pub(super) fn begin(draft: &mut Draft, by: Option<AttemptId>, request: MoveReque
     if state.queue.jobs[&job].attempt != request.attempt.attempt || has_begun {
         return Ok(Reply::Done);
     }
-    let to = find_target(state, job, request.to)?;
+    let to = find_target(state, upgraded, job, request.to)?;
     Ok(draft.record(Change { by, command: Command::BeginMove { job, to } }))
 }
 
 /// This comes before queued jobs are started, or on a busy rack no room would ever be left for it.
-pub(super) fn relieve_draining_nodes(draft: &mut Draft) {
-    while let Some((job, to)) = next_for_a_drain(draft.state(), draft.now()) {
+pub(super) fn relieve_draining_nodes(draft: &mut Draft, upgraded: &Upgraded) {
+    while let Some((job, to)) = next_for_a_drain(draft.state(), upgraded, draft.now()) {
         draft.decide(Command::BeginMove { job, to });
     }
 }
 
-pub(crate) fn next_for_a_drain(state: &RackState, now: Timestamp) -> Option<(JobId, Target)> {
+pub(crate) fn next_for_a_drain(
+    state: &RackState,
+    upgraded: &Upgraded,
+    now: Timestamp,
+) -> Option<(JobId, Target)> {
     let RackState { members, queue, .. } = state;
     let start_of = |id: &JobId| queue.jobs[id].start.as_deref().expect("it was started");
     let loads = members.draining.iter().filter_map(|name| queue.loads.get(name));
@@ -58,13 +70,13 @@ pub(crate) fn next_for_a_drain(state: &RackState, now: Timestamp) -> Option<(Job
         |jobs: &&BTreeSet<JobId>| jobs.iter().filter_map(|id| start_of(id).move_under_way()).count();
     let jobs = loads.map(|load| &load.jobs).filter(|jobs| moves_from(jobs) < MOVES_AT_ONCE).flatten();
     let mut due = jobs.filter(|id| check_version(state).is_ok() && is_due(start_of(id), now));
-    due.find_map(|&job| Some((job, find_target(state, job, None).ok()?)))
+    due.find_map(|&job| Some((job, find_target(state, upgraded, job, None).ok()?)))
 }
 
 /// Why a drain still waits for the job.
-pub(crate) fn why_not_moved(state: &RackState, job: JobId) -> String {
+pub(crate) fn why_not_moved(state: &RackState, upgraded: &Upgraded, job: JobId) -> String {
     let start = state.queue.jobs[&job].start.as_deref().expect("it was started");
-    match find_target(state, job, None) {
+    match find_target(state, upgraded, job, None) {
         Err(obstacle) if start.move_under_way().is_none() => obstacle,
         _ => format!("job {job}: {}", start.reason().unwrap_or("it waits for its turn to be moved".into())),
     }
@@ -85,7 +97,12 @@ pub(super) fn has_backed_off(start: &Start, failures: u16, now: Timestamp) -> bo
 }
 
 /// A node that is `wanted` takes the place of the one that the job has named with `-w`.
-fn find_target(state: &RackState, id: JobId, wanted: Option<NodeName>) -> Result<Target, String> {
+fn find_target(
+    state: &RackState,
+    upgraded: &Upgraded,
+    id: JobId,
+    wanted: Option<NodeName>,
+) -> Result<Target, String> {
     let RackState { members, queue, .. } = state;
     let (start, job) = (queue.check_movable(id, ROOT)?, &queue.jobs[&id]);
     let (asked, expected) = (&queue.spec_of(job).resources, queue.expectation(job));
@@ -102,6 +119,14 @@ fn find_target(state: &RackState, id: JobId, wanted: Option<NodeName>) -> Result
     rooms.retain(|room| {
         room.is_up() && room.node.name != start.node.name && suits(&resources, room.node.name, room.member)
     });
+    if upgraded.contains(&start.node) && !rooms.is_empty() {
+        rooms.retain(|room| upgraded.contains(&room.node));
+        if rooms.is_empty() {
+            return Err(refusal(
+                "its node has been upgraded, and those that could take it run an older release",
+            ));
+        }
+    }
     best_target(rooms.iter(), start, &resources, expected).ok_or_else(|| {
         match (resources.node, rooms.is_empty()) {
             (Some(node), true) => {
