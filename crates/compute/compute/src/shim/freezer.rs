@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::messages::{Answer, FreezerOrder, FromShim, Saved};
 use super::saving::{self, FREEZE_TIMEOUT};
+use crate::bounds::sampler::Sampler;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,6 +29,7 @@ struct State {
     supervisor: Arc<Supervisor>,
     memory: JobMemory,
     shared_memory: JobFolder,
+    sampler: Arc<Sampler>,
     /// The job is frozen for as long as this is kept.
     hold: Option<Hold>,
     is_suspended: bool,
@@ -39,11 +41,19 @@ impl Freezer {
         supervisor: Arc<Supervisor>,
         memory: JobMemory,
         shared_memory: JobFolder,
+        sampler: Arc<Sampler>,
         outbox: mpsc::Sender<FromShim>,
     ) -> Self {
         let (orders, mut received) = mpsc::channel(ORDERS_MAX);
-        let mut state =
-            State { init: Tracee(init), supervisor, memory, shared_memory, hold: None, is_suspended: false };
+        let mut state = State {
+            init: Tracee(init),
+            supervisor,
+            memory,
+            shared_memory,
+            sampler,
+            hold: None,
+            is_suspended: false,
+        };
         tokio::spawn(async move {
             while let Some((number, order)) = received.recv().await {
                 let answer = state.obey(order).await.map_err(|it| format!("{it:#}"));
@@ -121,7 +131,7 @@ impl State {
     async fn save(&mut self, path: PathBuf) -> anyhow::Result<Result<Saved, Refusal>> {
         let (supervisor, memory, shared_memory) =
             (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
-        let is_suspended = self.is_suspended;
+        let (is_suspended, sampler) = (self.is_suspended, self.sampler.clone());
         let hold = self.hold.take_if(|_| !is_suspended);
         let work = move || {
             let (hold, description) = match is_suspended {
@@ -129,6 +139,8 @@ impl State {
                 false => saving::describe(&supervisor, hold)
                     .map(|(hold, description)| (Some(hold), description))?,
             };
+            // The next node's count begins at zero.
+            sampler.measure_cpu_time();
             saving::write(&description, &memory, &shared_memory, &path).map(|saved| (hold, saved))
         };
         Ok(self.on_its_cpus(work).await?.map(|(hold, saved)| {

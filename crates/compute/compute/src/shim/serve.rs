@@ -276,6 +276,7 @@ impl Tenant {
             supervisor.clone(),
             self.memory.clone(),
             self.shared_memory.clone(),
+            self.sampler.clone(),
             outbox,
         ));
         self.supervisor = Some(supervisor);
