@@ -5,6 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use sk_protocol::archive::{Record, SEGMENT_BYTES_MAX};
+use sk_protocol::checkpoints;
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobSpec, JobState, Order, OutputFiles, VirtualNode};
@@ -203,6 +204,8 @@ impl RackState {
             _ => end.and_then(|(_, outcome)| outcome.reason.clone()),
         };
         let address = |node: NodeId| self.members.view.members[&node.name].address.clone();
+        // This also goes into the archive, which older builds must be able to read until then.
+        let is_upgraded = self.members.view.version >= checkpoints::SINCE;
         Ok(JobInfo {
             attempt: AttemptId { job: id, attempt: job.attempt },
             name: spec.name.clone(),
@@ -242,6 +245,9 @@ impl RackState {
                 .as_ref()
                 .filter(|_| end.is_none())
                 .and_then(|start| start.protection.clone()),
+            why_begun_again: job.why_begun_again().filter(|_| is_upgraded),
+            has_outside_steps: is_upgraded
+                && job.start.iter().any(|start| start.claimed.len() > start.other_nodes.len()),
         })
     }
 
@@ -306,6 +312,9 @@ impl RackState {
                     started: Some(started),
                     ended: Some(ended),
                     suspended,
+                    why_begun_again: None,
+                    // That is not recorded, and requeued attempts are few.
+                    has_outside_steps: self.members.view.version >= checkpoints::SINCE,
                     ..self.describe(attempt.job, uid, &outlook).ok()?
                 })
             },

@@ -39,6 +39,8 @@ pub struct Listing {
     attempt: u32,
     /// This attempt has gone on from a checkpoint of an earlier one.
     resumed: bool,
+    /// Why it has not, though a node has failed under an earlier one.
+    began_again: Option<String>,
     /// When its present checkpoint was taken.
     checkpoint: Option<Timestamp>,
     array_id: Option<JobId>,
@@ -73,6 +75,7 @@ impl Listing {
             node: job.compute.as_ref().map(|(node, _)| node.name),
             attempt: job.attempt.attempt,
             resumed: job.resumes.is_some(),
+            began_again: job.why_begun_again.clone(),
             checkpoint: job.protection.clone().and_then(Result::ok),
             array_id: job.array_task.map(|task| task.array),
             array_index: job.array_task.map(|task| task.index),

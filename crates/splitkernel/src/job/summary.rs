@@ -55,10 +55,13 @@ pub fn verdict(job: &JobInfo) -> String {
 
 /// The explanation, or else how the job stands with its checkpoints.
 pub fn remark(job: &JobInfo) -> Option<String> {
-    explanation(job).or_else(|| lack_of_checkpoint(job)).or_else(|| {
+    let protection = lack_of_checkpoint(job).or_else(|| {
         let taken = job.protection.clone()?.ok()?;
         Some(format!("its checkpoint is {} s old", Timestamp::now().0.saturating_sub(taken.0) / 1000))
-    })
+    });
+    let restart = job.why_begun_again.as_deref().map(|why| format!("it began again: {}", harmless(why)));
+    explanation(job)
+        .or_else(|| protection.into_iter().chain(restart).reduce(|now, then| format!("{now}; {then}")))
 }
 
 pub fn lack_of_checkpoint(job: &JobInfo) -> Option<String> {

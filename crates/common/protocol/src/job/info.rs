@@ -64,6 +64,12 @@ pub struct JobInfo {
     /// `None` until its node has tried to take a checkpoint.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub protection: Option<Protection>,
+    /// Why this attempt, which follows a node's failure, has not gone on from a checkpoint.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub why_begun_again: Option<String>,
+    /// Its steps may have run on nodes that are not its own.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub has_outside_steps: bool,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub queueing: Queueing,
 }

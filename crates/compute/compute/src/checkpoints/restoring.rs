@@ -16,7 +16,7 @@ use crate::moving::{CheckpointFolder, MANIFEST_NAME};
 
 /// The job's last node leaves the checkpoint within moments, or else is fenced.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(20);
-const IS_VOID: &str = "its checkpoint is void, perhaps because its program has been overwritten";
+const IS_VOID: &str = "it has no valid checkpoint";
 
 /// Gives the folder with the manifest.
 pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result<CheckpointFolder> {

@@ -61,6 +61,7 @@ struct Row {
     reason: Option<String>,
     #[serde(default)]
     resumed: bool,
+    began_again: Option<String>,
 }
 
 /// One job on a rack of its own.
@@ -157,7 +158,7 @@ impl<'a> Trial<'a> {
         while totals.kills < wanted && undisturbed.verdict == Verdict::Right {
             let (moment, mut victim, mut told) = (length.mul_f64(rand::random()), None, BTreeSet::new());
             let outcome = self.run(options, |id, row, began| {
-                told.extend(row.reason);
+                told.extend(row.reason.into_iter().chain(row.began_again));
                 if let Some(node) = row.node.filter(|_| victim.is_none() && began.elapsed() >= moment) {
                     told.extend(
                         output_of(&mut self.rack.command(&format!("jobs {id}")))?

@@ -21,8 +21,8 @@ use sk_protocol::job::{JobState, Outcome, Recipients, Timestamp};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::memory::JobKey;
 
-use super::queue::{Queue, ROOT};
-use super::stored::{Listing, Move, MovePhase, Phase, Start, Target};
+use super::queue::{Job, Queue, ROOT};
+use super::stored::{Listing, Move, MovePhase, Phase, Recovery, Start, Target};
 use super::{Members, RackState};
 
 /// So many nodes may fail to rebuild a job before it starts from the beginning.
@@ -37,6 +37,26 @@ impl Start {
     /// Whether it is a new attempt that its node has yet to rebuild from a checkpoint.
     pub fn awaits_restoring(&self) -> bool {
         self.resumes.is_some() && !self.has_begun
+    }
+}
+
+impl Job {
+    pub(crate) fn why_begun_again(&self) -> Option<String> {
+        self.start.as_ref().filter(|start| start.resumes.is_none())?;
+        let Some(Recovery { lack, refusal, .. }) =
+            self.recovery.as_deref().filter(|it| it.attempt == self.attempt)
+        else {
+            let has_failed_before = self.node_failures > u32::from(self.has_just_lost_its_node());
+            return has_failed_before.then(|| "it had no checkpoint".into());
+        };
+        let refusal = refusal.as_deref().unwrap_or("its checkpoint was given up after further failures");
+        Some(lack.as_ref().map_or(refusal.into(), |lack| format!("{refusal} (before the failure: {lack})")))
+    }
+
+    /// Whether `node_failures` counts the present attempt.
+    fn has_just_lost_its_node(&self) -> bool {
+        let ending = self.start.as_ref().and_then(|start| start.ending.as_ref());
+        ending.map_or(self.state, |it| it.outcome.state) == JobState::NodeFail
     }
 }
 
@@ -161,7 +181,11 @@ impl Queue {
                     self.change_start(id, |start| start.has_begun = true);
                     self.set_listing(id, None);
                 }
-                (None, Some(_)) => {
+                (None, Some(reason)) => {
+                    if let Some(recovery) = &mut self.job_mut(id).recovery {
+                        recovery.refusal =
+                            Some(if is_lost { reason } else { format!("on {}, {reason}", node.name) });
+                    }
                     if is_lost {
                         self.set_listing(id, None);
                     } else {
@@ -201,9 +225,13 @@ impl Queue {
         let id = attempt.job;
         let last_stay = self.jobs[&id].start.as_ref().map_or(0, |start| start.last_move());
         let listing = self.checkpoints.get(&id).map(|&listing| Listing { last_stay, ..listing });
+        let lack = self.jobs[&id].start.as_ref().and_then(|start| start.protection.clone()?.err());
         self.program_ended(now, node, attempt, outcome);
         if !self.jobs[&id].state.has_ended() {
             self.set_listing(id, listing);
+            // Only a rack of version 13 has listings, so no older replica meets this.
+            self.job_mut(id).recovery =
+                listing.map(|_| Recovery { attempt: attempt.attempt + 1, lack, refusal: None }.into());
         }
     }
 

@@ -95,6 +95,7 @@ impl Queue {
             end: job.end.clone(),
             lost_on: job.lost_on.clone(),
             out_of_reach: job.out_of_reach.clone(),
+            recovery: job.recovery.clone(),
             terms: job.terms.clone(),
         };
         stored::Submission {
@@ -167,6 +168,7 @@ impl Queue {
                 children: Default::default(),
                 lost_on: job.lost_on,
                 out_of_reach: job.out_of_reach,
+                recovery: job.recovery,
                 terms: job.terms,
             };
             ensure!(self.jobs.insert(task, job).is_none(), "job {task} is stored twice");

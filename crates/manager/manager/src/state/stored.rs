@@ -165,6 +165,19 @@ pub struct Job {
     /// These take the place of the spec's, once any has been changed.
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub terms: Option<Box<Terms>>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub recovery: Option<Box<Recovery>>,
+}
+
+/// What stands against the checkpoint that a job's latest failed node may have left.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The attempt that is to go on from it.
+    pub attempt: u32,
+    /// Why the job had no fresh checkpoint, if that was the failed node's last word.
+    pub lack: Option<String>,
+    /// Why the latest node that has tried could not restore it.
+    pub refusal: Option<String>,
 }
 
 /// An attempt's start. It is kept after the job has ended.

@@ -102,7 +102,31 @@ fn a_job_begins_again_if_its_checkpoint_is_void_or_three_nodes_decline_it() {
         }
         let JobInfo { state, attempt, resumes, stay, .. } = rack.job(job);
         assert_eq!((state, attempt.attempt, resumes, stay, rack.listed()), (Running, 1, None, 0, 0));
+        assert!(rack.job(job).why_begun_again.unwrap().ends_with("no"));
     }
+}
+
+#[test]
+fn only_a_job_that_has_begun_again_after_a_failure_says_why() {
+    let (mut rack, job) = protected();
+    let JobInfo { attempt, compute, stay, why_begun_again, .. } = rack.job(job);
+    rack.apply(Command::NoteCheckpoint {
+        node: compute.unwrap().0,
+        attempt,
+        stay,
+        lack: Some("it synced".into()),
+    });
+    rack.kill_node_of(job);
+    assert_eq!((why_begun_again, rack.job(job).why_begun_again), (None, None));
+    rack.restored(&rack.restorer_of(job).unwrap(), Some("it is void"), true);
+    assert_eq!(rack.job(job).why_begun_again.unwrap(), "it is void (before the failure: it synced)");
+    rack.kill_node_of(job);
+    rack.end(job, Completed);
+    assert_eq!(rack.job(job).why_begun_again.unwrap(), "it had no checkpoint");
+
+    let job = rack.submit(batch(|it| it.requeue = false));
+    rack.kill_node_of(job);
+    assert_eq!((rack.state_of(job), rack.job(job).why_begun_again), (NodeFail, None));
 }
 
 #[test]

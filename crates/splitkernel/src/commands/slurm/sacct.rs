@@ -130,9 +130,9 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     is_whole.map_err(|error| anyhow!("jobs may be missing from this list: {error:#}"))
 }
 
-/// Gives running jobs their figures so far, and adds to each job on several nodes what its steps have used on the others.
+/// Gives running jobs their figures so far, and adds to each job what its steps have used on other nodes.
 pub async fn complete_usage(queue: &Queue, attempts: &mut Vec<JobInfo>) -> Result<()> {
-    let wide = attempts.iter().filter(|job| !job.other_nodes.is_empty());
+    let wide = attempts.iter().filter(|job| job.has_outside_steps || !job.other_nodes.is_empty());
     let since = wide.clone().filter_map(|job| job.started).min();
     let until = wide.map(|job| job.ended.unwrap_or(Timestamp(u64::MAX))).max();
     let (mut steps, mut is_whole) = (Vec::new(), Ok(()));

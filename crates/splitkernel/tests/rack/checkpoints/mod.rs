@@ -150,6 +150,8 @@ fn a_job_begins_again_if_the_pages_of_its_checkpoint_are_lost() {
     nodes.iter().rev().for_each(|node| rack.start(node));
     assert_eq!(finish(&rack, &id), ("ready\nsame\n".into(), false));
     assert_eq!(rack.json(&format!("jobs {id}"))[0]["attempt"], 1);
+    let listing = rack.cli("jobs").succeeded();
+    assert!(listing.contains("it began again") && listing.contains("lost"), "{listing}");
 }
 
 #[test]

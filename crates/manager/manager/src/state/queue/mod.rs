@@ -17,7 +17,9 @@ use super::experience::Experience;
 use super::history::History;
 use super::leap;
 use super::sizes::charged_bytes;
-use super::stored::{Environment, Expectation, Kind, Listing, LostOn, Share, Start, Stop, Terms, Unarchived};
+use super::stored::{
+    Environment, Expectation, Kind, Listing, LostOn, Recovery, Share, Start, Stop, Terms, Unarchived,
+};
 
 /// The user who sees, and may cancel, everybody's jobs.
 pub const ROOT: u32 = 0;
@@ -139,6 +141,7 @@ pub(crate) struct Job {
     pub out_of_reach: BTreeSet<NodeName>,
     /// Read these with [`Queue::terms_of`].
     pub terms: Option<Box<Terms>>,
+    pub recovery: Option<Box<Recovery>>,
 }
 
 /// What runs on one compute node. `taken` includes the CPUs that other nodes' jobs hold here.
@@ -240,6 +243,7 @@ impl Queue {
             children: BTreeSet::new(),
             lost_on: LostOn::default(),
             out_of_reach: BTreeSet::new(),
+            recovery: None,
             terms: None,
         };
         self.last_job.0 += 1;
