@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use rustix::process::Signal;
-use sk_testkit::{Rack, Running, finish, procfs, start, wait_for, wait_until};
+use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_testkit::{OtherBuild, Rack, Running, finish, procfs, start, wait_for, wait_until};
 
 use crate::batch::{field, submit};
 use crate::suspending::{log, start_holder};
@@ -26,6 +27,13 @@ pub fn hold_up_a_move(rack: &Rack, id: &str) -> (Running, u32) {
     let command = start(&mut rack.command(&format!("move {id} --to compute-1")));
     wait_until("the job is saved", || saves() > before);
     (command, shim)
+}
+
+fn await_order_to_rehearse(rack: &Rack, shim: u32) {
+    let is_another_spare = |pid| pid != shim && procfs::name_of(pid) == procfs::name_of(shim);
+    wait_until("the shim has the job", || {
+        procfs::descendants(rack.pid("compute-1")).into_iter().any(is_another_spare)
+    });
 }
 
 #[test]
@@ -117,10 +125,7 @@ fn a_job_runs_on_where_it_was_if_its_target_declines_or_dies() {
     let rack = Rack::up("--compute 2");
     let id = start_holder(&rack, "-w compute-0 --cache 32M");
     let (command, shim) = hold_up_a_move(&rack, &id);
-    let is_another_spare = |pid| pid != shim && procfs::name_of(pid) == procfs::name_of(shim);
-    wait_until("the shim has the job", || {
-        procfs::descendants(rack.pid("compute-1")).into_iter().any(is_another_spare)
-    });
+    await_order_to_rehearse(&rack, shim);
     procfs::signal(shim, Signal::KILL);
     assert!(command.finish().refusal().contains("could not be moved: on compute-1"));
 
@@ -197,4 +202,74 @@ fn a_moved_job_keeps_its_time_limit_and_is_warned_of_it_once() {
     });
     assert!(rack.log("compute-1").contains("a job has moved here"));
     assert_eq!(log(&rack, &id).matches("warned").count(), 1);
+}
+
+#[test]
+fn a_jobs_cpu_time_is_all_counted_though_it_is_moved_and_suspended_and_runs_a_step_elsewhere() {
+    let rack = Rack::up("--compute 2");
+    let work = "python3 -uc 'import os, time\nprint(0)\n\
+                while time.process_time() < 0.5 or not os.path.exists(\"/rack/go\"): sum(range(1 << 18))\n\
+                print(time.process_time())'";
+    let id =
+        submit(&rack, "", &format!("{work}; {JOB_COMMANDS_DIR}/srun -N 2 {}", work.replace("-uc", "-c")));
+    wait_until("it has begun", || !log(&rack, &id).is_empty());
+    for command in ["move", "move", "suspend", "resume", "move"] {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        rack.cli(&format!("{command} {id}")).succeeded();
+    }
+    fs::write(rack.files().join("go"), "").unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
+    let used: f64 = log(&rack, &id).lines().map(|line| line.parse::<f64>().unwrap()).sum();
+    let total = rack.cli(&format!("sacct -nP -o TotalCPU -j {id}")).succeeded();
+    let counted = total.trim().split(':').fold(0.0, |sum, part| sum * 60.0 + part.parse::<f64>().unwrap());
+    // `/proc` rounds each of a process's times down to 10 ms, at each of six counts.
+    assert!(counted > used - 0.25, "{total} of {used}");
+}
+
+#[test]
+fn a_job_on_an_upgraded_node_moves_only_to_another_such() {
+    let (rack, next) = (Rack::up("--compute 3 --memory 2"), OtherBuild::next());
+    let upgrade = |node: &str| {
+        rack.kill(node);
+        finish(Command::new(next.path()).env("SPLITKERNEL_RACK", rack.dir()).args(["start", node]))
+            .succeeded();
+        rack.wait_for_state(node, "up");
+    };
+    upgrade("compute-0");
+    let others = |option| {
+        ["compute-1", "compute-2"].map(|node| rack.cli(&format!("drain {node} {option}")).succeeded())
+    };
+    others("");
+    let id = start_holder(&rack, "");
+    others("--undo");
+    assert!(rack.cli(&format!("move {id}")).refusal().contains("an older release"));
+    upgrade("compute-2");
+    rack.cli("drain compute-0").succeeded();
+    assert_eq!(field(&rack, &id, "node"), "compute-2");
+    assert_unharmed(&rack, &id);
+}
+
+#[test]
+fn a_saved_job_runs_nowhere_while_the_managers_have_no_quorum_and_moves_once_they_have() {
+    let rack = Rack::up("--compute 2");
+    let id = submit(
+        &rack,
+        "-w compute-0",
+        "echo; until [ -e /rack/go ]; do sleep 0.05; done; hostname >> /rack/ran",
+    );
+    wait_until("it has begun", || !log(&rack, &id).is_empty());
+    let (_command, shim) = hold_up_a_move(&rack, &id);
+    await_order_to_rehearse(&rack, shim);
+    ["manager-0", "manager-1"].iter().for_each(|node| rack.kill(node));
+    procfs::signal(shim, Signal::CONT);
+    fs::write(rack.files().join("go"), "").unwrap();
+    wait_until("it has been rebuilt", || {
+        procfs::descendants(shim).into_iter().any(|pid| procfs::name_of(pid) == "sh")
+    });
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(!rack.files().join("ran").exists());
+
+    ["manager-0", "manager-1"].iter().for_each(|node| rack.start(node));
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert_eq!(fs::read_to_string(rack.files().join("ran")).unwrap(), "compute-1\n");
 }

@@ -149,3 +149,14 @@ fn a_drain_moves_two_jobs_at_a_time_and_later_tries_another_target() {
     rack.apply(Command::Members(Vec::new()));
     assert_ne!(rack.move_of(first).unwrap().target, declined.target);
 }
+
+#[test]
+fn a_job_that_exits_before_it_is_frozen_has_ended_as_usual() {
+    let mut rack = Rack::doubting(2);
+    let job = rack.submit(batch(|it| it.requeue = true));
+    let parties = rack.ask_to_move(job).unwrap();
+    rack.end(job, JobState::Completed);
+    rack.apply(parties.saved(None));
+    assert!(matches!(rack.apply(parties.rehearsed(None)), Reply::Refused(_)));
+    assert_eq!((rack.state_of(job), cpus_taken(&rack)), (JobState::Completed, [0, 0]));
+}
