@@ -417,6 +417,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [killed-during-adoption](bugs/killed-during-adoption.md): a kill during adoption left an agent and its memory behind, and three of them killed the job
 - [stop-during-adoption](bugs/stop-during-adoption.md): `SIGSTOP` to a process group hung the job for ever
 - [half-changed-members](bugs/half-changed-members.md): the names group kept four voters for ever after its leader crashed
+- [cpu-time-lost-at-a-move](bugs/cpu-time-lost-at-a-move.md): accounts lost CPU time at each move, and that of a one-node job's steps elsewhere
 - [view-overtakes-admission](bugs/view-overtakes-admission.md): a job failed if the rack changed as it started, and nothing was logged.
 - [small-huge-pages-noticed-late](bugs/small-huge-pages-noticed-late.md): eviction could lose a store if small huge pages or swap were switched on under a job
 - [demand-read-behind-a-write](bugs/demand-read-behind-a-write.md): on a memory node with one CPU, a demand read could wait for hundreds of pages
