@@ -243,6 +243,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [two-moved-folders](bugs/two-moved-folders.md): a rename of two moved folders gave `ESTALE`, and an exchanged one had the wrong `..`
 - [moved-folder-is-stale](bugs/moved-folder-is-stale.md): the rename of a folder that another node had moved gave `ESTALE`
 - [store-undone-by-a-write](bugs/store-undone-by-a-write.md): a store to a mapped file was undone by a `write` whose bytes it had already seen
+- [twin-lacked-an-overtaken-write](bugs/twin-lacked-an-overtaken-write.md): a store over a `write` was lost where it equalled the bytes from before that `write`
 - [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once
 - [status-late-about-new-chunks](bugs/status-late-about-new-chunks.md): `status` showed all copies for a second after a cut had left new chunks short
 - [zeros-after-a-truncation](bugs/zeros-after-a-truncation.md): a reader got zeros from a file that had just been made shorter

@@ -239,20 +239,19 @@ impl Writer {
             state.ceiling.note_cached_write(&range);
         }
         let mut whole = match write.source {
-            Source::WriteThrough if kind == BatchKind::Append => {
-                state.exposure.take_misplaced(&range, write.sequence)
-            }
-            Source::WriteThrough => state.exposure.take_stale(&range, write.sequence),
+            Source::WriteThrough if kind == BatchKind::Append => state.exposure.take_misplaced(&range),
+            Source::WriteThrough => state.exposure.take_stale(&range),
             Source::Direct | Source::WriteBack => Default::default(),
         };
+        // A twin must have these bytes just if its page has them. Otherwise a later write-back would undo the write, or
+        // lose those bytes of a store that equal what the write replaced.
+        if with_twins && through_cache {
+            state.twins.update(write.offset, data, &whole);
+        }
         if write.source == Source::WriteThrough && !zeroed.is_empty() {
             whole.extend(zeroed);
             whole.sort_unstable();
             whole.dedup();
-        }
-        // A store to a page that lacks these bytes must not undo the write, so that page's twin must lack them too.
-        if with_twins && through_cache {
-            state.twins.update(write.offset, data, &whole);
         }
         if kind == BatchKind::Patch {
             self.inodes.mark_patched(inode);

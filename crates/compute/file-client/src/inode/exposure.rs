@@ -6,7 +6,7 @@
 //! only a page that was read after a drop, both since the last write, can be stale.
 //!
 //! A write-back that the kernel sent after a write can also be taken first. The write keeps that one's stores, as far
-//! as the twins still have them, and its pages count as stale too.
+//! as the twins still have them. That makes no page stale.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -110,8 +110,8 @@ impl Exposure {
 
     /// The same for an append. The kernel has put it at its own end of the file, and we cannot know yet whether other
     /// nodes' appends come first. So every page that it may have cached counts, and nobody sees them before we answer.
-    pub fn take_misplaced(&mut self, bytes: &Range<u64>, sequence: u64) -> Vec<u64> {
-        let (mut pages, stale) = (pages_of(bytes), self.take_stale(bytes, sequence));
+    pub fn take_misplaced(&mut self, bytes: &Range<u64>) -> Vec<u64> {
+        let (mut pages, stale) = (pages_of(bytes), self.take_stale(bytes));
         let last = pages.end - 1;
         let is_cached = (bytes.start <= last * PAGE_BYTES && bytes.end == pages.end * PAGE_BYTES)
             || self.furthest_read.take().is_some_and(|(page, _)| page >= last)
@@ -121,10 +121,8 @@ impl Exposure {
     }
 
     /// For a write that reads see from now on: the numbers of its pages that may be stale.
-    pub fn take_stale(&mut self, bytes: &Range<u64>, sequence: u64) -> Vec<u64> {
-        let stale = pages_of(bytes)
-            .filter(|&page| self.is_overtaken(sequence) || self.was_read_again(page))
-            .collect();
+    pub fn take_stale(&mut self, bytes: &Range<u64>) -> Vec<u64> {
+        let stale = pages_of(bytes).filter(|&page| self.was_read_again(page)).collect();
         self.settle();
         stale
     }
@@ -148,27 +146,27 @@ mod tests {
         exposure.note_read(&(0..PAGE_BYTES));
         let first = exposure.begin_drop();
         exposure.note_read(&(PAGE_BYTES..2 * PAGE_BYTES));
-        assert_eq!(exposure.take_stale(&(0..3 * PAGE_BYTES), 0), [1]);
+        assert_eq!(exposure.take_stale(&(0..3 * PAGE_BYTES)), [1]);
 
         exposure.note_read(&(0..1));
         exposure.end_drop(&ALL, first);
-        assert_eq!(exposure.take_stale(&(5..6), 0), [0]);
+        assert_eq!(exposure.take_stale(&(5..6)), [0]);
 
         exposure.note_unexpected_size();
         exposure.note_read(&(0..1));
         let second = exposure.begin_drop();
         exposure.end_drop(&ALL, second);
-        assert_eq!(exposure.take_stale(&(0..1), 0), [0; 0]);
+        assert_eq!(exposure.take_stale(&(0..1)), [0; 0]);
 
         exposure.note_read(&(0..1));
-        assert_eq!(exposure.take_stale(&(0..1), 0), [0]);
+        assert_eq!(exposure.take_stale(&(0..1)), [0]);
     }
 
     #[test]
-    fn a_write_that_a_write_back_has_overtaken_is_stale() {
+    fn a_write_back_that_overtakes_a_write_makes_no_page_stale() {
         let mut exposure = Exposure::default();
         exposure.note_write_back(4);
-        assert_eq!(exposure.take_stale(&(1..PAGE_BYTES + 1), 2), [0, 1]);
-        assert_eq!(exposure.take_stale(&(1..PAGE_BYTES + 1), 6), [0; 0]);
+        assert!(exposure.is_overtaken(2) && !exposure.is_overtaken(6));
+        assert_eq!(exposure.take_stale(&(1..PAGE_BYTES + 1)), [0; 0]);
     }
 }

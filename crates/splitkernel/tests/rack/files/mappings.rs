@@ -140,6 +140,32 @@ fn a_store_over_a_write_is_kept_while_the_files_pages_are_dropped() {
     holds_for("/rack/locked", "a_store_over_a_write_that_has_yet_to_return_is_kept");
 }
 
+/// Both writes wait for a buffer, and so does a write-back that comes after each: of the write's page, or of another.
+#[test]
+fn a_store_over_a_write_that_stalls_is_kept_although_it_puts_back_earlier_bytes() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run(
+        "*files, large = (open(name, O_CREAT | O_RDWR) for name in 'abc'); import ctypes, threading, time",
+    );
+    job.run("for f in (*files, large): write(f, b'old'.ljust(8192)); fsync(f)");
+    job.run("maps = [mmap.mmap(f, 0) for f in files]; [m[:] for m in maps]; threads = []");
+    job.run("def start(*call): threads.append(threading.Thread(None, call[0], None, call[1:])); threads[-1].start(); threads[-1].join(0.2)");
+    job.run("def await_write(m): [time.sleep(0.01) for _ in iter(lambda: m[:3], b'new')]");
+    job.run("def write_back(f): assert ctypes.CDLL(None).sync_file_range(f, ctypes.c_long(0), ctypes.c_long(0), 2) == 0");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    job.run("start(write, large, bytes(16 << 20))");
+    job.run("for f, m in zip(files, maps): start(pwrite, f, b'new', 0); await_write(m)");
+    job.run("maps[0][:3] = b'odd'; write_back(files[0])");
+    job.run("maps[1][4096] = 1; write_back(files[1]); maps[1][:3] = b'old'; time.sleep(0.1)");
+    storage.iter().for_each(|node| rack.resume(node));
+    job.run("[thread.join() for thread in threads]; [fsync(f) for f in files]");
+    let saved = ["a", "b"].map(|name| std::fs::read_to_string(rack.files().join(name)).unwrap());
+    assert_eq!([&saved[0][..3], &saved[1][..3]], ["odd", "old"]);
+}
+
 /// The write waits for a buffer, while an unlock wants its page dropped.
 #[test]
 fn a_write_that_stalls_is_not_seen_and_then_unseen() {
