@@ -136,6 +136,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [checking-moves-and-lent-names](checking-moves-and-lent-names.md): the same for moves, preemption, held frames and the faster file client
 - [checking-checkpoints-and-snapshots](checking-checkpoints-and-snapshots.md): the same for checkpoints, guards, snapshots, login leases and images
 - [ten-times-the-size](ten-times-the-size.md): what would break first
+- [the-full-rack](the-full-rack.md): moves, resumes, lost domains and an upgrade on 128 separate machines, and a job of 200 GB
 
 ## Bugs
 

@@ -61,7 +61,7 @@ fn run(command: Command) -> Result<()> {
         Command::Load { record, rack, seconds, options } => {
             let load = Load::prepare(&Rack(std::path::absolute(rack)?), &record, rand::random(), options)?;
             let meanwhile = || {
-                std::thread::sleep(Duration::from_secs(seconds));
+                load.follow_drains(Duration::from_secs(seconds));
                 Ok(())
             };
             load.run(meanwhile, || Ok(()))

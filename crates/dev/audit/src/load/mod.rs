@@ -42,7 +42,6 @@ const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
 const WORKERS_AT_MOST: u64 = 14;
 /// The CPUs that the workers take, and those left for short batch jobs and readers.
 const CPUS_OF_OTHER_JOBS: usize = 12;
-const MOVABLE_JOBS_MAX: usize = 6;
 
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "load")]
@@ -67,6 +66,9 @@ pub struct Options {
     /// Add batch jobs that are moved and suspended all the time, while others read their files
     #[arg(long)]
     moves: bool,
+    /// How many of those jobs run at once, if there are CPUs for them
+    #[arg(long, default_value_t = 6)]
+    movable_jobs: usize,
     // Gains coverage of resuming after a crash. Off because earlier builds refuse it. Turn it on with `--moves`, but for
     // an upgrade from such a build. See journal/auditing-resumed-jobs.md.
     /// Give those jobs checkpoints too, and count how many resume after their node's failure
@@ -151,7 +153,11 @@ impl Load {
                 leaving: None.into(),
             },
             seed,
-            movable_jobs: if options.moves { room_for_movable_jobs(&status)? } else { 0 },
+            movable_jobs: if options.moves {
+                room_for_movable_jobs(&status)?.min(options.movable_jobs)
+            } else {
+                0
+            },
             inodes_before: status.inodes().unwrap_or(0) + homes as u64,
             mounts,
         })
@@ -205,6 +211,21 @@ impl Load {
         let outcome = drain();
         *self.shared.leaving.lock() = None;
         outcome
+    }
+
+    /// Returns after `time`. Meanwhile the workers leave any compute node that somebody else drains.
+    pub fn follow_drains(&self, time: Duration) {
+        let deadline = Instant::now() + time;
+        let draining = || {
+            let status = Status::of(&self.shared.rack);
+            status.nodes_of("compute").find(|node| node.state == "draining").map(|node| node.name.clone())
+        };
+        while Instant::now() < deadline {
+            sleep(SAMPLE_PAUSE);
+            if let Some(node) = draining() {
+                self.while_leaving(&node, || poll(|| (draining().as_ref() != Some(&node)).then_some(())));
+            }
+        }
     }
 
     pub fn note(&self, event: &Event) {
@@ -296,7 +317,7 @@ fn job_seats(status: &Status) -> Result<Vec<(Work, Seat)>> {
 fn room_for_movable_jobs(status: &Status) -> Result<usize> {
     let cpus: usize = status.nodes_of("compute").map(|node| node.cpus).sum();
     ensure!(cpus > CPUS_OF_OTHER_JOBS, "--moves needs over {CPUS_OF_OTHER_JOBS} CPUs on the compute nodes");
-    Ok(MOVABLE_JOBS_MAX.min(cpus - CPUS_OF_OTHER_JOBS))
+    Ok(cpus - CPUS_OF_OTHER_JOBS)
 }
 
 fn install_workers(folder: &Path) -> Result<()> {
