@@ -1,5 +1,7 @@
 //! P3 and P4: which jobs may die, which must, how soon, and what they are told.
 
+use std::collections::HashSet;
+
 use super::sickness::OUTAGE_SECONDS;
 use super::timeline::{Episode, GRACE_SECONDS, Timeline};
 use super::{Findings, Promise};
@@ -53,10 +55,20 @@ fn said_while_running(job: &Job) -> &str {
     job.stderr.split_once("ready\n").map_or_else(last_line, |(_, said)| said)
 }
 
+/// A worker on two nodes is a job and its attached child. If both nodes fail, each death may be reported.
+fn is_one_line_for_each_job(said: &str, job: &Job) -> bool {
+    let subjects: HashSet<_> =
+        said.lines().filter_map(|line| line.strip_prefix("splitkernel: job ")?.split(' ').next()).collect();
+    match said.lines().count() {
+        0 | 1 => said.starts_with("splitkernel: "),
+        lines => lines == subjects.len() && lines <= job.nodes.len(),
+    }
+}
+
 fn check_death(job: &Job, timeline: &Timeline, found: &mut Findings) {
     let evidence = format!("{} on {:?} ended with {:?} and {:?}", job.name, job.nodes, job.exit, job.stderr);
     let said = said_while_running(job);
-    let is_explained = said.starts_with("splitkernel: ") && said.lines().count() == 1;
+    let is_explained = is_one_line_for_each_job(said, job);
     let in_recovery = timeline.during(job.submitted, job.ended).next().is_some();
     if job.started.is_none() && job.exit == REFUSED && is_explained && in_recovery {
         return;

@@ -257,6 +257,21 @@ fn a_bystanders_death_is_caught() {
 }
 
 #[test]
+fn a_job_and_its_child_that_die_together_may_each_be_reported_once() {
+    let verdict = |ids: &[&str]| {
+        let said: String = ids.iter().map(|id| KILLED.replace("job 1", &format!("job {id}"))).collect();
+        let mut job = job_on_compute_0(12.0, Exit::Signal(9), &said);
+        job.nodes.push("compute-1".into());
+        let faults = vec![fault(Kind::Crash, "compute-0+compute-1", 10.0, 20.0)];
+        broken(&Record { faults, jobs: vec![job], ..quiet() })
+    };
+    assert_eq!(verdict(&["1"]), []);
+    assert_eq!(verdict(&["2", "1"]), []);
+    assert_eq!(verdict(&["1", "1"]), [ClearError]);
+    assert_eq!(verdict(&["3", "2", "1"]), [ClearError]);
+}
+
+#[test]
 fn only_the_loss_of_both_copies_excuses_a_death_and_it_must_name_them() {
     let verdict = |second, stderr| {
         broken_by_job(&[fault(Kind::Crash, "memory-0", 10.0, 20.0), second], 40.0, Exit::Signal(9), stderr)
