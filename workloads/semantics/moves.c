@@ -126,6 +126,37 @@ PROMISE(a_move_keeps_open_files_with_their_offsets_and_locks) {
     CHECK(status_of(IN_CHILD(CHECK(fcntl(other, F_GETLK, &range) == 0 && range.l_start == 2 && range.l_len == 3))) == 0);
 }
 
+// Each file is opened twice, and mapped through one of the two. A child has the mappings, but no descriptor for them.
+PROMISE(a_mapping_keeps_the_open_file_that_it_was_made_through_over_a_move) {
+    const char *tops[] = {"/tmp", "/dev/shm", "/rack"};
+    char paths[6][32], *mappings[6];
+    int mapped[6], other[6], go[2];
+    for (int n = 0; n < 6; n++) {
+        sprintf(paths[n], "%s/moves-XXXXXX", on_rack() ? tops[n % 3] : "/dev/shm");
+        int made = mkstemp(paths[n]), access = n < 2 ? O_RDWR : O_RDONLY;
+        CHECK(ftruncate(made, 2 * PAGE) == 0 && close(made) == 0);
+        other[n] = open(paths[n], access), mapped[n] = open(paths[n], access);
+        mappings[n] = mmap(NULL, 2 * PAGE, n == 2 ? PROT_READ : READ_WRITE, n < 3 ? MAP_SHARED : MAP_PRIVATE, mapped[n], 0);
+        CHECK(madvise(mappings[n], 2 * PAGE, MADV_RANDOM) == 0);
+        if (n != 2) fill(mappings[n], PAGE, n);
+    }
+    CHECK(pipe(go) == 0);
+    pid_t child = IN_CHILD(for (int n = 0; n < 6; n++) CHECK(close(mapped[n]) == 0 && close(other[n]) == 0);
+                           put(go[1], "closed"); await_moves();
+                           for (int n = 0; n < 6; n++) CHECK(n == 2 || holds(mappings[n], PAGE, n));
+                           put(go[1], "moved"); pause());
+    CHECK(close(go[1]) == 0 && reads(go[0], "closed") && reads(go[0], "moved"));
+
+    for (int n = 0; n < 6; n++) {
+        CHECK(munmap(mappings[n], 2 * PAGE) == 0 && flock(other[n], LOCK_EX) == 0 && close(other[n]) == 0);
+        CHECK(flock(mapped[n], LOCK_EX) == 0 && close(mapped[n]) == 0);
+        other[n] = open(paths[n], O_RDONLY);
+        FAILS(flock(other[n], LOCK_SH | LOCK_NB), EWOULDBLOCK);
+    }
+    CHECK(kill(child, SIGKILL) == 0 && status_of(child) == SIGKILL);
+    for (int n = 0; n < 6; n++) CHECK(flock(other[n], LOCK_EX) == 0 && unlink(paths[n]) == 0);
+}
+
 static bool locks(int file, short type, long start, long length) {
     return fcntl(file, F_SETLK, &(struct flock){.l_type = type, .l_start = start, .l_len = length}) == 0;
 }
@@ -246,6 +277,36 @@ PROMISE(a_move_keeps_the_addresses_and_peers_of_local_sockets) {
     CHECK(connect(late, &name, sizeof name) == 0 && peer_of(late) == server);
 }
 
+static bool has_sender(int socket, struct sockaddr_un *name, socklen_t wanted) {
+    struct sockaddr_un found;
+    socklen_t length = sizeof found;
+    return recvfrom(socket, &(char){0}, 1, 0, &found, &length) == 1 && length == wanted && !memcmp(&found, name, length);
+}
+
+PROMISE(a_local_connection_names_its_sender_after_a_move) {
+    enter_new_folder();
+    struct sockaddr_un names[] = {{AF_UNIX, "a/server"}, {AF_UNIX}}, own = {AF_UNIX, "client"};
+    socklen_t lengths[] = {11, 3 + sprintf(names[1].sun_path + 1, "%s", removal)};
+    int clients[4], accepted[4];
+    CHECK(mkdir("a", 0700) == 0);
+    for (int n = 0; n < 4; n++) {
+        int kind = n < 2 ? SOCK_STREAM : SOCK_SEQPACKET, listener = socket(AF_UNIX, kind, 0);
+        clients[n] = socket(AF_UNIX, kind, 0);
+        CHECK(n != 1 || bind(clients[n], &own, sizeof own) == 0);
+        CHECK(bind(listener, names + n % 2, lengths[n % 2]) == 0 && listen(listener, 1) == 0);
+        CHECK(connect(clients[n], names + n % 2, lengths[n % 2]) == 0 && (accepted[n] = accept(listener, NULL, NULL)) >= 0);
+        CHECK(close(listener) == 0 && (n % 2 || unlink("a/server") == 0));
+    }
+    CHECK(rmdir("a") == 0);
+    put(accepted[0], "!");
+    CHECK(close(accepted[0]) == 0);
+    await_moves();
+
+    for (int n = 1; n < 4; n++) put(accepted[n], "!"), put(clients[n], "?");
+    for (int n = 0; n < 4; n++) CHECK(has_sender(clients[n], names + n % 2, lengths[n % 2]));
+    CHECK(has_sender(accepted[1], &own, 9) && has_sender(accepted[2], &own, 0));
+}
+
 // The listener takes both IPv4 and IPv6.
 static int listen_on_any_port(struct sockaddr_in *address) {
     struct sockaddr_in6 own = {AF_INET6};
@@ -346,10 +407,10 @@ static void *keep_own_state(void *name) {
     char found[16];
     own = name;
     _MM_SET_ROUNDING_MODE(_MM_ROUND_UP);
-    CHECK(prctl(PR_SET_NAME, name) == 0 && setpriority(PRIO_PROCESS, tid, 19) == 0);
+    CHECK(prctl(PR_SET_NAME, name) == 0 && setpriority(PRIO_PROCESS, tid, 19) == 0 && prctl(PR_SET_KEEPCAPS, 1) == 0);
     await_moves();
     CHECK(own == name && gettid() == tid && _MM_GET_ROUNDING_MODE() == _MM_ROUND_UP && getpriority(PRIO_PROCESS, tid) == 19);
-    CHECK(prctl(PR_GET_NAME, found) == 0 && strcmp(found, name) == 0);
+    CHECK(prctl(PR_GET_NAME, found) == 0 && strcmp(found, name) == 0 && prctl(PR_GET_KEEPCAPS) == 1);
     return NULL;
 }
 
@@ -392,7 +453,8 @@ static void leave_an_orphan(void) {
 
 PROMISE(a_move_keeps_parents_groups_sessions_orphans_and_zombies) {
     CHECK(pipe(reports) == 0);
-    pid_t exited = IN_CHILD(_exit(42)), killed = IN_CHILD(raise(SIGTERM));
+    pid_t exited = IN_CHILD(_exit(42)), killed = IN_CHILD(raise(SIGTERM)), continued = IN_CHILD(raise(SIGSTOP); pause());
+    CHECK(waitpid(continued, NULL, WUNTRACED) == continued && kill(continued, SIGCONT) == 0);
     IN_CHILD(setpgid(0, 0); IN_CHILD(keep_relatives(0)); wait(NULL));
     IN_CHILD(setsid(); status_of(IN_CHILD(leave_an_orphan())); keep_relatives(0));
     CHECK(status_of(IN_CHILD(setsid(); leave_an_orphan())) == 0 && status_of(IN_CHILD(setpgid(0, 0); leave_an_orphan())) == 0);
@@ -400,6 +462,7 @@ PROMISE(a_move_keeps_parents_groups_sessions_orphans_and_zombies) {
 
     for (int report = 0; report < 6; report++) CHECK(reads(reports[0], "y"));
     CHECK(status_of(exited) == 42 << 8 && status_of(killed) == SIGTERM);
+    CHECK(waitpid(continued, NULL, WCONTINUED | WNOHANG) == continued && kill(continued, SIGKILL) == 0);
 }
 
 static void *sleep_a_second(void *how) {
@@ -449,14 +512,18 @@ PROMISE(a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time) {
 }
 
 // By its number in proc_pid_stat(5).
-static long stat_field(pid_t process, int number) {
+static long field_of(const char *format, pid_t task, int number) {
     char text[1024], *field = text;
-    sprintf(text, "/proc/%d/stat", process);
+    sprintf(text, format, task);
     FILE *file = fopen(text, "r");
     CHECK(fgets(text, sizeof text, file) && fclose(file) == 0);
     while (--number) field = strchr(field, ' ') + 1;
     return atol(field);
 }
+
+static long stat_field(pid_t process, int number) { return field_of("/proc/%d/stat", process, number); }
+
+static long own_stat_field(int number) { return field_of("/proc/self/task/%d/stat", gettid(), number); }
 
 PROMISE(a_move_keeps_start_times_and_sizes_in_proc) {
     enum { START = 22, RESIDENT = 24 };
@@ -498,11 +565,19 @@ static bool has_used_a_fifth_of_a_second(clockid_t clock) {
     return clock_gettime(clock, &time) == 0 && time.tv_sec + time.tv_nsec / 1e9 > 0.2;
 }
 
+static void *keep_own_times(void *unused) {
+    while (own_stat_field(14) + own_stat_field(15) < 20) {}
+    long start = own_stat_field(22);
+    await_moves();
+    CHECK(own_stat_field(14) + own_stat_field(15) >= 20 && own_stat_field(22) == start);
+    return NULL;
+}
+
 PROMISE(no_clock_goes_back_at_a_move) {
     pid_t child = IN_CHILD(while (!has_used_a_fifth_of_a_second(CLOCK_THREAD_CPUTIME_ID)); await_moves());
     while (!has_used_a_fifth_of_a_second(CLOCK_THREAD_CPUTIME_ID)) {}
     double before = now();
-    await_moves();
+    CHECK(pthread_join(start_thread(keep_own_times, NULL), NULL) == 0);
 
     clockid_t own;
     CHECK(now() > before && pthread_getcpuclockid(pthread_self(), &own) == 0 && has_used_a_fifth_of_a_second(own));
@@ -513,7 +588,7 @@ PROMISE(no_clock_goes_back_at_a_move) {
         timeradd(&usage->ru_utime, &usage->ru_stime, &usage->ru_utime);
         CHECK(usage->ru_utime.tv_sec > 0 || usage->ru_utime.tv_usec > 190000);
     }
-    CHECK(stat_field(getpid(), 14) + stat_field(getpid(), 15) >= 12);
+    CHECK(stat_field(getpid(), 14) + stat_field(getpid(), 15) >= 12 && stat_field(getpid(), 16) + stat_field(getpid(), 17) >= 12);
     struct tms ticks;
     CHECK(times(&ticks) != -1 && ticks.tms_utime + ticks.tms_stime >= 16 && ticks.tms_cutime + ticks.tms_cstime >= 16);
 }
@@ -521,8 +596,10 @@ PROMISE(no_clock_goes_back_at_a_move) {
 PROMISE(a_zombie_keeps_its_cpu_time_over_a_move) {
     pid_t child = IN_CHILD(while (!has_used_a_fifth_of_a_second(CLOCK_THREAD_CPUTIME_ID)));
     CHECK(waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT) == 0);
+    long ticks = stat_field(child, 14) + stat_field(child, 15), start = stat_field(child, 22);
     await_moves();
 
+    CHECK(ticks >= 12 && stat_field(child, 14) + stat_field(child, 15) >= ticks && stat_field(child, 22) == start);
     struct rusage usages[2];
     CHECK(wait4(child, NULL, 0, usages) == child && !getrusage(RUSAGE_CHILDREN, usages + 1));
     for (struct rusage *usage = usages; usage < usages + 2; usage++) {

@@ -1,6 +1,7 @@
 // Promises that only the rack makes. They assume --cache 16M and --mem 1G.
 #include "check.h"
 
+#include <dirent.h>
 #include <alloca.h>
 #include <linux/futex.h>
 #include <linux/openat2.h>
@@ -137,9 +138,16 @@ PROMISE(signals_to_everyone_spare_the_agents) {
     CHECK(kill(-1, SIGSTOP) == 0 && kill(-1, SIGTSTP) == 0 && kill(-1, SIGKILL) == 0);
     CHECK(WTERMSIG(status_of(child)) == SIGKILL);
     kill(-1, SIGTERM);
-    for (pid_t other = getpid() + 1; other < child + 5; other++) kill(other, SIGKILL);
-    for (pid_t other = getpid() + 1; other < child + 5; other++)
+    // The agents are among the processes that are not this one's ancestors.
+    DIR *all = opendir("/proc");
+    int others = 0;
+    for (struct dirent *entry; (entry = readdir(all));) {
+        pid_t other = atoi(entry->d_name);
+        if (other <= 1 || other == getpid() || other == getppid()) continue;
+        kill(other, SIGKILL), others++;
         syscall(SYS_pidfd_send_signal, syscall(SYS_pidfd_open, other, 0), SIGKILL, NULL, 0);
+    }
+    CHECK(others > 0);
     CHECK(holds(a, MIB, 1));
     evict(a, MIB);
 }

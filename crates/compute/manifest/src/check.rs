@@ -165,6 +165,7 @@ pub mod tests {
             name: c"true".into(),
             times: Default::default(),
             uncredited: Default::default(),
+            counters: None,
         };
         Manifest {
             processes: vec![first.clone(), Process { pid: FIRST + 1, parent: Some(FIRST), state, ..first }],

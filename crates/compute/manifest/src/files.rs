@@ -127,9 +127,14 @@ pub struct Socket {
     /// What `SO_PEERCRED` gives, for a Unix socket that listens or is connected.
     #[serde(default)]
     pub peer_credentials: Option<PeerCredentials>,
-    /// A connected Unix socket is made again as one of a pair. These are the addresses that it and its peer had.
+    /// Its own address and its peer's, for a connected Unix socket, or a TCP socket whose peer has been closed.
     #[serde(default)]
     pub former_addresses: Option<[Vec<u8>; 2]>,
+}
+
+/// Whether a `struct sockaddr_un` has a name that is in no file system.
+pub fn is_abstract(address: &[u8]) -> bool {
+    matches!(address, [_, _, 0, ..])
 }
 
 /// `struct ucred`. The process may be gone.

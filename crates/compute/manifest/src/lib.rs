@@ -41,6 +41,9 @@ pub struct Manifest {
     /// The contents of its vDSO. With these it can go on under a kernel that has another.
     #[serde(default)]
     pub vdso: Vec<u8>,
+    /// The inode number of the folder that has its container image. The shim fills this in.
+    #[serde(default)]
+    pub container_image: Option<u64>,
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.
@@ -71,6 +74,7 @@ pub struct Seed {
     /// Every id that is in use, for a thread, a process group or a session.
     pub pids: BTreeSet<Pid>,
     pub clocks: Clocks,
+    pub container_image: Option<u64>,
 }
 
 /// Why a job was not described. It has come to no harm.
@@ -101,7 +105,12 @@ impl Manifest {
             .chain(listeners)
             .chain([first_process - 1])
             .filter(|pid| JOB_PIDS.contains(pid));
-        Seed { first_process, pids: pids.collect(), clocks: self.clocks }
+        Seed {
+            first_process,
+            pids: pids.collect(),
+            clocks: self.clocks,
+            container_image: self.container_image,
+        }
     }
 
     pub fn live_processes(&self) -> impl Iterator<Item = &Live> {

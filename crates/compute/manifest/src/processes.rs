@@ -56,6 +56,8 @@ pub enum State {
         /// The part of that which its parent's `usage_of_children` lacks.
         #[serde(default)]
         uncredited: CpuTimes,
+        #[serde(default)]
+        counters: Option<Counters>,
     },
 }
 
@@ -91,6 +93,9 @@ pub struct Live {
     pub counters: Option<Counters>,
     #[serde(default)]
     pub used_shared_memory: Vec<UsedPieces>,
+    /// The children that a wait with `WCONTINUED` has yet to report.
+    #[serde(default)]
+    pub continued_children: Vec<Pid>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -117,6 +122,12 @@ pub struct Thread {
     pub personality: u64,
     pub timer_slack_ns: u64,
     pub times: CpuTimes,
+    /// `PR_SET_KEEPCAPS`.
+    #[serde(default)]
+    pub keeps_capabilities: bool,
+    /// As in its own `stat`, below `/proc/PID/task`.
+    #[serde(default)]
+    pub counters: Option<Counters>,
 }
 
 /// What the supervisor knew of the call that a thread was in, beyond its registers.
@@ -188,6 +199,10 @@ impl Add for CpuTimes {
 }
 
 impl Process {
+    pub fn live_mut(&mut self) -> Option<&mut Live> {
+        if let State::Live(live) = &mut self.state { Some(live) } else { None }
+    }
+
     pub fn live(&self) -> Option<&Live> {
         if let State::Live(live) = &self.state { Some(live) } else { None }
     }

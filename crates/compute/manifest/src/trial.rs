@@ -1,6 +1,6 @@
 //! A *trial* rebuilds a job beside its frozen original, only to show that this can be done.
 
-use crate::{FileKind, Manifest, SocketState, State};
+use crate::{FileKind, Manifest, SocketState, State, is_abstract};
 
 const AF_UNIX: i32 = 1;
 
@@ -15,7 +15,9 @@ impl Manifest {
         for file in &mut self.files {
             file.flock_of_mapping = None;
             if let FileKind::Socket(socket) = &mut file.kind
-                && (socket.family != AF_UNIX || socket.address.is_some())
+                && (socket.family != AF_UNIX
+                    || socket.address.is_some()
+                    || socket.former_addresses.iter().flatten().any(|it| is_abstract(it)))
             {
                 (socket.address, socket.state) = (None, SocketState::Unconnected);
             }

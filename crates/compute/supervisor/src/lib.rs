@@ -67,8 +67,7 @@ pub use crate::requests::Hold;
 use crate::requests::{Purpose, Requests};
 pub use crate::sizes::ProcFolders;
 use crate::sizes::Sizes;
-use crate::standby::Standby;
-pub use crate::standby::Void;
+pub use crate::standby::{Standby, Void};
 use crate::tracer::Tracer;
 
 /// The virtual node, as its programs see it.
@@ -106,12 +105,11 @@ impl Supervisor {
         machine: Machine,
         pid_requests: UnixStream,
         checkpoint: Option<Checkpoint>,
-        void: Void,
+        standby: Standby,
     ) -> io::Result<Self> {
         let pids = Pids::new(Tracee(host_pid), pid_requests)?;
         let sizes = Sizes::new(Tracee(host_pid), machine.proc_folders.clone())?;
-        let job =
-            Job::new(memory, shared_files, machine, pids, sizes, Standby::new(void), filter::for_agent())?;
+        let job = Job::new(memory, shared_files, machine, pids, sizes, standby, filter::for_agent())?;
         paged::allow_growing_stacks()?;
         let (paging_requests, to_page) = mpsc::sync_channel(4);
         let (report, seized) = mpsc::sync_channel(1);

@@ -6,6 +6,7 @@ use std::io;
 
 use sk_sys::ptrace::{Registers, Tracee};
 
+use crate::filter::own::has_own_filter;
 use crate::procfs;
 use crate::registers::{answered, call_site, failure, replaced};
 
@@ -43,10 +44,7 @@ pub fn end(
     // The kernel answers an `O_PATH` open from its cache of names. A `statfs` does ask the storage nodes, and on a
     // fenced node never returns. But a program's own filter might kill it for a call that it did not make, so for those
     // programs `file_calls` has made one.
-    if flags & libc::O_PATH != 0
-        && procfs::is_path_only(tracee.0, descriptor)
-        && !procfs::has_own_filter(tracee.0)?
-    {
+    if flags & libc::O_PATH != 0 && procfs::is_path_only(tracee.0, descriptor) && !has_own_filter(tracee.0)? {
         return InjectedCall::begin(tracee, libc::SYS_fstatfs, &[result, NOWHERE], then(descriptor.into())?)
             .map(Some);
     }

@@ -30,7 +30,8 @@ pub struct Resumed {
     pub devices: HashMap<u64, u64>,
     /// The inode number to show for each rebuilt pipe and socket. This and the next are by device and number on this node.
     pub numbers: HashMap<[u64; 2], u64>,
-    pub sockets: HashMap<[u64; 2], FormerSocket>,
+    /// Who had made the other end of each Unix connection.
+    pub peers: HashMap<[u64; 2], PeerCredentials>,
     /// The time that each had used when it was rebuilt.
     pub threads: HashMap<Pid, CpuTimes>,
     pub processes: HashMap<Pid, EarlierTimes>,
@@ -42,13 +43,6 @@ pub struct EarlierTimes {
     pub children: CpuTimes,
     /// The process that is to be credited with both, until this one exits.
     pub heir: Option<Pid>,
-}
-
-/// What a connected Unix socket was, before it was made again as one of a pair.
-pub struct FormerSocket {
-    /// Its own, and its peer's.
-    pub addresses: [Vec<u8>; 2],
-    pub peer: PeerCredentials,
 }
 
 /// Words that are to be stored at an address.
@@ -78,13 +72,13 @@ impl Resumed {
         self.processes.remove(&pid);
     }
 
-    /// Linux credits a parent only when it has waited for the child. Nearly every parent then does.
-    pub fn note_exit(&mut self, process: Pid) {
-        let Some(EarlierTimes { own, children, heir }) = self.processes.get_mut(&process) else { return };
-        let (times, heir) = (*own + *children, heir.take());
-        if let Some(parent) = heir.and_then(|heir| self.processes.get_mut(&heir)) {
-            parent.children = parent.children + times;
-        }
+    /// Credits the parent, and returns it. Linux does so only when that has waited for the child, as nearly every parent does.
+    pub fn note_exit(&mut self, process: Pid) -> Option<Pid> {
+        let EarlierTimes { own, children, heir } = self.processes.get_mut(&process)?;
+        let (times, heir) = (*own + *children, heir.take()?);
+        let parent = self.processes.get_mut(&heir)?;
+        parent.children = parent.children + times;
+        Some(heir)
     }
 
     /// For a call that has succeeded, in the thread `tid` of the process `pid`.

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 pub type Void = Box<dyn FnMut(String) + Send>;
 
 pub struct Standby {
+    /// The job gets standby checkpoints. Any other job is described only to be moved or suspended.
+    pub(crate) is_scheduled: bool,
     /// Counts the checkpoints that the job may have had.
     taken: AtomicU64,
     /// So many of them are known to be void.
@@ -19,8 +21,8 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(void: Void) -> Self {
-        Self { taken: 0.into(), voided: 0.into(), void: void.into() }
+    pub fn new(is_scheduled: bool, void: Void) -> Self {
+        Self { is_scheduled, taken: 0.into(), voided: 0.into(), void: void.into() }
     }
 
     /// Call it while the job is frozen.

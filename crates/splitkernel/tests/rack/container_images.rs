@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use sk_testkit::{Rack, binary, finish};
+use sk_testkit::{Rack, binary, finish, wait_until};
 
 use crate::sharing::{assert_refused, await_gate, gate, open, submit};
 
@@ -50,6 +50,25 @@ fn a_job_its_steps_and_its_visitors_have_the_image_as_their_root_also_after_a_mo
     rack.cli(&format!("wait {job}")).succeeded();
     let read = |name| fs::read_to_string(rack.files().join("all").join(name)).unwrap();
     assert_eq!([read("steps"), read("moved")], ["inside\ninside\n", "inside\n"]);
+}
+
+#[test]
+fn a_resumed_job_keeps_its_image_though_another_has_taken_that_name() {
+    let rack = rack_with_image();
+    let job = submit(
+        &rack.account(1001),
+        "--container-image /rack/image -o out",
+        &format!("{}; cat /link", gate("job")),
+    );
+    await_gate(&rack, "job");
+    rack.cli(&format!("suspend {job}")).succeeded();
+    wait_until("it has left its node", || rack.json(&format!("jobs {job}"))[0]["node"].is_null());
+    let swap = "mkdir kept; mv image kept/old; cp -a kept/old image; echo newer > image/etc/marker";
+    finish(Command::new("sh").args(["-ec", swap]).current_dir(rack.files())).succeeded();
+    open(&rack, "job");
+    rack.cli(&format!("resume {job}")).succeeded();
+    rack.cli(&format!("wait {job}")).succeeded();
+    assert_eq!(fs::read_to_string(rack.files().join("all/out")).unwrap(), "inside\n");
 }
 
 #[test]

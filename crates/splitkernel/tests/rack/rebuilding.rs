@@ -61,6 +61,8 @@ promises! {
     a_move_keeps_what_pipes_and_local_sockets_hold,
     a_move_keeps_the_names_of_removed_files,
     a_move_keeps_the_addresses_and_peers_of_local_sockets,
+    a_local_connection_names_its_sender_after_a_move,
+    a_mapping_keeps_the_open_file_that_it_was_made_through_over_a_move,
     a_move_keeps_start_times_and_sizes_in_proc,
     a_move_keeps_event_files_and_who_watches_them,
     a_move_keeps_signals_and_timers,
@@ -160,6 +162,12 @@ fn what_cannot_be_rebuilt_is_refused_by_name_and_the_job_runs_on() {
             "one-shot",
         ),
         (r#"libc.fcntl(os.open("/rack/f", os.O_CREAT), 37, bytes(32))"#, "F_OFD_SETLK"),
+        ("libc.fcntl(os.pipe()[0], 8, os.getpid())", "F_SETOWN"),
+        (r#"held = socket.socket(); held.setsockopt(1, socket.SO_BINDTODEVICE, b"lo")"#, "network devices"),
+        (
+            r#"a = socket.create_server(("127.0.0.1", 0)); b = socket.create_connection(a.getsockname()); c = a.accept(); b.shutdown(0)"#,
+            "shut down for reading",
+        ),
         ("os.openpty()", "a terminal"),
         (r#"held = socket.socket(socket.AF_UNIX); held.bind("/rack/socket")"#, "/rack/socket"),
         (

@@ -39,7 +39,7 @@ fn only_a_peer_outside_the_job_voids_its_checkpoint() {
             r#"early.connect(own.getsockname()); kept = own.accept(), socketpair()
 for name in "/tmp/s", "/dev/shm/s", "\0own-PORT":
     a, b = socket(AF_UNIX), socket(AF_UNIX); a.bind(name); a.listen(); b.connect(name); a.accept()
-socket(AF_UNIX).connect_ex("/var/run/nscd/socket"); os.mkfifo("/tmp/f"); os.open("/tmp/f", os.O_RDWR)"#,
+socket(AF_UNIX).connect_ex("/var/run/nscd/socket"); os.mkfifo("/tmp/f"); os.open("/tmp/f", os.O_RDWR); open("/tmp/f"); open("/etc/passwd")"#,
             true,
         ),
         (r#"early.setblocking(False); os.fork() or early.connect_ex(("127.0.0.1", PORT))"#, false),
@@ -48,9 +48,14 @@ socket(AF_UNIX).connect_ex("/var/run/nscd/socket"); os.mkfifo("/tmp/f"); os.open
         ("kept = socketpair(type=SOCK_DGRAM)", false),
         (r#"kept = socket(AF_UNIX); kept.connect("RELAY")"#, false),
         (r#"os.open("/rack/fifo", os.O_RDWR)"#, false),
+        (r#"os.fork() and os.wait() or os.open("IMAGE/fifo", os.O_NONBLOCK)"#, false),
     ];
     rack.cli("run -D / -- mkfifo /rack/fifo").succeeded();
+    // Jobs have a `/tmp` of their own, but see this folder of the host's.
+    let in_image = tempfile::tempdir_in("/var/lib").unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, in_image.path().join("fifo"), rustix::fs::Mode::RWXU).unwrap();
     let ids = cases.map(|(act, _)| {
+        let act = act.replace("IMAGE", in_image.path().to_str().unwrap());
         let act = act.replace("PORT", &port.to_string()).replace("RELAY", &relay_path());
         let script = format!(
             r#"exec python3 -uc '
@@ -144,6 +149,25 @@ fn a_suspended_job_goes_on_whatever_has_become_of_its_files_names() {
     let output = fs::read_to_string(rack.files().join("b/c/work/out")).unwrap();
     assert_eq!(output, "ready\ninput\nhere\nopen\n/rack/b/c/work\n");
     assert!(!rack.files().join("a/work/out").exists());
+}
+
+#[test]
+fn a_suspended_job_outlives_a_snapshot_whose_file_it_has_open() {
+    let rack = Rack::up("--compute 1");
+    rack.cli("run -D / -- touch /rack/file").succeeded();
+    rack.cli("snapshot create old").succeeded();
+    let id = submit(
+        &rack,
+        "",
+        "exec 3< /rack/.snapshots/old/file; echo ready; until [ -e /rack/go ]; do sleep 0.05; done",
+    );
+    wait_until("it is ready", || log(&rack, &id) == "ready\n");
+    rack.cli(&format!("suspend {id}")).succeeded();
+    assert_eq!(rack.json(&format!("jobs {id}"))[0]["node"], "compute-0");
+    rack.cli("snapshot delete old").succeeded();
+    touch(&rack, "go");
+    rack.cli(&format!("resume {id}")).succeeded();
+    rack.cli(&format!("wait {id}")).succeeded();
 }
 
 #[test]

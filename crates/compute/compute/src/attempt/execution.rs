@@ -53,6 +53,8 @@ impl Attempt {
             bounds: monitor.bounds.of_job(&node.resources),
             view: views.borrow_and_update().clone(),
             checkpoint: source,
+            has_standbys,
+            files: monitor.mounts.files(),
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());

@@ -13,11 +13,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rustix::fs::{CWD, Dir, FileType, Mode, OFlags, ResolveFlags, fstat, openat, openat2};
 use rustix::mount::{MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
+use sk_sys::file_handle::locate_fuse_inode;
 
 use super::privileges;
 use crate::control::Launch;
 use crate::sandbox::mounts::{Access, bind_open, make_read_only};
-use crate::sandbox::{IMAGE_DIR, in_image};
+use crate::sandbox::{CONTAINER_IMAGE_DIR, IMAGE_DIR, in_image};
 
 /// These stay as any job has them.
 const KEPT: [&str; 12] = [
@@ -38,17 +39,25 @@ const KEPT: [&str; 12] = [
 const ENTRIES_MAX: usize = 1000;
 const PLACE: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 
-/// Call it once the job's usual root is complete.
-pub fn replace_root(image: &Path, launch: &Launch) -> anyhow::Result<()> {
+/// Call it once the job's usual root is complete. A resumed job's image is the `saved` inode, wherever its path now leads.
+pub fn replace_root(image: &Path, saved: Option<u64>, launch: &Launch) -> anyhow::Result<()> {
     let usual = File::open(IMAGE_DIR)?;
     let locate = |path: &Path| {
         openat2(&usual, path, PLACE, Mode::empty(), ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS)
     };
-    let image = privileges::as_user(&launch.user, || Ok(locate(image)?))?;
+    let image = match (privileges::as_user(&launch.user, || Ok(locate(image)?)), saved) {
+        (named, None) => named?,
+        (Ok(named), Some(saved)) if fstat(&named)?.st_ino == saved => named,
+        (_, Some(saved)) => {
+            let found = locate_fuse_inode(File::open(&launch.files)?.as_fd(), saved).ok();
+            found.filter(|it| fstat(it).is_ok_and(|it| it.st_nlink > 0)).context("it has been removed")?
+        }
+    };
     ensure!(
         fstat(&image)?.st_dev == fstat(locate("/rack".as_ref())?)?.st_dev,
         "it is not among the rack's files"
     );
+    bind_open(image.as_fd(), CONTAINER_IMAGE_DIR.as_ref(), Access::ReadOnly)?;
 
     let mut paths: Vec<_> =
         KEPT.map(Path::new).into_iter().chain(launch.mounts.keys().map(PathBuf::as_path)).collect();

@@ -107,7 +107,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         (launch.program.directory_is_required, launch.program.ignored_signals) = (false, 0);
     }
     let name = home::EarlyName::for_job(&launch);
-    root::enter(&launch)?;
+    root::enter(&launch, seed.as_ref().and_then(|seed| seed.container_image))?;
     let mut warnings = Vec::new();
     match home::find(&launch, name) {
         Ok(home) => launch.program.set_variable("HOME", Some(home)),

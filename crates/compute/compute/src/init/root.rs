@@ -35,7 +35,8 @@ pub fn prepare() -> anyhow::Result<()> {
         .context("cannot mount /proc")
 }
 
-pub fn enter(launch: &Launch) -> anyhow::Result<()> {
+/// `saved_image` is the inode number of a resumed job's container image.
+pub fn enter(launch: &Launch, saved_image: Option<u64>) -> anyhow::Result<()> {
     limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
     limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
     bind(&launch.files, in_image("/rack"), Access::Writable)?;
@@ -54,7 +55,7 @@ pub fn enter(launch: &Launch) -> anyhow::Result<()> {
         bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
     }
     if let Some(image) = &launch.program.image {
-        super::container::replace_root(image, launch)
+        super::container::replace_root(image, saved_image, launch)
             .with_context(|| format!("cannot use the image {}", image.display()))?;
     }
 

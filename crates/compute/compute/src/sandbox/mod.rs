@@ -11,6 +11,7 @@
 //!   machine-files/           a folder a job, with meminfo, cpuinfo and their kin
 //!   process-files/           empty here; a shim mounts its paged processes' statm and its kin
 //!   host-files/              empty here; each pid 1 puts its job's /etc/hosts in its own copy of the namespace
+//!   container-image/         empty here; each pid 1 mounts its job's, if it has one, for its shim to see
 //!   boot-id                  what jobs see as the machine's, new at each start of the node
 //!   pids                     which job may use which pids
 //! ```
@@ -42,6 +43,7 @@ pub const SHARED_MEMORY_DIR: &str = "/tmp/shared-memory";
 pub const MACHINE_FILES_DIR: &str = "/tmp/machine-files";
 pub const PROCESS_FILES_DIR: &str = "/tmp/process-files";
 pub const HOST_FILES_DIR: &str = "/tmp/host-files";
+pub const CONTAINER_IMAGE_DIR: &str = "/tmp/container-image";
 pub const BOOT_ID: &str = "/tmp/boot-id";
 pub const PID_TABLE: &str = "/tmp/pids";
 
@@ -90,9 +92,16 @@ fn enter_namespace() -> anyhow::Result<()> {
     }
     rustix::mount::mount("stage", STAGE_DIR, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=0700")?;
     fs::write(BOOT_ID, fs::read("/proc/sys/kernel/random/uuid")?)?;
-    Ok([STORAGE_DIR, SHARED_MEMORY_DIR, MACHINE_FILES_DIR, PROCESS_FILES_DIR, HOST_FILES_DIR]
-        .iter()
-        .try_for_each(fs::create_dir)?)
+    Ok([
+        STORAGE_DIR,
+        SHARED_MEMORY_DIR,
+        MACHINE_FILES_DIR,
+        PROCESS_FILES_DIR,
+        HOST_FILES_DIR,
+        CONTAINER_IMAGE_DIR,
+    ]
+    .iter()
+    .try_for_each(fs::create_dir)?)
 }
 
 fn rack_mounts(table: &[u8]) -> Vec<PathBuf> {

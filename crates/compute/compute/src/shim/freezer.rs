@@ -141,7 +141,7 @@ impl State {
             };
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
-            saving::write(&description, &memory, &shared_memory, &path).map(|saved| (hold, saved))
+            saving::write(description, &memory, &shared_memory, &path).map(|saved| (hold, saved))
         };
         Ok(self.on_its_cpus(work).await?.map(|(hold, saved)| {
             (self.hold, self.is_suspended) = (self.hold.take().or(hold), true);

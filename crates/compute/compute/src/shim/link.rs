@@ -215,6 +215,8 @@ mod tests {
             bounds,
             view: Arc::default(),
             checkpoint: None,
+            has_standbys: false,
+            files: Default::default(),
         };
         let (shim, admitted) = Shim::admit(ours, admission, drop);
         let mut news = views.subscribe();

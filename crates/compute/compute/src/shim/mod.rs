@@ -11,6 +11,7 @@
 //!
 //! `start` and `serve` run in the shim. `process` and `link` are the monitor's side. The `zygote` forks shims.
 
+mod container_image;
 mod freezer;
 mod inspection;
 mod link;

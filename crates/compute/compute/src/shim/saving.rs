@@ -46,12 +46,13 @@ pub fn describe(supervisor: &Supervisor, mut hold: Option<Hold>) -> Result<(Hold
 
 /// The job must have been frozen since it was described.
 pub fn write(
-    description: &Description,
+    mut description: Description,
     memory: &JobMemory,
     shared_memory: &JobFolder,
     path: &Path,
 ) -> Result<Saved, Refusal> {
     let began = Instant::now();
+    description.manifest.container_image = super::container_image::inode_number()?;
     let work = || {
         shared_memory.flush();
         memory.flush_frozen()?;

@@ -17,7 +17,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::view::RackView;
 use sk_shared_memory::{JobFolder, SharedMemory};
-use sk_supervisor::{Checkpoint, Machine, ProcFolders, Supervisor, Void};
+use sk_supervisor::{Checkpoint, Machine, ProcFolders, Standby, Supervisor, Void};
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 use tokio::io::AsyncWriteExt;
@@ -27,7 +27,7 @@ use tokio::sync::{mpsc, watch};
 use super::freezer::Freezer;
 use super::inspection::{admit_visitor, answer_later};
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
-use super::saving;
+use super::{container_image, saving};
 use crate::announcements::Announcements;
 use crate::bounds::process_table;
 use crate::bounds::sampler::Sampler;
@@ -67,6 +67,7 @@ struct Tenant {
     checkpoint: Option<Checkpoint>,
     views: watch::Sender<Arc<RackView>>,
     /// The number of the last [`Notice::MustVoid`] that has been answered.
+    has_standbys: bool,
     voided: watch::Sender<u64>,
     supervisor: Option<Arc<Supervisor>>,
     freezer: Option<Freezer>,
@@ -184,7 +185,8 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
 
 impl Tenant {
     fn admit(prepared: &Prepared, admission: Admission, outbox: &Outbox) -> anyhow::Result<Self> {
-        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: source } = admission;
+        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: source, has_standbys, files } =
+            admission;
         let open = |path| Checkpoint::open(Reader::new(File::open(path)?)?);
         let mut checkpoint = source.as_ref().map(|it| open(&it.path)).transpose()?;
         rustix::thread::set_name(c"job-shim")?;
@@ -227,7 +229,11 @@ impl Tenant {
                 // The original holds them in the node's table.
                 seed.pids.clear();
             }
-            tokio::task::spawn_blocking(move || control::send(init, &seed));
+            tokio::task::spawn_blocking(move || {
+                // After a failure, pid 1 may still find it by its path.
+                _ = seed.container_image.map(|number| container_image::look_up(&files, number));
+                control::send(init, &seed)
+            });
         }
         let proc_folders = ProcFolders { jobs: in_image("/proc"), covers: PROCESS_FILES_DIR.into() };
         Ok(Self {
@@ -237,6 +243,7 @@ impl Tenant {
             checkpoint,
             memory,
             views,
+            has_standbys,
             voided: watch::Sender::default(),
             supervisor: None,
             freezer: None,
@@ -267,7 +274,7 @@ impl Tenant {
             self.machine.clone(),
             prepared.pid_requests.try_clone()?,
             self.checkpoint.take(),
-            voider(outbox.clone(), self.voided.clone()),
+            Standby::new(self.has_standbys, voider(outbox.clone(), self.voided.clone())),
         );
         let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
         tokio::spawn(prepared.announcements.serve(supervisor.clone())?);

@@ -76,6 +76,19 @@ impl FileClient {
 
         let [in_rack, in_tmp] =
             [in_rack, in_tmp].map(|numbers| numbers.into_iter().map(InodeId).collect::<Vec<_>>());
+        // Nothing keeps a snapshot from being deleted, and then no node could open its files again.
+        let is_snapshots_file = |id: &InodeId| {
+            let is_folder = self
+                .0
+                .inodes
+                .get(*id)
+                .is_ok_and(|it| it.state.lock().attributes().kind == FileKind::Directory);
+            id.split_snapshot().is_some() && !is_folder
+        };
+        anyhow::ensure!(
+            !is_only_copy || !in_rack.iter().any(is_snapshots_file),
+            "it has a snapshot's file open"
+        );
         let spec = CheckpointSpec {
             id: CheckpointId { job: plan.job, token: rand::random() },
             folders: folders.clone(),

@@ -100,7 +100,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
             Call::Continued
         }
         libc::SYS_clock_gettime | libc::SYS_times => Call::Continued,
-        libc::SYS_getsockname | libc::SYS_getpeername | libc::SYS_getsockopt => Call::AskOfSocket,
+        libc::SYS_getsockopt => Call::AskOfSocket,
         libc::SYS_timer_settime => Call::SetDatedTimer,
         libc::SYS_mq_open => Call::Unsaved("POSIX message queues"),
         libc::SYS_add_key => Call::Unsaved("the kernel's keyrings"),
@@ -134,8 +134,8 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_pwritev2 => Call::PlacedWrite { descriptor: a as i32, flags: f as i32 },
         libc::SYS_io_submit => Call::Submit { count: b, pointers: c },
         libc::SYS_creat => Call::Open { flags: 0 },
-        libc::SYS_open => Call::Open { flags: b as i32 },
-        libc::SYS_openat => Call::Open { flags: c as i32 },
+        libc::SYS_open => open_call(b as i32),
+        libc::SYS_openat => open_call(c as i32),
         libc::SYS_openat2 => Call::OpenHow(c),
         libc::SYS_connect => Call::Connect { address: b, bytes: c as u32 as usize },
         libc::SYS_accept | libc::SYS_accept4 => Call::Accept,
@@ -143,6 +143,10 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg => Call::FastOpen,
         _ => Call::Other,
     }
+}
+
+fn open_call(flags: i32) -> Call {
+    if flags & (O_WRONLY | O_RDWR | O_DIRECT | O_PATH) == 0 { Call::OpenToRead } else { Call::Open { flags } }
 }
 
 /// Otherwise mremap(2) gives `EINVAL`, before it looks at any mapping.

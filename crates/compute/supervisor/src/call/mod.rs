@@ -91,7 +91,7 @@ pub enum Call {
     Usage,
     /// A call whose result we correct in a resumed job.
     Continued,
-    /// In a resumed job, a call that asks for a socket's address or peer.
+    /// In a resumed job, a call that asks for a socket's peer.
     AskOfSocket,
     /// `timer_settime` with `TIMER_ABSTIME`.
     SetDatedTimer,
@@ -150,6 +150,8 @@ pub enum Call {
         bytes: usize,
     },
     Accept,
+    /// It is trapped only in a job that has had a standby checkpoint.
+    OpenToRead,
     /// Makes a socket that can reach a peer with no `connect` or `accept`.
     UnwatchedSocket {
         family: i32,

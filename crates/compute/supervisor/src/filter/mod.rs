@@ -1,6 +1,7 @@
 //! Which calls stop in the tracer, and which are refused. A stop costs tens of microseconds, so few do.
 
 mod bpf;
+pub mod later;
 pub mod own;
 
 use libc::*;
@@ -76,11 +77,6 @@ pub fn for_agent() -> Vec<Instruction> {
     rules.extend(on_descriptors.map(|(call, it)| (call, vec![(vec![argument(0).is(it as i32)], Allow)])));
     rules.push((SYS_prlimit64, vec![(vec![argument(1).is(RLIMIT_CORE as i32)], Allow)]));
     bpf::compile(&rules, Refuse(EPERM))
-}
-
-/// A paged process gets this besides. Small programs that call `getrusage` in a loop are spared its stops.
-pub fn for_usage() -> Vec<Instruction> {
-    bpf::compile(&[(SYS_getrusage, always(Trap))], Allow)
 }
 
 type Rules = Vec<(i64, Vec<Clause>)>;
@@ -277,16 +273,7 @@ fn continuity_rules() -> Rules {
     let clock = argument(0);
     let cpu_clocks =
         [clock.is(CLOCK_PROCESS_CPUTIME_ID), clock.is(CLOCK_THREAD_CPUTIME_ID), clock.has_any(i32::MIN)];
-    let calls = [
-        SYS_stat,
-        SYS_lstat,
-        SYS_fstat,
-        SYS_newfstatat,
-        SYS_statx,
-        SYS_times,
-        SYS_getsockname,
-        SYS_getpeername,
-    ];
+    let calls = [SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_times];
     let of_peer = [SO_PEERCRED, SO_PEERGROUPS, SO_PEERPIDFD]
         .map(|it| (vec![argument(1).is(SOL_SOCKET), argument(2).is(it)], Trap));
     calls

@@ -12,19 +12,26 @@ use sk_sys::ptrace::{Registers, Tracee};
 use sk_sys::seccomp::Instruction;
 
 use super::bpf::TAG;
+use super::later;
+use crate::procfs;
 use crate::registers::arguments;
 
 /// `struct seccomp_data`.
 type Data = [u32; 16];
+
+/// Whether the task has a seccomp filter besides ours and those that it inherited from the monitor.
+pub fn has_own_filter(pid: i32) -> io::Result<bool> {
+    Ok(procfs::later_filters(pid)? > later::required().len())
+}
 
 /// Whether a filter of the program's own has trapped the call at which the thread is stopped.
 pub fn has_trapped(tracee: Tracee, entry: &Registers) -> io::Result<bool> {
     if tracee.event_message()? != u64::from(TAG) {
         return Ok(true);
     }
-    // Our two are the oldest, since a process is paged before it adds one.
+    // Ours are the oldest, since a process is paged before it adds one.
     // The kernel shows none to a tracer that is itself under a filter, and then the tag must do.
-    let mut filters = (2..).map_while(|index| tracee.seccomp_filter(index).ok());
+    let mut filters = (1 + later::required().len()..).map_while(|index| tracee.seccomp_filter(index).ok());
     let data = describe(entry);
     Ok(filters.any(|filter| run(&filter, &data) & SECCOMP_RET_ACTION_FULL == SECCOMP_RET_TRACE))
 }

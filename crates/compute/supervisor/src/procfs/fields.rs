@@ -53,8 +53,16 @@ pub fn number(digits: &str, radix: u32) -> io::Result<u64> {
 
 /// The fields of a task's `stat`, under the numbers that proc_pid_stat(5) gives them. The first three are zero.
 pub fn stat(pid: i32) -> io::Result<[u64; 53]> {
-    let text = read(pid, "stat")?;
-    let mut fields = sk_sys::procfs::stat_fields(&text).skip(1);
+    parse_stat(&read(pid, "stat")?)
+}
+
+/// The same, with the faults and times of that thread alone.
+pub fn stat_of_thread(thread: i32) -> io::Result<[u64; 53]> {
+    parse_stat(&read(thread, &format!("task/{thread}/stat"))?)
+}
+
+fn parse_stat(text: &str) -> io::Result<[u64; 53]> {
+    let mut fields = sk_sys::procfs::stat_fields(text).skip(1);
     let mut all = [0; 53];
     for value in &mut all[4..] {
         *value = number(fields.next().ok_or_else(malformed)?, 10)?;

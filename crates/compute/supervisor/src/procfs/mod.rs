@@ -83,16 +83,9 @@ pub fn blocked_call(pid: i32) -> Option<i64> {
     read(pid, "syscall").ok()?.split(' ').next()?.parse().ok()
 }
 
-/// Whether the task has a seccomp filter besides ours and those that it inherited from the monitor.
-///
-/// A process is paged before it may add one, so it has both of ours by then.
-pub fn has_own_filter(pid: i32) -> io::Result<bool> {
-    Ok(filters(pid)? > filters(std::process::id() as i32)? + 2)
-}
-
-/// Whether the task has our second filter, [`crate::filter::for_usage`].
-pub fn has_usage_filter(pid: i32) -> io::Result<bool> {
-    Ok(filters(pid)? > filters(std::process::id() as i32)? + 1)
+/// How many seccomp filters the task has been given since the job's first.
+pub fn later_filters(pid: i32) -> io::Result<usize> {
+    Ok(filters(pid)?.saturating_sub(filters(std::process::id() as i32)? + 1) as usize)
 }
 
 /// Where in its file the call begins in which the task is waiting, or about to, if that is a read.

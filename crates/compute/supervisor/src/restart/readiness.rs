@@ -9,7 +9,7 @@ use sk_sys::ptrace::Registers;
 
 use super::messages::swap;
 use super::sockets;
-use crate::procfs;
+use crate::filter::own::has_own_filter;
 use crate::registers::replaced;
 use crate::thread_memory::ThreadMemory;
 
@@ -25,7 +25,7 @@ pub fn wait_before(thread: &ThreadMemory, rest: &Registers) -> Option<Registers>
     };
     // A program's own filter might kill it for a call that it did not make.
     if !sockets::would_wait_for_network(thread.tracee, rest.rdi, events)
-        || procfs::has_own_filter(thread.tracee.0).ok()?
+        || has_own_filter(thread.tracee.0).ok()?
     {
         return None;
     }

@@ -5,6 +5,7 @@ use rustix::fs::FileType;
 use rustix::net::{SocketType, sockopt::socket_type};
 use sk_sys::ptrace::Registers;
 
+use crate::filter::own::has_own_filter;
 use crate::procfs;
 use crate::registers::{arguments, replaced};
 use crate::remote_write::MOST_BYTES;
@@ -22,7 +23,7 @@ pub fn rest(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> {
         libc::SYS_sendto => Registers { r10: flags | MSG_NOSIGNAL as u64, ..rest },
         libc::SYS_write
             if kind_of(thread, descriptor) == Some(FileType::Socket)
-                && procfs::has_own_filter(thread.tracee.0).is_ok_and(|has_one| !has_one) =>
+                && has_own_filter(thread.tracee.0).is_ok_and(|has_one| !has_one) =>
         {
             replaced(&rest, SYS_sendto, &[descriptor, start, left, MSG_NOSIGNAL as u64, 0, 0])
         }

@@ -1,4 +1,4 @@
-//! Lets the faults, CPU times and start times in a resumed job's `/proc/PID/stat` go on from its checkpoint.
+//! Lets the faults, CPU times and start times in a resumed job's `stat` files go on from its checkpoint.
 //!
 //! Java and psutil take a process whose start time has changed for another one, and will no longer signal it.
 
@@ -12,10 +12,23 @@ use crate::procfs::{self, Fields};
 
 const TICKS_A_SECOND: u64 = 100;
 
+/// Whom a file in `/proc` describes: a whole process, or one of its threads.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Subject {
+    pub process: Tracee,
+    pub thread: Option<Tracee>,
+}
+
+impl Subject {
+    pub fn whole(process: Tracee) -> Self {
+        Self { process, thread: None }
+    }
+}
+
 /// Holds what is to be added to the kernel's figures. The sums wrap.
 #[derive(Default)]
 pub struct CounterOffsets {
-    rebuilt: HashMap<Tracee, Counters>,
+    rebuilt: HashMap<Subject, Counters>,
     /// For all other tasks. The kernel gives us their start times by our clock, and not by the job's.
     others: Counters,
 }
@@ -32,38 +45,49 @@ impl CounterOffsets {
         Ok(())
     }
 
-    /// `times` are its own and its children's. Whole ticks alone would lose a part of one at each move.
-    pub fn carry_over(
-        &mut self,
-        process: Tracee,
-        mut saved: Counters,
-        times: [CpuTimes; 2],
-    ) -> io::Result<()> {
-        let [_, _, _, _, ticks @ .., _] = &mut saved;
-        for (ticks, time) in ticks.iter_mut().zip(times.iter().flat_map(|it| [it.user, it.system])) {
-            *ticks = (*ticks).max(time.as_millis() as u64 / (1000 / TICKS_A_SECOND));
-        }
-        let ([.., start], [.., new_start]) = (&mut saved, of_kernel(process)?);
+    /// `own` are its exact times. Whole ticks alone would lose a part of one at each move.
+    pub fn carry_over(&mut self, subject: Subject, mut saved: Counters, own: CpuTimes) -> io::Result<()> {
+        let ([_, _, _, _, user, system, .., start], [.., new_start]) = (&mut saved, of_kernel(subject)?);
+        raise([user, system], own);
         *start = start.wrapping_sub(new_start);
-        self.rebuilt.insert(process, saved);
+        self.rebuilt.insert(subject, saved);
         Ok(())
     }
 
-    pub fn forget(&mut self, task: Tracee) {
-        self.rebuilt.remove(&task);
+    /// `times` are those of the subject's children that this node's kernel has not counted.
+    pub(super) fn credit(&mut self, subject: Subject, times: CpuTimes) {
+        if let Some([.., user, system, _]) = self.rebuilt.get_mut(&subject) {
+            raise([user, system], times);
+        }
     }
 
-    /// With no process, it is for the file of a single thread.
-    pub fn of(&self, process: Option<Tracee>) -> Counters {
-        *process.and_then(|process| self.rebuilt.get(&process)).unwrap_or(&self.others)
+    /// Its id may have been a rebuilt task's.
+    pub fn note_birth(&mut self, process: Tracee, task: Tracee) {
+        self.rebuilt.remove(&Subject::whole(task));
+        self.rebuilt.remove(&Subject { process, thread: Some(task) });
     }
 
-    pub fn shown(&self, process: Tracee) -> io::Result<Counters> {
-        let (found, offsets) = (of_kernel(process)?, self.of(Some(process)));
+    pub(super) fn was_rebuilt(&self, subject: Subject) -> bool {
+        self.rebuilt.contains_key(&subject)
+    }
+
+    pub(super) fn of(&self, subject: Subject) -> Counters {
+        *self.rebuilt.get(&subject).unwrap_or(&self.others)
+    }
+
+    pub fn shown(&self, subject: Subject) -> io::Result<Counters> {
+        let (found, offsets) = (of_kernel(subject)?, self.of(subject));
         Ok(std::array::from_fn(|place| found[place].wrapping_add(offsets[place])))
     }
 }
 
-fn of_kernel(process: Tracee) -> io::Result<Counters> {
-    procfs::stat(process.0).map(|fields| COUNTED_FIELDS.map(|number| fields[number]))
+fn raise(ticks: [&mut u64; 2], CpuTimes { user, system }: CpuTimes) {
+    for (ticks, time) in ticks.into_iter().zip([user, system]) {
+        *ticks = (*ticks).max(time.as_millis() as u64 / (1000 / TICKS_A_SECOND));
+    }
+}
+
+fn of_kernel(Subject { process, thread }: Subject) -> io::Result<Counters> {
+    let fields = thread.map_or_else(|| procfs::stat(process.0), |thread| procfs::stat_of_thread(thread.0))?;
+    Ok(COUNTED_FIELDS.map(|number| fields[number]))
 }

@@ -20,10 +20,12 @@ use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
+use sk_manifest::{Counters, CpuTimes};
 use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::{PidNamespace, Tracee};
 
 use self::counters::CounterOffsets;
+pub use self::counters::Subject;
 pub use self::meter::Meter;
 use self::peaks::Peaks;
 use self::server::{Cover, Covers};
@@ -73,11 +75,14 @@ impl Sizes {
     ) -> io::Result<()> {
         meter.include(SharedMappings { files: files.clone(), process, agent });
         if self.peaks.set_meter(process, meter.clone()) {
-            return self.cover(process, None, meter);
+            return self.cover(Subject::whole(process), &Kind::ALL);
         }
         if let Some(covers) = &self.covers {
             let mut covers = covers.lock();
-            covers.values_mut().filter(|it| it.process == process).for_each(|it| it.meter = meter.clone());
+            covers
+                .values_mut()
+                .filter(|it| it.process == process)
+                .for_each(|it| it.meter = Some(meter.clone()));
         }
         Ok(())
     }
@@ -105,26 +110,50 @@ impl Sizes {
         let earlier = std::mem::take(&mut self.threads);
         let mut room = MOST_COVERED_THREADS - earlier.values().filter(|&&is_covered| is_covered).count();
         for (thread, process) in threads {
-            let Some(meter) = self.peaks.meter(process).cloned() else { continue };
+            if self.peaks.meter(process).is_none() {
+                continue;
+            }
             let is_due = room > 0 && earlier.get(&thread) == Some(&false);
             if is_due {
                 room -= 1;
-                self.cover(process, Some(thread), &meter)?;
+                let (subject, mut kinds) =
+                    (Subject { process, thread: Some(thread) }, Kind::OF_THREADS.to_vec());
+                kinds.retain(|&kind| kind != Kind::Stat || !self.counters.was_rebuilt(subject));
+                self.cover(subject, &kinds)?;
             }
             self.threads.insert(thread, is_due || earlier.get(&thread) == Some(&true));
         }
         Ok(())
     }
 
-    fn cover(&mut self, process: Tracee, thread: Option<Tracee>, meter: &Arc<Meter>) -> io::Result<()> {
+    /// Has the `stat` of a rebuilt thread or zombie go on from the `saved` figures.
+    pub fn continue_stat(
+        &mut self,
+        subject: Subject,
+        saved: Option<Counters>,
+        own: CpuTimes,
+    ) -> io::Result<()> {
+        let Some(saved) = saved else { return Ok(()) };
+        self.counters.carry_over(subject, saved, own)?;
+        self.cover(subject, &[Kind::Stat])
+    }
+
+    /// `times` are all that the ended children of a rebuilt process had used before they were rebuilt.
+    pub fn credit_children(&mut self, process: Tracee, times: CpuTimes) {
+        let Some(covers) = &self.covers else { return };
+        for cover in covers.lock().values_mut().filter(|it| it.process == process && it.kind == Kind::Stat) {
+            let subject = Subject { process, thread: cover.path.contains("task").then_some(cover.thread) };
+            self.counters.credit(subject, times);
+            cover.offsets = self.counters.of(subject);
+        }
+    }
+
+    fn cover(&mut self, subject @ Subject { process, thread }: Subject, kinds: &[Kind]) -> io::Result<()> {
         let task = thread.unwrap_or(process);
         let (Ok(pid), Ok(tid)) = (self.namespace.id_of(process.0), self.namespace.id_of(task.0)) else {
             return Ok(());
         };
-        let (folder, kinds) = match thread {
-            None => (pid.to_string(), &Kind::ALL[..]),
-            Some(_) => (format!("{pid}/task/{tid}"), &Kind::OF_THREADS[..]),
-        };
+        let folder = thread.map_or(pid.to_string(), |_| format!("{pid}/task/{tid}"));
         let covers = match &self.covers {
             Some(covers) => covers,
             None => self.covers.insert(server::start(self.folders.clone())?),
@@ -139,8 +168,8 @@ impl Sizes {
                 kind,
                 process,
                 thread: task,
-                meter: meter.clone(),
-                offsets: self.counters.of(thread.is_none().then_some(process)),
+                meter: self.peaks.meter(process).cloned(),
+                offsets: self.counters.of(subject),
                 snapshot: Default::default(),
             };
             covers.lock().insert(self.last_inode, cover);

@@ -48,7 +48,8 @@ pub struct Cover {
     pub process: Tracee,
     /// The thread that it describes, which for a file of the whole process is the first.
     pub thread: Tracee,
-    pub meter: Arc<Meter>,
+    /// A rebuilt zombie has none.
+    pub meter: Option<Arc<Meter>>,
     pub offsets: Counters,
     pub snapshot: Snapshot,
 }
@@ -126,7 +127,7 @@ fn refresh(
         Some((path, kind, is_own, meter, offsets, may_go_on))
             if !may_go_on || procfs::read_offset(reader).is_none_or(|offset| offset == 0) =>
         {
-            let text = texts::add_offsets(kind, render(proc, &path, kind, &meter)?, offsets);
+            let text = texts::add_offsets(kind, render(proc, &path, kind, meter.as_deref())?, offsets);
             Some(if is_own { texts::show_running(kind, text) } else { text })
         }
         _ => None,
@@ -180,11 +181,11 @@ fn outwait_other_readers(covers: &Covers, inode: INodeNo, handle: u64, reader: i
     Some(own_text)
 }
 
-fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: &Meter) -> io::Result<Vec<u8>> {
+fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: Option<&Meter>) -> io::Result<Vec<u8>> {
     let mut text = Vec::with_capacity(4096);
     let file = rustix::fs::openat(proc, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
     File::from(file).take(u64::MAX).read_to_end(&mut text)?;
-    let Some(whole) = meter.whole() else { return Ok(text) };
+    let Some((meter, whole)) = meter.zip(meter.and_then(Meter::whole)) else { return Ok(text) };
     Ok(match kind {
         Kind::Statm => texts::statm(&text, whole),
         Kind::Stat => texts::stat(&text, whole),

@@ -24,8 +24,10 @@ pub fn judge_entry(
     if !job.standby.may_exist() {
         return Verdict::Allow;
     }
-    tracees.task_mut(tracee).may_reach_out =
-        matches!(call, Call::Connect { .. } | Call::Accept | Call::Open { .. } | Call::OpenHow(_));
+    tracees.task_mut(tracee).may_reach_out = matches!(
+        call,
+        Call::Connect { .. } | Call::Accept | Call::OpenToRead | Call::Open { .. } | Call::OpenHow(_)
+    );
     let errand = Errand { job, errands, tracees, tracee, stop: Stop::Trapped };
     match *call {
         Call::Connect { address, bytes } => {

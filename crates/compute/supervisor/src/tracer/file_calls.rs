@@ -19,6 +19,7 @@ use sk_sys::rack_files;
 use super::errands::{Errands, Verdict};
 use super::tracees::Tracees;
 use crate::call::{Call, LayoutCall};
+use crate::filter::own::has_own_filter;
 use crate::procfs;
 use crate::thread_memory::ThreadMemory;
 
@@ -105,9 +106,7 @@ impl FileCalls {
             }
             // Other programs make a `statfs` for us: see `opens`.
             Call::Open { flags } if flags & libc::O_PATH == 0 => None,
-            Call::Open { .. } | Call::OpenHow(_) => {
-                procfs::has_own_filter(tracee.0)?.then_some(Request::Space)
-            }
+            Call::Open { .. } | Call::OpenHow(_) => has_own_filter(tracee.0)?.then_some(Request::Space),
             _ => None,
         };
         let mut requests = self.saves_within(tracee, unmapped_by(tracees, tracee, call));

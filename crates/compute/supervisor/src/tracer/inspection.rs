@@ -16,6 +16,7 @@ impl Tracer {
         }
         self.tracees.add_light_process(Tracee::seize(visitor.0)?);
         self.visitors.push(visitor);
+        self.job.sizes.borrow_mut().counters.note_birth(visitor, visitor);
         self.job.unfiltered_visitors.borrow_mut().insert(visitor);
         self.job.pids.borrow_mut().note_child(visitor, self.tracees.count()).map(drop)
     }

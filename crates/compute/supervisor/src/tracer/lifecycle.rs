@@ -46,6 +46,7 @@ pub fn add_child(
     job.shared_files.touches().note_thread(child.0 as u32, process.0 as u32);
     let own_pid = job.pids.borrow_mut().note_child(child, tracees.count())?;
     job.resumed.borrow_mut().note_birth(own_pid);
+    job.sizes.borrow_mut().counters.note_birth(process, child);
     if process == child {
         job.sizes.borrow_mut().peaks.note_birth(tracees.task(parent).process, child, own_pid);
     }
@@ -99,8 +100,10 @@ pub fn begin_exit(job: &Job, tracees: &mut Tracees, tracee: Tracee) {
     let mut resumed = job.resumed.borrow_mut();
     if resumed.generation > 0
         && let Ok(pid) = job.pids.borrow().own_pid(tracee)
+        && let Some(heir) = resumed.note_exit(pid)
+        && let Ok(parent) = tracee.resolve(heir)
     {
-        resumed.note_exit(pid);
+        job.sizes.borrow_mut().credit_children(Tracee(parent), resumed.of_process(heir).children);
     }
     tracees.task_mut(tracee).exit_words = Some(words);
 }

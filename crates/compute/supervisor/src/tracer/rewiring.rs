@@ -9,10 +9,12 @@ use sk_sys::ptrace::Tracee;
 use sk_sys::seccomp;
 
 use crate::addresses::pages_touched;
+use crate::filter::later;
+use crate::filter::own::has_own_filter;
 use crate::inject::Borrowed;
 use crate::paged::Paged;
+use crate::procfs;
 use crate::sizes::{Kind, Sizes};
-use crate::{filter, procfs};
 
 const RSEQ_BYTES: u64 = 32;
 
@@ -24,16 +26,15 @@ pub fn rewire(thread: &mut Borrowed, paged: &Paged, sizes: &Sizes, is_alone: boo
     let _pin =
         rseq.and_then(|address| pages_touched(address, RSEQ_BYTES)).map(|pages| paged.space().pin(pages));
     // Another thread could close a descriptor, and open something else under its number, just before we replace it.
-    if is_alone && !procfs::has_own_filter(tracee.0)? {
+    if is_alone && !has_own_filter(tracee.0)? {
         reopen_descriptors(thread, area, sizes)?;
     }
-    if !procfs::has_usage_filter(tracee.0)? {
-        tracee.write(area.scratch(), &seccomp::encode(&filter::for_usage(), area.scratch()))?;
-        let flags = libc::SECCOMP_FILTER_FLAG_TSYNC | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    for filter in later::lacking(tracee.0)? {
+        tracee.write(area.scratch(), &seccomp::encode(&filter, area.scratch()))?;
         checked(thread.call(
             area,
             libc::SYS_seccomp,
-            &[libc::SECCOMP_SET_MODE_FILTER.into(), flags, area.scratch()],
+            &[libc::SECCOMP_SET_MODE_FILTER.into(), later::FLAGS, area.scratch()],
         )?)?;
     }
     Ok(())

@@ -20,6 +20,7 @@ use super::{
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
+use crate::filter::own::has_own_filter;
 use crate::futex_words::FutexWords;
 use crate::identity::Identity;
 use crate::inject::{Borrowed, Position};
@@ -268,7 +269,7 @@ impl Trap<'_> {
                 match self.file_calls.command_for_flock(tracee, descriptor, operation) {
                     None => None,
                     // Its filter might kill it for a call that it did not make.
-                    Some(_) if procfs::has_own_filter(tracee.0)? => Some(failure(libc::ENOLCK)),
+                    Some(_) if has_own_filter(tracee.0)? => Some(failure(libc::ENOLCK)),
                     Some(command) => {
                         let arguments = [self.entry.rdi, command.into(), 0];
                         tracee.set_registers(&replaced(&self.entry, libc::SYS_ioctl, &arguments))?;
@@ -293,6 +294,7 @@ impl Trap<'_> {
             Call::WriteRemotely
             | Call::Connect { .. }
             | Call::Accept
+            | Call::OpenToRead
             | Call::UnwatchedSocket { .. }
             | Call::FastOpen
             | Call::Sync(_)

@@ -1,7 +1,7 @@
 //! Descriptors, and the open files that they share.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
@@ -35,6 +35,8 @@ pub struct Files<'a> {
     all: Vec<OpenFile>,
     /// One descriptor for each open file, in the order that `kcmp` gives the files.
     holders: Vec<Holder>,
+    /// Those of them through which a regular file could have been mapped.
+    mappable: HashMap<InodeIndex, Vec<Holder>>,
     /// The files that we have made up for mappings, by their inodes and whether they are writable.
     mapped: HashMap<(InodeIndex, bool), FileIndex>,
     /// Those of them that are in `/tmp` or `/dev/shm`, each with a link that leads to it.
@@ -44,15 +46,15 @@ pub struct Files<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct Holder {
-    process: Tracee,
-    number: i32,
-    file: FileIndex,
+pub struct Holder {
+    pub process: Tracee,
+    pub number: i32,
+    pub file: FileIndex,
 }
 
 impl<'a> Files<'a> {
     pub fn new(job: &'a Job, any_process: Tracee) -> io::Result<Self> {
-        let (sockets, all, holders, mapped, lockable, seen_locks) = Default::default();
+        let (sockets, all, holders, mappable, mapped, lockable, seen_locks) = Default::default();
         Ok(Self {
             inodes: Inodes::new(job, any_process)?,
             sockets,
@@ -60,6 +62,7 @@ impl<'a> Files<'a> {
             rack_locks: RackLocks::default(),
             all,
             holders,
+            mappable,
             mapped,
             lockable,
             seen_locks,
@@ -80,6 +83,7 @@ impl<'a> Files<'a> {
                         let file = self.add(flags & !O_CLOEXEC, kind);
                         self.all[file.0].identity = self.identity_of(file, process, number)?;
                         self.holders.insert(place, Holder { process, number, file });
+                        self.note_if_mappable(self.holders[place]);
                         file
                     }
                 };
@@ -118,8 +122,22 @@ impl<'a> Files<'a> {
         Ok(self.mapped[&(inode, may_write)])
     }
 
-    /// Adds what leads from one open file to another.
-    pub fn finish(mut self) -> Result<(Vec<Inode>, Vec<OpenFile>)> {
+    fn note_if_mappable(&mut self, holder: Holder) {
+        if let Some(inode) = self.inode_of(holder.file)
+            && let Inode::Stored { .. } | Inode::Local { fingerprint: Some(_), .. } = self.inodes.all[inode.0]
+            && self.all[holder.file.0].flags & (O_PATH | libc::O_WRONLY) == 0
+        {
+            self.mappable.entry(inode).or_default().push(holder);
+        }
+    }
+
+    /// The open files that a result of [`Self::for_mapping`] may stand for.
+    pub fn holders_like(&self, made_up: FileIndex) -> Vec<Holder> {
+        self.inode_of(made_up).and_then(|inode| self.mappable.get(&inode)).cloned().unwrap_or_default()
+    }
+
+    /// Adds what leads from one open file to another. `in_mappings` has the files that mappings still name.
+    pub fn finish(mut self, in_mappings: &HashSet<FileIndex>) -> Result<(Vec<Inode>, Vec<OpenFile>)> {
         for epoll in self.holders.clone() {
             if let FileKind::Epoll { .. } = self.all[epoll.file.0].kind {
                 self.all[epoll.file.0].kind = FileKind::Epoll { watches: self.watches_of(epoll)? };
@@ -127,7 +145,7 @@ impl<'a> Files<'a> {
         }
         self.holders.iter().try_for_each(|holder| self.refuse_if_awaiting_a_writer(holder))?;
         self.rack_locks.finish()?;
-        // Nothing shows whether a mapping was made through a descriptor that is still open, and so would keep its lock.
+        // A descriptor's lock would hide one that only a mapping keeps.
         let is_mapped =
             |inode| [false, true].iter().any(|&may_write| self.mapped.contains_key(&(inode, may_write)));
         let mut of_open_files = self.seen_locks.iter().filter(|(_, kind)| *kind != LockKind::OfProcess);
@@ -136,6 +154,7 @@ impl<'a> Files<'a> {
         }
         std::mem::take(&mut self.lockable)
             .iter()
+            .filter(|(file, _)| in_mappings.contains(file))
             .try_for_each(|(file, link)| self.find_lock_of_mapping(*file, link))?;
         self.sockets.pair(&mut self.all)?;
         self.sockets.add_unread_bytes(&mut self.all)?;

@@ -7,13 +7,14 @@ mod events;
 mod files;
 mod inodes;
 mod locks;
+mod mapped_files;
 mod memory;
 mod process;
 mod sockets;
 mod tcp;
 mod thread;
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::ffi::CString;
 use std::io;
 use std::time::Duration;
@@ -26,9 +27,11 @@ use sk_sys::ptrace::Tracee;
 use self::files::Files;
 use super::tracees::Tracees;
 use crate::description::Description;
+use crate::filter::later;
 use crate::identity::{self, Mounts};
 use crate::job::Job;
 use crate::procfs::{self, Fields};
+use crate::sizes::Subject;
 use crate::stops::Stops;
 
 type Result<T, E = Refusal> = std::result::Result<T, E>;
@@ -46,7 +49,8 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         return lasting(format!("it has used {feature}"));
     }
     let family = family(tracees, first)?;
-    refuse_shared_tables(family.iter().map(|(it, _)| *it).filter(|&it| tracees.contains(it)).collect())?;
+    let leaders: Vec<_> = family.iter().map(|(it, _)| *it).filter(|&it| tracees.contains(it)).collect();
+    refuse_shared_tables(leaders.clone())?;
     let segments = memory::segments(job, first)?;
 
     let (mut files, mut processes, mut spaces) = (Files::new(job, first)?, Vec::new(), Vec::new());
@@ -77,6 +81,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
                         name,
                         times: earlier.own + earlier.children + uncredited,
                         uncredited,
+                        counters: Some(job.sizes.borrow().counters.shown(Subject::whole(process))?),
                     }
                 }
             }
@@ -85,7 +90,14 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         processes.push(Process { pid, parent, group: id("NSpgid:")?, session: id("NSsid:")?, state });
     }
 
-    let ((inodes, files), resumed) = (files.finish()?, job.resumed.borrow());
+    let mut in_mappings = HashSet::new();
+    for (&leader, live) in leaders.iter().zip(processes.iter_mut().filter_map(Process::live_mut)) {
+        let paged = tracees.space_of(leader).paged().expect("it has been described");
+        mapped_files::attribute(job, &files, paged, live)?;
+        in_mappings.extend(live.space.mappings.iter().filter_map(mapped_files::file_of));
+        in_mappings.extend(live.space.paging.parts.iter().filter_map(|part| Some(part.file?.0)));
+    }
+    let ((inodes, files), resumed) = (files.finish(&in_mappings)?, job.resumed.borrow());
     let manifest = Manifest {
         class: identity::node_class()?,
         generation: resumed.generation,
@@ -96,8 +108,13 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         files,
         segments,
         vdso: crate::vdso::contents()?,
+        container_image: None,
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
+    if job.standby.is_scheduled {
+        later::require_trapping_all_opens();
+        leaders.iter().try_for_each(|&leader| process::add_filters(stops, tracees, leader))?;
+    }
     Ok(Description::new(manifest, spaces))
 }
 

@@ -4,7 +4,8 @@ use std::cmp::Ordering::Equal;
 use std::io;
 
 use libc::*;
-use sk_manifest::{Live, SignalInformation, Timer, Usage};
+use linux_raw_sys::general::F_GETSIG;
+use sk_manifest::{Live, Pid, SignalInformation, Timer, Usage};
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::{Stop, Tracee};
 
@@ -12,8 +13,10 @@ use super::files::Files;
 use super::{Result, lasting, memory, not_now, thread};
 use crate::addresses::PAGE;
 use crate::batch::{Caller, Workspace};
+use crate::filter::later;
 use crate::job::Job;
 use crate::procfs::{self, Fields};
+use crate::sizes::Subject;
 use crate::stops::Stops;
 use crate::tracer::tracees::Tracees;
 
@@ -41,7 +44,7 @@ pub fn describe(
         directory: files.inodes.describe(format!("/proc/{}/cwd", process.0).as_ref())?,
         umask: Fields::of(process.0, "status")?.number("Umask:", 8)? as u32,
         timers: timers(process)?,
-        counters: Some(job.sizes.borrow().counters.shown(process)?),
+        counters: Some(job.sizes.borrow().counters.shown(Subject::whole(process))?),
         used_shared_memory: job.shared_files.touches().save(process.0 as u32),
         ..Live::default()
     };
@@ -53,6 +56,7 @@ pub fn describe(
         let before = all_pending(process, &threads)?;
         thread::borrow(stops, tracees, process, workspace, |caller| {
             files.ask_for_peers(caller)?;
+            live.continued_children = continued_children(job, tracees, caller)?;
             ask_leader(job, caller, &mut live)
         })??;
         for &thread in &threads {
@@ -71,6 +75,27 @@ pub fn describe(
     queues.zip(asked?).for_each(|(queue, signals)| *queue = signals);
     // Last, since the kernel stores to a thread's rseq area whenever the thread has run.
     Ok(Live { space: memory::describe(files, paged, process)?, ..live })
+}
+
+/// Gives a process that has been described the filters that it lacks.
+pub fn add_filters(stops: &mut Stops, tracees: &Tracees, process: Tracee) -> Result<()> {
+    let paged = tracees.space_of(process).paged().expect("it has been described");
+    for filter in later::lacking(process.0)? {
+        let workspace =
+            Workspace::outside(procfs::mappings(process.0)?.iter().map(|mapping| &mapping.range))?;
+        let added = paged.add_workspace(process, workspace).map_err(Into::into).and_then(|()| {
+            thread::borrow(stops, tracees, process, workspace, |caller| {
+                caller.make(|batch| {
+                    let place = batch.reserve(0);
+                    batch.put(&sk_sys::seccomp::encode(&filter, place));
+                    batch.call(SYS_seccomp, &[SECCOMP_SET_MODE_FILTER.into(), later::FLAGS, place]);
+                })
+            })
+        });
+        paged.remove_workspace(workspace)?;
+        added??;
+    }
+    Ok(())
 }
 
 fn refuse_odd_threads(tracees: &Tracees, process: Tracee, threads: &[Tracee]) -> Result<()> {
@@ -119,6 +144,12 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     let last_page = caller.workspace.range().end - PAGE;
     let keys: Vec<_> =
         PROTECTION_KEYS.map(|key| batch.try_call(SYS_pkey_mprotect, &[last_page, PAGE, 0, key])).collect();
+    let owners: Vec<_> = (live.descriptors.iter())
+        .flat_map(|it| {
+            [F_GETOWN as u64, F_GETSIG.into()]
+                .map(|command| batch.try_call(SYS_fcntl, &[it.number as u64, command]))
+        })
+        .collect();
     let results = caller.run(batch)?;
 
     live.actions = actions.into_iter().map(|place| results.words(place)).collect();
@@ -148,10 +179,34 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     let obstacles = [
         (live.limits[RLIMIT_CPU as usize][0] != RLIM_INFINITY, "has a limit on its CPU time"),
         (keys.into_iter().any(|key| results.outcome(key).is_ok()), "has memory protection keys"),
+        (
+            owners.into_iter().any(|it| results.value(it) != 0),
+            "has used F_SETOWN or F_SETSIG on an open file",
+        ),
         (results.value(segment_table) != 0, "has a local descriptor table"),
         (results.value(denials) != 0, "has denied itself executable memory"),
     ];
     obstacles.into_iter().find(|(is_there, _)| *is_there).map_or(Ok(()), |(_, reason)| lasting(reason))
+}
+
+fn continued_children(job: &Job, tracees: &Tracees, caller: &mut Caller) -> io::Result<Vec<Pid>> {
+    let (mut batch, mut asked) = (caller.batch(), Vec::new());
+    for thread in tracees.threads_of(caller.tracee) {
+        for child in procfs::children(thread.0)?.into_iter().map(Tracee).filter(|&it| tracees.contains(it)) {
+            let (pid, place) =
+                (job.pids.borrow().own_pid(child)?, batch.put_words(&SignalInformation::default()));
+            batch.try_call(
+                SYS_waitid,
+                &[P_PID.into(), pid as u64, place, (WCONTINUED | WNOHANG | WNOWAIT) as u64],
+            );
+            asked.push((pid, place));
+        }
+    }
+    if asked.is_empty() {
+        return Ok(Vec::new());
+    }
+    let results = caller.run(batch)?;
+    Ok(asked.into_iter().filter(|&(_, place)| results.words(place) != [0]).map(|(pid, _)| pid).collect())
 }
 
 /// The signals that wait for each thread, and last those for the whole process.

@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::RecvFlags;
 use sk_manifest::{
     FileIndex, FileKind, OpenFile, PeerCredentials, Socket, SocketName, SocketOption, SocketState,
+    is_abstract,
 };
 use sk_sys::checkpoint::{socket_address, socket_option};
 use sk_sys::ptrace::Tracee;
@@ -54,6 +55,7 @@ const OPTIONS: [(i32, &[i32]); 3] = [
             SO_PASSPIDFD,
             SO_TIMESTAMP,
             SO_TIMESTAMPNS,
+            SO_ZEROCOPY,
         ],
     ),
     (
@@ -66,6 +68,7 @@ const OPTIONS: [(i32, &[i32]); 3] = [
             TCP_KEEPCNT,
             TCP_USER_TIMEOUT,
             TCP_DEFER_ACCEPT,
+            TCP_NOTSENT_LOWAT,
         ],
     ),
     (SOL_IPV6, &[IPV6_V6ONLY]),
@@ -119,6 +122,9 @@ impl Sockets {
         {
             return not_now("has a socket with an unread error, urgent data or a peek offset");
         }
+        if integer(SO_BINDTOIFINDEX)? != 0 {
+            return lasting("has a socket that is bound to one of its node's network devices");
+        }
         let (state, is_bound) = match (family, integer(SO_PROTOCOL)?) {
             (AF_UNIX, _) => {
                 // The kernel doubles what it is given.
@@ -137,7 +143,7 @@ impl Sockets {
         if is_listener && is_ready(&socket, PollFlags::IN)? {
             return not_now("has yet to accept a connection");
         }
-        // A connected Unix socket is made again as one of a pair, which has no address.
+        // A connected Unix socket gets its address back, but no name in any folder.
         let is_paired = family == AF_UNIX && matches!(state, SocketState::Connected { .. });
         if is_paired && is_bound && kind == SOCK_DGRAM {
             return lasting("has a datagram socket that is both bound and connected");
@@ -147,6 +153,9 @@ impl Sockets {
         }
         let former_addresses =
             if is_paired { Some([address.clone(), socket_address(&socket, true)?]) } else { None };
+        if former_addresses.as_ref().is_some_and(|both| both.iter().all(|it| is_abstract(it))) {
+            return not_now("has a Unix connection with an abstract name at each end");
+        }
         let address = (is_bound && !is_paired).then_some(address);
         let path = address
             .as_ref()
@@ -192,12 +201,9 @@ impl Sockets {
             };
             let [first, group] = results.words(place);
             let found = Identity::of(procfs::descriptor_path(caller.tracee.0, descriptor))?;
+            let told = PeerCredentials { pid: first as i32, user: (first >> 32) as u32, group: group as u32 };
             socket.peer_credentials =
-                Some(PeerCredentials { pid: first as i32, user: (first >> 32) as u32, group: group as u32 });
-            if let Some(former) = resumed.sockets.get(&[found.device, found.number]) {
-                (socket.peer_credentials, socket.former_addresses) =
-                    (Some(former.peer), Some(former.addresses.clone()));
-            }
+                Some(*resumed.peers.get(&[found.device, found.number]).unwrap_or(&told));
         }
         Ok(())
     }
@@ -267,6 +273,9 @@ impl Sockets {
         match information[0] {
             LISTEN => return Ok(SocketState::Listening { backlog: word(&information, BACKLOG_OFFSET) }),
             CLOSE if !is_ready(socket, PollFlags::RDHUP)? => return Ok(SocketState::Unconnected),
+            ESTABLISHED | FIN_WAIT2 if is_ready(socket, PollFlags::RDHUP)? => {
+                return not_now("has a TCP connection that it has shut down for reading");
+            }
             ESTABLISHED | FIN_WAIT2 | CLOSE_WAIT => {}
             _ => return not_now("has a TCP connection that is being opened or closed"),
         }

@@ -13,10 +13,12 @@ use sk_sys::ptrace::{Registers, Tracee};
 use super::{Result, lasting, name_of, not_now};
 use crate::addresses::PAGE;
 use crate::batch::{Caller, Workspace};
+use crate::filter::own::has_own_filter;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::procfs::{self, Fields};
 use crate::restart::find_deadline;
+use crate::sizes::Subject;
 use crate::stops::Stops;
 use crate::tracer::tracees::Tracees;
 
@@ -29,7 +31,7 @@ pub fn borrow<T>(
     work: impl FnOnce(&mut Caller) -> T,
 ) -> Result<T> {
     // Its filter might kill it for a call that it did not make.
-    if procfs::has_own_filter(thread.0)? {
+    if has_own_filter(thread.0)? {
         return lasting("has a seccomp filter of its own");
     }
     // The kernel stores there as the thread runs, and a fault that waited for room could be waiting for us.
@@ -63,6 +65,7 @@ pub fn describe(
     let (tid, (address, bytes, signature)) =
         (status.number("NSpid:", 10)? as Pid, thread.rseq_registration()?);
     let allowed = sched_getaffinity(rustix::process::Pid::from_raw(thread.0)).map_err(io::Error::from)?;
+    let subject = Subject { process: tracees.task(thread).process, thread: Some(thread) };
     Ok(Thread {
         tid,
         name: name_of(thread)?,
@@ -75,6 +78,7 @@ pub fn describe(
         credentials: status.credentials()?,
         cpus: (0..job.machine.cpus.len()).filter(|&place| allowed.is_set(job.machine.cpus[place])).collect(),
         times: asked.times + job.resumed.borrow().of_thread(tid),
+        counters: Some(job.sizes.borrow().counters.shown(subject)?),
         ..asked
     })
 }
@@ -114,6 +118,7 @@ fn ask(caller: &mut Caller) -> io::Result<Thread> {
     batch.call(SYS_getrusage, &[RUSAGE_THREAD as u64, usage]);
     let (personality, slack) =
         (batch.call(SYS_personality, &[u32::MAX.into()]), batch.prctl(PR_GET_TIMERSLACK, &[]));
+    let keeping = batch.prctl(PR_GET_KEEPCAPS, &[]);
     let results = caller.run(batch)?;
     let ([parent_death_signal], [tid_address]) = (results.words(death_signal), results.words(tid_address));
     Ok(Thread {
@@ -123,6 +128,7 @@ fn ask(caller: &mut Caller) -> io::Result<Thread> {
         scheduling: results.words(scheduling),
         personality: results.value(personality),
         timer_slack_ns: results.value(slack),
+        keeps_capabilities: results.value(keeping) != 0,
         times: times(results.words(usage)),
         ..Thread::default()
     })

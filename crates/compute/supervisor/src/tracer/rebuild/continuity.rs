@@ -4,13 +4,15 @@ use std::collections::HashMap;
 use std::io;
 
 use rustix::fs::makedev;
-use sk_manifest::{FileIndex, FileKind, Inode, Manifest, Socket, State};
+use sk_manifest::{CpuTimes, FileIndex, FileKind, Inode, Manifest, Socket, State};
 use sk_sys::ptrace::Tracee;
 
+use super::family::Family;
 use super::stash::Stash;
 use crate::identity::{Identity, Mounts};
 use crate::procfs;
-use crate::resumed::{EarlierTimes, FormerSocket, Resumed};
+use crate::resumed::{EarlierTimes, Resumed};
+use crate::sizes::{Sizes, Subject};
 
 /// No driver has this number.
 const MADE_UP_MAJOR: u32 = 4095;
@@ -33,22 +35,16 @@ pub fn plan(manifest: &Manifest, seed: Tracee, stash: &Stash, found: &[Identity]
             _ => {}
         }
     }
-    let (mut numbers, mut sockets) = (HashMap::new(), HashMap::new());
+    let (mut numbers, mut peers) = (HashMap::new(), HashMap::new());
     for (index, file) in manifest.files.iter().enumerate() {
         let Some([device, number]) = file.identity else { continue };
         let found = Identity::of(procfs::descriptor_path(seed.0, stash.file(FileIndex(index)) as i32))?;
         devices.insert(found.device, device);
         numbers.insert([found.device, found.number], number);
-        if let FileKind::Socket(Socket {
-            peer_credentials: Some(peer),
-            former_addresses: Some(addresses),
-            ..
-        }) = &file.kind
+        if let FileKind::Socket(Socket { peer_credentials: Some(peer), former_addresses: Some(_), .. }) =
+            &file.kind
         {
-            sockets.insert(
-                [found.device, found.number],
-                FormerSocket { addresses: addresses.clone(), peer: *peer },
-            );
+            peers.insert([found.device, found.number], *peer);
         }
     }
     devices.extend(Mounts::of(seed)?.0.into_iter().zip(manifest.devices));
@@ -81,8 +77,33 @@ pub fn plan(manifest: &Manifest, seed: Tracee, stash: &Stash, found: &[Identity]
         generation,
         devices,
         numbers,
-        sockets,
+        peers,
         threads: threads().map(|(it, _)| (it.tid, it.times)).collect(),
         processes,
     })
+}
+
+/// Has `/proc` go on from the saved figures for threads, zombies and ended children. A live process's own were set as it was paged.
+pub fn continue_stats(
+    sizes: &mut Sizes,
+    manifest: &Manifest,
+    family: &Family,
+    resumed: &Resumed,
+) -> io::Result<()> {
+    for saved in &manifest.processes {
+        let process = family.tracee(saved.pid);
+        match &saved.state {
+            State::Zombie { counters, .. } => {
+                sizes.continue_stat(Subject::whole(process), *counters, CpuTimes::default())?
+            }
+            State::Live(live) => {
+                for thread in &live.threads {
+                    let subject = Subject { process, thread: Some(family.tracee(thread.tid)) };
+                    sizes.continue_stat(subject, thread.counters, thread.times)?;
+                }
+                sizes.credit_children(process, resumed.of_process(saved.pid).children);
+            }
+        }
+    }
+    Ok(())
 }

@@ -3,7 +3,7 @@
 //! A pid is chosen by having the job's pid 1 set the namespace's counter just before an ordinary `clone`. Orphans, and
 //! sessions and groups whose leaders have gone, are made by *helpers* that exit afterwards.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -38,6 +38,8 @@ struct Builder<'a> {
     family: Family,
     /// Each with the thread that forked it.
     helpers: Vec<(Pid, Pid)>,
+    /// The processes whose parents have yet to be told that they were continued.
+    continued: HashSet<Pid>,
 }
 
 /// Lets the seed run until it tries to execute a program.
@@ -94,7 +96,8 @@ impl Family {
         seed: (Tracee, Workspace),
     ) -> Result<Self> {
         let family = Self([(manifest.processes[0].pid, seed)].into());
-        let mut builder = Builder { job, stops, tracees, family, helpers: Vec::new() };
+        let continued = manifest.live_processes().flat_map(|live| live.continued_children.clone()).collect();
+        let mut builder = Builder { job, stops, tracees, family, helpers: Vec::new(), continued };
         builder.fork_all(&manifest.processes, stash)?;
         builder.join_groups(&manifest.processes)?;
         builder.listen_again(manifest, stash)?;
@@ -114,6 +117,10 @@ impl Family {
         }
         job.pids.borrow_mut().take_new_range(builder.tracees.count())?;
         Ok(builder.family)
+    }
+
+    pub fn tracee(&self, thread: Pid) -> Tracee {
+        self.0[&thread].0
     }
 
     pub fn caller<'a>(&self, stops: &'a mut Stops, thread: Pid) -> Caller<'a> {
@@ -181,6 +188,15 @@ impl Builder<'_> {
 
     /// Executing the old program names it in `/proc`, which would otherwise take a privilege, and leaves nothing of pid 1's memory.
     fn begin_program(&mut self, pid: Pid, live: &Live, stash: &Stash) -> Result<()> {
+        if self.continued.contains(&pid) {
+            self.caller(pid).make(|batch| {
+                batch.call(SYS_kill, &[pid as u64, SIGSTOP as u64]);
+                batch.call(SYS_kill, &[pid as u64, SIGCONT as u64]);
+                // This drops the signal, which is blocked.
+                let default = batch.reserve(4);
+                batch.call(SYS_rt_sigaction, &[SIGCONT as u64, default, 0, 8]);
+            })?;
+        }
         let mut caller = self.caller(pid);
         let most = procfs::Limits::of(caller.tracee.0)?.get("Max stack size")?.maximum.unwrap_or(u64::MAX);
         let mut batch = caller.batch();

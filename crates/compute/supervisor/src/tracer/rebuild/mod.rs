@@ -10,6 +10,7 @@
 mod continuity;
 mod family;
 mod files;
+mod local_connections;
 mod memory;
 mod names;
 mod process;
@@ -82,6 +83,7 @@ pub fn rebuild(
             .remove_workspace(leader.workspace)?;
     }
 
+    continuity::continue_stats(&mut job.sizes.borrow_mut(), &manifest, &family, &resumed)?;
     job.memory.finish_restoring();
     job.shared_files.finish_restoring();
     *job.resumed.borrow_mut() = resumed;

@@ -18,6 +18,7 @@ use crate::batch::{Batch, Caller};
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::paged::{MOST_ARGUMENT_BYTES, Paged, is_ordinary};
+use crate::sizes::Subject;
 use crate::stops::Stops;
 use crate::tracer::adoption;
 use crate::tracer::tracees::{Memory, Tracees};
@@ -129,9 +130,9 @@ impl Rebuilt<'_> {
         self.job.sizes.borrow_mut().peaks.carry_over(process, usage.peak_bytes, usage_of_children.peak_bytes);
         if let Some(counters) = self.live.counters {
             self.job.sizes.borrow_mut().counters.carry_over(
-                process,
+                Subject::whole(process),
                 counters,
-                [usage.times, usage_of_children.times],
+                usage.times,
             )?;
         }
         self.job.shared_files.touches().restore(process.0 as u32, &self.live.used_shared_memory);

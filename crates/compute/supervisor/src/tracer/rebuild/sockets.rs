@@ -7,6 +7,7 @@ use libc::*;
 use rustix::net::{SendFlags, sockopt};
 use sk_manifest::{FileIndex, FileKind, Manifest, Socket, SocketName, SocketState};
 
+use super::local_connections::LocalConnections;
 use super::names::Names;
 use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
 use crate::batch::{Batch, Caller};
@@ -20,6 +21,7 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
     let all =
         || (0..manifest.files.len()).map(FileIndex).filter_map(|index| Some((index, socket_at(index)?)));
 
+    let mut local = LocalConnections::default();
     // Connections come before listeners, since each borrows the address of one of its ends to listen at.
     for (index, socket) in all() {
         let SocketState::Connected { peer, .. } = socket.state else { continue };
@@ -34,7 +36,10 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
                 .former_addresses
                 .clone()
                 .map(|[_, peer]| Socket { address: Some(peer), ..socket.clone() });
-            connect(seed, socket, other.or(closed.as_ref()))?;
+            match socket.family {
+                AF_UNIX => local.connect(seed, socket)?,
+                _ => connect(seed, socket, other.or(closed.as_ref()))?,
+            }
             fill(seed, SECOND_NEW, other, socket)?;
             other.map(|other| fill(seed, FIRST_NEW, Some(socket), other)).transpose()?;
             seed.make(|batch| {
@@ -44,6 +49,7 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
             })?;
         }
     }
+    local.finish()?;
     let mut batch = seed.batch();
     for (index, socket) in all().filter(|(_, it)| !matches!(it.state, SocketState::Connected { .. })) {
         if let Some(SocketName { path, .. }) = &socket.name {
@@ -97,12 +103,6 @@ fn make_bound(batch: &mut Batch, descriptor: u64, socket: &Socket) {
 
 /// Leaves `socket` at [`FIRST_NEW`], and its peer at [`SECOND_NEW`].
 fn connect(seed: &mut Caller, socket: &Socket, peer: Option<&Socket>) -> Result<()> {
-    if socket.family == AF_UNIX {
-        let mut batch = seed.batch();
-        let ends = batch.reserve(1);
-        batch.call(SYS_socketpair, &[AF_UNIX as u64, socket.kind as u64, 0, ends]);
-        return Ok(seed.run(batch).map(drop)?);
-    }
     connect_by_tcp(seed, socket, peer, make_for_port).or_else(|_| {
         seed.call(SYS_close_range, &[FIRST_NEW, THIRD_NEW])?;
         connect_by_tcp(seed, socket, peer, make_bound)

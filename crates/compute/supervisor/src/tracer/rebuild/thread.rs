@@ -59,6 +59,7 @@ pub fn restore(
     batch.try_call(SYS_sched_setattr, &[0, scheduling]);
     batch.prctl(PR_SET_NAME, &[name]);
     batch.prctl(PR_SET_TIMERSLACK, &[saved.timer_slack_ns]);
+    batch.prctl(PR_SET_KEEPCAPS, &[saved.keeps_capabilities.into()]);
     batch.prctl(PR_SET_PDEATHSIG, &[saved.parent_death_signal]);
     for signal in &saved.pending {
         let information = batch.put_words(signal);
