@@ -380,6 +380,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [shrunk-or-slow-spill-disk](bugs/shrunk-or-slow-spill-disk.md): a full or slow spill disk killed a job that would have outlived its node
 - [rack-admitted-less](bugs/rack-admitted-less.md): small memory nodes promised 4M less than they used to
 - [reads-went-to-a-suspect](bugs/reads-went-to-a-suspect.md): reads went back to a throttled memory node that was out of service
+- [aborting-a-strangers-mount](bugs/aborting-a-strangers-mount.md): a starting node ended a mount that had taken a dying server's number
 - [records-between-censuses](bugs/records-between-censuses.md): a memory node passed its capacity while a job scattered single pages
 - [crawling-spill-disk](bugs/crawling-spill-disk.md): one spill disk of 1 MB/s stayed in service, and slowed every job that wrote
 - [all-spill-disks-rested](bugs/all-spill-disks-rested.md): a stall of 7 s in a disk that memory nodes share stopped all writes for 37 s

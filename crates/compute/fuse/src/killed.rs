@@ -8,7 +8,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sk_sys::procfs::{field, has_kill};
+use sk_sys::ptrace::Tracee;
 
 use crate::watchdog::Connections;
 
@@ -45,10 +47,20 @@ fn abort_connections_of(process: &Path) -> bool {
         // The pid or the number may have gone to somebody else meanwhile.
         (connection() == Some(number) && is_killed_server(process)).then(|| abort.write(b"1"))
     };
-    let served = descriptors_of(process)
-        .filter_map(|descriptor| abort(&|| field(&read(&descriptor), "fuse_connection:")?.parse().ok()));
+    let served = descriptors_of(process).filter_map(|descriptor| abort(&|| live_connection_of(&descriptor)));
     let mounted = entries_of(&process.join("task")).filter_map(|thread| abort(&|| shared_memory_of(&thread)));
     served.chain(mounted).count() > 0
+}
+
+/// Takes a thread's file in `fdinfo`. That goes on showing a connection's number after its mount has gone, when the number
+/// may be another mount's. So it counts only if the descriptor is still connected.
+fn live_connection_of(descriptor: &Path) -> Option<u32> {
+    let number = field(&read(descriptor), "fuse_connection:")?.parse().ok()?;
+    let number_in = |path: &Path| path.file_name()?.to_str()?.parse().ok();
+    let thread = Tracee(number_in(descriptor.parent()?.parent()?)?);
+    let device = thread.descriptor(number_in(descriptor)?).ok()?;
+    let errors = poll(&mut [PollFd::new(&device, PollFlags::empty())], Some(&Timespec::default())).ok()?;
+    (errors == 0).then_some(number)
 }
 
 /// A shim can be stuck in closing its descriptors, which `/proc` then no longer shows. Its mount it still does.
@@ -73,4 +85,29 @@ fn entries_of(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 
 fn read(file: &Path) -> String {
     fs::read_to_string(file).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use rustix::mount::{FsOpenFlags, fsconfig_create, fsconfig_set_string, fsopen};
+
+    use super::*;
+
+    #[test]
+    fn a_descriptor_that_has_outlived_its_mount_names_no_connection() {
+        let device = fs::File::options().read(true).write(true).open("/dev/fuse").unwrap();
+        let number = device.as_raw_fd().to_string();
+        let file_system = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC).unwrap();
+        for (key, value) in [("fd", &*number), ("rootmode", "40000"), ("user_id", "0"), ("group_id", "0")] {
+            fsconfig_set_string(&file_system, key, value).unwrap();
+        }
+        fsconfig_create(&file_system).unwrap();
+        let descriptor = fs::canonicalize(format!("/proc/thread-self/fdinfo/{number}")).unwrap();
+        assert!(live_connection_of(&descriptor).is_some());
+        drop(file_system);
+        assert!(read(&descriptor).contains("fuse_connection:"));
+        assert_eq!(live_connection_of(&descriptor), None);
+    }
 }
