@@ -102,7 +102,7 @@ pub enum Command {
     Credentials(credentials::Arguments),
     /// Say whether this machine can be a node, and what to change if not
     Doctor(doctor::Arguments),
-    /// Move a node's data away, or let its jobs finish, so that it can be switched off
+    /// Move a node's data or jobs away, and wait for jobs that cannot move, so that it can be switched off
     Drain(drain::Arguments),
     /// Stop listing a node that is gone for good, which ends its alert
     Forget(forget::Arguments),
