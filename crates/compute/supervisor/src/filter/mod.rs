@@ -12,9 +12,12 @@ use sk_sys::seccomp::{Instruction, NotificationFd};
 use self::bpf::Verdict::{Allow, Notify, Refuse, Trap};
 use self::bpf::{CALLER_HIGH, CALLER_LOW, Clause, Test, Verdict, Word, argument, argument_high};
 use crate::call::{CHANGING_FIRST_FUTEX, CHANGING_SECOND_FUTEX, COPYING_ADVICE};
-use crate::paged::LARGE_FILE_MAPPING;
 use crate::procfs::IGNORED_BY_DEFAULT;
-use crate::restart::SHORTEST_TIMED_EPOLL_MS;
+
+/// Smaller writable file mappings, which are nearly all libraries' data, stay as they are unless they crowd the cache.
+pub const LARGE_FILE_MAPPING: u64 = 2 << 20;
+/// Shorter waits are not worth a stop. If one is interrupted, its time counts from then.
+pub const SHORTEST_TIMED_EPOLL_MS: u32 = 20;
 
 const USERFAULTFD_IOC_NEW: i32 = 0xAA00;
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;

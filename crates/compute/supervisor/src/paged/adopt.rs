@@ -12,13 +12,13 @@ use sk_sys::userfaultfd::Userfaultfd;
 
 use super::Paged;
 use super::attachments::Attachments;
-use super::backing::LARGE_FILE_MAPPING;
 use super::files::file_parts;
 use super::heap::Heap;
 use super::layout::{Layout, Traits};
 use super::limits::Lifted;
 use super::unpaged::Unpaged;
 use crate::addresses::{ALL_ADDRESSES, PAGE, overlap};
+use crate::filter::LARGE_FILE_MAPPING;
 use crate::inject::Borrowed;
 use crate::job::Job;
 use crate::procfs;

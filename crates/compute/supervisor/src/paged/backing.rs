@@ -10,11 +10,10 @@ use sk_sys::ptrace::Tracee;
 
 use crate::addresses::PAGE;
 use crate::call::Map;
+use crate::filter::LARGE_FILE_MAPPING;
 use crate::job::Job;
 use crate::procfs;
 
-/// Smaller writable file mappings, which are nearly all libraries' data, stay as they are unless they crowd the cache.
-pub const LARGE_FILE_MAPPING: u64 = 2 << 20;
 /// A job's first small shared mappings, which are nearly all counters and locks, stay in the kernel up to this sum.
 /// A file would cost their processes an agent each.
 const MOST_UNPAGED_BYTES: u64 = 256 << 10;

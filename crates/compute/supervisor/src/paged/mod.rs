@@ -24,7 +24,7 @@ use sk_sys::agent::{Agent, Area, Syscall};
 
 pub use self::adopt::{ForkedSpace, MOST_ARGUMENT_BYTES};
 use self::attachments::Attachments;
-pub use self::backing::{LARGE_FILE_MAPPING, count_if_shared, is_ordinary, must_be_paged};
+pub use self::backing::{count_if_shared, is_ordinary, must_be_paged};
 pub use self::calls::{Effect, Plan};
 pub use self::files::{file_parts, written_pages};
 use self::heap::Heap;

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use sk_sys::pagemap::Pagemap;
 
-use super::{LARGE_FILE_MAPPING, Paged};
+use super::Paged;
 use crate::addresses::{PAGE, overlap};
+use crate::filter::LARGE_FILE_MAPPING;
 use crate::procfs::{self, Mapping};
 
 /// A mapping with fewer written bytes is never paged.

@@ -22,12 +22,10 @@ use self::messages::Overwritten;
 use self::readiness::Lent;
 use self::saved::Sleep;
 pub use self::shield::Shield;
+use crate::filter::SHORTEST_TIMED_EPOLL_MS;
 use crate::procfs;
 use crate::registers::{answered, arguments, call_site};
 use crate::thread_memory::ThreadMemory;
-
-/// Shorter waits are not worth a stop. If one is interrupted, its time counts from then.
-pub const SHORTEST_TIMED_EPOLL_MS: u32 = 20;
 
 const EINTR: u64 = -libc::EINTR as u64;
 /// Makes the kernel restart the call, unless a signal handler runs, when it gives `EINTR`.

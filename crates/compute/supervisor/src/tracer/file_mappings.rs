@@ -12,7 +12,8 @@ use super::charges::Charges;
 use super::tracees::{AddressSpace, SpaceKey, Tracees};
 use crate::addresses::PAGE;
 use crate::call::{LayoutCall, Remap};
-use crate::paged::{LARGE_FILE_MAPPING, Paged, file_parts};
+use crate::filter::LARGE_FILE_MAPPING;
+use crate::paged::{Paged, file_parts};
 use crate::procfs;
 
 /// A thread that waits for its `vfork` child, for one, does not stop. The next scan will try again.

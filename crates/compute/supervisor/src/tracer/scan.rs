@@ -11,8 +11,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::charges::Charges;
 use super::tracees::{ExitAction, Memory, Tracees};
 use super::{file_mappings, ignored_signals};
+use crate::filter::LARGE_FILE_MAPPING;
 use crate::job::Job;
-use crate::paged::{LARGE_FILE_MAPPING, WORTH_PAGING};
+use crate::paged::WORTH_PAGING;
 
 /// How long a light process can grow its stack, or touch what it has mapped, unnoticed.
 const INTERVAL: Duration = Duration::from_millis(20);

@@ -37,7 +37,7 @@ impl Light {
             }
             LayoutCall::Remap(remap) => self.exceeds_with(tracee, remap.new_length, limit)?,
             LayoutCall::MakeWritable(range) => {
-                !paged::file_parts(tracee.0, range, paged::LARGE_FILE_MAPPING)?.is_empty()
+                !paged::file_parts(tracee.0, range, crate::filter::LARGE_FILE_MAPPING)?.is_empty()
             }
             LayoutCall::Attach(attach) => job.segments.borrow().bytes(attach.id) > PAGE,
             LayoutCall::Break(0) => false,
