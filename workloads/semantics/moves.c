@@ -189,7 +189,7 @@ PROMISE(a_move_keeps_what_pipes_and_local_sockets_hold) {
     CHECK(close(closed_pipe[1]) == 0 && close(widowed[1]) == 0 && shutdown(pair[0], SHUT_WR) == 0);
     CHECK(fcntl(open_pipe[0], F_SETPIPE_SZ, MIB) == MIB);
     struct sockaddr_un name = {AF_UNIX};
-    sprintf(name.sun_path, "/dev/shm/moves-%d", getpid());
+    sprintf(name.sun_path, "/dev/shm/../shm/moves-%d", getpid());
     CHECK(bind(listener, &name, sizeof name) == 0 && listen(listener, 4) == 0);
     await_moves();
 

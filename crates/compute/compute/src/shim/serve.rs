@@ -66,8 +66,8 @@ struct Tenant {
     /// Until the supervisor takes it.
     checkpoint: Option<Checkpoint>,
     views: watch::Sender<Arc<RackView>>,
-    /// The number of the last [`Notice::MustVoid`] that has been answered.
     has_standbys: bool,
+    /// The number of the last [`Notice::MustVoid`] that has been answered.
     voided: watch::Sender<u64>,
     supervisor: Option<Arc<Supervisor>>,
     freezer: Option<Freezer>,

@@ -13,7 +13,7 @@ use crate::batch::Workspace;
 use crate::job::Job;
 use crate::paged::{Paged, Probe};
 
-/// So many tries take about a second.
+/// It bounds the job's pause.
 const MOST_TRIES: usize = 20_000;
 
 /// Call it once the descriptors of all processes have been described.
@@ -23,6 +23,9 @@ pub fn attribute(job: &Job, files: &Files, paged: &Paged, live: &mut Live) -> Re
         Workspace::outside(space.mappings.iter().map(|it| &it.range).chain(&own_ranges))?.range().start
             + PAGE;
     let numbers: HashMap<_, _> = live.descriptors.iter().map(|it| (it.file, it.number)).collect();
+    limit(
+        space.mappings.iter().filter_map(file_of).filter(|&it| !files.holders_like(it).is_empty()).count(),
+    )?;
     let (mut last_number, mut tries) = (0, 0);
     for run in space.mappings.chunk_by_mut(|a, b| a.range.end == b.range.start && file_of(a) == file_of(b)) {
         let Some(made_up) = file_of(&run[0]) else { continue };
@@ -49,9 +52,7 @@ pub fn attribute(job: &Job, files: &Files, paged: &Paged, live: &mut Live) -> Re
                     tries += 1;
                     process.descriptor(number)
                 })?;
-            if tries > MOST_TRIES {
-                return lasting("it has too many mappings of files that it also has open");
-            }
+            limit(tries)?;
             let file = holder.map_or(made_up, |holder| holder.file);
             last_number = numbers.get(&file).copied().unwrap_or(last_number);
             found.push(Some(file));
@@ -69,6 +70,14 @@ pub fn attribute(job: &Job, files: &Files, paged: &Paged, live: &mut Live) -> Re
         }
     }
     Ok(())
+}
+
+fn limit(tries: usize) -> Result<()> {
+    if tries > MOST_TRIES {
+        lasting("it has too many mappings of files that it also has open")
+    } else {
+        Ok(())
+    }
 }
 
 pub fn file_of(mapping: &Mapping) -> Option<FileIndex> {

@@ -8,7 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use sk_manifest::Volume;
 use sk_sys::ptrace::Tracee;
 use sk_sys::stand_in::{Role, StandIn};
@@ -74,9 +74,11 @@ impl<'a> Names<'a> {
     /// After this, the next `bind` to the socket at `path` succeeds.
     pub fn prepare_binding(&self, path: &CStr) -> io::Result<()> {
         let (folders, name) = split(path);
-        let (folder, missing) = descend(self.root(), &folders)?;
-        let folder = Identity::of(own_path(&folder))?;
-        let is_there = |it: &Volume| missing.is_empty() && self.mounts.device(it.path()) == folder.device;
+        // This path is as the program gave it, so it may have `..` and links.
+        let (root, flags) = (File::open(self.root())?, OFlags::PATH | OFlags::CLOEXEC);
+        let folder = openat2(root, folders.join("/".as_ref()), flags, Mode::empty(), ResolveFlags::IN_ROOT)?;
+        let folder = Identity::of(own_path(&folder.into()))?;
+        let is_there = |it: &Volume| self.mounts.device(it.path()) == folder.device;
         let volume =
             [Volume::Tmp, Volume::SharedMemory].into_iter().find(is_there).ok_or(io::ErrorKind::NotFound)?;
         self.plan(volume, &StandIn { folder: folder.number, name: name.into(), role: Role::Socket })
@@ -141,5 +143,5 @@ fn descend<'a>(root: String, mut names: &'a [&'a OsStr]) -> io::Result<(File, &'
 
 fn open_folder(parent: &File, name: &OsStr) -> io::Result<File> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    Ok(rustix::fs::openat2(parent, name, flags, Mode::empty(), rustix::fs::ResolveFlags::BENEATH)?.into())
+    Ok(openat2(parent, name, flags, Mode::empty(), ResolveFlags::BENEATH)?.into())
 }
