@@ -158,6 +158,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stores-after-close-were-not-announced](bugs/stores-after-close-were-not-announced.md): a mapping lacked what an ended job had stored, and a store to it was then lost
 - [changes-overtook-an-unmapped-file](bugs/changes-overtook-an-unmapped-file.md): a synced marker outlived the mapped file that it told of
 - [resumed-by-names](bugs/resumed-by-names.md): a suspended job never resumed once its folder had been renamed
+- [a-move-still-showed](bugs/a-move-still-showed.md): a moved job lost a lock, a sender's name, a report of its child, or its container image, and a FIFO voided no checkpoint
 - [a-move-showed](bugs/a-move-showed.md): a moved job saw other names, peers, start times and deadlines
 - [failed-write-truncated-the-file](bugs/failed-write-truncated-the-file.md): an asynchronous write that failed removed what other machines had appended
 - [unlock-hides-a-lost-write](bugs/unlock-hides-a-lost-write.md): on a login machine, an unlock succeeded though the writes under the lock were lost
