@@ -67,7 +67,7 @@ run on any of the node's CPUs. On a full node all others have a job, while the s
 
 The machines drifted, so the ranges overlap, but pinning won 17 of the 18 pairs. Short slices did nothing.
 
-A whole day then ran at 60 to 68% of the rate of ordinary servers. [Later runs](../docs/performance.md#a-days-work) have their own figures.
+A whole day then ran at 60 to 68% of the rate of ordinary servers. [Later runs](earlier-figures.md#a-days-work) have their own figures.
 
 ## What is left
 
@@ -78,7 +78,7 @@ would hide some of it. We have not built that.
 
 ## With shims
 
-The aim is now 90%. It is missed: [39% in the one run with failures](../docs/performance.md#a-days-work), whose host was short of CPUs. In that run the jobs' CPUs were
+The aim is now 90%. It is missed: [39% in the one run with failures](earlier-figures.md#a-days-work), whose host was short of CPUs. In that run the jobs' CPUs were
 idle for 14 to 21% of the time between failures, against 5 or 6% on the servers, and the smallest jobs took 0.37 s against 0.13.
 
 Besides [a cheaper shim](the-tail-of-a-start.md#with-shims), two designs were tried, both on a machine with two to three times more work than CPUs.

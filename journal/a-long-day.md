@@ -1,7 +1,7 @@
 # A long day against ordinary servers
 
 The aim was 1.1 times the jobs an hour of servers that pack by request on a balanced day, and 1.3 times on a memory-heavy one.
-[The results](../docs/performance.md#a-day-of-long-jobs) are elsewhere. All runs here had 8-CPU virtual machines to themselves, but not their hosts,
+[The results](earlier-figures.md#a-day-of-long-jobs) are elsewhere. All runs here had 8-CPU virtual machines to themselves, but not their hosts,
 whose speed drifted by a tenth or more within minutes. Each figure is one run, and only figures from one machine are compared.
 
 ## The day had to be mended first

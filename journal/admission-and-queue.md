@@ -2,7 +2,7 @@
 
 The manager must start 5,000 jobs a minute, each exactly once although its leader may die at any moment, and admit no more than
 the rack could still protect after losing a memory node. Only one design was built.
-It [starts over 1,100 jobs a second](../docs/performance.md#churn) on one host, against a target of 500. Its
+It [starts over 1,100 jobs a second](earlier-figures.md#churn) on one host, against a target of 500. Its
 slow starts came from [the choice of a CPU](the-tail-of-a-start.md), and not from the queue.
 
 ## Where scheduling happens

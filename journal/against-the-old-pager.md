@@ -1,7 +1,7 @@
 # Against the old pager
 
 The rebuilt pager had to leave no group slower than `2a0fa89`, and to reach 3x at a 25% cache. This is `9bff0d7`, timed alternately with that commit and with `baseline`, three pairs each.
-Each job had an 8-CPU EPYC virtual machine, and seventeen ran at once on hosts that we shared. One build's runs of a job differ by up to twice, and native runs by a third. [The old pager's runs](../docs/results/old-pager.json) are beside the others.
+Each job had an 8-CPU EPYC virtual machine, and seventeen ran at once on hosts that we shared. One build's runs of a job differ by up to twice, and native runs by a third. [The old pager's runs](results/old-pager.json) are beside the others.
 
 | Geometric mean of medians (of the worst) | | 125% | 50% | 25% |
 |---|---|---|---|---|

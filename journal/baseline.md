@@ -57,6 +57,6 @@ Each was made in much the same way, on another such machine. The baseline's figu
 runs and the baseline on its machine. The two have not been compared directly here. One run of 8eabb19, the pool at 50%, held 742.0M where 740.6M
 was allowed, which counts as a failure. The baseline failed to set up a rack 31 times beside 8a9ec00, and 18 beside 8eabb19; they never did.
 
-The runs beside dac88b9 are in [first-baseline.json](../docs/results/first-baseline.json) and
-[beside-baseline.json](../docs/results/beside-baseline.json). They were rebuilt from a printed summary, so peaks are rounded
+The runs beside dac88b9 are in [first-baseline.json](results/first-baseline.json) and
+[beside-baseline.json](results/beside-baseline.json). They were rebuilt from a printed summary, so peaks are rounded
 down to a MiB and times are to 0.01 s. CPU times, mean sizes, footprints and job reports were not kept, and are zero or empty.

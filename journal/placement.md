@@ -31,7 +31,7 @@ Of 48 nodes, each shares its groups with about 21 others. If one of those fails 
 group in 512 is lost. A job with 1 GB away from its cache has 512 regions, so that hits it about two times in three, and
 a large job for certain. With fixed pairs only one node of the 47 would be fatal, but the repair would run between two
 nodes instead of 21 pairs, and so last that much longer. The chance of some loss is then about the same, and we chose the
-short [window](../docs/performance.md#losing-a-memory-node).
+short [window](earlier-figures.md#losing-a-memory-node).
 
 We first got the order within a group wrong, so that [one node took in most writes](replicating-pages.md#a-wrong-guess).
 

@@ -56,7 +56,7 @@ a frame cost about as much as encrypting it, and we take both for cache misses. 
 pages from 164, 222 and 278 µs to 107, 131 and 97. An idle node uses 0.2% of a CPU.
 
 Since 6418016, datagrams that have queued up are looked up together and share a call to the kernel. On a quiet machine that gives
-[under 3 µs for any read of 64 pages](../docs/performance.md#a-memory-nodes-cpu-time), and 7 to 9 for a lone page. In a profile of lone pages, 69% was in the kernel. Sending took 25%,
+[under 3 µs for any read of 64 pages](earlier-figures.md#a-memory-nodes-cpu-time), and 7 to 9 for a lone page. In a profile of lone pages, 69% was in the kernel. Sending took 25%,
 with the loopback's receiving half, yielding and asking the socket 33%, and the cipher 5%. So only a way round the kernel's network stack would reach the aim there.
 
 ## Choices in the protocol

@@ -88,7 +88,7 @@ that bounds how many jobs are admitted. Storage nodes' page caches are a second 
 
 ## Where that left each row
 
-[performance.md](../docs/performance.md#small-files-mappings-and-databases) has the figures, from `352181a`. We had ten minutes of a quiet machine, and so ran four racks on it at once, one of them DuckDB's. That was a
+[A later page](earlier-figures.md#small-files-mappings-and-databases) has the figures, from `352181a`. We had ten minutes of a quiet machine, and so ran four racks on it at once, one of them DuckDB's. That was a
 mistake: they shared a disk, and `tar`, `git clone` and `git status` came out worse than [before the second designs](leases-and-delegations.md#what-it-gave). We have not shown that sharing is the whole cause.
 The other runs are from a machine with Linux 7.3 and a load of 50 to 100 on its 32 CPUs, which slows the host's side too.
 

@@ -88,6 +88,6 @@ We have not tried trials that begin where the last one ended.
 
 ## Following the advice
 
-On [the everyday jobs](../docs/performance.md#sizing-the-cache), the margin of 8% for a promise of 20 was too small. PostgreSQL lost 43 and 33 s at 50%, of which the pager timed 10 and 7,
+On [the everyday jobs](earlier-figures.md#sizing-the-cache), the margin of 8% for a promise of 20 was too small. PostgreSQL lost 43 and 33 s at 50%, of which the pager timed 10 and 7,
 and 7 s with the advised cache, of which it timed 0.4. Most of its memory is shared, and a miss there goes through FUSE, whose round trip lies outside the pager's clock. That is
 our guess at the cause, and we have not traced it. A job that has waited little is no longer told that its cache "is known to be enough".

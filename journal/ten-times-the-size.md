@@ -1,7 +1,7 @@
 # What would break first at ten times the size
 
 Ten times is 640 compute, 480 memory and 160 storage machines, jobs of 2 TB, and 50,000 starts a minute. We have run
-128 machines and 200 GB ([figures](../docs/performance.md)). Everything beyond that is only reasoned about, from those
+128 machines and 200 GB ([figures](earlier-figures.md)). Everything beyond that is only reasoned about, from those
 runs and from the code.
 
 ## What the real runs taught
@@ -51,7 +51,7 @@ and grew by 0.44%, 0.496% and 0.64%. With each node's pulls all going to one sou
    the members, the groups and the receivers, each change costs the leader a hundred times the bytes. They would have
    to be sent as differences.
 6. **A 2 TB job's records,** at 16 bytes a page, are 8 GB, or half of a 16 GB cache. A fork copies a quarter of them:
-   0.3 s at 200 GB, so 3 s. Since then a full cache of 14G has come to add [about a second](../docs/performance.md#200-gb) to a fork.
+   0.3 s at 200 GB, so 3 s. Since then a full cache of 14G has come to add [about a second](earlier-figures.md#200-gb) to a fork.
 7. **The manager comes last.** It used 0.36 cores for 735 starts a second, and 0.07 to hear 128 idle nodes. But each
    scheduling pass looks at every compute node for every job that it considers, so its cost a second grows a hundredfold.
 

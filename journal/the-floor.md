@@ -30,7 +30,7 @@ We first gave only the second. It put the matrix product at 3.5x, which is no fl
 
 ## What it showed
 
-The figures are in [performance.md](../docs/performance.md).
+The figures are in [a later page](earlier-figures.md).
 
 - **xz does not stream.** We had grouped it with sort. Its match finder probes hash chains all over the dictionary: at
   25% an ideal policy still takes 4.7 million misses and fetches 33 GB for a job of 0.6 GB. That is 14.6x on demand,

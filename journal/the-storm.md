@@ -14,7 +14,7 @@ Figures are thousands of misses a second on a 32-CPU EPYC virtual machine that r
 | It slept for the lock on a space's events | It comes back later |
 | Sixteen evictions queued for one agent | Four at a time |
 
-Together these gave 110 to 114 at a p99 of 1.1 to 1.2 ms, and 127 at 0.34 ms with 16 threads. Four CPUs gave 69 to 70, and one 24. [Later figures](../docs/performance.md#miss-storms) are with the others.
+Together these gave 110 to 114 at a p99 of 1.1 to 1.2 ms, and 127 at 0.34 ms with 16 threads. Four CPUs gave 69 to 70, and one 24. [Later figures](earlier-figures.md#miss-storms) are with the others.
 
 ## What did not help
 

@@ -45,7 +45,7 @@ run each to part them. A rack with one compute node to a machine never had the p
 
 In the first run the p99 was 66 ms, which misses the target. Five minutes were near 30 ms, and four between
 48 and 91, on a machine that was itself kept waiting by its host. The failover holds up about a second's jobs, which is a
-sixth of the 1% that may be late. [A second run](../docs/performance.md#churn), on another machine, gave 25 ms.
+sixth of the 1% that may be late. [A second run](earlier-figures.md#churn), on another machine, gave 25 ms.
 
 ## With shims
 
@@ -68,7 +68,7 @@ That is noise or a loss, so none was kept.
 
 ## What is left
 
-At full size, `31f0023` [meets the rate and misses the p99](../docs/performance.md#churn). The benchmark's jobs page, and then take 21 of the host's 32 CPUs. A profile of the 36 nodes at 1,250 a minute:
+At full size, `31f0023` [meets the rate and misses the p99](earlier-figures.md#churn). The benchmark's jobs page, and then take 21 of the host's 32 CPUs. A profile of the 36 nodes at 1,250 a minute:
 
 | | Share of all CPU time |
 |---|---|

@@ -24,7 +24,7 @@ pub struct Options {
     cache: ByteSize,
     #[arg(long, default_value_t = 8)]
     threads: usize,
-    // Gains the time of a repair: 3.5 to 3.8 s for 32 GB (docs/performance.md). Off because the repair disturbs the
+    // Gains the time of a repair: 3.5 to 3.8 s for 32 GB (journal/earlier-figures.md). Off because the repair disturbs the
     // other timings. Turn it on to measure recovery. See journal/ten-times-the-size.md.
     /// Kill a memory node when half is written
     #[arg(long)]

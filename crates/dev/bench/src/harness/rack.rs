@@ -24,8 +24,8 @@ pub struct RackOptions {
     /// The splitkernel binary to measure [default: the one beside sk-bench]
     #[arg(long, value_name = "FILE")]
     pub splitkernel: Option<PathBuf>,
-    // Gains figures for a real rack's default: 7.00 times native at 25%, against 6.64 (docs/performance.md). Off to
-    // match `up`. Turn it on to measure what encryption costs. See journal/transport.md.
+    // Gains figures for a real rack's default: 7.00 times native at 25%, against 6.64 (journal/earlier-figures.md).
+    // Off to match `up`. Turn it on to measure what encryption costs. See journal/transport.md.
     /// Encrypt pages and files too; links are always authenticated
     #[arg(long)]
     pub encrypt: bool,
