@@ -17,5 +17,13 @@ A trace of every request that reached the writer then showed the same order for 
 **Fix.** Being overtaken no longer makes a page stale, so its twin takes the `write`, and the page is not dropped (`writer.rs`, `inode/exposure.rs`). The twin of a page that is dropped only because the kernel may have zeroed its end takes the `write` too.
 
 **Test.** `a_store_over_a_write_that_stalls_is_kept_although_it_puts_back_earlier_bytes` brings both orders about, and failed every time.
+With 64 slots, on eight CPUs that three racks shared, 20 of 32 runs ended with lost stores before the fix, and none of 68 after it.
 
-**Cost.** None. An overtaken `write` saves a drop and a read of its pages.
+**A sibling.** A page that is dropped and read again during a `write` may really lack its bytes, and then its twin must too. The kernel drops pages by itself when a `getattr` tells it of another machine's change of size, and does not say when it is done.
+So from then on we took every read during a `write` for such a one, for as long as the inode lived, and stores were lost in the same way.
+Now we note the thread of that `getattr`, and the next `write` to a file that may be mapped waits until that thread has gone on (`outwait_kernels_drops`). An `lseek` needs no note, as it holds the inode's lock.
+The test is `a_store_over_a_write_that_stalls_is_kept_in_a_file_that_another_machine_has_extended`. It is weak: without the fix, earlier forms of it lost the store in 2 of some 20 runs, and the present one in none of 6.
+
+**Left.** While that thread waits for a lock in the kernel, it may still be dropping pages, so reads are suspected as before. One that gets no CPU for 2 s is taken to have gone on.
+
+**Cost.** An overtaken `write` saves a drop and a read of its pages. The first `write` after such a `getattr` can wait until another thread has run for 10 ms.

@@ -20,7 +20,7 @@ pub use ledger::Owner;
 pub use mount::{EmptyLoopDevice, Mount, MountSettings, detach_dead_mounts, device_of, limit_dirty_bytes};
 pub use name_cache::drop_unused_names;
 pub use page_cache::{PageCache, PageCacheLimits};
-pub use probe::{Probe, ProbeState, time_if_runnable};
+pub use probe::{Probe, ProbeState, time_if_runnable, waits_for_a_lock};
 pub use read_ahead::{ReadAheadThread, ReadPattern};
 pub use stand_ins::StandIns;
 pub use table::mounts_in;

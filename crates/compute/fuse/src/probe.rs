@@ -58,16 +58,16 @@ impl Probe {
 
     /// Ask whether the readers have let go first.
     pub fn state(&mut self) -> ProbeState {
-        let is_blocked = self.thread.get().is_some_and(|&thread| waits_for_a_lock(thread));
+        let is_blocked = self.thread.get().is_some_and(|&thread| waits_for_a_lock(thread as u32));
         // It may have gone on to wait for another.
         self.wait(Duration::ZERO);
         if is_blocked && self.state == ProbeState::UnderWay { ProbeState::Blocked } else { self.state }
     }
 }
 
-/// For one of our own threads. A wait for one of our answers can be interrupted, and so does not show as `D`.
-fn waits_for_a_lock(thread: i32) -> bool {
-    procfs::read(format_args!("self/task/{thread}"), "status").is_ok_and(|it| it.contains("\nState:\tD"))
+/// A wait for one of our answers can be interrupted, and so does not show as `D`.
+pub fn waits_for_a_lock(thread: u32) -> bool {
+    procfs::read(thread, "status").is_ok_and(|it| it.contains("\nState:\tD"))
 }
 
 /// How long a thread has run, unless it is asleep or gone.

@@ -176,6 +176,21 @@ impl Resizer {
         }
     }
 
+    /// Call it before a `write` through the cache. While the kernel may be dropping pages by itself, a page that is read during
+    /// the write is taken to lack the write's bytes. If that is wrong, a store over them can be lost.
+    pub async fn outwait_kernels_drops(&self, inode: &Inode, writer: u32) {
+        let threads = inode.state.lock().exposure.dropping_threads();
+        if threads.is_empty() || !inode.state.lock().handles.may_be_mapped() {
+            return;
+        }
+        // The kernel now ignores the answers that it has yet to take.
+        self.kernel_cache.drop_attributes(inode);
+        outwait(threads.iter().copied().filter(|&thread| thread != writer)).await;
+        for thread in threads.into_iter().filter(|&it| it == writer || !sk_fuse::waits_for_a_lock(it)) {
+            inode.state.lock().exposure.forget_dropping_thread(thread);
+        }
+    }
+
     async fn cut(&self, inode: &Arc<Inode>, descent: Descent) {
         let Descent { size, .. } = descent;
         // The kernel would zero the rest of the last page in place, while somebody may be copying it.

@@ -111,20 +111,25 @@ impl Revalidator {
     pub async fn for_lookup(self: &Arc<Self>, found: Attributes) -> Result<Attributes> {
         let inode = self.inodes.get(found.inode)?;
         if found.kind == FileKind::Directory {
-            // A rename may look up the very directory that it has locked.
-            return Ok(self.for_getattr(&inode, None).await);
+            // A rename may look up the very directory that it has locked. The thread matters only for a file.
+            return Ok(self.for_getattr(&inode, 0, false).await);
         }
         self.touch_unless(&inode, has_current_access).await;
         Ok(self.for_show(&inode))
     }
 
-    /// The answer to a `getattr`. One that names a handle comes with its thread, which may be in `lseek` and hold the inode's lock.
-    pub async fn for_getattr(self: &Arc<Self>, inode: &Arc<Inode>, handle_of: Option<u32>) -> Attributes {
+    /// The answer to a `getattr`. If it names a handle, its thread may be in `lseek` and hold the inode's lock.
+    pub async fn for_getattr(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        thread: u32,
+        names_a_handle: bool,
+    ) -> Attributes {
         if !inode.is_shared() || inode.state.lock().kernel_is_current() {
             return self.for_show(inode);
         }
         // With no writer, an ordinary answer can neither be overtaken nor cut off a write.
-        if handle_of.is_none() || inode.state.lock().handles.has_writer() {
+        if !names_a_handle || inode.state.lock().handles.has_writer() {
             _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
             if inode.state.lock().kernel_is_current() {
                 return self.for_show(inode);
@@ -134,10 +139,12 @@ impl Revalidator {
             let state = inode.state.lock();
             state.handles.may_be_mapped() || !state.cached_writes.is_idle()
         };
-        let _locked = match handle_of {
-            _ if !may_be_written => None,
-            Some(thread) if system_calls::is_seeking(thread).await => Some(Gate::note_locked(inode)),
-            _ => {
+        let locked = match may_be_written {
+            false => None,
+            true if names_a_handle && system_calls::is_seeking(thread).await => {
+                Some(Gate::note_locked(inode))
+            }
+            true => {
                 // The kernel drops all pages when an answer changes its size, and would not wait for a write.
                 _ = tokio::time::timeout(
                     GATE_TIMEOUT,
@@ -150,7 +157,10 @@ impl Revalidator {
         let attributes = self.drop_outdated_pages(inode).await;
         let attributes = Resizer::when_quiet(inode, |state| {
             state.kernel_copy.forget();
-            state.exposure.note_unexpected_size();
+            // No write can begin until a thread that has the inode's lock has dropped the pages.
+            if locked.is_none() {
+                state.exposure.note_unexpected_size(thread);
+            }
             within_ceiling(state, attributes)
         })
         .await;
@@ -186,7 +196,7 @@ impl Revalidator {
             }
             Some(Resize::Down(descent)) if state.ceiling.is_under_way(descent) => {
                 state.kernel_copy.forget();
-                state.exposure.note_unexpected_size();
+                state.exposure.note_unexpected_size(thread);
                 return Attributes { size: descent.size, ..attributes };
             }
             // The kernel then ignores the answer, in which a new size would have it drop the file's pages.

@@ -13,13 +13,16 @@ use std::ops::Range;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const BLOCK_PAGES: u64 = u64::BITS as u64;
+/// A thread that has had so many others' changes of size after its own is taken to have left its call.
+const DROPPING_THREADS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Exposure {
     drops_under_way: u32,
     drops_ever: u64,
     was_dropped: bool,
-    kernel_may_drop: bool,
+    /// The threads in whose calls the kernel may still be dropping pages by itself, oldest first.
+    dropping_threads: Vec<u32>,
     latest_write_back: u64,
     /// By block: a bit for each page that was read again, and `drops_ever` at the last of those reads.
     read_again: BTreeMap<u64, (u64, u64)>,
@@ -52,10 +55,22 @@ impl Exposure {
         }
     }
 
-    /// The kernel drops a file's pages by itself when a `getattr` changes its size, and we never learn
-    /// when it is done. From then on every read counts.
-    pub fn note_unexpected_size(&mut self) {
-        self.kernel_may_drop = true;
+    /// The kernel drops a file's pages by itself when the answer to a thread's `getattr` changes its size, and does not say
+    /// when it is done. Every read counts until that thread is known to have gone on.
+    pub fn note_unexpected_size(&mut self, thread: u32) {
+        self.forget_dropping_thread(thread);
+        if self.dropping_threads.len() == DROPPING_THREADS_MAX {
+            self.dropping_threads.remove(0);
+        }
+        self.dropping_threads.push(thread);
+    }
+
+    pub fn dropping_threads(&self) -> Vec<u32> {
+        self.dropping_threads.clone()
+    }
+
+    pub fn forget_dropping_thread(&mut self, thread: u32) {
+        self.dropping_threads.retain(|&other| other != thread);
     }
 
     pub fn begin_request(&mut self, bytes: &Range<u64>) {
@@ -84,7 +99,7 @@ impl Exposure {
 
     /// Call it before the read looks at anything of the file.
     pub fn note_read(&mut self, bytes: &Range<u64>) {
-        if !self.was_dropped && !self.kernel_may_drop {
+        if !self.was_dropped && self.dropping_threads.is_empty() {
             return;
         }
         for page in pages_of(bytes) {
@@ -152,7 +167,7 @@ mod tests {
         exposure.end_drop(&ALL, first);
         assert_eq!(exposure.take_stale(&(5..6)), [0]);
 
-        exposure.note_unexpected_size();
+        exposure.note_unexpected_size(7);
         exposure.note_read(&(0..1));
         let second = exposure.begin_drop();
         exposure.end_drop(&ALL, second);
@@ -160,6 +175,10 @@ mod tests {
 
         exposure.note_read(&(0..1));
         assert_eq!(exposure.take_stale(&(0..1)), [0]);
+
+        exposure.forget_dropping_thread(7);
+        exposure.note_read(&(0..1));
+        assert_eq!(exposure.take_stale(&(0..1)), [0; 0]);
     }
 
     #[test]

@@ -54,10 +54,9 @@ impl Volume {
             client.moved_folders.catch_up(thread, &inode).await;
             let answer = match client.loans.for_getattr(&inode, thread) {
                 Some(lent) => lent,
-                None => (
-                    client.revalidator.for_getattr(&inode, names_a_handle.then_some(thread)).await,
-                    root.lifetime(),
-                ),
+                None => {
+                    (client.revalidator.for_getattr(&inode, thread, names_a_handle).await, root.lifetime())
+                }
             };
             // The monitor and the supervisors tell nobody what they see.
             if job.is_some() {

@@ -192,6 +192,10 @@ impl Volume {
                     };
                     return self.serve(caller, reply, work, move |reply, _promise| reply.written(length));
                 }
+                if write.source == Source::WriteThrough {
+                    // A drop may have begun and ended since the pause, and must not count against the write's next request.
+                    file.inode.state.lock().exposure.settle();
+                }
                 reply.written(length);
                 drop(promise);
                 // A write-back does not say whose `close` has caused it.
@@ -261,6 +265,7 @@ impl Volume {
                     pinned_pages::prepare_truncation(&client.kernel_cache, &inode, thread).await;
                     // The kernel ignores our error. Whatever caused it will fail the write's commit too.
                     _ = client.truncations.guard_cached_write(&inode).await;
+                    client.resizer.outwait_kernels_drops(&inode, thread).await;
                     Gate::announce(&inode).await;
                     Ok(())
                 };

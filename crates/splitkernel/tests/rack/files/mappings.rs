@@ -140,30 +140,67 @@ fn a_store_over_a_write_is_kept_while_the_files_pages_are_dropped() {
     holds_for("/rack/locked", "a_store_over_a_write_that_has_yet_to_return_is_kept");
 }
 
-/// Both writes wait for a buffer, and so does a write-back that comes after each: of the write's page, or of another.
+/// Runs `steps` while storage nodes are frozen and all buffers are full. In them, `stall(m, CALL, ...)` starts a write in a
+/// thread, and returns once the mapping shows `new`. Gives the first four bytes of the job's `files`, which are `a` and `b`.
+fn saved_after_stalled_writes(rack: &Rack, job: &mut Puppet, steps: &str) -> [String; 2] {
+    job.run("import threading, time; threads = []; large = open('large', O_CREAT | O_WRONLY)");
+    job.run("def start(*call): threads.append(threading.Thread(None, call[0], None, call[1:])); threads[-1].start(); threads[-1].join(0.2)");
+    job.run(
+        "def stall(m, *call): start(*call); [time.sleep(0.01) for _ in iter(lambda: b'new' in m[:4], True)]",
+    );
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    job.begin(&format!(
+        "start(write, large, bytes(16 << 20)); {steps}; [thread.join() for thread in threads]"
+    ));
+    // On a slow host the nodes wake before the steps are over, which can only make the test easier.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    storage.iter().for_each(|node| rack.resume(node));
+    assert_eq!(job.outcome(), "[None, None, None]");
+    job.run("for f in files: fsync(f)");
+    ["a", "b"].map(|name| std::fs::read_to_string(rack.files().join(name)).unwrap()[..4].to_owned())
+}
+
+/// A write-back comes after each write, and waits for a buffer too. It is of the write's page, or of another.
 #[test]
 fn a_store_over_a_write_that_stalls_is_kept_although_it_puts_back_earlier_bytes() {
     let rack = Rack::up("");
     rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
     let mut job = Puppet::on(&rack, "compute-0");
     job.run(
-        "*files, large = (open(name, O_CREAT | O_RDWR) for name in 'abc'); import ctypes, threading, time",
+        "files = a, b = [open(name, O_CREAT | O_RDWR) for name in 'ab']; from ctypes import CDLL, c_long",
     );
-    job.run("for f in (*files, large): write(f, b'old'.ljust(8192)); fsync(f)");
-    job.run("maps = [mmap.mmap(f, 0) for f in files]; [m[:] for m in maps]; threads = []");
-    job.run("def start(*call): threads.append(threading.Thread(None, call[0], None, call[1:])); threads[-1].start(); threads[-1].join(0.2)");
-    job.run("def await_write(m): [time.sleep(0.01) for _ in iter(lambda: m[:3], b'new')]");
-    job.run("def write_back(f): assert ctypes.CDLL(None).sync_file_range(f, ctypes.c_long(0), ctypes.c_long(0), 2) == 0");
-    let storage = ["storage-0", "storage-1", "storage-2"];
-    storage.iter().for_each(|node| rack.freeze(node));
-    job.run("start(write, large, bytes(16 << 20))");
-    job.run("for f, m in zip(files, maps): start(pwrite, f, b'new', 0); await_write(m)");
-    job.run("maps[0][:3] = b'odd'; write_back(files[0])");
-    job.run("maps[1][4096] = 1; write_back(files[1]); maps[1][:3] = b'old'; time.sleep(0.1)");
-    storage.iter().for_each(|node| rack.resume(node));
-    job.run("[thread.join() for thread in threads]; [fsync(f) for f in files]");
-    let saved = ["a", "b"].map(|name| std::fs::read_to_string(rack.files().join(name)).unwrap());
-    assert_eq!([&saved[0][..3], &saved[1][..3]], ["odd", "old"]);
+    job.run("for f in files: write(f, b'old'.ljust(8192)); fsync(f)");
+    job.run("m, n = (mmap.mmap(f, 0) for f in files); m[:], n[:]");
+    job.run("def write_back(f): assert CDLL(None).sync_file_range(f, c_long(0), c_long(0), 2) == 0");
+    let steps = "stall(m, pwrite, a, b'new', 0); m[:3] = b'odd'; write_back(a); \
+                 stall(n, pwrite, b, b'new', 0); n[4096] = 1; write_back(b); n[:3] = b'old'";
+    assert_eq!(saved_after_stalled_writes(&rack, &mut job, steps), ["odd ", "old "]);
+}
+
+/// The kernel has dropped each file's pages by itself, on hearing of a new size in `lseek` or in `read`. Each write then
+/// has its own page read, since its first byte comes from there.
+#[test]
+fn a_store_over_a_write_that_stalls_is_kept_in_a_file_that_another_machine_has_extended() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    let mut job = Puppet::on(&rack, "compute-0");
+    for (name, call) in [("a", "lseek(f, 0, SEEK_END)"), ("b", "len(pread(f, 8192, 0))")] {
+        let file = std::fs::File::create(rack.files().join(name)).unwrap();
+        file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o666)).unwrap();
+        job.run(&format!("f = open('{name}', O_RDONLY)"));
+        file.set_len(4096).unwrap();
+        // A lookup tells the node of the new size, but not its kernel.
+        job.run(&format!("open('{name}', O_PATH)"));
+        job.run(&format!("while {call} == 0: pass"));
+    }
+    job.run("files = a, b = [open(name, O_RDWR) for name in 'ab']; maps = m, n = [mmap.mmap(f, 0) for f in files]");
+    job.run("for f, it in zip(files, maps): pwrite(f, b'x', 4096); fsync(f); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED); it.madvise(mmap.MADV_RANDOM)");
+    // This fetches the layouts, with which a hole can be read while storage nodes are frozen.
+    job.run("for name in 'ab': preadv(open(name, O_RDONLY | O_DIRECT), [mmap.mmap(-1, 4096)], 0)");
+    let steps = "stall(m, pwritev, a, [memoryview(m)[9:10], b'new'], 0); m[:4] = bytes(4); \
+                 stall(n, pwritev, b, [memoryview(n)[9:10], b'new'], 0); n[:4] = bytes(4)";
+    assert_eq!(saved_after_stalled_writes(&rack, &mut job, steps), ["\0\0\0\0"; 2]);
 }
 
 /// The write waits for a buffer, while an unlock wants its page dropped.
