@@ -43,13 +43,17 @@ capabilities, which precedes it, if `/proc` shows that the asking thread is trun
 
 At first every truncation timed out: closing our own descriptor waited for the file's write-backs. Those descriptors now have `FOPEN_NOFLUSH`.
 
+**The third attempt.** The ordinary test of shrinking lost a read once, on a starved host. A truncation left all pages to the kernel if our drop took 3 s, or if it took 2 ms while any read waited for an earlier truncation.
+With a thread that reads the part being cut off, the second lost a read in three runs of three. Both are gone. We wait for a slow drop however long it takes, and pass over the pages of a waiting read, which stay empty until the size has fallen.
+Growth never leaves the pages to the kernel now.
+
 **Still open.** A page that must go is removed whether or not it is pinned: unlike reclaim, `folio_unmap_invalidate` does not look at its count of references.
 
 | Case | Who drops | A local file system | NFS |
 |---|---|---|---|
 | Another machine changes the same page. The test loses a read within 30 such writes | We do | Does not arise | Loses it for a change to any page: `nfs_invalidate_mapping` calls `invalidate_inode_pages2` |
-| The same page is appended to, has a hole punched or the end put in it, or is written by a descriptor with `O_WRONLY` | We or the kernel | Keeps the read | Not looked into |
-| A shrink finds a page of the cut part dirty again, or being read. Or the file has an appender, whose offset would follow the old size | The kernel, in the whole file | Keeps it: on ext4, none of 10,000 reads was lost beside 80,000 truncations | Keeps it, by `truncate_pagecache` in `nfs_vmtruncate` |
+| The same page is appended to, has a hole punched or the end put in it, or is written by a descriptor with `O_WRONLY` | We or the kernel | Keeps it: on ext4, none of 17,000 reads was lost beside each of these. Beside an `O_DIRECT` write to the page, ext4 lost 3 of 16,324, and `fsync` gave `EIO` | Not looked into |
+| A shrink finds a page of the cut part dirty again. Or the file has an appender, whose offset would follow the old size | The kernel, in the whole file | Keeps it: on ext4, none of 10,000 reads was lost beside 80,000 truncations | Keeps it, by `truncate_pagecache` in `nfs_vmtruncate` |
 
 What is said of NFS, and the table below, are from the kernel's source, and were not run.
 
@@ -64,6 +68,10 @@ What is said of NFS, and the table below, are from the kernel's source, and were
 | Pin the pages ourselves, and compare them after the drop | We never learn when the read ends, so its program sees the old bytes first, and a late merge could undo a later store |
 | The same, only to fail the next `msync`, `fsync` or `close` | Every dropped page would be held until then, with no bound. A page that is first touched between our pin and the kernel's drop is still missed |
 | Fail those calls after every such drop | Nearly all of those errors would be false, since we cannot see whether a direct read was under way |
+| Take a page that survives eviction for a pinned one, and wait | `POSIX_FADV_DONTNEED` spares every mapped page. `MADV_PAGEOUT` does tell them apart, but passes over a page that two processes map |
+| Answer a shrink with the old size although a cut page is dirty, or there is an appender | A `read` just after it would give bytes beyond the end, or the appender a wrong offset. Failing the truncation would stop programs that make no direct read |
+| Merge another machine's words into the page, by compare-and-swap through a mapping of our own | It could cure the first case, but not the second: the kernel drops the page for a write by an `O_WRONLY` descriptor before it tells us. Not tried |
+| A BPF program on `mm_filemap_delete_from_page_cache` that notes a pinned page, so that the next `msync` fails | It could make every loss loud, and keeps none. It runs for each page that any file system of the machine frees, and must be declared compatible with the GPL to read a folio. Not tried |
 | Refuse `O_DIRECT` for the rack's files | It would stop databases and `dd`, and leave reads from other file systems as they are |
 
 **Tests.** Those in `files/direct_reads.rs`. The tests of a mount that is killed while it drops pages now take a write lease, which is what makes its unlock drop them.

@@ -15,8 +15,13 @@ A truncation or `fallocate` zeroes only after our answer, so a notice first rais
 | Keep reads to the old size until the kernel has the new one | The mapping would show zeros in place of a write whose `fsync` has returned |
 | Take zeros beyond the old size for no store | A program's own store of a zero would be lost |
 
-**What is left.** The zeroing can still meet the page if, between our answer to a truncation and that thread's next step in the kernel, 20 ms pass, and the page is dropped, read again and stored to.
+**The rest.** At first a truncation's notice covered only what reads had brought until our answer. The kernel zeroes whenever the truncating thread next runs, and by then the page could have been read again.
+With that thread at `SCHED_IDLE`, on one CPU with eight processes that store to the page, another node's synced record became zeros in one round of ten.
 
-**Test.** `extending_a_mapped_file_zeroes_no_append_whose_size_the_kernel_has_yet_to_learn`.
+Now the answer to a truncation never raises the size of a mapped file (`pinned_pages.rs`). The notice gives the whole new size, so `fuse_do_setattr` finds no change and zeroes nothing, however late it runs.
+We do its other two duties ourselves. Starting the last page's write-back erases stores beyond the old end, and the pages at the end are dropped if they may be outdated.
+An unmapped file is still left to the kernel, so its first mapping waits for the inode's lock, which shows that the truncation is over.
 
-**Cost.** A `fallocate` that extends a file which is open for reading and writing sends the kernel one notice.
+**Tests.** `extending_a_mapped_file_zeroes_no_append_whose_size_the_kernel_has_yet_to_learn`, `a_job_that_extends_a_mapped_file_keeps_its_pages_and_none_of_its_stores_beyond_the_end`.
+
+**Cost.** Extending a mapped file sends the kernel a notice, and keeps its pages, which the kernel used to drop. The first mapping after a truncation takes a forced `setattr`.

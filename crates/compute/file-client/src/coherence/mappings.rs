@@ -60,6 +60,7 @@ impl Mappings {
         // Not with the claim locked: this can wait for an `fsync`, and that for a node that waits for us.
         self.revalidator.revalidate(inode).await;
         inode.state.lock().begin_store_checks();
+        self.revalidator.revalidate(inode).await;
     }
 
     /// Tells the other nodes, and leaves the kernel's copy as it is.

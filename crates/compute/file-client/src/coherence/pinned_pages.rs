@@ -4,7 +4,14 @@
 //! login machine that answer repeats the size that the kernel has. A notice raises it beforehand. Only a `getattr` can lower
 //! it, which the kernel ignores during a truncation. That follows afterwards, and until then no page beyond the new end is
 //! cached, so that each use of one comes to us and waits.
+//!
+//! An answer that raises the size also has the kernel zero what it caches of the new part, whenever the asking thread next
+//! runs. By then that can be another node's bytes, and the zeros would pass for stores. So any node raises the size of a
+//! mapped file by a notice.
 
+use std::fs::File;
+use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +20,13 @@ use tokio::time::{sleep, timeout};
 
 use super::resizer::Resizer;
 use crate::callers::system_calls;
-use crate::inode::Inode;
+use crate::inode::{Inode, State};
 use crate::kernel_cache::KernelCache;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(2);
-/// A truncation holds write-backs up, and with them whatever waits for their pages. After this long we let it go on.
-const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A truncation holds write-backs up, and an earlier cut may be waiting for one. After this long we go on beside that cut.
+const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// For the question that comes before a write or a truncation. During a truncation no dirty page can be dropped.
 pub async fn prepare_truncation(kernel_cache: &KernelCache, inode: &Arc<Inode>, thread: u32) {
@@ -30,11 +37,20 @@ pub async fn prepare_truncation(kernel_cache: &KernelCache, inode: &Arc<Inode>, 
 
 /// Gives the size for the answer to a truncation to `size`, or nothing if the kernel must drop all pages.
 pub async fn size_for_truncation(kernel_cache: &KernelCache, inode: &Arc<Inode>, size: u64) -> Option<u64> {
-    if size == 0 || !kernel_cache.may_have_pinned_pages(inode) {
+    let may_be_pinned = kernel_cache.may_have_pinned_pages(inode);
+    if size == 0 || (!may_be_pinned && inode.state.lock().mapping.leave_truncation_to_kernel()) {
         return None;
     }
-    let present = timeout(TRUNCATION_TIMEOUT, clear_end(kernel_cache, inode, size)).await.ok()??;
-    Some(raise(kernel_cache, inode, present, size).await)
+    let present = kernel_cache.prober().kernel_size(inode.id).await?;
+    if size < present && !may_be_pinned {
+        return None;
+    }
+    _ = timeout(CUT_TIMEOUT, await_cut(inode, present)).await;
+    if size < present {
+        cut_off(kernel_cache, inode, present, size).await.then_some(present)
+    } else {
+        Some(extend(kernel_cache, inode, present, size).await)
+    }
 }
 
 /// Gives the size for the answer to any other `setattr`. The pages must be ready for `size`.
@@ -65,41 +81,83 @@ async fn raise(kernel_cache: &KernelCache, inode: &Inode, present: u64, size: u6
     present.max(size)
 }
 
-/// Drops the pages between the old end and the new one that the truncation makes wrong. Gives the kernel's size.
-async fn clear_end(kernel_cache: &KernelCache, inode: &Arc<Inode>, size: u64) -> Option<u64> {
-    while inode.state.lock().ceiling.is_falling() {
+/// Once the kernel's size has fallen to `present`, our thread removes the pages beyond it, which must not be new ones.
+async fn await_cut(inode: &Inode, present: u64) {
+    let is_cutting = |state: &State| state.ceiling.is_falling() && present <= state.ceiling.limit_of_reads();
+    while is_cutting(&inode.state.lock()) {
         sleep(LOOK_PERIOD).await;
     }
-    let present = kernel_cache.prober().kernel_size(inode.id).await?;
-    if size > present {
+}
+
+/// Makes the cached pages right for a truncation to `size`, which is no less than the kernel's, and then raises that.
+async fn extend(kernel_cache: &KernelCache, inode: &Arc<Inode>, present: u64, size: u64) -> u64 {
+    let (read_until, is_current) = {
+        let state = inode.state.lock();
+        (state.kernel_size.get(), state.kernel_is_current() && state.ceiling.blank_below(size).is_none())
+    };
+    let adds_only_a_hole = is_current && read_until == present;
+    // A write-back zeroes what lies beyond the kernel's size, so that must first cover all that reads have brought.
+    let present = raise(kernel_cache, inode, present, size.min(read_until)).await;
+    if present < size && !present.is_multiple_of(PAGE_BYTES) {
+        // This erases any stores beyond the old end, which must not become part of the file.
+        let erase = move |file: &File| sk_sys::write_back::start(file.as_fd(), present - 1..present);
+        kernel_cache.prober().with_file(inode.id, erase).await;
+    }
+    if !adds_only_a_hole {
         Resizer::outwait_stragglers(inode).await;
     }
-    let between = {
-        let mut state = inode.state.lock();
-        if size < present && state.handles.has_appender() {
-            // The next append would leave its descriptor's offset beyond the old end.
-            return None;
-        }
-        state.kernel_size.let_grow(present.max(size));
-        let start = present.min(state.ceiling.blank_below(size).unwrap_or(size));
-        start / PAGE_BYTES * PAGE_BYTES..present.max(size).next_multiple_of(PAGE_BYTES)
-    };
-    if size == present {
-        return Some(present);
+    inode.state.lock().kernel_size.let_grow(size);
+    if !adds_only_a_hole {
+        // A dirty page leaves just after our answer. Whoever has changed it elsewhere is still waiting for that.
+        let start = inode.state.lock().ceiling.blank_below(present).unwrap_or(present);
+        try_to_drop(kernel_cache, inode, start..size).await;
     }
-    let mut dropping = std::pin::pin!(kernel_cache.drop_outdated_pages(inode, between.clone()));
-    while timeout(LOOK_PERIOD, &mut dropping).await.is_err() {
-        if size < present {
-            // Another thread is using the part that is cut off, and the drop would wait for the truncation's end.
-            let cut_off = size..present;
-            let is_stored_to = kernel_cache
-                .prober()
-                .with_file(inode.id, move |file| has_unsaved_pages(file, &cut_off))
-                .await?;
-            if is_stored_to || !inode.state.lock().short_reads().is_empty() {
-                return None;
+    raise(kernel_cache, inode, present, size).await
+}
+
+/// Drops the pages that a truncation to `size` cuts off. Says whether the kernel can then keep its larger size for now.
+async fn cut_off(kernel_cache: &KernelCache, inode: &Arc<Inode>, present: u64, size: u64) -> bool {
+    let blank = {
+        let mut state = inode.state.lock();
+        if state.handles.has_appender() {
+            // The next append would leave its descriptor's offset beyond the old end.
+            return false;
+        }
+        state.kernel_size.let_grow(present);
+        state.ceiling.blank_below(size)
+    };
+    if let Some(start) = blank {
+        try_to_drop(kernel_cache, inode, start..size).await;
+    }
+    try_to_drop(kernel_cache, inode, size..present).await
+}
+
+/// Drops the outdated pages that have any of these bytes, and says whether they are gone. It waits for as long as that takes,
+/// unless one of them is dirty: a truncation holds write-backs up, so that drop can end only after our answer.
+async fn try_to_drop(kernel_cache: &KernelCache, inode: &Arc<Inode>, bytes: Range<u64>) -> bool {
+    let mut left = vec![whole_pages(&bytes)];
+    while let Some(pages) = left.pop() {
+        if pages.is_empty() {
+            continue;
+        }
+        let mut dropping = std::pin::pin!(kernel_cache.drop_outdated_pages(inode, pages.clone()));
+        while timeout(LOOK_PERIOD, &mut dropping).await.is_err() {
+            let overlaps = |read: &&Range<u64>| read.start < pages.end && pages.start < read.end;
+            if let Some(read) = inode.state.lock().short_reads().iter().find(overlaps).map(whole_pages) {
+                // That read waits for the truncation's end. Its pages stay empty until then, so only the others need to go.
+                left.extend([pages.start..read.start, read.end..pages.end]);
+                break;
+            }
+            let pages = pages.clone();
+            let is_dirty = move |file: &File| has_unsaved_pages(file, &pages);
+            if kernel_cache.prober().with_file(inode.id, is_dirty).await != Some(false) {
+                return false;
             }
         }
     }
-    Some(present)
+    true
+}
+
+fn whole_pages(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / PAGE_BYTES * PAGE_BYTES..bytes.end.next_multiple_of(PAGE_BYTES)
 }

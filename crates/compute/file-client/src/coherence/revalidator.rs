@@ -261,7 +261,7 @@ impl Revalidator {
             (attributes, Some(SizePromise::make(&inode, state, attributes.size, thread)))
         };
         if is_truncation {
-            // Unless pages may be pinned, the kernel is left to drop them, as it does when this answer changes its size.
+            // If this gives no size, the kernel is left to drop all pages, as it does when our answer changes its size.
             let size = pinned_pages::size_for_truncation(&self.kernel_cache, &inode, changed.size).await;
             if size.is_none() {
                 pinned_pages::raise_before_extension(&self.kernel_cache, &inode, changed.size).await;

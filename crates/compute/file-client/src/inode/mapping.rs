@@ -20,6 +20,8 @@ pub struct Mapping {
     is_own_index: bool,
     /// It has been mapped since a lock last suggested that it is an index.
     was_mapped_since_sign: bool,
+    /// A truncation was answered while the file was not mapped, and the kernel may have yet to zero the part that it adds.
+    may_be_zeroed: bool,
 }
 
 impl Mapping {
@@ -42,6 +44,12 @@ impl Mapping {
     /// Whether other nodes wait for this one's mappings.
     pub fn is_claimed(&self) -> bool {
         self.first_checked_batch.is_some()
+    }
+
+    /// Says whether the file is unmapped. If so, its first mapping will wait until this truncation is over.
+    pub fn leave_truncation_to_kernel(&mut self) -> bool {
+        self.may_be_zeroed = !self.is_claimed();
+        self.may_be_zeroed
     }
 
     /// Whether this patch must be checked for another node's changes to the same bytes.
@@ -96,7 +104,11 @@ impl State {
         Some(self.attributes.version).filter(|&version| self.mapping.announced < version)
     }
 
+    /// No mapping may be made until the kernel's copy is current again.
     pub fn begin_store_checks(&mut self) {
+        if std::mem::take(&mut self.mapping.may_be_zeroed) {
+            self.kernel_copy.forget();
+        }
         self.mapping.first_checked_batch.get_or_insert(self.pending.newest_batch() + 1);
     }
 

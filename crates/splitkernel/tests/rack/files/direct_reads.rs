@@ -84,6 +84,14 @@ fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_shrink
     }
 }
 
+/// After the first truncation, a read of the part that it has cut off waits for the kernel's size to fall.
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_a_part_that_is_being_read_is_cut_off() {
+    let reader = "threading.Thread(daemon=True, target=lambda: any(pread(f, 1, 900000) and 0 for _ in iter(int, 1)))";
+    let cuts = "[ftruncate(f, pages << 12) for pages in (256, 200, 150, 100, 50)]";
+    assert!(are_reads_kept(&Rack::up(""), DIRECT, &format!("rounds or {reader}.start(), {cuts}"), 30));
+}
+
 /// Another machine does this to the file, which it calls `h`.
 fn elsewhere(other: &SecondMount, change: &str) -> String {
     format!("(h := open({:?}, O_WRONLY)), {change}, close(h)", other.folder.join("a"))
@@ -138,6 +146,27 @@ fn a_mapped_file_that_is_extended_on_a_login_machine_keeps_its_stores_and_gains_
     user.run("m.flush()");
     let sum = |of: &str| format!("__import__('zlib').crc32({of})");
     assert_eq!(job.ask(&sum("Path('file').read_bytes()")), user.ask(&sum("expected")));
+}
+
+/// If the kernel learnt the size from our answer, it would zero the new part some time later, with any bytes that another node
+/// has put there by then. It would drop all pages too, which is what a test can see every time.
+#[test]
+fn a_job_that_extends_a_mapped_file_keeps_its_pages_and_none_of_its_stores_beyond_the_end() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("import ctypes as c; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p; cached = c.c_byte()");
+    job.run("f = open('file', O_CREAT | O_RDWR); write(f, b'-' * 5000)");
+    job.run("m = libc.mmap(None, 1 << 20, 3, 1, f, c.c_long(0)); kept = 0");
+    for size in (5000..15000).step_by(500) {
+        job.run(&format!("c.memset(m, 45, 1); c.memset(m + {size} - 1, 45, 2); ftruncate(f, {size} + 500)"));
+        job.run("libc.mincore(c.c_void_p(m), 1, c.byref(cached)); kept += cached.value");
+        assert_eq!(job.ask(&format!("pread(f, 2, {size} - 1)")), r"b'-\x00'");
+    }
+    // Now and then the node takes its own truncation for another's change, and drops the pages itself.
+    assert_ne!(job.ask("kept"), "0");
+    job.run("fsync(f)");
+    let saved = std::fs::read(rack.files().join("file")).unwrap();
+    assert_eq!((saved.len(), saved.iter().filter(|&&byte| byte != 0).count()), (15000, 5019));
 }
 
 fn rack_with_the_smallest_cache() -> Rack {
