@@ -303,8 +303,14 @@ impl Revalidator {
         if may_grow || attributes.size > size_before {
             // If a `setattr` makes the file longer, the kernel takes the new part for a hole, and zeroes it in its old
             // last page. That may have been read again by now.
-            self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
-            if self.kernel_cache.may_have_pinned_pages(inode) {
+            let has_grown = self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
+            let needs_notice = |state: &State| {
+                state.mapping.is_claimed()
+                    && !state.ceiling.is_falling()
+                    && attributes.size <= state.ceiling.size().min(state.size())
+            };
+            let would_be_zeroed = !has_grown && needs_notice(&inode.state.lock());
+            if would_be_zeroed || self.kernel_cache.may_have_pinned_pages(inode) {
                 attributes.size =
                     pinned_pages::size_for_change(&self.kernel_cache, inode, attributes.size).await;
             }

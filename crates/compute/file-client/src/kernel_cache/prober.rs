@@ -89,12 +89,17 @@ impl Prober {
         self.resize(inode, Resize::Down(descent), move |size| size > descent.size).await;
     }
 
-    /// The same for a larger size. No write may be under way.
-    pub async fn grow_to(&self, inode: InodeId, goal: u64) {
-        self.resize(inode, Resize::Up(goal), move |size| size < goal).await;
+    /// The same for a larger size. No write may be under way. Says whether the kernel has taken it.
+    pub async fn grow_to(&self, inode: InodeId, goal: u64) -> bool {
+        self.resize(inode, Resize::Up(goal), move |size| size < goal).await
     }
 
-    async fn resize(&self, inode: InodeId, how: Resize, is_due: impl Fn(u64) -> bool + Send + 'static) {
+    async fn resize(
+        &self,
+        inode: InodeId,
+        how: Resize,
+        is_due: impl Fn(u64) -> bool + Send + 'static,
+    ) -> bool {
         let resized = self.with_size(inode, move |mut size, resize| {
             // An answer that we make void for somebody else takes this one with it.
             for _ in 0..RESIZE_ATTEMPTS {
@@ -102,8 +107,9 @@ impl Prober {
                     size = resize(how);
                 }
             }
+            !is_due(size)
         });
-        _ = resized.await;
+        resized.await == Ok(true)
     }
 
     /// `work` is given the kernel's size, and a way to change it that gives the result.
