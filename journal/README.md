@@ -274,6 +274,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [shared-write-and-store-unordered](bugs/shared-write-and-store-unordered.md): a `write` to shared memory undid a later store, or vanished with its killed thread
 - [stale-working-folder](bugs/stale-working-folder.md): `stat` of `.` or `/rack` was up to a second old
 - [seekdir-skips-names](bugs/seekdir-skips-names.md): `seekdir` skipped files after others had been removed
+- [quotas-had-holes](bugs/quotas-had-holes.md): quotas had no bound, missed links, and stalled other users
 - [extension-zeroes-an-append](bugs/extension-zeroes-an-append.md): extending a mapped file zeroed another node's append
 - [zombie-lost-its-cpu-time](bugs/zombie-lost-its-cpu-time.md): after a move, `wait4` gave no CPU time for a child that had already exited
 - [fenced-fstat](bugs/fenced-fstat.md): a fenced node's `fstat` stayed out of date

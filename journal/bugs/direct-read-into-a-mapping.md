@@ -71,7 +71,7 @@ What is said of NFS, and the table below, are from the kernel's source, and were
 | Take a page that survives eviction for a pinned one, and wait | `POSIX_FADV_DONTNEED` spares every mapped page. `MADV_PAGEOUT` does tell them apart, but passes over a page that two processes map |
 | Answer a shrink with the old size although a cut page is dirty, or there is an appender | A `read` just after it would give bytes beyond the end, or the appender a wrong offset. Failing the truncation would stop programs that make no direct read |
 | Merge another machine's words into the page, by compare-and-swap through a mapping of our own | It could cure the first case, but not the second: the kernel drops the page for a write by an `O_WRONLY` descriptor before it tells us. Not tried |
-| A BPF program on `mm_filemap_delete_from_page_cache` that notes a pinned page, so that the next `msync` fails | It could make every loss loud, and keeps none. It runs for each page that any file system of the machine frees, and must be declared compatible with the GPL to read a folio. Not tried |
+| A BPF program on the tracepoint for removals from the page cache that notes a pinned page, so that the next `msync` fails | It could make every loss loud, and keeps none. It runs for each page that any file system of the machine frees, and must be declared compatible with the GPL to read a folio. Not tried |
 | Refuse `O_DIRECT` for the rack's files | It would stop databases and `dd`, and leave reads from other file systems as they are |
 
 **Tests.** Those in `files/direct_reads.rs`. The tests of a mount that is killed while it drops pages now take a write lease, which is what makes its unlock drop them.

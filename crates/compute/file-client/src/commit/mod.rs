@@ -137,6 +137,11 @@ impl Committer {
 
     async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {
         loop {
+            let owner = inode.state.lock().attributes().uid;
+            if self.session.is_near_quota(owner) {
+                // This commit may wait for seconds, and other users must get buffers meanwhile.
+                inode.state.lock().pending.note_refusal();
+            }
             let outcome = self.commit_oldest(&inode).await;
             if outcome.is_err() && inode.state.lock().pending.has_appends() {
                 end_turn(&self.session, inode.id).await;

@@ -36,7 +36,7 @@ pub struct Pending {
     awaits_end_of_write: bool,
     /// The last append that was sealed is a part.
     has_part: bool,
-    /// Since when the oldest batch has waited for another node's append to end.
+    /// Since when the oldest batch has waited for another node's append to end, or for room within a quota.
     refused_at: Option<Instant>,
 }
 

@@ -87,7 +87,8 @@ fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_shrink
 /// After the first truncation, a read of the part that it has cut off waits for the kernel's size to fall.
 #[test]
 fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_a_part_that_is_being_read_is_cut_off() {
-    let reader = "threading.Thread(daemon=True, target=lambda: any(pread(f, 1, 900000) and 0 for _ in iter(int, 1)))";
+    let reader =
+        "threading.Thread(daemon=True, target=lambda: any(pread(f, 1, 900000) and 0 for _ in iter(int, 1)))";
     let cuts = "[ftruncate(f, pages << 12) for pages in (256, 200, 150, 100, 50)]";
     assert!(are_reads_kept(&Rack::up(""), DIRECT, &format!("rounds or {reader}.start(), {cuts}"), 30));
 }

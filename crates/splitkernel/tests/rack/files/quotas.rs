@@ -66,6 +66,44 @@ fn files_beyond_a_quota_are_refused_and_their_user_can_still_run_a_job_to_delete
 }
 
 #[test]
+fn each_hard_link_counts_as_a_file_until_it_is_removed_in_any_way() {
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    user.shell("cd /rack/all; touch a");
+    let before = usage(&rack, 1001, "files");
+    rack.cli("quota set --user 1001 --files 50").succeeded();
+    assert_over_quota(&user, "cd /rack/all; for n in $(seq 9000); do ln a link$n; done");
+    user.shell("cd /rack/all; rm link??*; touch b; mv b link1; rm link?");
+    user.shell("cd /tmp; echo > a; mkdir d; ln a b; ln a d/c; sync a").succeeded();
+    wait_until("only the first file counts", || usage(&rack, 1001, "files") == before);
+}
+
+#[test]
+fn two_nodes_at_once_stay_within_their_bound_and_lose_nothing_while_the_storage_nodes_leader_is_killed() {
+    let rack = open_rack("--compute 2");
+    let user = rack.account(1001);
+    rack.cli("quota set --user 1001 --bytes 170M").succeeded();
+    let fill = "mkdir $0; cd $0; n=0; while head -c 1M /dev/zero > $n; do n=$((n + 1)); [ $n -lt 5 ] || echo $n; done";
+    let mut jobs = ["compute-0", "compute-1"].map(|node| {
+        (node, start(user.command(&format!("run -w {node} -D /rack/all -- sh -c")).args([fill, node])))
+    });
+    jobs.iter_mut().for_each(|(_, job)| drop(job.read_line()));
+    rack.kill(&crate::storage::names_leader(&rack));
+    let mut stored = 0;
+    for (node, job) in jobs {
+        let ended = job.finish();
+        assert!(ended.stderr.contains("quota"), "{ended:?}");
+        let confirmed: u64 = ended.stdout.lines().last().map_or(5, |line| line.parse().unwrap());
+        let size =
+            |n| std::fs::metadata(rack.files().join(format!("all/{node}/{n}"))).map_or(0, |it| it.len());
+        assert!((0..confirmed).all(|n| size(n) == MIB));
+        stored += confirmed * MIB + size(confirmed);
+    }
+    assert_eq!(usage(&rack, 1001, "bytes"), stored);
+    assert!((169 * MIB..=(170 + 2 * 128) * MIB).contains(&stored), "{stored}");
+}
+
+#[test]
 fn a_rack_that_a_snapshot_has_filled_is_mended_by_deleting_it() {
     let rack = open_rack("--node-disk 64M");
     let write = "dd if=/dev/urandom of=/rack/all/data bs=1M count=40 conv=fsync";
@@ -76,4 +114,22 @@ fn a_rack_that_a_snapshot_has_filled_is_mended_by_deleting_it() {
     assert_eq!(usage(&rack, 1001, "kept_bytes"), 40 * MIB);
     rack.cli("snapshot delete old").succeeded();
     user.shell(write).succeeded();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn one_users_quota_fails_no_other_users_syncfs() {
+        let rack = open_rack("");
+        let (user, other) = (rack.account(1001), rack.account(1002));
+        rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+        let store = "import os, mmap; f = os.open('/rack/all/a', 66); os.ftruncate(f, 4096); m = mmap.mmap(f, 0); m[:] = b'x' * 4096; input('\\n')";
+        let mut job = start(user.command("run -w compute-0 -- /usr/bin/python3 -c").arg(store));
+        job.read_line();
+        let synced = other.cli("run -w compute-0 -- sync -f /rack");
+        sk_testkit::may_fail_with("Disk quota exceeded", || {
+            assert!(synced.status.success(), "{}", synced.stderr)
+        });
+    }
 }

@@ -80,10 +80,18 @@ impl Session {
             return Err(FileError::ReadOnly);
         }
         self.check_supported(&change).await?;
-        if matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. }) {
+        let may_free_room =
+            matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. });
+        if may_free_room {
             self.0.client.expect_room();
-            self.0.quotas.expect_room();
         }
+        let may_free_quota = may_free_room || matches!(change, Change::RemoveDirectory { .. });
+        let finish = |changed: Changed| {
+            if may_free_quota && self.is_near_quota(changed.attributes.uid) {
+                self.0.quotas.expect_room();
+            }
+            finish(changed)
+        };
         if let Some(draft) = self.drafts().enter(change.subject()).await {
             return self.change_draft(draft, change, finish).await;
         }

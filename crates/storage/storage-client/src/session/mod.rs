@@ -288,7 +288,7 @@ impl Session {
             let NamesReply::Alive { orphans, map, has_room, users_near_quota } = reply else {
                 panic!("the names group gave the wrong kind of reply: {reply:?}")
             };
-            session.0.quotas.set_near(users_near_quota);
+            session.0.quotas.set_near(&users_near_quota, sent_at);
             session.0.has_room.store(has_room, Ordering::Relaxed);
             *session.0.last_heard.lock() = sent_at;
             map.into_iter().for_each(|map| session.0.client.learn_map(map));

@@ -99,7 +99,7 @@ impl Names {
     pub(super) fn destroy_orphan(&mut self, number: u64) {
         let Some(id) = self.tree.orphan(number) else { return };
         self.locks.forget_inode(id);
-        self.counting(id, |names| {
+        self.counting(&[id], |names| {
             names.edit_extents(id, |extents| extents.cut(0..u64::MAX));
             names.tree.remove_orphan(number);
         });

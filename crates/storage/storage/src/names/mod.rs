@@ -365,13 +365,8 @@ impl Names {
     }
 
     fn change_within(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome {
-        let counted = match step.change {
-            Change::Create { .. } | Change::CreateUnnamed { .. } | Change::MakeScratch { .. } => {
-                step.number.unwrap_or(self.tree.next_number())
-            }
-            _ => step.change.subject(),
-        };
-        let outcome = self.counting(counted, |names| names.make_change(session, step, room));
+        let counted = self.counted_by(&step);
+        let outcome = self.counting(counted.as_slice(), |names| names.make_change(session, step, room));
         self.pin_newly_kept();
         outcome
     }

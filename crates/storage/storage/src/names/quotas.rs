@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::storage::{
-    Attributes, Change, Commit, CommitMode, DiskUsage, FileError, InodeId, Inventory, Quota,
+    Attributes, Change, Commit, CommitMode, DiskUsage, FileError, FileKind, InodeId, Inventory, Quota, Step,
 };
 
 use super::{Names, Outcome};
@@ -31,6 +31,11 @@ impl Default for Usage {
     }
 }
 
+/// Each hard link counts as a file, since its name takes the storage nodes' memory too.
+fn files_in(inode: &Attributes) -> u64 {
+    if inode.kind == FileKind::Directory { 1 } else { inode.links.max(1).into() }
+}
+
 impl Usage {
     pub fn of(tree: &sk_file_tree::Tree) -> Self {
         let mut usage = Self(BTreeMap::new());
@@ -40,14 +45,17 @@ impl Usage {
 
     pub fn add(&mut self, inode: &Attributes) {
         let owned = self.0.entry(inode.uid).or_default();
-        *owned = Owned { bytes: owned.bytes.saturating_add(inode.stored_bytes), files: owned.files + 1 };
+        *owned = Owned {
+            bytes: owned.bytes.saturating_add(inode.stored_bytes),
+            files: owned.files + files_in(inode),
+        };
     }
 
     fn remove(&mut self, inode: &Attributes) {
         let owned = self.0.remove(&inode.uid).expect("every inode is counted");
-        if owned.files > 1 {
-            self.0
-                .insert(inode.uid, Owned { bytes: owned.bytes - inode.stored_bytes, files: owned.files - 1 });
+        let files = owned.files - files_in(inode);
+        if files > 0 {
+            self.0.insert(inode.uid, Owned { bytes: owned.bytes - inode.stored_bytes, files });
         }
     }
 
@@ -57,24 +65,55 @@ impl Usage {
 }
 
 impl Names {
-    /// `change` may make or destroy this inode, or change its owner or contents.
-    pub(super) fn counting<T>(&mut self, id: InodeId, change: impl FnOnce(&mut Self) -> T) -> T {
-        let counted = |names: &Self| names.tree.inode(id).ok().map(|inode| inode.attributes);
+    /// `change` may make or destroy these inodes, or change their owners, contents or links. None may be given twice.
+    pub(super) fn counting<T>(&mut self, ids: &[InodeId], change: impl FnOnce(&mut Self) -> T) -> T {
+        let counted = |names: &Self| -> Vec<_> {
+            ids.iter().filter_map(|&id| Some(names.tree.inode(id).ok()?.attributes)).collect()
+        };
         let before = counted(self);
         let outcome = change(self);
-        counted(self).inspect(|after| self.usage.add(after));
-        before.inspect(|before| self.usage.remove(before));
+        counted(self).iter().for_each(|after| self.usage.add(after));
+        before.iter().for_each(|before| self.usage.remove(before));
         outcome
+    }
+
+    /// The inode whose count the step can change. Removing a scratch folder counts its files itself.
+    pub(super) fn counted_by(&self, step: &Step) -> Option<InodeId> {
+        match &step.change {
+            Change::Create { .. } | Change::CreateUnnamed { .. } | Change::MakeScratch { .. } => {
+                Some(step.number.unwrap_or(self.tree.next_number()))
+            }
+            Change::Link { inode, .. } | Change::LinkUnnamed { inode, .. } => Some(*inode),
+            Change::Unlink { parent, name } | Change::Rename { new_parent: parent, new_name: name, .. } => {
+                self.tree.find(*parent, name).ok()?
+            }
+            change => Some(change.subject()),
+        }
+    }
+
+    /// The files below this folder that have several names.
+    pub(super) fn linked_files_below(&self, top: InodeId) -> Vec<InodeId> {
+        let (mut waiting, mut found) = (vec![top], BTreeSet::new());
+        while let Some(id) = waiting.pop() {
+            let inode = self.tree.inode(id).expect("every name leads to an inode");
+            waiting.extend(inode.directory().into_iter().flat_map(|directory| directory.entries.values()));
+            found.extend((files_in(&inode.attributes) > 1).then_some(id));
+        }
+        Vec::from_iter(found)
     }
 
     pub(super) fn check_quota(&self, change: &Change) -> Outcome<()> {
         let quota = |uid| self.quotas.get(&uid).copied().unwrap_or_default();
+        let may_add_file = |uid| quota(uid).files.is_none_or(|most| self.usage.get(uid).files < most);
         let fits = match change {
             // A job needs its log, even one that is to delete files.
             Change::Create { parent, inode, .. } | Change::CreateUnnamed { parent, inode } => {
-                quota(inode.uid)
-                    .files
-                    .is_none_or(|most| self.usage.get(inode.uid).files < most || self.is_among_logs(*parent))
+                may_add_file(inode.uid) || self.is_among_logs(*parent)
+            }
+            // A file's first name has been counted with it.
+            Change::Link { inode, .. } | Change::LinkUnnamed { inode, .. } => {
+                let file = self.tree.inode(*inode).ok().map(|inode| inode.attributes);
+                file.is_none_or(|file| file.links == 0 || may_add_file(file.uid))
             }
             Change::Commit(commit) => {
                 let uid = self.tree.inode(commit.inode)?.attributes.uid;

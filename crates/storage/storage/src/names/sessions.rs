@@ -190,7 +190,8 @@ impl Names {
         if self.sessions.iter().any(|(_, session)| session.scratch.contains(&attempt)) {
             return self.scratch_folder(attempt);
         }
-        self.tree.change(Change::RemoveScratch(attempt), None, now)
+        let linked = self.linked_files_below(self.scratch_folder(attempt)?);
+        self.counting(&linked, |names| names.tree.change(Change::RemoveScratch(attempt), None, now))
     }
 
     pub(super) fn abandon(&mut self, session: SessionId, sequences: Vec<u64>) -> Outcome<()> {

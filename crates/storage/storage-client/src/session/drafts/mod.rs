@@ -188,6 +188,10 @@ impl Session {
         let mut has_ended = folder.has_ended.write().await;
         if !*has_ended {
             self.send_steps(folder).await?;
+            if folder.draft.lock().tree_bytes > TREE_BYTES_ALLOWED {
+                // Other drafts get its room only once a heartbeat has told us whether its user is now near a quota.
+                self.confirm_holds().await?;
+            }
             *has_ended = true;
             self.drafts().discard(folder);
         }

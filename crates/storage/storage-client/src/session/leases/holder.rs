@@ -135,7 +135,8 @@ impl Holder {
             return Attempt::Remote;
         }
         let owed = self.journal.inline_weight() + step.change.inline_weight();
-        if !self.has_room || (step.change.inline_weight() > 0 && owed > self.credit.limit()) {
+        let has_room = self.has_room && self.journal.has_room_for(&step);
+        if !has_room || (step.change.inline_weight() > 0 && owed > self.credit.limit()) {
             return Attempt::Remote;
         }
         let before = self.cache.attributes(step.change.subject()).filter(|_| appended_bytes(&step).is_some());
@@ -162,7 +163,8 @@ impl Holder {
             self.before_append.filter(|it| it.inode == commit.inode && self.cache.is_delegated(it.inode))?;
         let (old, new) = (appended_bytes(last)?, appended_bytes(step)?);
         let (id, length) = (commit.chunks[0].id, old.len() + new.len());
-        let is_covered = self.journal.inline_weight() + new.len() as u64 <= self.credit.limit();
+        let is_covered = self.journal.inline_weight() + new.len() as u64 <= self.credit.limit()
+            && self.journal.has_room_for(step);
         if length > INLINE_BYTES_MAX || !is_covered || before.size + length as u64 > FILE_BYTES_MAX {
             return None;
         }

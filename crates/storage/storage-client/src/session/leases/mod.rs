@@ -323,9 +323,15 @@ impl Session {
         finish: F,
     ) -> Result<std::result::Result<T, F>> {
         let (losses, _) = *leases.progress.borrow();
+        let may_exceed_quota = |holder: &Holder| match change {
+            Change::Create { inode, .. } => self.is_near_quota(inode.uid),
+            Change::Link { inode, .. } => {
+                holder.cache.attributes(*inode).is_some_and(|file| self.is_near_quota(file.uid))
+            }
+            _ => false,
+        };
         // Only `commit_later` makes a step of a commit.
-        let is_remote = matches!(change, Change::Commit(_))
-            || matches!(change, Change::Create { inode, .. } if self.is_near_quota(inode.uid));
+        let is_remote = matches!(change, Change::Commit(_)) || may_exceed_quota(&leases.state.lock().holder);
         let mut rounds = if is_remote { ROUNDS_OF_WANTS_MAX + 1 } else { 0 };
         let number =
             if matches!(change, Change::Create { .. }) { Some(self.next_number().await?) } else { None };
@@ -336,7 +342,7 @@ impl Session {
             }
             let ticket = {
                 let mut state = leases.state.lock();
-                if state.holder.losses() > losses {
+                if state.holder.losses() > losses || may_exceed_quota(&state.holder) {
                     break;
                 }
                 match leases.attempt(&mut state, change.clone(), number, user) {

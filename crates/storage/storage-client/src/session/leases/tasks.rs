@@ -195,7 +195,7 @@ async fn send(session: &Session, leases: &Leases, update: &mut LeaseUpdate) -> R
             }
             reply => {
                 let grants = expect_reply!(reply?, NamesReply::Grants(grants) => grants)?;
-                session.0.quotas.set_near(grants.users_near_quota.clone());
+                session.0.quotas.set_near(&grants.users_near_quota, began);
                 chunks.iter().for_each(|chunk| chunk.uncommitted.mark_committed());
                 leases.state.lock().holder.note_sent(bytes, began.elapsed());
                 return Ok(grants);

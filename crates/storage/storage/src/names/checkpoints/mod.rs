@@ -247,7 +247,7 @@ impl Names {
         saved.inodes.iter().for_each(|inode| self.usage.add(&inode.attributes));
         self.sessions.get_mut(session)?.scratch.extend(names);
         guards.iter().for_each(|before| {
-            self.counting(before.attributes.inode, |names| names.undo_writes(before, now))
+            self.counting(&[before.attributes.inode], |names| names.undo_writes(before, now))
         });
         self.add_checkpoint(Checkpoint { saved, holder: Some(session), guards: SavedInodes::default() });
         Ok(())
