@@ -179,7 +179,8 @@ fn a_job_that_is_cancelled_or_loses_its_node_in_mid_move_runs_nowhere() {
 fn a_job_that_may_yet_move_keeps_its_pages_though_its_shim_has_died() {
     let rack = Rack::up("--compute 2");
     let id = start_holder(&rack, "-w compute-0 --cache 32M");
-    let (_command, _) = hold_up_a_move(&rack, &id);
+    let (_command, shim) = hold_up_a_move(&rack, &id);
+    await_order_to_rehearse(&rack, shim);
     wait_until("its pages have two copies", || rack.used_bytes("memory") > 128 << 20);
     // Without the storage nodes, its node cannot report its end.
     ["storage-0", "storage-1"].iter().for_each(|node| rack.kill(node));

@@ -115,6 +115,7 @@ fn a_suspended_job_leaves_nothing_on_its_node_and_resumes_on_any() {
         rack.cli(&format!("resume {id}")).succeeded();
         assert_eq!(field(&rack, &id, "state"), "RUNNING");
         rack.start(&node);
+        rack.wait_for_state(&node, "up");
     }
     fs::write(rack.files().join("go"), "").unwrap();
     rack.cli(&format!("wait {id}")).succeeded();

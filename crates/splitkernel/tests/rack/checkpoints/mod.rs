@@ -37,7 +37,7 @@ fn a_job_outlives_two_compute_nodes_and_two_memory_nodes_in_turn() {
     let id = start_holder(&rack, "--requeue --cache 32M");
     rack.account(61_001).cli(&format!("checkpoint {id}")).refusal();
     rack.cli(&format!("checkpoint {id}")).succeeded();
-    assert!(rack.cli("jobs").succeeded().contains("its checkpoint is"));
+    wait_until("the manager has heard", || rack.cli("jobs").succeeded().contains("its checkpoint is"));
 
     // Only repair can save pages that have no owner.
     let node = field(&rack, &id, "node");
@@ -175,4 +175,25 @@ while not os.path.exists("/rack/go"): time.sleep(0.05)'"#;
     wait_until("it has lost its checkpoint", || rack.cli("jobs").succeeded().contains("is short of room"));
     assert_eq!(finish(&rack, &id), ("ready\nTrue\n".into(), false));
     assert_eq!(rack.json(&format!("jobs {id}"))[0]["attempt"], 0);
+}
+
+#[test]
+fn checkpoints_go_on_while_the_managers_have_no_quorum() {
+    let rack = Rack::up("--compute 1");
+    let script =
+        "until [ -e /rack/act ]; do sleep 0.05; done; echo acted; until [ -e /rack/go ]; do sleep 0.05; done";
+    let id = submit(&rack, "--requeue --checkpoint-every 0:01 -o /rack/out", script);
+    wait_until("it has a checkpoint", || has_checkpoint(&rack, &id, 0));
+    ["manager-0", "manager-1"].iter().for_each(|node| rack.kill(node));
+    fs::write(rack.files().join("act"), "").unwrap();
+    wait_until("it has acted", || fs::read_to_string(rack.files().join("out")).unwrap() == "acted\n");
+    let taken = || rack.log("compute-0").matches("a checkpoint was taken").count();
+    let earlier = taken();
+    wait_until("it has a later checkpoint", || taken() > earlier);
+    // From any earlier one, the job would now wait for ever.
+    fs::remove_file(rack.files().join("act")).unwrap();
+    rack.kill("compute-0");
+    ["manager-0", "manager-1", "compute-0"].iter().for_each(|node| rack.start(node));
+    assert!(finish(&rack, &id).1);
+    assert!(fs::read_to_string(rack.files().join("out")).unwrap().ends_with("acted\n"));
 }
