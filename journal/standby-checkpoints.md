@@ -67,3 +67,30 @@ By itself, in a lightly optimised build with a job of 2 GiB, that took the pause
 
 1,500 seeds took 71,584 checkpoints, and resumed 1,970 jobs after a fence and 11,354 after a suspension. They found that `inspect` would have listed kept layouts.
 All eight bugs of `scripts/plant-bugs checkpoints` were caught, planted behind a switch in one build. Seven took under 20 seeds. The incoming node that still wants dropped pages took 1,418, which is more than the tests run.
+The script itself has since been run, and caught all eight.
+
+## The real jobs at full size
+
+`sk-bench survival` on `e836517`, at a cache of 25%, with a move or a checkpoint every second. The host's load was 60 to 170, so the times mean little. No run gave a wrong answer, and none of 1,835 moves was refused.
+
+| Group | Runs with moves | Undisturbed runs with checkpoints | Killed | Resumed |
+|---|---|---|---|---|
+| Mix, all nine | 14, all right | 14, all right | 12 | 11 |
+| Everyday, all five | 5, all right | 7. PostgreSQL's did not end in 600 s, so it was never killed | 4 | 3 |
+| Hard: `network`, `phrases`, `reports` | 3. The last two did not end in 600 s | 1 | 1 | 1 |
+
+Six more runs were stopped when their CPUs were due back, and `align` and `join` were not reached.
+The three that ran out of time shared eight CPUs with two other racks, which was our mistake: such jobs are 10 to 25 times slower than native even on CPUs of their own. They have not been repeated.
+
+**Why two began again.** SQLite was killed at 0.0 s, before any checkpoint. Spark was killed while it started, with a checkpoint that was a second old.
+Of twelve more kills in a smaller Spark job's first 16 s, those at 9 and 10 s found its checkpoint void. `strace` shows that its JVM makes four datagram sockets as it starts, and each of those voids a checkpoint. That is the likely cause, and the rule stays.
+
+In three of those twelve, the node was started again at once on the same host, and one or two tries found a port taken, probably by the dying original. The three tries take under a second, so a pause between them would be safer.
+
+**32 GiB,** on the same busy host: three moves paused the job for 6.7, 3.8 and 3.7 s, against a target of 5 s. Rebuilding took 0.7 to 0.9 s of that, and the flush before the pause 24 to 34 s. Debian's CRIU does not start on this kernel.
+
+**At the default interval,** a job of 1 GiB had two checkpoints in 20 minutes, with pauses of 0.24 and 0.09 s.
+
+**A suspended job** left no process or cache on its node. The monitor grew by 2.4 MiB with the first of four, and then by 176, 84 and 44 KiB.
+
+**A test that was not kept.** To have a job exit before a move freezes it, we froze all storage nodes. Once in 15 runs the job then did not exit, probably because the move's first look at it had frozen it and waited for them. The manager's tests have that case.
