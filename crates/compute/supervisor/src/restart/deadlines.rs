@@ -28,22 +28,44 @@ pub enum Finding {
 }
 
 pub fn find(caller: &mut Caller) -> io::Result<Finding> {
-    let (mut sightings, mut others) = (HashMap::<u64, usize>::new(), HashSet::new());
+    let mut search = Search::default();
     for _ in 0..NAPS_MAX {
         let (result, while_asleep) = nap(caller)?;
         if result != ERESTART_RESTARTBLOCK {
             return Ok(Finding::Over(result as i64));
         }
-        while_asleep?.into_iter().for_each(|timer| *sightings.entry(timer).or_default() += 1);
-        others.extend(sleepers_timers()?);
-        sightings.retain(|timer, _| !others.contains(timer));
-        let recurring = sightings.iter().filter(|&(_, &count)| count > 1);
-        if let [(&expiry, SIGHTINGS_NEEDED..)] = Vec::from_iter(recurring)[..] {
+        if let Some(expiry) = search.note_nap(while_asleep?, sleepers_timers()?) {
             let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
             return Ok(Finding::Deadline(Instant::now() + Duration::from_nanos(expiry).saturating_sub(now)));
         }
     }
     Ok(Finding::Nothing)
+}
+
+#[derive(Default)]
+struct Search {
+    naps: usize,
+    /// The naps during which each timer was seen that may be the thread's.
+    sightings: HashMap<u64, Vec<usize>>,
+    others: HashSet<u64>,
+}
+
+impl Search {
+    /// Gives the thread's timer, once only one can be that.
+    fn note_nap(&mut self, while_asleep: HashSet<u64>, afterwards: HashSet<u64>) -> Option<u64> {
+        self.naps += 1;
+        while_asleep.into_iter().for_each(|timer| self.sightings.entry(timer).or_default().push(self.naps));
+        self.others.extend(afterwards);
+        // Another thread's timer can be missed between two naps and then end, so that no later list rules it out.
+        self.sightings.retain(|timer, naps| {
+            !self.others.contains(timer)
+                && naps.last().is_some_and(|last| self.naps - last < SIGHTINGS_NEEDED)
+        });
+        match Vec::from_iter(self.sightings.iter().filter(|(_, naps)| naps.len() > 1))[..] {
+            [(&expiry, naps)] if naps.len() >= SIGHTINGS_NEEDED => Some(expiry),
+            _ => None,
+        }
+    }
 }
 
 /// Gives the raw result of the call, and the timers that there were during it.
@@ -70,4 +92,17 @@ fn sleepers_timers() -> io::Result<HashSet<u64>> {
         .skip(1)
         .filter_map(expiry)
         .collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_timer_that_was_missed_once_and_has_ended_does_not_hide_the_threads() {
+        let mut search = Search::default();
+        let naps: [&[u64]; 5] = [&[7, 8, 9], &[7, 8, 9], &[7, 9], &[7, 9], &[7, 9]];
+        let found = naps.map(|timers| search.note_nap(timers.iter().copied().collect(), [9].into()));
+        assert_eq!(found, [None, None, None, None, Some(7)]);
+    }
 }
