@@ -50,7 +50,17 @@ On a host with three times more work than CPUs, three of the 172 tests in `seman
 - `children_read_all_they_inherit_while_their_parents_threads_keep_storing_to_it` met its own alarm, after 31 moves. It had passed in the run before.
 - `ignored_signals_cost_no_count_of_bytes_when_a_waiting_write_is_reset` got the error without the count, after a declined move. Either the pause outlasted the peer's delay before the `write` began, or it met the known race of a reset with a write that we carry on. We do not know which.
 
-**What remains.** A suspended job whose program is overwritten in place ends, as a running one does when another machine overwrites it. `ETXTBSY` would need a question to the storage nodes at each open for writing.
+## A deadline that could not be found
+
+`checkpoints_leave_nothing_behind_in_a_shim_or_its_job` failed in 3 of 13 runs on a crowded host, as its job's timer was not found in `/proc/timer_list`.
+Another thread's timer that was missed between two naps, and then ended, stayed a rival for the rest of the search. Such a timer is now forgotten after three naps.
+
+That is not the whole cause. Beside 1,500 threads that keep waking on the same two CPUs, a job with four sleepers was refused 8 times of 8 before, and 5 of 8 after. With fewer wake-ups it was 4 of 5, and 1 of 3.
+We suspect that the thread then gets no CPU within the 250 ms that it has to fall asleep.
+
+## What remains
+
+A suspended job whose program is overwritten in place ends, as a running one does when another machine overwrites it. `ETXTBSY` would need a question to the storage nodes at each open for writing.
 
 **Tests.** `only_a_peer_outside_the_job_voids_its_checkpoint`, `a_mapping_keeps_the_open_file_that_it_was_made_through_over_a_move`, `a_local_connection_names_its_sender_after_a_move`, `no_clock_goes_back_at_a_move`,
 `a_zombie_keeps_its_cpu_time_over_a_move`, `a_move_keeps_parents_groups_sessions_orphans_and_zombies`, `a_resumed_job_keeps_its_image_though_another_has_taken_that_name`,
