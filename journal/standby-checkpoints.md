@@ -67,19 +67,19 @@ By itself, in a lightly optimised build with a job of 2 GiB, that took the pause
 
 1,500 seeds took 71,584 checkpoints, and resumed 1,970 jobs after a fence and 11,354 after a suspension. They found that `inspect` would have listed kept layouts.
 All eight bugs of `scripts/plant-bugs checkpoints` were caught, planted behind a switch in one build. Seven took under 20 seeds. The incoming node that still wants dropped pages took 1,418, which is more than the tests run.
-The script itself has since been run, and caught all eight.
+The script itself has since been run, and caught all eight. It also caught the older one in an inheritance.
 
 ## The real jobs at full size
 
-`sk-bench survival` on `e836517`, at a cache of 25%, with a move or a checkpoint every second. The host's load was 60 to 170, so the times mean little. No run gave a wrong answer, and none of 1,835 moves was refused.
+`sk-bench survival` on `e836517`, at a cache of 25%, with a move or a checkpoint every second. The host's load was 60 to 170, so the times mean little. No run gave a wrong answer, and none of 1,921 moves was refused.
 
 | Group | Runs with moves | Undisturbed runs with checkpoints | Killed | Resumed |
 |---|---|---|---|---|
 | Mix, all nine | 14, all right | 14, all right | 12 | 11 |
 | Everyday, all five | 5, all right | 7. PostgreSQL's did not end in 600 s, so it was never killed | 4 | 3 |
-| Hard: `network`, `phrases`, `reports` | 3. The last two did not end in 600 s | 1 | 1 | 1 |
+| Hard: `network`, `build`, `phrases`, `reports` | 5. The last two jobs did not end in 600 s, and were never killed | 4, all right | 3 | 3 |
 
-Six more runs were stopped when their CPUs were due back, and `align` and `join` were not reached.
+Five more runs were stopped to free their CPUs, and `align` and `join` were not reached.
 The three that ran out of time shared eight CPUs with two other racks, which was our mistake: such jobs are 10 to 25 times slower than native even on CPUs of their own. They have not been repeated.
 
 **Why two began again.** SQLite was killed at 0.0 s, before any checkpoint. Spark was killed while it started, with a checkpoint that was a second old.
