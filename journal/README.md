@@ -128,6 +128,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [simulating-the-cache](simulating-the-cache.md): the page cache against a model kernel, and the four bugs that it found
 - [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
 - [widening-the-benchmark](widening-the-benchmark.md): more groups of programs, jobs that are set aside, and a storm that cannot be foreseen
+- [against-the-last-release](against-the-last-release.md): every run of two builds timed alternately, and what got slower
 - [earlier-figures](earlier-figures.md): what earlier builds measured, with swap, the floor and the first runs on separate machines
 - [the-floor](the-floor.md): how good any pager could be
 - [a-long-day](a-long-day.md): why the rack beats servers only when memory is short, and how it packs jobs
