@@ -137,6 +137,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [checking-the-new-formats](checking-the-new-formats.md): what independent reading, and clients' records under faults, found in the conversion, the archive and the new leader
 - [checking-moves-and-lent-names](checking-moves-and-lent-names.md): the same for moves, preemption, held frames and the faster file client
 - [checking-checkpoints-and-snapshots](checking-checkpoints-and-snapshots.md): the same for checkpoints, guards, snapshots, login leases and images
+- [checking-the-last-build](checking-the-last-build.md): what the last independent check found
 - [ten-times-the-size](ten-times-the-size.md): what would break first
 - [the-full-rack](the-full-rack.md): moves, resumes, lost domains and an upgrade on 128 separate machines, and a job of 200 GB
 
