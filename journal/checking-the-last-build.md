@@ -61,5 +61,5 @@ These ran with four CPUs each, beside other work.
 
 ## The last build
 
-On `e53a7cc`, the audits counted 388 faults, short of the 500 that were wanted. They ran side by side, which kept the host busy. Of 26, 15 held, 5 failed, and 6 were stopped at their time limit.
+On `e53a7cc`, the audits counted 388 faults, short of the 500 that were wanted. They ran side by side, which kept the host busy. Of 22, six failed, on answers that took 3.0 to 6.4 s. Four more were cut off, and are not counted.
 The memory simulator failed with seed 180760810. Of 127 scripts for older bugs, 125 held, and two are out of date.
