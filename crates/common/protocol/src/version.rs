@@ -11,11 +11,12 @@ use serde::{Deserialize, Serialize};
 /// 11. Fields and variants are named, and the handshake has a range. Versions 1 to 10 were positional.
 /// 12. Suspending and moving jobs, shares and priorities, and credit for small files.
 /// 13. Checkpoints that outlive their compute node, snapshots and quotas.
+/// 14. Stricter rules for commits, quotas and the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 /// The range includes the newest version of the release before, so that a rack can run both.
-const SPOKEN: Versions = Versions { oldest: Version(11), newest: Version(13) };
+const SPOKEN: Versions = Versions { oldest: Version(11), newest: Version(14) };
 
 /// Stands before the two versions in the binary. Tests make an older or a newer build by changing those in a copy.
 pub const MARK: [u8; 24] = *b"splitkernel's versions:\0";
