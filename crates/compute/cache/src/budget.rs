@@ -127,10 +127,10 @@ struct Sums {
     total: Counter,
     duplicates: Counter,
     stored: Counter,
-    guessed: Counter,
+    fresh: Counter,
     inherited: Counter,
     shared: Counter,
-    regions: Counter,
+    tables: Counter,
 }
 
 /// All in pages, unless they say otherwise.
@@ -177,10 +177,10 @@ impl Budget {
     }
 
     pub fn counts(&self) -> Counts {
-        let Sums { cached, total, duplicates, stored, guessed, inherited, shared, regions, .. } = &self.sums;
-        let [cached, total, duplicates, stored, guessed, inherited, shared, regions] =
-            [cached, total, duplicates, stored, guessed, inherited, shared, regions].map(Counter::get);
-        Counts { cached, total, duplicates, stored, guessed, inherited, shared, regions }
+        let Sums { cached, total, duplicates, stored, fresh, inherited, shared, tables, .. } = &self.sums;
+        let [cached, total, duplicates, stored, fresh, inherited, shared, tables] =
+            [cached, total, duplicates, stored, fresh, inherited, shared, tables].map(Counter::get);
+        Counts { cached, total, duplicates, stored, fresh, inherited, shared, tables }
     }
 
     /// How many more pages fit in the cache. It is negative while there are too many.
@@ -357,8 +357,8 @@ impl Budget {
         sums.shared.replace(old.shared, new.shared);
         sums.duplicates.replace(old.duplicates, new.duplicates);
         sums.stored.replace(old.stored, new.stored);
-        sums.guessed.replace(old.guessed, new.guessed);
-        sums.regions.replace(old.regions, new.regions);
+        sums.fresh.replace(old.fresh, new.fresh);
+        sums.tables.replace(old.tables, new.tables);
         sums.used.replace(old.cached + reserved, new.cached);
         if new.cached > old.cached || new.total > old.total {
             self.record_peaks();
@@ -398,16 +398,10 @@ impl Budget {
     }
 
     /// The node holds a job to its reservation, with only a little more for page tables and our records of pages.
+    /// So however large the cache is, neither guesses nor relatives' copies of stored pages may fill more of it.
     fn left_by_tables(&self) -> u64 {
-        let regions = self.sums.regions.get();
-        // A region's digests take the third page.
-        let pages = 2 * regions + regions.min(self.sums.stored.get());
-        match pages.saturating_sub(FREE_TABLE_PAGES + self.reservation / 128) {
-            // A cache is larger than the reservation only for relatives' copies, and guesses must not fill that.
-            0 => {
-                let copies = self.sums.duplicates.get() + self.sums.inherited.get();
-                self.reservation.saturating_add(copies + FREE_TABLE_PAGES + self.headroom())
-            }
+        match self.sums.tables.get().saturating_sub(FREE_TABLE_PAGES + self.reservation / 128) {
+            0 => self.reservation.saturating_add(FREE_TABLE_PAGES + self.headroom()),
             excess => self.reservation.saturating_sub(excess),
         }
     }

@@ -114,9 +114,10 @@ impl Fill {
         let region = part.table.region_mut(span.start, ledger);
         let is_stored = region.entry(span.start).has(Entry::STORED);
         let is_file = !is_stored && matches!(extent.origin, Origin::File { .. });
-        self.may_be_huge = pages.len() as u64 == REGION && !region.refuses_huge;
         // A file's pages are presumed to be only read, since otherwise they would have to be written back as well.
         let is_read_only = region.read_only_evidence >= if is_file { 0 } else { READ_ONLY };
+        // A huge page cannot come protected, so its file's bytes would be written back and charged to the job.
+        self.may_be_huge = pages.len() as u64 == REGION && !region.refuses_huge && !(is_file && is_read_only);
         let is_clean = may_protect && is_read_only && (is_stored || is_file) && !self.may_be_huge;
         let is_guess = pages.len() > 1 || self.is_prefetch;
         let flags = Entry::CACHED

@@ -63,6 +63,46 @@ fn a_sparse_job_that_forks_is_not_killed_for_the_zeros_that_were_guessed_for_it(
     (0..3).for_each(|_| _ = succeeds(&rack, "-c 2 --mem 400M", MAIN));
 }
 
+/// Forks so many workers, which each run `work` and then wait until all have.
+fn in_workers(count: u32, work: &str) -> String {
+    format!(
+        "int done[2], wrong = 0;
+        if (pipe(done)) return 2;
+        for (int worker = 0; worker < {count}; worker++) {{
+            if (fork()) continue;
+            srand(worker);
+            {work};
+            close(done[1]), read(done[0], done, 1), usleep(500000), _exit(wrong > 0);
+        }}
+        close(done[1]);
+        for (int status; wait(&status) > 0;) wrong += status != 0;
+        return wrong > 0;"
+    )
+}
+
+#[test]
+fn pages_that_are_only_read_get_no_job_killed() {
+    let rack = Rack::up("");
+    let lookups = in_workers(4, "for (int left = 30000; left--;) wrong += table[rand() % (60 << 20)]");
+    succeeds(&rack, "-c 2 --mem 64M", &format!("volatile char *table = calloc(60, 1 << 20); {lookups}"));
+
+    std::fs::write(rack.files().join("table"), vec![1; 140 << 20]).unwrap();
+    let map = r#"mmap(0, 140 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE, open("/rack/table", O_RDONLY), 0)"#;
+    let scans = in_workers(4, "for (long at = 0; at < 140 << 20; at += 4096) wrong += table[at] != 1");
+    succeeds(&rack, "-c 2 --mem 128M", &format!("volatile char *table = {map}; {scans}"));
+}
+
+#[test]
+fn forked_readers_of_stored_pages_stay_within_what_the_node_allows() {
+    // The zeros crowd the table out, so that each worker fetches a copy of its own.
+    const FILL: &str = "
+        volatile char *table = memset(malloc(150 << 20), 1, 150 << 20), *zeros = calloc(400, 1 << 20);
+        for (long at = 0; at < 400 << 20; at += 4096) zeros[at];
+        free(zeros);";
+    let scans = in_workers(4, "for (long at = 0; at < 150 << 20; at += 4096) wrong += table[at] != 1");
+    succeeds(&Rack::up(""), "-c 2 --mem 256M --cache 512M", &format!("{FILL} {scans}"));
+}
+
 #[test]
 fn a_job_with_more_file_mappings_than_its_node_has_descriptors_still_reaches_its_memory() {
     const MAIN: &str = r#"

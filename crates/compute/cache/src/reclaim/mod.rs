@@ -199,10 +199,10 @@ impl Reclaimer {
         if is_outgrown && self.judge_growth(cache) {
             return true;
         }
-        let aim = match (budget.shortfall(), counts.guessed) {
+        let aim = match (budget.shortfall(), counts.fresh) {
             (0, 0) => return false,
             (0, _) if !is_outgrown => return false,
-            (0, _) => Aim::Guessed,
+            (0, _) => Aim::Fresh,
             _ => Aim::Stale,
         };
         self.evict(cache, aim, pace) || (budget.leaving.get() == 0 && land_forgotten(cache, Tick(u64::MAX)))
@@ -217,11 +217,11 @@ impl Reclaimer {
             self.recounted.store(budget.total_pages(), Relaxed);
             return true;
         }
-        // What is doubted is given the benefit: guesses of ours, and what a recount might yet find. Behind the barrier
+        // What is doubted is given the benefit: what an eviction or a recount might yet find. Behind the barrier
         // no shard's change is half published.
         let is_outgrown = cache.shards.with_all(|_| {
             let counts = budget.counts();
-            budget.total_pages() > budget.reservation() + counts.guessed + counts.inherited + slack
+            budget.total_pages() > budget.reservation() + counts.fresh + counts.inherited + slack
         });
         if is_outgrown {
             cache.host.kill(Fatal::OutOfMemory);

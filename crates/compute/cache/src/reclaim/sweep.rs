@@ -50,8 +50,8 @@ struct Survey {
 pub enum Aim {
     /// Make room.
     Stale,
-    /// Find out whether pages that were filled ahead are in use, before the job is killed for them.
-    Guessed,
+    /// Find out whether pages that were never stored have been written to, before the job is killed for them.
+    Fresh,
     Probe,
     /// Make room without any call on a process.
     Shared,
@@ -68,10 +68,11 @@ impl Sweep {
         let now = cache.budget.now();
         let may_go = |entry| may_go(entry, now);
         let found = match aim {
-            Aim::Guessed => {
+            Aim::Fresh => {
                 self.take_survey(cache);
-                let is_doubted = |entry: Entry| entry.has(Entry::GUESSED) && !entry.has(Entry::STORED);
-                self.revolve(cache, &|_, _| true, |entry: Entry| entry.is_settled() && is_doubted(entry))
+                self.revolve(cache, &|_, _| true, |entry: Entry| {
+                    entry.is_settled() && !entry.has(Entry::STORED)
+                })
             }
             Aim::Probe => {
                 let probe = self.probe.take()?;

@@ -17,14 +17,14 @@ pub struct Counts {
     pub duplicates: u64,
     /// Those with a version on the memory nodes.
     pub stored: u64,
-    /// Cached pages that were never stored, and may never have been used.
-    pub guessed: u64,
+    /// Cached pages that were never stored. They may hold only zeros or their file's bytes, which an eviction would show.
+    pub fresh: u64,
     /// Cached pages that are charged in full, but may share a frame.
     pub inherited: u64,
     /// Frames that are known to be shared, and are charged once.
     pub shared: u64,
-    /// Not pages, but the regions that have records.
-    pub regions: u64,
+    /// The most that the kernel's page tables and our records take on this node.
+    pub tables: u64,
 }
 
 impl std::iter::Sum for Counts {
@@ -34,10 +34,10 @@ impl std::iter::Sum for Counts {
             total: sum.total + one.total,
             duplicates: sum.duplicates + one.duplicates,
             stored: sum.stored + one.stored,
-            guessed: sum.guessed + one.guessed,
+            fresh: sum.fresh + one.fresh,
             inherited: sum.inherited + one.inherited,
             shared: sum.shared + one.shared,
-            regions: sum.regions + one.regions,
+            tables: sum.tables + one.tables,
         })
     }
 }
@@ -48,26 +48,24 @@ pub struct Ledger {
     private: u64,
     /// Those of `private` that the memory nodes have never seen.
     fresh: u64,
-    /// Those of `fresh` that may never have been used.
-    guessed: u64,
     /// Those of `private` that may really share a frame.
     inherited: u64,
     stored: u64,
     /// At least this many of `stored` are the same frame on the memory nodes as another.
     duplicates: u64,
-    /// Regions in all tables. They cost memory as page tables do, so the job pays for them.
+    /// Regions in all tables. The job pays a page for each, as it would for a page table on Linux.
     pub regions: u64,
+    /// The regions' arrays of digests. One that forked relatives share counts once.
+    pub digest_arrays: u64,
     frames: FxHashMap<u32, SharedFrame>,
-    /// Those of `frames` that the memory nodes have never seen, and those of these that may never have been used.
+    /// Those of `frames` that the memory nodes have never seen.
     fresh_frames: u64,
-    guessed_frames: u64,
 }
 
 #[derive(Debug)]
 struct SharedFrame {
     sharers: u32,
     fresh: bool,
-    guessed: bool,
 }
 
 impl Ledger {
@@ -75,13 +73,13 @@ impl Ledger {
         let duplicates = self.duplicates.min(self.stored);
         Counts {
             cached: self.private + self.frames.len() as u64,
-            total: self.stored - duplicates + self.fresh + self.fresh_frames + 2 * self.regions,
+            total: self.stored - duplicates + self.fresh + self.fresh_frames + self.regions,
             duplicates,
             stored: self.stored,
-            guessed: self.guessed + self.guessed_frames,
+            fresh: self.fresh + self.fresh_frames,
             inherited: self.inherited,
             shared: self.frames.len() as u64,
-            regions: self.regions,
+            tables: 2 * self.regions + self.digest_arrays,
         }
     }
 
@@ -97,7 +95,6 @@ impl Ledger {
                 |counter: &mut u64, applies| *counter = counter.strict_add_signed(sign * i64::from(applies));
             count(&mut self.private, private);
             count(&mut self.fresh, fresh);
-            count(&mut self.guessed, fresh && entry.has(Entry::GUESSED));
             count(&mut self.inherited, entry.has(Entry::INHERITED));
             count(&mut self.stored, entry.has(Entry::STORED));
         }
@@ -130,10 +127,8 @@ impl Ledger {
     pub fn join_frame(&mut self, frame: u32, entry: Entry) {
         let shared = self.frames.entry(frame).or_insert_with(|| {
             let fresh = !entry.has(Entry::STORED);
-            let guessed = fresh && entry.has(Entry::GUESSED);
             self.fresh_frames += u64::from(fresh);
-            self.guessed_frames += u64::from(guessed);
-            SharedFrame { sharers: 0, fresh, guessed }
+            SharedFrame { sharers: 0, fresh }
         });
         shared.sharers += 1;
     }
@@ -142,7 +137,6 @@ impl Ledger {
     pub fn frame_stored(&mut self, frame: u32) {
         let shared = self.frames.get_mut(&frame).expect("it has a sharer");
         self.fresh_frames -= u64::from(std::mem::take(&mut shared.fresh));
-        self.guessed_frames -= u64::from(std::mem::take(&mut shared.guessed));
     }
 
     /// `stored` says that the leaver took the frame's contents to the memory nodes, where they count now.
@@ -154,7 +148,6 @@ impl Ledger {
         shared.sharers -= 1;
         if stored || shared.sharers == 0 {
             self.fresh_frames -= u64::from(std::mem::take(&mut shared.fresh));
-            self.guessed_frames -= u64::from(std::mem::take(&mut shared.guessed));
         }
         if shared.sharers == 0 {
             slot.remove();

@@ -115,11 +115,11 @@ mod tests {
         parent.update(&[0, 1], &mut ledger, |entry| entry.with(Entry::CACHED | Entry::GUESSED));
         (0..2).for_each(|page| parent.region_mut(page, &mut ledger).share(page, page as u32, &mut ledger));
         let child = parent.fork(&mut ledger);
-        assert_eq!(ledger.counts().guessed, 2);
+        assert_eq!(ledger.counts().fresh, 2);
         parent.region_mut(0, &mut ledger).set_digest(0, Some(Digest::default()), &mut ledger);
-        assert_eq!(ledger.counts().guessed, 1);
+        assert_eq!(ledger.counts().fresh, 1);
         [parent, child].into_iter().for_each(|table| table.release(&mut ledger));
-        assert_eq!(ledger.counts().guessed, 0);
+        assert_eq!(ledger.counts().fresh, 0);
     }
 
     #[test]
@@ -132,5 +132,17 @@ mod tests {
         let _child = table.fork(&mut ledger);
         let counts = ledger.counts();
         assert!(counts.total < PAGES + 100 && counts.total + counts.duplicates >= 2 * PAGES);
+    }
+
+    #[test]
+    fn forked_children_pay_for_a_region_what_a_page_table_costs_and_share_its_digests() {
+        let (mut parent, mut ledger) = (PageTable::default(), Ledger::default());
+        parent.region_mut(0, &mut ledger).set_digest(0, Some(Digest::default()), &mut ledger);
+        let mut children: Vec<_> = (0..9).map(|_| parent.fork(&mut ledger)).collect();
+        assert_eq!((ledger.counts().total, ledger.digest_arrays), (1 + 10, 1));
+        children[0].region_mut(1, &mut ledger).set_digest(1, Some(Digest::default()), &mut ledger);
+        assert_eq!(ledger.digest_arrays, 2);
+        children.into_iter().chain([parent]).for_each(|table| table.release(&mut ledger));
+        assert_eq!(ledger.counts(), Default::default());
     }
 }

@@ -126,6 +126,10 @@ impl Region {
         self.digests.as_ref().map_or(1, Arc::strong_count) as u64
     }
 
+    fn has_own_digests(&self) -> bool {
+        self.digests.is_some() && self.sharers_of_digests() == 1
+    }
+
     /// Its cached pages that are charged one by one.
     pub fn unshared(&self) -> u64 {
         (self.cached - self.shared).into()
@@ -282,6 +286,7 @@ impl Region {
         let Some(Stored { digest, bank }) = version else {
             return self.set(page, entry.without(Entry::STORED), ledger);
         };
+        ledger.digest_arrays += u64::from(!self.has_own_digests());
         let digests = self.digests.get_or_insert_with(|| Arc::new([Digest::default(); REGION_PAGES]));
         Arc::make_mut(digests)[slot(page)] = digest;
         if self.has_banks() || bank != Bank::default() {
@@ -363,6 +368,7 @@ impl Region {
     /// Takes the whole region off the books.
     pub fn release(mut self, ledger: &mut Ledger) {
         self.outlook.iter().for_each(|outlook| outlook.orphan());
+        ledger.digest_arrays -= u64::from(self.has_own_digests());
         if self.cached == 0 {
             return ledger.forget_stored(self.stored());
         }
