@@ -105,18 +105,27 @@ impl Volume {
     }
 
     pub fn attributes(&self, inode: &Inode) -> FileAttr {
-        let pages =
-            inode.object.map_or(0, |object| self.shared.objects().written_pages(object, Object::MOST_PAGES));
+        self.attributes_within(inode, Object::MOST_PAGES)
+    }
+
+    /// With the blocks among its first `pages`.
+    fn attributes_within(&self, inode: &Inode, pages: u64) -> FileAttr {
+        let pages = inode.object.map_or(0, |object| self.shared.objects().written_pages(object, pages));
         // Archivers take a file with no blocks to be all zeros.
-        FileAttr { blocks: pages.max(inode.writes.are_unseen.into()) * PAGE / 512, ..inode.attributes }
+        FileAttr { blocks: pages.max(inode.writes.may_be_unseen.into()) * PAGE / 512, ..inode.attributes }
     }
 
     /// The kernel's size may be beyond ours, and past the end all is zeros.
     pub fn read(&self, asked: Asked, offset: u64, length: u64, reply: ReplyData) {
-        let object = match self.with_file(asked, |_| Ok(())) {
-            Ok((object, ())) => object,
+        let noted =
+            self.with_file(asked, |inode| Ok(std::mem::replace(&mut inode.writes.may_be_unseen, true)));
+        let (object, had_blocks) = match noted {
+            Ok(found) => found,
             Err(error) => return reply.error(error),
         };
+        if !had_blocks {
+            self.page_cache.forget_attributes(asked.ino);
+        }
         let (bytes, reply) = (within_limit(offset, length), Box::new(|data: &_| reply.data(data)));
         self.touches.lock().note_miss(
             asked.thread,
@@ -135,7 +144,7 @@ impl Volume {
                 self.memory.kill(KillReason::Supervision("it wrote to shared memory beyond 256 TiB".into()));
                 return Err(Errno::EFBIG);
             }
-            (inode.attributes.size, inode.writes.are_unseen) = (inode.attributes.size.max(end), false);
+            inode.attributes.size = inode.attributes.size.max(end);
             Ok(())
         });
         match grown {
@@ -173,16 +182,14 @@ impl Volume {
                 return Err(Errno::EFBIG);
             }
             inode.modified(size);
-            inode.writes.are_unseen &= size > 0;
-            Ok((old, inode.attributes, inode.writes.are_unseen))
+            inode.writes.may_be_unseen &= size > 0;
+            Ok((old, self.attributes_within(inode, size.div_ceil(PAGE))))
         });
-        let (object, (old, attributes, is_written)) = match resized {
+        let (object, (old, attributes)) = match resized {
             Ok(found) => found,
             Err(error) => return reply.error(error),
         };
-        let pages = self.shared.objects().written_pages(object, size.div_ceil(PAGE));
-        let blocks = pages.max(is_written.into()) * PAGE / 512;
-        let reply = move || reply.attr(&FOREVER, &FileAttr { blocks, ..attributes });
+        let reply = move || reply_changed(reply, &attributes);
         if size >= old {
             return reply();
         }
@@ -204,9 +211,15 @@ impl Volume {
     }
 
     pub fn punch_hole(&self, asked: Asked, offset: u64, length: u64, reply: ReplyEmpty) {
-        let object = match self.with_file(asked, |inode| Ok(inode.seals)) {
-            Ok((_, seals)) if seals.intersects(AGAINST_WRITES) => return reply.error(Errno::EPERM),
-            Ok((object, _)) => object,
+        let allowed = self.with_file(asked, |inode| {
+            if inode.seals.intersects(AGAINST_WRITES) {
+                return Err(Errno::EPERM);
+            }
+            inode.writes.may_be_unseen &= offset > 0 || length / PAGE < inode.attributes.size.div_ceil(PAGE);
+            Ok(())
+        });
+        let object = match allowed {
+            Ok((object, ())) => object,
             Err(error) => return reply.error(error),
         };
         let page_cache = self.page_cache.clone();
@@ -233,6 +246,11 @@ impl Volume {
             *inode.object.get_or_insert_with(|| self.files.add(self.shared.objects().create(), asked.ino));
         Ok((object, work(inode)?))
     }
+}
+
+/// Answers a `setattr`. The kernel takes that even if a store has overtaken it, so it must not keep a count of no blocks.
+pub fn reply_changed(reply: ReplyAttr, attributes: &FileAttr) {
+    reply.attr(if attributes.blocks == 0 { &Duration::ZERO } else { &FOREVER }, attributes);
 }
 
 fn within_limit(offset: u64, length: u64) -> Range<u64> {

@@ -49,7 +49,7 @@ fn answer(volume: &Volume, asked: Asked, call: &Call, reply: ReplyXattr) {
     let noted = volume.with_file(asked, |inode| {
         inode.writes.refusal = objection(inode.seals, extent.as_ref());
         inode.writes.refusal.map_or(Ok(()), Err)?;
-        let was_unseen = std::mem::replace(&mut inode.writes.are_unseen, true);
+        let was_unseen = std::mem::replace(&mut inode.writes.may_be_unseen, true);
         Ok((std::mem::replace(&mut inode.writes.expected, expected.clone()), was_unseen))
     });
     let Ok((object, (earlier, was_unseen))) = noted else { return reply.size(1) };

@@ -19,6 +19,21 @@ fn python(rack: &Rack, options: &str, script: &str) -> Running {
     rack.spawn(options, &["/usr/bin/python3", "-c", &format!("{PRELUDE}{script}")])
 }
 
+/// `tar --sparse` reads no file that has no blocks.
+#[test]
+fn a_shared_file_has_blocks_as_soon_as_it_is_stored_to() {
+    let script = "
+file = os.open('/dev/shm/table', os.O_RDWR | os.O_CREAT); os.ftruncate(file, MIB); mapping = mmap.mmap(file, MIB)
+assert os.fstat(file).st_blocks == 0
+mapping[:] = piece(0)
+assert os.fstat(file).st_blocks > 0
+os.ftruncate(file, 0); os.ftruncate(file, MIB)
+assert os.fstat(file).st_blocks == 0
+mapping[0] = 0; mapping[MIB - 1] = 1; mapping.flush(0, 4096); os.fchmod(file, 0o600)
+assert os.fstat(file).st_blocks > 0";
+    python(&Rack::up(""), "", script).finish().succeeded();
+}
+
 #[test]
 fn a_shared_object_many_times_the_cache_lives_on_memory_nodes_and_outlasts_one() {
     let rack = Rack::up("");

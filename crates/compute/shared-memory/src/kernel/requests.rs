@@ -19,7 +19,7 @@ use sk_pager::KillReason;
 use super::{FOREVER, Kernel, NewInode, OPENED, WRITING, reply_attributes, reply_empty, reply_entry};
 use crate::seals;
 use crate::tree::{Inode, NAMES_MAX};
-use crate::volume::Volume;
+use crate::volume::{Volume, reply_changed};
 use crate::writes::{self, CAPABILITY_ATTRIBUTE};
 
 const WRITE_BYTES_MAX: u32 = 256 << 10;
@@ -87,11 +87,12 @@ impl Filesystem for Kernel {
             inode.apply(&changes);
             Ok(ino)
         });
-        match changes.size.filter(|_| changed.is_ok()) {
-            Some(size) => self.submit(request, ino, |volume, asked| {
+        match (changed, changes.size) {
+            (Ok(_), Some(size)) => self.submit(request, ino, |volume, asked| {
                 volume.with_true_size(ino, move |volume| volume.resize(asked, size, reply))
             }),
-            None => reply_attributes(reply, changed),
+            (Ok(attributes), None) => reply_changed(reply, &attributes),
+            (Err(error), _) => reply.error(error),
         }
     }
 

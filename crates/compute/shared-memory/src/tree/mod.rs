@@ -40,8 +40,8 @@ pub struct Writes {
     pub refusal: Option<Errno>,
     /// The indexes of the pages that the last one was to fill.
     pub expected: Range<u64>,
-    /// There has been one since the last write-back.
-    pub are_unseen: bool,
+    /// The kernel has been given a page of the file, to which a process can store without our hearing of it.
+    pub may_be_unseen: bool,
 }
 
 pub struct Tree {
