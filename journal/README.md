@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [move-changed-unread-bytes](bugs/move-changed-unread-bytes.md): a move lost spliced or received bytes and joined packets, and a suspension doubled those in a FIFO
 - [accounts-with-a-silent-gap](bugs/accounts-with-a-silent-gap.md): after a recovery, `sacct` lacked records and said nothing
 - [retry-after-a-clock-leap](bugs/retry-after-a-clock-leap.md): a submission that was sent again could run twice, once the first had been forgotten
 - [jobs-ended-just-after-recover](bugs/jobs-ended-just-after-recover.md): a job that started just after a recovery was ended with the older ones
@@ -212,6 +213,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [shared-file-had-no-blocks](bugs/shared-file-had-no-blocks.md): a file in `/dev/shm` that was filled through a mapping had no blocks, so `tar` archived zeros
 - [slurms-values-misread](bugs/slurms-values-misread.md): options and variables of Slurm's were accepted, and meant something else
 - [half-read-status](bugs/half-read-status.md): a `/proc/PID/status` that was half read ended early, or went on in another text
 - [size-lacked-shared-memory](bugs/size-lacked-shared-memory.md): a process's size left out its evicted shared pages
@@ -333,6 +335,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [a-log-filled-the-rack](bugs/a-log-filled-the-rack.md): a job's log had no bound, and no command removed it
 - [a-failed-disk-walked-every-chunk](bugs/a-failed-disk-walked-every-chunk.md): the names group stood still for a walk through its whole state, just when a disk had failed
 - [waiting-jobs-choked-the-managers](bugs/waiting-jobs-choked-the-managers.md): 20,000 jobs for a drained node delayed every command, and the rack did not restart

@@ -171,6 +171,9 @@ pub enum SocketState {
         peer: Option<FileIndex>,
         unread: Vec<u8>,
         may_send: bool,
+        /// How many bytes at the end of `unread` were still in a TCP peer's send queue.
+        #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+        undelivered: u64,
     },
 }
 

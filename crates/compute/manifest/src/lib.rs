@@ -13,6 +13,7 @@ mod memory;
 mod processes;
 mod stream;
 mod trial;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! A *trial* rebuilds a job beside its frozen original, only to show that this can be done.
 
-use crate::{FileKind, Manifest, SocketState, State, is_abstract};
+use crate::{FileKind, Inode, Manifest, SocketState, State, is_abstract};
 
 const AF_UNIX: i32 = 1;
 
@@ -11,6 +11,12 @@ impl Manifest {
             let State::Live(live) = &mut process.state else { continue };
             live.descriptors.iter_mut().for_each(|descriptor| descriptor.locks.clear());
             live.threads.iter_mut().for_each(|thread| (thread.robust_list, thread.tid_address) = (0, 0));
+        }
+        for inode in &mut self.inodes {
+            // The copy opens the original's own FIFO, which has these bytes already.
+            if let Inode::Pipe { name: Some(_), contents, .. } = inode {
+                contents.clear();
+            }
         }
         for file in &mut self.files {
             file.flock_of_mapping = None;

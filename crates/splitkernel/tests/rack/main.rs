@@ -43,6 +43,7 @@ mod memory_room;
 mod memory_service;
 mod memory_shares;
 mod memory_slow_disks;
+mod moved_state;
 mod moving;
 mod neighbours;
 mod old_racks;

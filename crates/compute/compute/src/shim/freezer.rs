@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use sk_manifest::Refusal;
 use sk_pager::JobMemory;
+use sk_protocol::view::RackView;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Hold, Supervisor};
 use sk_sys::ptrace::Tracee;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::messages::{Answer, FreezerOrder, FromShim, Saved};
 use super::saving::{self, FREEZE_TIMEOUT};
@@ -30,6 +31,7 @@ struct State {
     memory: JobMemory,
     shared_memory: JobFolder,
     sampler: Arc<Sampler>,
+    views: watch::Receiver<Arc<RackView>>,
     /// The job is frozen for as long as this is kept.
     hold: Option<Hold>,
     is_suspended: bool,
@@ -42,6 +44,7 @@ impl Freezer {
         memory: JobMemory,
         shared_memory: JobFolder,
         sampler: Arc<Sampler>,
+        views: watch::Receiver<Arc<RackView>>,
         outbox: mpsc::Sender<FromShim>,
     ) -> Self {
         let (orders, mut received) = mpsc::channel(ORDERS_MAX);
@@ -51,6 +54,7 @@ impl Freezer {
             memory,
             shared_memory,
             sampler,
+            views,
             hold: None,
             is_suspended: false,
         };
@@ -133,12 +137,14 @@ impl State {
             (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
         let (is_suspended, sampler) = (self.is_suspended, self.sampler.clone());
         let hold = self.hold.take_if(|_| !is_suspended);
+        let version = self.views.borrow().version;
         let work = move || {
-            let (hold, description) = match is_suspended {
+            let (hold, mut description) = match is_suspended {
                 true => (None, supervisor.describe(saving::DESCRIPTION_TIMEOUT)?),
                 false => saving::describe(&supervisor, hold)
                     .map(|(hold, description)| (Some(hold), description))?,
             };
+            description.manifest.reduce_for_rack(version)?;
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
             saving::write(description, &memory, &shared_memory, &path).map(|saved| (hold, saved))

@@ -284,6 +284,7 @@ impl Tenant {
             self.memory.clone(),
             self.shared_memory.clone(),
             self.sampler.clone(),
+            self.views.subscribe(),
             outbox,
         ));
         self.supervisor = Some(supervisor);

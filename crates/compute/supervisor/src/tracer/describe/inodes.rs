@@ -5,7 +5,7 @@ use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FileType, MemfdFlags, memfd_create};
@@ -84,6 +84,11 @@ impl<'a> Inodes<'a> {
             (FileType::Fifo, Some(volume @ (Volume::Tmp | Volume::SharedMemory)), _) => {
                 let is_named =
                     Identity::of(&target).is_ok_and(|named| (named.device, named.number) == (device, number));
+                if !is_named && fs::metadata(link).is_ok_and(|it| it.nlink() > 0) {
+                    return lasting(format!(
+                        "has a FIFO open as {path:?}, and that now has only another name"
+                    ));
+                }
                 describe_pipe(
                     link,
                     found,
@@ -123,16 +128,25 @@ impl<'a> Inodes<'a> {
     }
 }
 
-/// `tee` copies what a pipe holds without taking it out.
-fn describe_pipe(link: &Path, found: Identity, name: Option<InodeIndex>) -> io::Result<Inode> {
+fn describe_pipe(link: &Path, found: Identity, name: Option<InodeIndex>) -> Result<Inode> {
     let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link)?;
-    let (capacity, mut contents) =
-        (fcntl_getpipe_size(&pipe)?, vec![0; rustix::io::ioctl_fionread(&pipe)? as usize]);
-    if !contents.is_empty() {
-        let (mut copy, writer) = io::pipe()?;
-        fcntl_setpipe_size(&writer, capacity)?;
-        tee(&pipe, writer, contents.len(), SpliceFlags::NONBLOCK)?;
-        copy.read_exact(&mut contents)?;
+    let capacity = fcntl_getpipe_size(&pipe).map_err(io::Error::from)?;
+    match peek(&pipe, capacity)? {
+        None => not_now("has a pipe with unread packets (O_DIRECT)"),
+        // A buffer that `splice` has put there can be larger than a page.
+        Some(contents) if contents.len() > capacity => not_now("has spliced more into a pipe than its size"),
+        Some(contents) => Ok(Inode::Pipe { name, owner: found.owner, capacity: capacity as u64, contents }),
     }
-    Ok(Inode::Pipe { name, owner: found.owner, capacity: capacity as u64, contents })
+}
+
+/// Copies what a pipe holds without taking it out. Gives nothing if that is in packets.
+fn peek(pipe: &File, capacity: usize) -> io::Result<Option<Vec<u8>>> {
+    let mut contents = vec![0; rustix::io::ioctl_fionread(pipe)? as usize];
+    let Some(last) = contents.len().checked_sub(1) else { return Ok(Some(contents)) };
+    let (mut copy, writer) = io::pipe()?;
+    fcntl_setpipe_size(&writer, capacity)?;
+    tee(pipe, writer, contents.len(), SpliceFlags::NONBLOCK)?;
+    // A read ends with a packet, and drops the rest of one that it has no room for.
+    let count = copy.read(&mut contents[..last])?;
+    Ok((count == last && copy.read(&mut contents[last..])? == 1).then_some(contents))
 }

@@ -265,7 +265,7 @@ impl Sockets {
         if !unread.is_empty() && sk_sys::socket::names_senders(socket) {
             return not_now("has a socket with unread credentials");
         }
-        Ok(SocketState::Connected { peer: None, unread, may_send })
+        Ok(SocketState::Connected { peer: None, unread, may_send, undelivered: 0 })
     }
 
     fn tcp_state(&mut self, socket: &OwnedFd, index: FileIndex) -> Result<SocketState> {
@@ -294,7 +294,12 @@ impl Sockets {
             self.connect(index, End::Tcp { own, peer }, End::Tcp { own: peer, peer: own });
         }
         self.connections.push((index, socket.try_clone()?));
-        Ok(SocketState::Connected { peer: None, unread: Vec::new(), may_send: information[0] != FIN_WAIT2 })
+        Ok(SocketState::Connected {
+            peer: None,
+            unread: Vec::new(),
+            may_send: information[0] != FIN_WAIT2,
+            undelivered: 0,
+        })
     }
 
     /// Gives each TCP socket all that its peer has been given to send, and that it has yet to read.
@@ -305,12 +310,13 @@ impl Sockets {
         let unsent = unsent.collect::<Result<HashMap<_, _>>>()?;
         for (index, socket) in &self.connections {
             if let FileKind::Socket(Socket {
-                state: SocketState::Connected { unread: bytes, peer, .. },
+                state: SocketState::Connected { unread: bytes, peer, undelivered, .. },
                 ..
             }) = &mut files[index.0].kind
             {
                 *bytes = unread(socket)?;
                 bytes.extend(peer.iter().flat_map(|peer| &unsent[peer]));
+                *undelivered = peer.map_or(0, |peer| unsent[&peer].len() as u64);
             }
         }
         self.connections.iter().try_for_each(|(index, socket)| tcp::check_unsent(socket, unsent[index].len()))

@@ -117,32 +117,43 @@ fn find(
             let link = procfs::descriptor_path(seed.tracee.0, place as i32);
             ensure!(fingerprint(&link)? == *wanted, "this node has another version of it");
         }
-        Inode::Pipe { name, owner: [user, group], capacity, contents } => seed.make(|batch| {
-            // A descriptor that both reads and writes lets either end be opened without waiting.
-            if let Some(name) = name {
-                reopen(batch, stash.inode(*name), O_RDWR | O_NONBLOCK);
-                renumber(batch, FIRST_NEW, place);
-            } else {
-                let ends = batch.reserve(1);
-                batch.call(SYS_pipe2, &[ends]);
-                reopen(batch, FIRST_NEW, O_RDWR | O_NONBLOCK);
-                renumber(batch, THIRD_NEW, place);
-                batch.call(SYS_close_range, &[FIRST_NEW, SECOND_NEW]);
-                batch.call(SYS_fchown, &[place, u64::from(*user), u64::from(*group)]);
-            }
-            batch.call(SYS_fcntl, &[place, F_SETPIPE_SZ as u64, *capacity]);
-            let address = batch.put(contents);
-            batch.call(SYS_write, &[place, address, contents.len() as u64]);
-        })?,
+        Inode::Pipe { name, owner: [user, group], capacity, contents } => {
+            seed.make(|batch| {
+                // A descriptor that both reads and writes lets either end be opened without waiting.
+                if let Some(name) = name {
+                    reopen(batch, stash.inode(*name), O_RDWR | O_NONBLOCK);
+                    renumber(batch, FIRST_NEW, place);
+                } else {
+                    let ends = batch.reserve(1);
+                    batch.call(SYS_pipe2, &[ends]);
+                    reopen(batch, FIRST_NEW, O_RDWR | O_NONBLOCK);
+                    renumber(batch, THIRD_NEW, place);
+                    batch.call(SYS_close_range, &[FIRST_NEW, SECOND_NEW]);
+                    batch.call(SYS_fchown, &[place, u64::from(*user), u64::from(*group)]);
+                }
+                batch.call(SYS_fcntl, &[place, F_SETPIPE_SZ as u64, (*capacity).max(contents.len() as u64)]);
+            })?;
+            refill(seed, place, contents)?;
+        }
         Inode::Memory { contents } => {
             job.unpaged_shared_bytes.update(|bytes| bytes + contents.len() as u64);
             seed.make(|batch| {
-                let (name, address) = (batch.put(b"zero\0"), batch.put(contents));
+                let name = batch.put(b"zero\0");
                 batch.call(SYS_memfd_create, &[name]);
-                batch.call(SYS_write, &[FIRST_NEW, address, contents.len() as u64]);
                 renumber(batch, FIRST_NEW, place);
             })?;
+            refill(seed, place, contents)?;
         }
+    }
+    Ok(())
+}
+
+fn refill(seed: &mut Caller, place: u64, contents: &[u8]) -> Result<()> {
+    if !contents.is_empty() {
+        let mut batch = seed.batch();
+        let address = batch.put(contents);
+        let written = batch.call(SYS_write, &[place, address, contents.len() as u64]);
+        ensure!(seed.run(batch)?.value(written) == contents.len() as u64, "it has no room for its old bytes");
     }
     Ok(())
 }

@@ -16,6 +16,7 @@ mod names;
 mod process;
 mod sockets;
 mod stash;
+mod tcp;
 mod thread;
 
 use anyhow::{Context, Result};

@@ -1,15 +1,13 @@
 //! Has the seed make every socket. A connection is simply made again, between the same addresses, and refilled.
 
-use std::os::fd::OwnedFd;
-
 use anyhow::{Context, Result, ensure};
 use libc::*;
-use rustix::net::{SendFlags, sockopt};
 use sk_manifest::{FileIndex, FileKind, Manifest, Socket, SocketName, SocketState};
 
 use super::local_connections::LocalConnections;
 use super::names::Names;
 use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
+use super::tcp;
 use crate::batch::{Batch, Caller};
 use crate::job::Job;
 
@@ -163,7 +161,7 @@ fn in_family(address: &[u8], family: i32) -> Option<Vec<u8>> {
 
 /// Has the `sender`, which is at `descriptor`, send what its `receiver` had yet to read.
 fn fill(seed: &mut Caller, descriptor: u64, sender: Option<&Socket>, receiver: &Socket) -> Result<()> {
-    if let SocketState::Connected { unread, .. } = &receiver.state
+    if let SocketState::Connected { unread, undelivered, .. } = &receiver.state
         && !unread.is_empty()
     {
         let sent = if receiver.family == AF_UNIX {
@@ -174,7 +172,9 @@ fn fill(seed: &mut Caller, descriptor: u64, sender: Option<&Socket>, receiver: &
                 batch.call(SYS_sendto, &[descriptor, address, unread.len() as u64, MSG_DONTWAIT as u64]);
             seed.run(batch)?.value(sent) as usize
         } else {
-            overfill(&seed.tracee.descriptor(descriptor as i32)?, unread)?
+            let [from, to] =
+                [descriptor, FIRST_NEW + SECOND_NEW - descriptor].map(|it| seed.tracee.descriptor(it as i32));
+            tcp::refill(&from?, &to?, unread, unread.len().saturating_sub(*undelivered as usize))?
         };
         ensure!(sent == unread.len(), "a new connection cannot hold its unread bytes");
     }
@@ -182,16 +182,4 @@ fn fill(seed: &mut Caller, descriptor: u64, sender: Option<&Socket>, receiver: &
         seed.call(SYS_shutdown, &[descriptor, SHUT_WR as u64])?;
     }
     Ok(())
-}
-
-/// A TCP connection's buffers grow only as it is used, so a new one holds far less than the old one did.
-fn overfill(sender: &OwnedFd, bytes: &[u8]) -> Result<usize> {
-    const SO_BUF_LOCK: i32 = 72;
-    // The kernel doubles what it is given.
-    let usual = sockopt::socket_send_buffer_size(sender)? / 2;
-    sk_sys::socket::set_option(sender, SOL_SOCKET, SO_SNDBUFFORCE, (usual + bytes.len()) as i32)?;
-    let sent = rustix::net::send(sender, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)?;
-    sk_sys::socket::set_option(sender, SOL_SOCKET, SO_SNDBUFFORCE, usual as i32)?;
-    sk_sys::socket::set_option(sender, SOL_SOCKET, SO_BUF_LOCK, 0)?;
-    Ok(sent)
 }
