@@ -52,6 +52,7 @@ pub struct Record {
     pub uid: u32,
     pub submitted: Timestamp,
     pub ended: Timestamp,
+    /// Only a job's last attempt has this set. The logs of all its attempts expire with that record.
     pub may_have_log: bool,
     /// An encoded [`JobInfo`].
     pub job: Bytes,
@@ -66,7 +67,9 @@ impl Record {
             uid: job.uid,
             submitted: job.submitted,
             ended: job.ended.unwrap_or(job.submitted),
-            may_have_log: job.output.is_some() && job.started.is_some(),
+            may_have_log: job.output.is_some()
+                && !job.was_requeued
+                && (job.started.is_some() || job.attempt.attempt > 0),
             job: codec::encode(job).into(),
         }
     }
@@ -204,6 +207,9 @@ pub enum Response {
         segments: Vec<SegmentName>,
         missing_until: Option<Timestamp>,
         lost_until: Option<Timestamp>,
+        /// Up to this date records have expired or were given up, so no trace of an attempt may be left.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        removed_until: Option<Timestamp>,
     },
     Records(Vec<Record>),
     LogFolders(Vec<u64>),

@@ -84,6 +84,43 @@ pub enum ToJob {
     Stream(Stream, Flow),
     Signal(i32),
     Resize(WindowSize),
+    /// Since version 14.
+    Relayed(Relayed),
+}
+
+/// A step's `run` command takes this name once it can relay. Pid 1 then sends it each [`Relayed`] as the value of a `SIGRTMAX`.
+pub const STEP_RELAY_NAME: &std::ffi::CStr = c"srun-relay";
+
+/// What a job's pid 1 has done to its own node's processes, and the pid 1 of each of its steps on other nodes must do too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relayed {
+    Termination,
+    ToTasks { signal: u8 },
+    ToAll { signal: u8 },
+    ToStep { step: u32, signal: u8 },
+}
+
+impl Relayed {
+    pub fn to_value(self) -> u64 {
+        let (kind, signal, step) = match self {
+            Self::Termination => (1, 0, 0),
+            Self::ToTasks { signal } => (2, signal, 0),
+            Self::ToAll { signal } => (3, signal, 0),
+            Self::ToStep { step, signal } => (4, signal, step),
+        };
+        kind | u64::from(signal) << 8 | u64::from(step) << 32
+    }
+
+    pub fn from_value(value: u64) -> Option<Self> {
+        let (signal, step) = ((value >> 8) as u8, (value >> 32) as u32);
+        let all = [
+            Self::Termination,
+            Self::ToTasks { signal },
+            Self::ToAll { signal },
+            Self::ToStep { step, signal },
+        ];
+        all.into_iter().find(|it| it.to_value() == value)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::JobId;
 use crate::size::ByteSize;
 use crate::timestamp::Timestamp;
 use crate::version::Version;
@@ -62,7 +63,14 @@ pub enum HeldBy {
     Root,
 }
 
-/// Each sets a value, so it does no harm to send it again.
+/// The same changes for some jobs. An array's id stands only for the task that has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TaskUpdate {
+    pub jobs: Vec<JobId>,
+    pub changes: Vec<JobChange>,
+}
+
+/// Sets one value of a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobChange {
     Hold(Option<HeldBy>),

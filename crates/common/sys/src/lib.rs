@@ -37,6 +37,7 @@ pub mod restart;
 pub mod scheduling;
 pub mod seccomp;
 pub mod shortage;
+pub mod signal_queue;
 pub mod socket;
 pub mod socket_list;
 pub mod splice;

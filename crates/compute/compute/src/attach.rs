@@ -11,10 +11,10 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use sk_protocol::compute::{
     ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, Flow, FromJob, REATTACH_SERVICE, Reattach,
-    STREAM_PIECE_BYTES, STREAM_WINDOW_BYTES, Stream, ToJob,
+    Relayed, STREAM_PIECE_BYTES, STREAM_WINDOW_BYTES, Stream, ToJob,
 };
 use sk_protocol::ids::AttemptId;
-use sk_protocol::job::{JobState, Outcome, Program, User};
+use sk_protocol::job::{JobState, Outcome, Program, Recipients, User};
 use sk_transport::{AsyncLink, Link, Listener, Packet, Peer, Resumable};
 use tokio::net::unix::pipe;
 use tokio::sync::{mpsc, oneshot};
@@ -261,6 +261,12 @@ async fn listen_to_run(
             }
             ToJob::Stream(stream, flow) => streams.handle(stream, flow)?,
             ToJob::Signal(signal) => job.tell(ToInit::Signal(signal)),
+            ToJob::Relayed(relayed) => job.tell(match relayed {
+                Relayed::Termination => ToInit::Terminate("the step's job is ending".into()),
+                Relayed::ToTasks { signal } => ToInit::SignalTo(Recipients::Steps, signal.into()),
+                Relayed::ToAll { signal } => ToInit::SignalTo(Recipients::All, signal.into()),
+                Relayed::ToStep { step, signal } => ToInit::SignalStep { step, signal: signal.into() },
+            }),
             ToJob::Resize(size) => job.tell(ToInit::Resize(size)),
         }
     }

@@ -19,6 +19,7 @@ pub async fn is_on_record(monitor: &Monitor, attempt: AttemptId) -> anyhow::Resu
     let archive = ArchiveClient::new(&monitor.context.endpoint, &monitor.context.config, 0);
     let filter = RecordFilter { jobs: vec![attempt.job], ..RecordFilter::default() };
     let found = loop {
+        archive.follow(&monitor.membership.view());
         match archive.find(&filter).await {
             // The job could not start without the storage nodes either.
             Err(ArchiveError::Unreachable) => {}

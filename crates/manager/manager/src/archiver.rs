@@ -1,11 +1,15 @@
-//! The leader's duties to the archive on the storage nodes: it appends ended attempts, and tells it how time passes.
+//! The leader's duties to the archive on the storage nodes: it appends ended attempts, tells it how time passes, and
+//! reads back the ends that its own log has lost.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use sk_protocol::archive::{ArchiveError, ManagersPast, Record};
-use sk_protocol::job::Timestamp;
-use tokio::time::sleep;
+use sk_protocol::archive::{ArchiveError, FILTER_JOBS_MAX, ManagersPast, Record, RecordFilter};
+use sk_protocol::ids::JobId;
+use sk_protocol::job::{JobState, Timestamp};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::monitor::Monitor;
 use crate::state::{Command, RackState};
@@ -16,8 +20,104 @@ const APPEND_DELAY: Duration = Duration::from_secs(30);
 const APPEND_ATTEMPTS: usize = 1000;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
+/// While a replica lags, the archive stands in for it as the third copy of jobs' ends.
+const APPEND_DELAY_WHILE_A_REPLICA_LAGS: Duration = Duration::from_secs(1);
+/// An end is safe on two managers' disks, so slow storage nodes hold up its report no longer than this.
+const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(1500);
+/// This keeps an entry of the log small.
+const ENDS_PER_ENTRY: usize = 256;
+
+/// How the archiver and the requests that wait for it tell each other.
+#[derive(Default)]
+pub struct Appends {
+    is_awaited: AtomicBool,
+    /// The latest append has failed, or is overdue.
+    is_stalled: AtomicBool,
+    finished: Notify,
+}
+
+impl Appends {
+    fn finish(&self, has_succeeded: bool) {
+        self.is_stalled.store(!has_succeeded, Ordering::SeqCst);
+        self.finished.notify_waiters();
+    }
+}
 
 impl Monitor {
+    pub async fn follow_storage_nodes(self: Arc<Self>) {
+        let mut views = self.news.view.subscribe();
+        loop {
+            let view = views.borrow_and_update().clone();
+            self.archive.follow(&view);
+            views.changed().await.expect("the manager holds the sender");
+        }
+    }
+
+    fn has_lagging_replica(&self) -> bool {
+        !self.group.status().lagging.is_empty()
+    }
+
+    /// Call it before anybody is told of these jobs. `recover` may go on from the disk of a replica that lags, and would run
+    /// a batch job again unless the archive has its end. A job that has failed with its node fails in that case too.
+    pub async fn await_third_copies(&self, jobs: Vec<JobId>) {
+        let lacks_one = |RackState { queue, .. }: &RackState| {
+            let mut unarchived =
+                jobs.iter().filter(|id| queue.unarchived().jobs.contains(id)).map(|id| &queue.jobs[id]);
+            unarchived.any(|job| queue.spec_of(job).batch.is_some() && job.state != JobState::NodeFail)
+        };
+        let archived = async {
+            loop {
+                let finished = self.appends.finished.notified();
+                if self.appends.is_stalled.load(Ordering::SeqCst) || !self.read(lacks_one) {
+                    return;
+                }
+                self.appends.is_awaited.store(true, Ordering::SeqCst);
+                finished.await;
+            }
+        };
+        if !jobs.is_empty()
+            && self.has_lagging_replica()
+            && timeout(THIRD_COPY_TIMEOUT, archived).await.is_err()
+        {
+            self.appends.is_stalled.store(true, Ordering::SeqCst);
+        }
+    }
+
+    /// See [`Command::AdoptEnds`]. Each recovery epoch comes with a new view.
+    pub async fn adopt_lost_ends(self: Arc<Self>) {
+        let mut views = self.news.view.subscribe();
+        loop {
+            while self.read(|state| state.queue.doubt.awaits_archive) {
+                if let Err(error) = self.try_to_adopt_ends().await {
+                    tracing::warn!(%error, "no job can start until the archive has said which have ended");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+            views.changed().await.expect("the manager holds the sender");
+        }
+    }
+
+    async fn try_to_adopt_ends(&self) -> anyhow::Result<()> {
+        let (epoch, unfinished) = self.read(|RackState { members, queue, .. }| {
+            let unfinished = queue.submissions.iter().filter(|(_, submission)| submission.unfinished > 0);
+            (members.view.first_incarnation, unfinished.map(|(&id, _)| id).collect::<Vec<_>>())
+        });
+        let mut removed_until = None;
+        for jobs in unfinished.rchunks(FILTER_JOBS_MAX) {
+            // A job whose record cannot be read is refused by the compute node that is to start it.
+            let found =
+                self.archive.find(&RecordFilter { jobs: jobs.into(), ..RecordFilter::default() }).await?;
+            removed_until = removed_until.max(found.removed_until);
+            let records = found.attempts.into_iter().map(|archived| archived.job).collect();
+            for ends in self.read(|state| state.queue.news_among(records)).chunks(ENDS_PER_ENTRY) {
+                self.propose(Command::AdoptEnds(ends.into())).await?;
+            }
+        }
+        self.propose(Command::EndsAdopted { epoch, unrecorded_until: removed_until.unwrap_or_default() })
+            .await?;
+        Ok(())
+    }
+
     /// With a very short retention, the archive is attended to more often.
     fn archive_interval(&self, usual: Duration) -> Duration {
         (self.config.retention().logs / 8).clamp(LOOK_INTERVAL, usual)
@@ -58,8 +158,11 @@ impl Monitor {
             if waiting == 0 {
                 idle_at = Instant::now();
             }
-            let is_due =
-                waiting >= APPEND_ATTEMPTS || idle_at.elapsed() >= self.archive_interval(APPEND_DELAY);
+            let delay =
+                if self.has_lagging_replica() { APPEND_DELAY_WHILE_A_REPLICA_LAGS } else { APPEND_DELAY };
+            let is_due = self.appends.is_awaited.swap(false, Ordering::SeqCst)
+                || waiting >= APPEND_ATTEMPTS
+                || idle_at.elapsed() >= self.archive_interval(delay);
             if !is_due && signs == told_of_loss {
                 sleep(LOOK_INTERVAL).await;
                 continue;
@@ -67,6 +170,7 @@ impl Monitor {
             let records = self.read(RackState::records_to_archive);
             let attempts: Vec<_> = records.iter().map(|record| record.attempt).collect();
             if let Err(error) = self.append_to_archive(records).await {
+                self.appends.finish(false);
                 if !attempts.is_empty() && !std::mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "ended jobs cannot be archived, so the managers keep them");
                 }
@@ -77,8 +181,11 @@ impl Monitor {
             if attempts.len() >= waiting {
                 idle_at = Instant::now();
             }
-            if attempts.is_empty() || self.propose(Command::Archived { attempts }).await.is_err() {
-                sleep(RETRY_PAUSE).await;
+            let is_backlog = attempts.len() >= APPEND_ATTEMPTS;
+            let is_noted = !attempts.is_empty() && self.propose(Command::Archived { attempts }).await.is_ok();
+            self.appends.finish(true);
+            if !(is_noted && is_backlog) {
+                sleep(LOOK_INTERVAL).await;
             }
         }
     }

@@ -40,7 +40,7 @@ fn page_of(jobs: impl Iterator<Item = JobInfo>) -> (Vec<JobInfo>, bool) {
 }
 
 impl Job {
-    fn shown_state(&self) -> JobState {
+    pub(crate) fn shown_state(&self) -> JobState {
         let is_suspended = self.start.as_ref().is_some_and(|start| start.is_suspended());
         if self.state == JobState::Running && is_suspended { JobState::Suspended } else { self.state }
     }
@@ -59,12 +59,18 @@ impl Queue {
         self.reserved_bytes
     }
 
+    /// Neither the suspended ones, nor the steps that jobs have on other nodes.
     pub fn running_jobs(&self) -> usize {
+        let jobs = self.loads.values().flat_map(|load| &load.jobs).map(|id| &self.jobs[id]);
+        jobs.filter(|job| job.shown_state() != JobState::Suspended && !self.spec_of(job).is_step).count()
+    }
+
+    pub(crate) fn started_jobs(&self) -> usize {
         self.loads.values().map(|load| load.jobs.len()).sum::<usize>() + self.stored.len()
     }
 
     pub fn pending_jobs(&self) -> usize {
-        self.unfinished_jobs - self.running_jobs()
+        self.unfinished_jobs - self.started_jobs()
     }
 
     /// The jobs on a compute node, and the CPUs that they hold.
@@ -200,10 +206,17 @@ impl RackState {
                 Some(stop) => stop.reason.clone(),
                 None => "the jobs that it started have yet to stop".into(),
             }),
-            JobState::Running => job.start.as_ref().and_then(|start| start.reason()),
+            JobState::Running => job.start.as_ref().and_then(|start| {
+                let needs_a_node = start.is_stored && self.queue.resuming.contains(&id);
+                let lack = needs_a_node.then(|| outlook.get_or_init(|| Outlook::of(self)).lack_of_nodes(job));
+                lack.flatten().or_else(|| start.reason())
+            }),
             _ => end.and_then(|(_, outcome)| outcome.reason.clone()),
         };
-        let address = |node: NodeId| self.members.view.members[&node.name].address.clone();
+        // An end that was taken from the archive may name a node whose joining this log has lost.
+        let address = |node: NodeId| {
+            self.members.view.members.get(&node.name).map(|it| it.address.clone()).unwrap_or_default()
+        };
         // This also goes into the archive, which older builds must be able to read until then.
         let is_upgraded = self.members.view.version >= checkpoints::SINCE;
         Ok(JobInfo {
@@ -232,7 +245,14 @@ impl RackState {
                 .map(|start| (start.node, address(start.node))),
             other_nodes: job.other_nodes(),
             exit: end.map(|(_, outcome)| outcome.exit),
-            report: end.and_then(|(_, outcome)| outcome.report.clone()),
+            report: match end {
+                Some((_, outcome)) => outcome.report.clone(),
+                None => job
+                    .start
+                    .as_ref()
+                    .filter(|start| start.is_stored)
+                    .and_then(|start| start.report.as_deref().cloned()),
+            },
             submitted: submission.submitted,
             started: job.start.as_ref().map(|start| start.at),
             ended: end.map(|(at, _)| *at),
@@ -248,6 +268,11 @@ impl RackState {
             why_begun_again: job.why_begun_again().filter(|_| is_upgraded),
             has_outside_steps: is_upgraded
                 && job.start.iter().any(|start| start.claimed.len() > start.other_nodes.len()),
+            was_requeued: false,
+            has_begun: self.queue.is_strict() && job.start.as_ref().is_some_and(|start| start.has_begun),
+            parent: spec.parent.filter(|_| self.queue.is_strict()),
+            resumed_at_ms: job.start.as_ref().map_or(0, |start| start.resumed_at_ms),
+            suspensions: job.start.as_ref().map(|start| start.suspensions.clone()).unwrap_or_default(),
         })
     }
 
@@ -313,6 +338,10 @@ impl RackState {
                     ended: Some(ended),
                     suspended,
                     why_begun_again: None,
+                    was_requeued: self.queue.is_strict(),
+                    has_begun: self.queue.is_strict(),
+                    resumed_at_ms: 0,
+                    suspensions: Vec::new(),
                     // That is not recorded, and requeued attempts are few.
                     has_outside_steps: self.members.view.version >= checkpoints::SINCE,
                     ..self.describe(attempt.job, uid, &outlook).ok()?

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use crate::leader::moving::next_for_a_drain;
 use crate::leader::resuming::has_retry_due;
 use crate::monitor::Monitor;
-use crate::state::{Command, MemberChange, Past, RackState};
+use crate::state::{Command, MemberChange, Past, RackState, Reply};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const CHECKPOINT_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
@@ -54,6 +54,7 @@ impl Monitor {
                 leading.spawn(self.clone().forget_checkpoints());
                 leading.spawn(self.clone().archive_ended_attempts());
                 leading.spawn(self.clone().maintain_archive());
+                leading.spawn(self.clone().adopt_lost_ends());
                 leading.spawn(self.clone().raise_version());
             }
             group.changed().await?;
@@ -195,7 +196,9 @@ impl Monitor {
 
     async fn confirm_fence(self: Arc<Self>, node: NodeId) {
         self.storage.fence(node).await;
-        while self.propose(Command::FenceHolds(node)).await.is_err() {
+        while self.read(|state| state.queue.doubt.awaits_archive)
+            || !matches!(self.propose(Command::FenceHolds(node)).await, Ok(Reply::Done))
+        {
             sleep(RETRY_PAUSE).await;
         }
         tracing::info!("the fence of {} holds, and its jobs have ended", node.name);

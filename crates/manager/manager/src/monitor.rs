@@ -16,6 +16,7 @@ use sk_storage_client::StorageClient;
 use sk_transport::Client;
 use tokio::sync::{Notify, watch};
 
+use crate::archiver::Appends;
 use crate::detector::Detector;
 use crate::leader::Ask;
 use crate::proposer::Proposer;
@@ -34,6 +35,7 @@ pub struct Monitor {
     pub relays: BTreeMap<NodeName, Client<ManagerRelayRpc>>,
     pub storage: StorageClient,
     pub archive: ArchiveClient,
+    pub appends: Appends,
     pub detector: Mutex<Detector>,
     /// The detector may have something that cannot wait for the next tick.
     pub alarm: Notify,

@@ -39,6 +39,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         archive: ArchiveClient::new(&context.endpoint, &context.config, crate::state::ROOT),
         detector: Mutex::new(Detector::new(context.name, replicas().count(), Timing::of(&context.config))),
         alarm: Notify::new(),
+        appends: Default::default(),
         vouched_after: Default::default(),
         newest_heard: Mutex::default(),
         storage_position: Mutex::default(),
@@ -56,6 +57,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         .listener
         .serve_with_job::<ManagerRelayRpc, _>(move |peer, by, call| served.clone().relay(peer, by, call));
     tokio::spawn(crate::storage_position::keep(monitor.clone()));
+    tokio::spawn(monitor.clone().follow_storage_nodes());
     tokio::select! {
         outcome = monitor.do_duties() => outcome,
         refusal = monitor.follow_version(&context.endpoint) => Err(refusal),

@@ -6,9 +6,15 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, Epoch, JobId, LogMark, NodeId, NodeName};
-use sk_protocol::job::{JobInfo, JobSpec, Order, Outcome, Recipients, Timestamp, VirtualNode};
-use sk_protocol::manager::{JobFilter, OrderNumber, RackStatus, Request, Response, Seen, Since, Token};
-use sk_protocol::sharing::{self, Holder, JobChange, Queueing, Setting, ShareInfo};
+use sk_protocol::job::{
+    JobInfo, JobReport, JobSpec, JobState, Order, Outcome, Recipients, Timestamp, VirtualNode,
+};
+use sk_protocol::manager::Ticketing::{self, Wanted};
+use sk_protocol::manager::{
+    JOBS_AT_ONCE_MAX, JobFilter, OrderNumber, RackStatus, Request, Response, STRICT_QUEUE_SINCE, Seen, Since,
+    Token,
+};
+use sk_protocol::sharing::{self, Holder, JobChange, Queueing, Setting, ShareInfo, TaskUpdate};
 use sk_protocol::version::Version;
 use sk_protocol::view::RackView;
 use sk_transport::Endpoint;
@@ -105,12 +111,46 @@ impl ManagerClient {
 
     /// An array's id cancels all its tasks. Running jobs are still COMPLETING when this returns.
     pub async fn cancel(&self, job: JobId) -> Result<(), ManagerError> {
-        ask!(self, Request::Cancel { job, uid: self.uid }, Response::Done => ())
+        ask!(self, Request::Cancel { job, uid: self.uid, ticket: Wanted }, Response::Done => ())
     }
 
     /// Spares the rest of the array, also if this is its first task.
     pub async fn cancel_task(&self, job: JobId) -> Result<(), ManagerError> {
-        ask!(self, Request::CancelTask { job, uid: self.uid }, Response::Done => ())
+        ask!(self, Request::CancelTask { job, uid: self.uid, ticket: Wanted }, Response::Done => ())
+    }
+
+    /// See [`Request::CancelTasks`]. Where one request cannot take them all, they go in the given order.
+    pub async fn cancel_tasks(&self, jobs: &[JobId], states: &[JobState]) -> Result<(), ManagerError> {
+        if self.view().await?.version < STRICT_QUEUE_SINCE {
+            let mut result = Ok(());
+            for &job in jobs {
+                result = result.and(self.cancel_task(job).await);
+            }
+            return result;
+        }
+        for jobs in jobs.chunks(JOBS_AT_ONCE_MAX) {
+            let request = Request::CancelTasks {
+                jobs: jobs.into(),
+                states: states.into(),
+                uid: self.uid,
+                ticket: Wanted,
+            };
+            ask!(self, request, Response::Done => ())?;
+        }
+        Ok(())
+    }
+
+    /// See [`Request::UpdateTasks`]. Until the rack has been upgraded, the jobs are changed one by one.
+    pub async fn update_tasks(&self, updates: Vec<TaskUpdate>) -> Result<(), ManagerError> {
+        if self.view().await?.version >= STRICT_QUEUE_SINCE {
+            return ask!(self, Request::UpdateTasks { updates, uid: self.uid, ticket: Wanted }, Response::Done => ());
+        }
+        for TaskUpdate { jobs, changes } in updates {
+            for job in jobs {
+                self.update(job, true, changes.clone()).await?;
+            }
+        }
+        Ok(())
     }
 
     /// See [`Request::Update`].
@@ -121,13 +161,13 @@ impl ManagerClient {
         changes: Vec<JobChange>,
     ) -> Result<(), ManagerError> {
         self.require(sharing::SINCE, "changing a job").await?;
-        ask!(self, Request::Update { job, task_only, changes, uid: self.uid }, Response::Done => ())
+        ask!(self, Request::Update { job, task_only, changes, uid: self.uid, ticket: Wanted }, Response::Done => ())
     }
 
     /// See [`Request::Allow`].
     pub async fn allow(&self, holder: Holder, settings: Option<Vec<Setting>>) -> Result<(), ManagerError> {
         self.require(sharing::SINCE, "setting shares").await?;
-        ask!(self, Request::Allow { holder, settings }, Response::Done => ())
+        ask!(self, Request::Allow { holder, settings, ticket: Wanted }, Response::Done => ())
     }
 
     pub async fn shares(&self) -> Result<Vec<ShareInfo>, ManagerError> {
@@ -140,23 +180,28 @@ impl ManagerClient {
     }
 
     pub async fn requeue(&self, attempt: AttemptId) -> Result<(), ManagerError> {
-        ask!(self, Request::Requeue { attempt, uid: self.uid }, Response::Done => ())
+        ask!(self, Request::Requeue { attempt, uid: self.uid, ticket: Wanted }, Response::Done => ())
     }
 
     /// The job is still RUNNING when this returns. [`Self::watch`] shows whether it could be suspended.
     pub async fn suspend(&self, job: JobId) -> Result<JobInfo, ManagerError> {
-        ask!(self, Request::Suspend { job, uid: self.uid }, Response::Job(job) => *job)
+        ask!(self, Request::Suspend { job, uid: self.uid, ticket: Wanted }, Response::Job(job) => *job)
     }
 
     /// The job is still SUSPENDED when this returns, if it has to wait for room.
     pub async fn resume(&self, job: JobId) -> Result<JobInfo, ManagerError> {
-        ask!(self, Request::Resume { job, uid: self.uid }, Response::Job(job) => *job)
+        ask!(self, Request::Resume { job, uid: self.uid, ticket: Wanted }, Response::Job(job) => *job)
     }
 
     /// The job is still on its node when this returns. [`Self::watch`] shows whether it could be moved.
     pub async fn move_running(&self, job: &JobInfo, to: Option<NodeName>) -> Result<JobInfo, ManagerError> {
-        let request =
-            Request::MoveRunning { attempt: job.attempt, last_move: job.last_move, to, uid: self.uid };
+        let request = Request::MoveRunning {
+            attempt: job.attempt,
+            last_move: job.last_move,
+            to,
+            uid: self.uid,
+            ticket: Wanted,
+        };
         ask!(self, request, Response::Job(job) => *job)
     }
 
@@ -170,9 +215,9 @@ impl ManagerClient {
         ask!(self, Request::Claim { nodes }, Response::Done => ())
     }
 
-    /// Ends the job that the caller is in, as if its node had failed.
-    pub async fn part_lost(&self, reason: String) -> Result<(), ManagerError> {
-        ask!(self, Request::PartLost { reason }, Response::Done => ())
+    /// Ends the job that the caller is in. See [`Request::PartLost`].
+    pub async fn part_lost(&self, reason: String, is_out_of_memory: bool) -> Result<(), ManagerError> {
+        ask!(self, Request::PartLost { reason, is_out_of_memory }, Response::Done => ())
     }
 
     pub async fn jobs(&self, filter: JobFilter) -> Result<Vec<JobInfo>, ManagerError> {
@@ -240,12 +285,12 @@ impl ManagerClient {
 
     /// Starts or calls off a drain. A restart of the node also ends it.
     pub async fn drain(&self, node: NodeName, draining: bool) -> Result<(), ManagerError> {
-        ask!(self, Request::Drain { node, draining }, Response::Done => ())
+        ask!(self, Request::Drain { node, draining, ticket: Wanted }, Response::Done => ())
     }
 
     pub async fn forget_node(&self, node: NodeName) -> Result<(), ManagerError> {
         self.require(Version(13), "forgetting a node").await?;
-        ask!(self, Request::ForgetNode { node }, Response::Done => ())
+        ask!(self, Request::ForgetNode { node, ticket: Wanted }, Response::Done => ())
     }
 
     pub async fn revoke(&self, uid: u32, issued_until: Timestamp) -> Result<(), ManagerError> {
@@ -274,8 +319,10 @@ impl ManagerClient {
     pub async fn ended(&self, job: &VirtualNode, outcome: Outcome) -> Option<JobInfo> {
         let VirtualNode { compute: node, attempt, stay, .. } = *job;
         let client = Self { timeout: None, ..self.clone() };
-        let response =
-            client.ask(Request::Ended { node, attempt, outcome, stay }).await.inspect_err(|error| {
+        let response = client
+            .ask(Request::Ended { node, attempt, outcome, stay, age: Duration::ZERO })
+            .await
+            .inspect_err(|error| {
                 tracing::error!(job = %attempt.job, "the manager refused a job's outcome: {error}");
             });
         if let Ok(Response::Job(job)) = response { Some(*job) } else { None }
@@ -318,6 +365,14 @@ impl ManagerClient {
         Self { timeout: None, ..self.clone() }.ask(request).await.is_ok()
     }
 
+    /// See [`Request::NoteProgress`]. Tries for as long as it takes.
+    pub async fn note_progress(&self, job: &VirtualNode, report: JobReport, rack_version: Version) {
+        if rack_version >= STRICT_QUEUE_SINCE {
+            let VirtualNode { compute: node, attempt, stay, .. } = *job;
+            self.report(Request::NoteProgress { node, attempt, stay, report: report.into() }).await;
+        }
+    }
+
     /// See [`Request::HoldSignal`].
     pub async fn hold_signal(
         &self,
@@ -325,7 +380,7 @@ impl ManagerClient {
         signal: i32,
         recipients: Recipients,
     ) -> Result<(), ManagerError> {
-        ask!(self, Request::HoldSignal { job, signal, recipients, uid: self.uid }, Response::Done => ())
+        ask!(self, Request::HoldSignal { job, signal, recipients, uid: self.uid, ticket: Wanted }, Response::Done => ())
     }
 
     /// Tells the manager how an order went. Tries for as long as it takes.
@@ -337,8 +392,15 @@ impl ManagerClient {
         ask!(self, request, Response::Joined { node, view } => (node, view))
     }
 
-    async fn ask(&self, request: Request) -> Result<Response, ManagerError> {
-        self.route.ask(&request, Waiting { timeout: self.timeout, explain: &*self.explain }).await
+    async fn ask(&self, mut request: Request) -> Result<Response, ManagerError> {
+        loop {
+            let response =
+                self.route.ask(&request, Waiting { timeout: self.timeout, explain: &*self.explain }).await?;
+            match (response, request.ticket_mut()) {
+                (Response::Ticket(ticket), Some(ticketing @ Wanted)) => *ticketing = Ticketing::With(ticket),
+                (response, _) => return Ok(response),
+            }
+        }
     }
 }
 

@@ -176,7 +176,7 @@ fn must_outwait_an_upgrade(request: &Request) -> bool {
 
 fn aged(request: &Request, elapsed: Duration) -> Request {
     let mut request = request.clone();
-    if let Request::Submit { age, .. } = &mut request {
+    if let Request::Submit { age, .. } | Request::Ended { age, .. } = &mut request {
         *age += elapsed;
     }
     request

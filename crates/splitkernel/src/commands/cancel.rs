@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 
+use crate::job::Queue;
 use crate::job::syntax::JobName;
-use crate::job::{Queue, turn_to_be_cancelled};
 use crate::rack::Rack;
 
 #[derive(clap::Args)]
@@ -16,17 +16,12 @@ pub struct Arguments {
 /// One bad id does not save the other jobs.
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.with_timeout();
-    let (mut names, mut result) = (arguments.jobs, Ok(()));
-    if names.len() > 1 {
-        let mut turns = Vec::new();
-        for name in names {
-            turns.push((queue.find(name).await.ok().map(|tasks| turn_to_be_cancelled(&tasks)), name));
-        }
-        turns.sort_by(|(a, _), (b, _)| a.cmp(b));
-        names = turns.into_iter().map(|(_, name)| name).collect();
+    if let [JobName { id, array_index: None }] = arguments.jobs[..] {
+        return Ok(queue.while_rack_is_up(queue.manager.cancel(id)).await??);
     }
-    for name in names {
-        result = result.and(queue.cancel(name).await);
+    let (mut jobs, mut result) = (Vec::new(), Ok(()));
+    for name in arguments.jobs {
+        result = result.and(queue.find(name).await.map(|tasks| jobs.extend(tasks)));
     }
-    result
+    queue.cancel(jobs, &[]).await.and(result)
 }

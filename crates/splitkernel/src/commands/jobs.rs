@@ -61,7 +61,7 @@ pub struct Listing {
 
 impl Listing {
     pub fn of(job: &JobInfo) -> Self {
-        let (exit_code, signal) = match job.exit {
+        let (exit_code, signal) = match job.exit_of_process() {
             Some(Exit::Code(code)) => (Some(code), None),
             Some(Exit::Signal(signal)) => (None, Some(signal)),
             None => (None, None),

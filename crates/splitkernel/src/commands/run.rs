@@ -47,25 +47,38 @@ pub async fn execute(rack: &Rack, Arguments { options, pty, step, command }: Arg
     let queue = Queue::connect(rack)?;
     let spec = options.spec(&queue, &TaskOptions::default(), command[0].as_ref()).await?;
     let program = options.program(&Paths::new(rack, &queue.config, options.chdir.as_deref())?, command);
-    attach(queue, JobSpec { is_step: step, ..spec }, program, pty, options.report.as_deref()).await
+    attach(queue, JobSpec { is_step: step, ..spec }, program, pty, options.report.as_deref())
+        .await
+        .map(|it| end_as(it.exit))
 }
 
-/// Runs the job, and ends as it did.
+pub fn end_as(exit: Exit) -> ExitCode {
+    match exit {
+        Exit::Code(code) => ExitCode::from(code as u8),
+        Exit::Signal(signal) => die_of(signal),
+    }
+}
+
+/// Runs the job, and says why if the rack has ended it.
 pub async fn attach(
     mut queue: Queue,
     spec: JobSpec,
     program: Program,
     has_terminal: bool,
     report: Option<&Path>,
-) -> Result<ExitCode> {
+) -> Result<Outcome> {
     let mut signals = Signals::catch(program.ignored_signals)?;
     let report = report.map(ReportFile::create).transpose()?;
     let is_step = spec.is_step;
+    let jobs_memory_mib = std::env::var("SPLITKERNEL_MEM_PER_NODE").ok().and_then(|mib| mib.parse().ok());
+    let has_jobs_memory = jobs_memory_mib <= Some(spec.resources.memory.0 >> 20);
     let mut job = tokio::select! {
         job = queue.submit(spec) => job?,
         signal = signals.next_fatal() => die_of(signal),
     };
     let id = job.attempt.job;
+    // Only a rack of version 14 names the parent, and only there can a step and its job act as one.
+    let is_tied_to_job = is_step && job.parent.is_some();
     let outcome = loop {
         job = wait_for_node(&queue, job, &mut signals).await?;
         // From here on, the manager's troubles are not the job's.
@@ -80,13 +93,17 @@ pub async fn attach(
         };
         match reached {
             Reached::Link(link) => {
+                if is_tied_to_job {
+                    signals.become_relay()?;
+                }
                 break attached::follow(&queue, job, link, has_terminal, &mut signals).await?;
             }
             Reached::Moved(news) => job = *news,
             Reached::Ended(outcome) => break outcome,
         }
     };
-    if is_step && outcome.state == JobState::NodeFail {
+    let has_outgrown_job = is_tied_to_job && has_jobs_memory && outcome.state == JobState::OutOfMemory;
+    if has_outgrown_job || (is_step && outcome.state == JobState::NodeFail) {
         return end_own_job(&queue, outcome, &mut signals).await;
     }
     match report.map(|file| file.write(outcome.report.as_ref())) {
@@ -94,21 +111,18 @@ pub async fn attach(
         Some(Err(error)) => output::notice(format_args!("{error:#}")),
         _ => {}
     }
-    if let Some(reason) = outcome.reason.map(|reason| kill_message(id, outcome.exit, &reason)) {
+    if let Some(reason) = outcome.reason.as_ref().map(|reason| kill_message(id, outcome.exit, reason)) {
         // Standard error may be a full pipe whose reader waits for our end.
         _ = tokio::time::timeout(EXIT_TIMEOUT, tokio::task::spawn_blocking(|| output::notice(reason))).await;
     }
-    match outcome.exit {
-        Exit::Code(code) => Ok(ExitCode::from(code as u8)),
-        Exit::Signal(signal) => die_of(signal),
-    }
+    Ok(outcome)
 }
 
 /// The job that we are in must not go on without its step, so we wait to be killed along with it.
-async fn end_own_job(queue: &Queue, step: Outcome, signals: &mut Signals) -> Result<ExitCode> {
+async fn end_own_job(queue: &Queue, step: Outcome, signals: &mut Signals) -> Result<Outcome> {
     let reason = format!("it lost its tasks on another node: {}", step.reason.unwrap_or_default());
     let tell_manager = async {
-        queue.manager.part_lost(reason).await?;
+        queue.manager.part_lost(reason, step.state == JobState::OutOfMemory).await?;
         std::future::pending().await
     };
     tokio::select! {

@@ -214,6 +214,7 @@ impl Arguments {
             checkpoints: self.checkpoints(queue, requeue, spec.nodes()).await?,
             array: self.array.clone(),
             private_network: self.private_network,
+            forbids_requeue: self.no_requeue,
         };
         Ok(JobSpec { batch: Some(batch), parent: None, ..spec })
     }

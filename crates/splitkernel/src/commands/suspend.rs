@@ -5,7 +5,7 @@ use sk_protocol::job::{BEING_RESUMED, BEING_SUSPENDED, JobInfo, JobState};
 use sk_protocol::version::Version;
 
 use crate::job::syntax::JobName;
-use crate::job::{Queue, summary};
+use crate::job::{Queue, is_callers, summary};
 use crate::output;
 use crate::rack::Rack;
 
@@ -58,6 +58,7 @@ pub async fn find_started(queue: &Queue, names: Vec<JobName>) -> (Vec<JobInfo>, 
             Err(error) => result = result.and(Err(error)),
         }
     }
+    jobs.sort_by_cached_key(is_callers);
     (jobs, result)
 }
 

@@ -10,6 +10,16 @@ use super::Queue;
 use super::syntax::JobName;
 use crate::users::caller;
 
+/// The error that neither the managers nor the archive know of a job.
+#[derive(Debug)]
+pub struct NoRecord(String);
+
+impl std::fmt::Display for NoRecord {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 impl Queue {
     pub fn archive(&self) -> Result<ArchiveClient> {
         Ok(ArchiveClient::new(&self.endpoint, &self.config, caller()?.uid))
@@ -40,7 +50,9 @@ impl Queue {
         let Some(first) = latest.first() else {
             let or_expired =
                 if found.missing_until.is_some() { ", or its record has expired or was lost" } else { "" };
-            bail!("you have no job {name}{or_expired}; `splitkernel jobs` lists your latest")
+            bail!(NoRecord(format!(
+                "you have no job {name}{or_expired}; `splitkernel jobs` lists your latest"
+            )))
         };
         let is_whole_array =
             name.array_index.is_none() && first.job.array_task.is_some_and(|it| it.array == name.id);

@@ -18,7 +18,7 @@ use sk_transport::Resumable;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-use super::signals::Signals;
+use super::signals::{Caught, Signals};
 use super::{stdio, terminal};
 use crate::output;
 
@@ -101,7 +101,14 @@ impl Conversation {
         loop {
             tokio::select! {
                 Some((stream, flow)) = outbox.recv() => link.send(ToJob::Stream(stream, flow)).await,
-                signal = signals.next() => {
+                caught = signals.next_caught() => {
+                    let signal = match caught {
+                        Caught::Signal(signal) => signal,
+                        Caught::Relayed(relayed) => {
+                            link.send(ToJob::Relayed(relayed)).await;
+                            continue;
+                        }
+                    };
                     if self.outcome.borrow().is_some() && signals.is_fatal(signal) {
                         terminal::die_of(signal);
                     }

@@ -25,9 +25,9 @@ pub struct StreamOptions {
     /// Read the input from this file
     #[arg(short, long, value_name = "FILE", value_parser = PathBufValueParser::new().map(or_null))]
     pub input: Option<PathBuf>,
-    /// Whether to keep what those files hold
-    #[arg(long, value_name = "MODE", value_parser = ["append", "truncate"])]
-    open_mode: Option<String>,
+    /// Whether to keep what those files hold: append or truncate
+    #[arg(long, value_name = "MODE", value_parser = open_mode)]
+    open_mode: Option<char>,
     /// The variables to pass on: ALL, NONE, or a list such as ALL,A=1 or A=1,B [default: ALL]
     #[arg(long, value_name = "LIST")]
     export: Option<String>,
@@ -35,7 +35,7 @@ pub struct StreamOptions {
 
 impl StreamOptions {
     pub fn appends(&self) -> Option<bool> {
-        self.open_mode.as_ref().map(|mode| mode == "append")
+        self.open_mode.map(|mode| mode == 'a')
     }
 
     pub fn export(&self, program: &mut Program) {
@@ -57,6 +57,15 @@ impl StreamOptions {
             }
         }
     }
+}
+
+/// Slurm goes by the first letter.
+fn open_mode(text: &str) -> Result<char, &'static str> {
+    text.to_lowercase()
+        .chars()
+        .next()
+        .filter(|letter| ['a', 't'].contains(letter))
+        .ok_or("write append or truncate")
 }
 
 /// Slurm takes the file name `none` to mean no file.
@@ -104,9 +113,11 @@ pub fn describe_submission(
         ("SLURM_JOB_USER", Some(crate::users::name_of(rustix::process::getuid().as_raw()))),
         ("SLURM_NTASKS_PER_NODE", tasks.ntasks_per_node.map(|tasks| tasks.to_string())),
         ("SLURM_MEM_PER_CPU", options.mem_per_cpu.map(|size| (size.0 >> 20).to_string())),
-        ("SLURM_OPEN_MODE", streams.open_mode.as_ref().map(|mode| mode[..1].into())),
     ];
     variables.into_iter().for_each(|(key, value)| program.set_variable(key, value));
+    if let Some(mode) = streams.open_mode {
+        program.set_variable("SLURM_OPEN_MODE", Some(mode.to_string()));
+    }
     program.set_variable("SLURM_SUBMIT_DIR", Some(paths.here()));
     program.set_variable(FILES_VARIABLE, paths.files.clone());
     program.files_alias = paths.files.clone();

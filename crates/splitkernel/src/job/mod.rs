@@ -21,6 +21,7 @@ pub mod unsupported;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+pub use archived::NoRecord;
 pub use options::{JobOptions, TaskOptions};
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
@@ -124,12 +125,11 @@ impl Queue {
         Ok(jobs)
     }
 
-    /// An array's id stands for all its tasks.
-    pub async fn cancel(&self, name: JobName) -> Result<()> {
-        match name.array_index {
-            None => Ok(self.while_rack_is_up(self.manager.cancel(name.id)).await??),
-            Some(_) => Ok(self.manager.cancel_task(self.find(name).await?[0].attempt.job).await?),
-        }
+    /// Cancels at one moment those of the jobs that are still in one of the `states`, or all if that list is empty.
+    pub async fn cancel(&self, mut jobs: Vec<JobInfo>, states: &[JobState]) -> Result<()> {
+        jobs.sort_by_cached_key(turn_to_be_cancelled);
+        let ids: Vec<_> = jobs.iter().map(|job| job.attempt.job).collect();
+        Ok(self.while_rack_is_up(self.manager.cancel_tasks(&ids, states)).await??)
     }
 
     pub async fn until_ended(&self, mut job: JobInfo, mut on_news: impl FnMut(&JobInfo)) -> Result<JobInfo> {
@@ -141,13 +141,20 @@ impl Queue {
     }
 }
 
-/// The place of a job, or of an array's tasks, among several that are cancelled one after another.
+/// Whether the command runs inside this job. That must be the last to be stopped, or the others would be spared.
+pub fn is_callers(job: &JobInfo) -> bool {
+    // In a step's tasks on another node, only Slurm's variable names the job itself.
+    ["SPLITKERNEL_JOB_ID", "SLURM_JOB_ID"]
+        .iter()
+        .any(|name| std::env::var(name).is_ok_and(|id| id.parse() == Ok(job.attempt.job.0)))
+}
+
+/// The place of a job among several, in case they have to be cancelled one after another.
 ///
 /// Queued ones go first, from the latest, so that none starts because an earlier one has ended. The rest go from the
 /// earliest, so that no script outlives its steps or children and goes on as if those had merely failed.
-pub fn turn_to_be_cancelled(tasks: &[JobInfo]) -> impl Ord + use<> {
-    let is_queued =
-        |job: &JobInfo| job.state == JobState::Pending && (job.output.is_some() || job.hold.is_some());
-    let id = i128::from(tasks[0].attempt.job.0);
-    if tasks.iter().any(is_queued) { (false, -id) } else { (true, id) }
+fn turn_to_be_cancelled(job: &JobInfo) -> impl Ord + use<> {
+    let is_queued = job.state == JobState::Pending && (job.output.is_some() || job.hold.is_some());
+    let id = i128::from(job.attempt.job.0);
+    (is_callers(job), !is_queued, if is_queued { -id } else { id })
 }

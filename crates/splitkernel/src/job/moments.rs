@@ -4,12 +4,12 @@ use anyhow::{Context, Result};
 use chrono::{DateTime, Datelike, Local, NaiveDate, NaiveTime, TimeDelta};
 use sk_protocol::job::Timestamp;
 
-/// A time of day with no date is today's.
+/// A time of day with no date is today's, and a later month with no year is last year's.
 pub fn past(text: &str) -> Result<Timestamp> {
     moment(text, Local::now(), false)
 }
 
-/// A time of day with no date is the next such time.
+/// A time of day with no date is the next such time, and a date with no year is the next such date.
 pub fn future(text: &str) -> Result<Timestamp> {
     moment(text, Local::now(), true)
 }
@@ -21,9 +21,9 @@ fn moment(text: &str, now: DateTime<Local>, looks_ahead: bool) -> Result<Timesta
         let alone = time_of_day(&text).and_then(|time| {
             Some((if looks_ahead && time < now.time() { today.succ_opt()? } else { today }, time))
         });
-        let with_date = |at: usize| date(&text[..at], today).zip(time_of_day(&text[at + 1..]));
+        let with_date = |at: usize| date(&text[..at], today, looks_ahead).zip(time_of_day(&text[at + 1..]));
         let (day, time) = alone
-            .or(date(&text, today).zip(Some(NaiveTime::MIN)))
+            .or(date(&text, today, looks_ahead).zip(Some(NaiveTime::MIN)))
             .or_else(|| text.match_indices(['t', ' ', '-']).find_map(|(at, _)| with_date(at)))?;
         day.and_time(time).and_local_timezone(Local).earliest()
     };
@@ -41,7 +41,7 @@ fn offset(text: &str) -> Option<TimeDelta> {
     Some(TimeDelta::seconds(i64::from(count) * seconds))
 }
 
-fn date(text: &str, today: NaiveDate) -> Option<NaiveDate> {
+fn date(text: &str, today: NaiveDate, looks_ahead: bool) -> Option<NaiveDate> {
     let parse = |text: &str, format| NaiveDate::parse_from_str(text, format).ok();
     let digits = text.replace(['/', '.'], "");
     match text {
@@ -49,7 +49,15 @@ fn date(text: &str, today: NaiveDate) -> Option<NaiveDate> {
         "tomorrow" => today.succ_opt(),
         _ if text.contains('-') => parse(text, "%Y-%m-%d").filter(|day| day.year() >= 1000),
         _ if text.split(['/', '.']).any(|part| part.len() % 2 == 1) => None,
-        _ if digits.len() == 4 => parse(&format!("{digits}{}", today.year()), "%m%d%Y"),
+        _ if digits.len() == 4 => {
+            let (month, day): (u32, u32) = (digits.get(..2)?.parse().ok()?, digits.get(2..)?.parse().ok()?);
+            let years = if looks_ahead {
+                i32::from((month, day) < (today.month(), today.day()))
+            } else {
+                -i32::from(month > today.month())
+            };
+            parse(&format!("{digits}{}", today.year() + years), "%m%d%Y")
+        }
         _ => parse(&digits, "%m%d%y"),
     }
 }
@@ -92,6 +100,9 @@ mod tests {
             assert_eq!([seconds(text, false), seconds(text, true)], [Some(expected); 2], "{text}");
         }
         assert_eq!([seconds("08:00", false), seconds("08:00", true)], [Some(-4 * hour), Some(20 * hour)]);
+        let days = |text, looks_ahead| (seconds(text, looks_ahead).unwrap() + 12 * hour) / (24 * hour);
+        assert_eq!([days("01/01", false), days("01/01", true)], [-19, 346]);
+        assert_eq!([days("12/01", false), days("12/01", true)], [-50, 315]);
         for text in ["", "soon", "now-1fortnight", "2027-13-01", "27-01-20", "1/2/27", "25:00", "16"] {
             assert_eq!(seconds(text, true), None, "{text}");
         }

@@ -22,7 +22,9 @@ pub const SBATCH: OptionVariables = OptionVariables(
      SBATCH_MEM_PER_GPU:mem-per-gpu= SBATCH_MEM_PER_NODE:mem= SBATCH_OPEN_MODE:open-mode= SBATCH_OUTPUT:output= \
      SBATCH_OVERCOMMIT:overcommit SBATCH_PARTITION:partition= SBATCH_REQUEUE:requeue SBATCH_NO_REQUEUE:no-requeue \
      SBATCH_RUNTIME:runtime= SBATCH_SIGNAL:signal= SBATCH_THREADS_PER_CORE:threads-per-core= SBATCH_TIMELIMIT:time= \
-     SBATCH_TRES_PER_TASK:tres-per-task= SBATCH_QOS:qos= SBATCH_WAIT:wait",
+     SBATCH_TRES_PER_TASK:tres-per-task= SBATCH_QOS:qos= SBATCH_WAIT:wait SBATCH_BURST_BUFFER:bb= \
+     SBATCH_CONTAINER_ID:container-id= SBATCH_GPU_BIND:gpu-bind= SBATCH_GPU_FREQ:gpu-freq= SBATCH_GRES_FLAGS:gres-flags= \
+     SBATCH_NETWORK:network= SBATCH_THREAD_SPEC:thread-spec= SBATCH_TRES_BIND:tres-bind=",
 );
 
 /// For every `srun`, inside a job or not.
@@ -32,7 +34,9 @@ pub const SRUN: OptionVariables = OptionVariables(
      SLURM_OVERLAP:overlap SLURM_PROLOG:prolog= SLURM_REMOTE_CWD:chdir= SLURM_TASK_EPILOG:task-epilog= \
      SLURM_TASK_PROLOG:task-prolog= SLURM_TIMELIMIT:time= SLURM_UNBUFFEREDIO:unbuffered SLURM_WAIT:wait= \
      SRUN_CONTAINER:container= SRUN_CPUS_PER_TASK:cpus-per-task= SRUN_ERROR:error= SRUN_INPUT:input= \
-     SRUN_OUTPUT:output=",
+     SRUN_OUTPUT:output= SLURM_OPEN_MODE:open-mode= SLURM_MPI_TYPE:mpi= SLURM_DISTRIBUTION:distribution= \
+     SLURM_BCAST:bcast= SLURM_BCAST_EXCLUDE:bcast-exclude= SLURM_SEND_LIBS:send-libs= SLURM_IMMEDIATE:immediate= \
+     SLURM_NETWORK:network= SLURM_RESV_PORTS:resv-ports= SRUN_CONTAINER_ID:container-id=",
 );
 
 /// For an `srun` that starts a job. Inside a job, these describe that job.
@@ -42,7 +46,10 @@ pub const SRUN_FOR_A_NEW_JOB: OptionVariables = OptionVariables(
      SLURM_GPUS_PER_TASK:gpus-per-task= SLURM_GRES:gres= SLURM_JOB_NAME:job-name= SLURM_MEM_PER_CPU:mem-per-cpu= \
      SLURM_MEM_PER_NODE:mem= SLURM_NNODES:nodes= SLURM_JOB_NUM_NODES:nodes= SLURM_NPROCS:ntasks= \
      SLURM_NTASKS:ntasks= SLURM_NTASKS_PER_NODE:ntasks-per-node= SLURM_PARTITION:partition= \
-     SLURM_QOS:qos= SLURM_SIGNAL:signal=",
+     SLURM_QOS:qos= SLURM_SIGNAL:signal= SLURM_BURST_BUFFER:bb= SLURM_CORE_SPEC:core-spec= \
+     SLURM_CPUS_PER_GPU:cpus-per-gpu= SLURM_GPU_BIND:gpu-bind= SLURM_GPU_FREQ:gpu-freq= SLURM_GRES_FLAGS:gres-flags= \
+     SLURM_MEM_PER_GPU:mem-per-gpu= SLURM_NTASKS_PER_GPU:ntasks-per-gpu= SLURM_THREAD_SPEC:thread-spec= \
+     SLURM_TRES_BIND:tres-bind= SLURM_TRES_PER_TASK:tres-per-task=",
 );
 
 pub const SCANCEL: OptionVariables = OptionVariables(

@@ -7,6 +7,10 @@ use libc::{
     SIGABRT, SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGIO, SIGPROF, SIGPWR, SIGQUIT, SIGTERM, SIGTSTP, SIGURG,
     SIGUSR1, SIGUSR2, SIGVTALRM, SIGWINCH, SIGXCPU,
 };
+use sk_protocol::compute::{Relayed, STEP_RELAY_NAME};
+use sk_sys::signal_queue;
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
 use tokio::signal::unix::{SignalKind, signal};
 
 const FATAL: [i32; 13] = [
@@ -15,8 +19,14 @@ const FATAL: [i32; 13] = [
 ];
 const HARMLESS: [i32; 4] = [SIGCONT, SIGTSTP, SIGURG, SIGWINCH];
 
+pub enum Caught {
+    Signal(i32),
+    /// Only after [`Signals::become_relay`].
+    Relayed(Relayed),
+}
+
 pub struct Signals {
-    caught: SelectAll<BoxStream<'static, i32>>,
+    caught: SelectAll<BoxStream<'static, Caught>>,
     ignored: u64,
 }
 
@@ -26,13 +36,34 @@ impl Signals {
         let mut caught = SelectAll::new();
         for number in FATAL.into_iter().chain(HARMLESS).chain(libc::SIGRTMIN()..=libc::SIGRTMAX()) {
             let mut source = signal(SignalKind::from_raw(number))?;
-            let numbers = stream::poll_fn(move |context| source.poll_recv(context)).map(move |()| number);
+            let numbers = stream::poll_fn(move |context| source.poll_recv(context))
+                .map(move |()| Caught::Signal(number));
             caught.push(numbers.boxed());
         }
         Ok(Self { caught, ignored })
     }
 
+    /// For the `run` command of a step on another node, once it is attached.
+    pub fn become_relay(&mut self) -> io::Result<()> {
+        let values = pipe::Receiver::from_owned_fd(signal_queue::receive(libc::SIGRTMAX())?)?;
+        let caught = stream::unfold(values, |mut values| async {
+            let relayed = Relayed::from_value(values.read_u64_le().await.ok()?);
+            Some((relayed.map_or(Caught::Signal(libc::SIGRTMAX()), Caught::Relayed), values))
+        });
+        self.caught.push(caught.boxed());
+        Ok(rustix::thread::set_name(STEP_RELAY_NAME)?)
+    }
+
+    /// Drops what is to be relayed, for a caller that has no link to pass it on by.
     pub async fn next(&mut self) -> i32 {
+        loop {
+            if let Caught::Signal(number) = self.next_caught().await {
+                return number;
+            }
+        }
+    }
+
+    pub async fn next_caught(&mut self) -> Caught {
         self.caught.next().await.expect("signal streams last as long as the runtime")
     }
 

@@ -253,3 +253,40 @@ fn the_archives_records_and_messages_match_their_saved_examples() {
     check_sent::<Request>("archive-request");
     check_sent::<Result<Response, ArchiveError>>("archive-response");
 }
+
+#[test]
+fn the_logs_of_a_requeued_job_expire_only_after_its_last_attempt() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.keep_logs_days = seconds(1.0));
+    let job = submit(&rack, "--mem 32M", "echo attempt${SLURM_RESTART_COUNT:-0}; sleep 1000");
+    let log = || rack.cli(&format!("logs {job}")).stdout;
+    wait_until("it runs", || log().contains("attempt0"));
+    rack.cli(&format!("scontrol requeue {job}")).succeeded();
+    wait_until("it runs again", || log().contains("attempt1"));
+    let later = submit(&rack, "--mem 32M", "true");
+    wait_until("a later log is removed", || rack.cli(&format!("logs {later}")).stderr.contains("is gone"));
+    assert!(log().contains("attempt0"));
+    rack.cli(&format!("cancel {job}")).succeeded();
+    wait_until("all its logs are removed", || log().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_archive_is_found_on_storage_nodes_that_only_the_view_names() {
+    let rack = Rack::up("");
+    let (endpoint, mut config) = (rack.endpoint(&Peer::Admin), rack.config());
+    config.nodes.retain(|name, _| name.role != sk_protocol::ids::Role::Storage);
+    let archive = ArchiveClient::new(&endpoint, &config, 0);
+    archive.follow(&sk_membership::ManagerClient::new(&endpoint, &config).view().await.unwrap());
+    archive.log_folders().await.unwrap();
+}
+
+#[test]
+fn the_removed_log_of_a_job_that_died_with_its_node_does_not_pass_for_an_empty_one() {
+    let rack = Rack::up("--compute 2");
+    let job = submit(&rack, "--mem 32M -w compute-0", "echo began; sleep 1000");
+    wait_until("it runs", || rack.cli(&format!("logs {job}")).stdout == "began\n");
+    rack.kill("compute-0");
+    rack.cli(&format!("wait {job}"));
+    rack.cli(&format!("logs --remove {job}")).succeeded();
+    assert!(rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
+}

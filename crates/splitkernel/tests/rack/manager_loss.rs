@@ -206,12 +206,12 @@ fn go_on_from_the_disk_of_manager_2(rack: &Rack) {
 
 #[test]
 fn a_job_does_not_run_twice_when_an_override_loses_its_start() {
-    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), |_, _| {});
+    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), false, |_, _| {});
 }
 
 #[test]
 fn a_job_whose_log_was_removed_at_once_does_not_run_twice_when_an_override_loses_its_start() {
-    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), |rack, job| {
+    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), false, |rack, job| {
         assert!(rack.cli(&format!("logs --remove {job}")).succeeded().contains("removed: 1"));
     });
 }
@@ -220,32 +220,68 @@ fn a_job_whose_log_was_removed_at_once_does_not_run_twice_when_an_override_loses
 fn a_job_whose_log_has_expired_does_not_run_twice_when_an_override_loses_its_start() {
     let rack = Rack::up("--compute 3");
     rack.reconfigure(|config| config.keep_logs_days = sk_protocol::archive::Days(1.0 / 86_400.0));
-    check_that_a_lost_start_is_not_repeated(&rack, |rack, job| {
+    check_that_a_lost_start_is_not_repeated(&rack, true, |rack, job| {
         wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
     });
 }
 
+/// No commit can do without manager-2 meanwhile, and what it commits it has saved.
+fn await_manager_2(rack: &Rack) {
+    rack.kill("manager-0");
+    rack.shell("", "true");
+    rack.start("manager-0");
+    rack.wait_for_state("manager-0", "up");
+}
+
+#[test]
+fn jobs_that_end_while_a_manager_is_away_keep_their_ends_when_the_rack_goes_on_from_its_disk() {
+    let rack = Rack::up("--compute 2");
+    let submit =
+        |options: &str, script: &str| crate::batch::submit(&rack, &format!("--mem 64M {options}"), script);
+    let completed = submit("--requeue", "echo ran >> /rack/runs; until [ -e /rack/go ]; do sleep 0.1; done");
+    let cleanup = submit(&format!("-d afternotok:{completed}"), "rm /rack/runs");
+    let cancelled = submit(&format!("-d afterany:{completed}"), "rm /rack/runs");
+    wait_until("the job runs", || rack.files().join("runs").exists());
+    await_manager_2(&rack);
+    rack.kill("manager-2");
+    rack.wait_for_state("manager-2", "down");
+    rack.cli(&format!("cancel {cancelled}")).succeeded();
+    let unknown = submit("", "touch /rack/go; echo the result");
+    rack.cli(&format!("wait {completed} {unknown}")).succeeded();
+    go_on_from_the_disk_of_manager_2(&rack);
+
+    rack.cli(&format!("wait {completed} {unknown}")).succeeded();
+    let states = rack.cli(&format!("sacct -nPD -o State -j {completed},{cleanup},{cancelled}")).succeeded();
+    assert_eq!(states, "COMPLETED\nCANCELLED\nCANCELLED\n");
+    assert_eq!(rack.shell("", "cat /rack/runs"), "ran\n");
+    assert_eq!(rack.cli(&format!("logs {unknown}")).succeeded(), "the result\n");
+}
+
 /// `after_its_end` is given the job that has run, before the managers forget that.
-fn check_that_a_lost_start_is_not_repeated(rack: &Rack, after_its_end: impl Fn(&Rack, &str)) {
+fn check_that_a_lost_start_is_not_repeated(
+    rack: &Rack,
+    has_record: bool,
+    after_its_end: impl Fn(&Rack, &str),
+) {
     let submit = |node: &str| {
         rack.cli(&format!("drain {node}")).succeeded();
         let mut submit = rack.command(&format!("submit --parsable --no-requeue -w {node} --wrap"));
         sk_testkit::finish(submit.arg(format!("echo ran >> /rack/{node}"))).succeeded()
     };
     let (ran, queued) = (submit("compute-1"), submit("compute-2"));
-    // From here on no commit can do without manager-2, and what it commits it has saved.
-    rack.kill("manager-0");
-    rack.shell("", "true");
-    rack.start("manager-0");
-    rack.wait_for_state("manager-0", "up");
-    rack.kill("manager-2");
+    await_manager_2(rack);
+    // It stays up meanwhile, or the leader would have the job's record stored at once.
+    back_up_frozen(rack, &["manager-2"]);
+    rack.wait_until_replicated();
     rack.cli("drain --undo compute-1").succeeded();
     rack.cli(&format!("wait {ran}")).succeeded();
     after_its_end(rack, &ran);
+    rack.kill("manager-2");
+    rack.restore("manager-2");
     go_on_from_the_disk_of_manager_2(rack);
 
     rack.cli(&format!("wait {queued}")).succeeded();
-    assert!(!rack.cli(&format!("wait {ran}")).status.success());
+    assert_eq!(rack.cli(&format!("wait {ran}")).status.success(), has_record);
     for node in ["compute-1", "compute-2"] {
         assert_eq!(rack.shell("", &format!("cat /rack/{node}")), "ran\n");
     }
@@ -277,6 +313,7 @@ fn job_ids_and_epochs_do_not_begin_again_when_all_managers_disks_are_emptied() {
         "{jobs:?}"
     );
     wait_until("the last job has run", || rack.cli(&format!("logs {}", jobs[2])).stdout == "2\n");
+    assert_eq!(rack.cli(&format!("logs {}", jobs[0])).succeeded(), "0\n", "a log needs no record");
 }
 
 fn restart_from_backups(rack: &Rack) {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use sk_protocol::archive::{
     ArchiveError, ArchiveRpc, LOGS_AT_ONCE_MAX, LogFile, ManagersPast, Record, RecordFilter, Request,
     Response, Retention, SegmentName,
@@ -15,6 +16,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, Role};
 use sk_protocol::job::{JobInfo, Timestamp};
 use sk_protocol::storage::{FileError, Inventory};
+use sk_protocol::view::{MemberState, RackView};
 use sk_transport::{CallError, Client, Endpoint};
 
 use crate::Result;
@@ -28,8 +30,9 @@ const READS_AT_ONCE: usize = 4;
 /// Clones share their connections.
 #[derive(Clone)]
 pub struct ArchiveClient {
-    nodes: Arc<[Client<ArchiveRpc>]>,
-    /// The node that answered last.
+    endpoint: Endpoint,
+    nodes: Arc<Mutex<Vec<Arc<Client<ArchiveRpc>>>>>,
+    /// The node to ask first.
     preferred: Arc<AtomicUsize>,
     uid: u32,
 }
@@ -48,6 +51,8 @@ pub struct Found {
     pub missing_until: Option<Timestamp>,
     /// The same, for those that were lost.
     pub lost_until: Option<Timestamp>,
+    /// The same, for those that have expired or were given up.
+    pub removed_until: Option<Timestamp>,
     /// Why other records that may match could not be read.
     pub unreadable: Vec<String>,
 }
@@ -66,7 +71,26 @@ impl ArchiveClient {
     /// Sees only this user's jobs, unless it is root. It connects to nothing until it is used.
     pub fn new(endpoint: &Endpoint, config: &RackConfig, uid: u32) -> Self {
         let nodes = config.nodes_of(Role::Storage).map(|(name, node)| endpoint.client(name, &node.address));
-        Self { nodes: nodes.collect(), preferred: Arc::new(usize::from(rand::random::<u16>()).into()), uid }
+        let preferred = Arc::new(usize::from(rand::random::<u16>()).into());
+        Self {
+            endpoint: endpoint.clone(),
+            nodes: Arc::new(Mutex::new(nodes.map(Arc::new).collect())),
+            preferred,
+            uid,
+        }
+    }
+
+    /// A client that lives long must call this, since storage nodes are added, moved and retired meanwhile.
+    pub fn follow(&self, view: &RackView) {
+        let mut nodes = self.nodes.lock();
+        for (&name, member) in &view.members {
+            let is_known = nodes.iter().any(|node| node.name() == name && node.address() == member.address);
+            if name.role == Role::Storage && member.state != MemberState::Fenced && !is_known {
+                nodes.retain(|node| node.name() != name);
+                nodes.push(self.endpoint.client(name, &member.address).into());
+            }
+        }
+        nodes.retain(|node| !view.forgotten.contains(&node.name()));
     }
 
     /// On success the records are durable. After a failure they may be too, and it does no harm to send them again.
@@ -93,10 +117,11 @@ impl ArchiveClient {
     pub async fn find(&self, filter: &RecordFilter) -> Result<Found> {
         let (mut found, mut done) = (Found::default(), BTreeSet::new());
         loop {
-            let (mut segments, missing_until, lost_until) = ask!(
+            let (mut segments, missing_until, lost_until, removed_until) = ask!(
                 self,
                 Request::Segments { filter: filter.clone() },
-                Response::Segments { segments, missing_until, lost_until } => (segments, missing_until, lost_until)
+                Response::Segments { segments, missing_until, lost_until, removed_until } =>
+                    (segments, missing_until, lost_until, removed_until)
             )?;
             segments.retain(|segment| !done.contains(segment));
             let reads =
@@ -119,7 +144,7 @@ impl ArchiveClient {
                 let identity = |it: &Archived| (it.job.attempt, it.job.submitted);
                 found.attempts.sort_by_cached_key(|it| (identity(it), std::cmp::Reverse(it.job.ended)));
                 found.attempts.dedup_by_key(|it| identity(it));
-                return Ok(Found { missing_until, lost_until, ..found });
+                return Ok(Found { missing_until, lost_until, removed_until, ..found });
             }
         }
     }
@@ -168,8 +193,9 @@ impl ArchiveClient {
     async fn ask(&self, request: Request) -> Result<Response> {
         let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
         let mut index = self.preferred.load(Ordering::Relaxed);
-        while began.elapsed() < GIVE_UP_AFTER && !self.nodes.is_empty() {
-            match self.nodes[index % self.nodes.len()].call(request.clone(), timeout).await {
+        let nodes = self.nodes.lock().clone();
+        while began.elapsed() < GIVE_UP_AFTER && !nodes.is_empty() {
+            match nodes[index % nodes.len()].call(request.clone(), timeout).await {
                 Err(CallError::TimedOut) => timeout += FIRST_TIMEOUT,
                 Err(_)
                 | Ok(Err(ArchiveError::Unreachable | ArchiveError::Storage(FileError::SessionEnded))) => {
@@ -181,6 +207,8 @@ impl ArchiveClient {
                 }
             }
             index += 1;
+            // Silent nodes may use up this call's time. The next call then begins behind them.
+            self.preferred.store(index, Ordering::Relaxed);
         }
         Err(ArchiveError::Unreachable)
     }

@@ -99,9 +99,11 @@ async fn remove_one(folder: &Folder, attempt: AttemptId, recorded: &Recorded, as
     Ok(())
 }
 
-/// Removes these attempts' logs, and the folders that this empties.
+/// Removes the logs of all attempts of the jobs that these records end, and the folders that this empties.
 pub async fn expire(all_logs: &Folder, records: &[Record]) -> Result<()> {
-    let attempts: Vec<_> = records.iter().filter(|it| it.may_have_log).map(|it| it.attempt).collect();
+    let up_to = |last: AttemptId| (0..=last.attempt).map(move |attempt| AttemptId { attempt, ..last });
+    let attempts: Vec<_> =
+        records.iter().filter(|it| it.may_have_log).flat_map(|it| up_to(it.attempt)).collect();
     let recorded = Recorded { attempts: attempts.iter().copied().collect(), ..Recorded::default() };
     remove(all_logs, attempts.clone(), &recorded, 0).await?;
     let mut folders = folders(all_logs).await?;

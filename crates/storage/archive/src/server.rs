@@ -70,10 +70,11 @@ impl Archive {
                 // A loss has no end until a manager has given it a date.
                 let is_undated = catalog.is_below(Counter::StorageEpoch, self.storage_epoch().await?);
                 let lost_until = catalog.date(Counter::LostUntil).max(is_undated.then(Timestamp::now));
-                let missing_until = catalog.date(Counter::MissingUntil).max(lost_until);
+                let removed_until = catalog.date(Counter::MissingUntil);
+                let missing_until = removed_until.max(lost_until);
                 let wanted = catalog.segments.into_iter().filter(|segment| segment.may_match(&filter));
                 let segments = wanted.map(|segment| segment.name).collect();
-                Response::Segments { segments, missing_until, lost_until }
+                Response::Segments { segments, missing_until, lost_until, removed_until }
             }
             Request::Read { segment, filter, uid } => {
                 Response::Records(read(&all_logs().await?, &segment, filter, uid).await?)
@@ -157,7 +158,7 @@ async fn recorded(all_logs: &Folder, attempts: &[AttemptId]) -> Result<Recorded>
             Err(ArchiveError::SegmentGone | ArchiveError::Unreadable(_)) => continue,
             records => records?,
         };
-        recorded.attempts.extend(records.iter().filter(|it| it.may_have_log).map(|it| it.attempt));
+        recorded.attempts.extend(records.iter().map(|it| it.attempt));
     }
     Ok(recorded)
 }

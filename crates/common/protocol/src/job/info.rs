@@ -72,9 +72,29 @@ pub struct JobInfo {
     pub has_outside_steps: bool,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub queueing: Queueing,
+    /// Another attempt has followed this one. This and the rest are given since version 14.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub was_requeued: bool,
+    /// Its node has had leave to run it.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub has_begun: bool,
+    /// The job that has started this attached one, and waits for it.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub parent: Option<JobId>,
+    /// How long the job had run at the checkpoint from which this attempt has gone on. That counts against its time limit.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub resumed_at_ms: u64,
+    /// The start and end of its first suspensions.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub suspensions: Vec<(Timestamp, Timestamp)>,
 }
 
 impl JobInfo {
+    /// How its first process ended. A job that was never given a node has had none.
+    pub fn exit_of_process(&self) -> Option<Exit> {
+        self.exit.filter(|&exit| self.started.is_some() || exit != Exit::KILLED)
+    }
+
     /// How long it has run, without the time for which it was suspended.
     pub fn seconds_run(&self) -> u64 {
         let until = self.ended.unwrap_or_else(Timestamp::now);

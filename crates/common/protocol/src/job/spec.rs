@@ -257,6 +257,9 @@ pub struct Batch {
     /// It gets a network of its own, with only loopback. See [`PRIVATE_NETWORKS_SINCE`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub private_network: bool,
+    /// Not even `scontrol requeue` may run it again.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub forbids_requeue: bool,
 }
 
 pub const PRIVATE_NETWORKS_SINCE: crate::version::Version = crate::version::Version(13);

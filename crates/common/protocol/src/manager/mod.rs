@@ -10,10 +10,13 @@ use serde::{Deserialize, Serialize};
 pub use status::*;
 
 use crate::ids::{AttemptId, Epoch, Incarnation, JobId, LogMark, NodeId, NodeName};
-use crate::job::{Exit, JobInfo, JobSpec, JobState, Order, Outcome, Progress, Recipients, Timestamp};
+use crate::job::{
+    Exit, JobInfo, JobReport, JobSpec, JobState, Order, Outcome, Progress, Recipients, Timestamp,
+};
 use crate::rpc::Rpc;
-use crate::sharing::{Holder, JobChange, Setting, ShareInfo};
+use crate::sharing::{Holder, JobChange, Setting, ShareInfo, TaskUpdate};
 use crate::typed_number;
+use crate::version::Version;
 use crate::view::RackView;
 
 typed_number! {
@@ -25,6 +28,11 @@ typed_number! {
     /// Counts the orders that the manager has given to compute nodes.
     OrderNumber(u64)
 }
+
+/// The version that has brought [`Ticket`]s, requests about many jobs, and the queue's present rules.
+pub const STRICT_QUEUE_SINCE: Version = Version(14);
+/// The most jobs that one request may name.
+pub const JOBS_AT_ONCE_MAX: usize = 100_000;
 
 /// The longest that the manager holds a request that waits for news.
 pub const LONG_POLL: Duration = Duration::from_millis(1000);
@@ -101,6 +109,16 @@ pub enum Request {
         /// A job may have come back to the node since this was sent.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         stay: u16,
+        /// The time since the first try, and so since the end.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        age: Duration,
+    },
+    /// The figures of a job that is about to leave its node, or to go on from a checkpoint. Since version 14.
+    NoteProgress {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        report: Box<JobReport>,
     },
     /// The job has reached its time limit, and is being ended. Should its node fail first, it is not requeued.
     Overdue {
@@ -129,11 +147,29 @@ pub enum Request {
     Cancel {
         job: JobId,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// Only this job, even if its id is also its array's.
     CancelTask {
         job: JobId,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
+    },
+    /// Cancels these jobs at one moment. It passes over those that are in none of the `states`, unless that list is empty.
+    /// Since version 14.
+    CancelTasks {
+        jobs: Vec<JobId>,
+        states: Vec<JobState>,
+        uid: u32,
+        ticket: Ticketing,
+    },
+    /// Makes all the changes or none, and passes over the jobs that have ended. Since version 14.
+    UpdateTasks {
+        updates: Vec<TaskUpdate>,
+        uid: u32,
+        ticket: Ticketing,
     },
     /// Makes all the changes or none. Unless `task_only`, an array's id stands for all its tasks that have not ended.
     Update {
@@ -141,11 +177,15 @@ pub enum Request {
         task_only: bool,
         changes: Vec<JobChange>,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// From the administrator. With `None`, the holder's settings are removed.
     Allow {
         holder: Holder,
         settings: Option<Vec<Setting>>,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// Only root is told of other users, and of accounts that are closed to the asker.
     Shares {
@@ -155,11 +195,15 @@ pub enum Request {
     Requeue {
         attempt: AttemptId,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// Begins to suspend a running job, with its steps and attached children. Answered with the job.
     Suspend {
         job: JobId,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// A compute node's answer to the order with this number. With a refusal, the attempt runs on.
     Suspended {
@@ -172,6 +216,8 @@ pub enum Request {
     Resume {
         job: JobId,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// Begins to move a running batch job, unless another move has begun since `last_move`. Answered with the job.
     MoveRunning {
@@ -179,6 +225,8 @@ pub enum Request {
         last_move: u16,
         to: Option<NodeName>,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// A compute node's answer to an order to save. A refusal calls the move off, also later, unless the job has moved.
     Saved {
@@ -230,6 +278,8 @@ pub enum Request {
         signal: i32,
         recipients: Recipients,
         uid: u32,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// `run` cannot reach the job's node, and would like another, if the job has not begun.
     Move {
@@ -244,6 +294,9 @@ pub enum Request {
     /// From inside a job that has lost its tasks on another node. It ends as if its own node had failed.
     PartLost {
         reason: String,
+        /// The tasks have outgrown its memory there, so it ends as if it had itself. Since version 14.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        is_out_of_memory: bool,
     },
     Jobs {
         filter: JobFilter,
@@ -258,10 +311,14 @@ pub enum Request {
     Drain {
         node: NodeName,
         draining: bool,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// From the administrator: this node is gone for good. Since version 13.
     ForgetNode {
         node: NodeName,
+        #[serde(default)]
+        ticket: Ticketing,
     },
     /// From the administrator. See [`RackView::revoked`]. Since version 13.
     Revoke {
@@ -276,6 +333,46 @@ pub enum Request {
     AwaitCopies,
     /// Any replica that has caught up answers this.
     View,
+}
+
+impl Request {
+    /// Every request has this that would do harm if a late copy of it were carried out.
+    pub fn ticket_mut(&mut self) -> Option<&mut Ticketing> {
+        match self {
+            Self::Cancel { ticket, .. }
+            | Self::CancelTask { ticket, .. }
+            | Self::CancelTasks { ticket, .. }
+            | Self::Update { ticket, .. }
+            | Self::UpdateTasks { ticket, .. }
+            | Self::Allow { ticket, .. }
+            | Self::Requeue { ticket, .. }
+            | Self::Suspend { ticket, .. }
+            | Self::Resume { ticket, .. }
+            | Self::MoveRunning { ticket, .. }
+            | Self::HoldSignal { ticket, .. }
+            | Self::Drain { ticket, .. }
+            | Self::ForgetNode { ticket, .. } => Some(ticket),
+            _ => None,
+        }
+    }
+}
+
+/// Names one request, so that it takes effect at most once, however many copies of it arrive and however late.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub token: Token,
+    /// How many tickets had been used when this one was issued. It shows whether its own use may have been forgotten.
+    pub used_before: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Ticketing {
+    /// From a build before version 14.
+    #[default]
+    Without,
+    /// This try only asks for a [`Response::Ticket`], for the later ones. A rack before version 14 carries it out instead.
+    Wanted,
+    With(Ticket),
 }
 
 /// When a submission can first have been admitted, in terms that depend on no clock.
@@ -332,6 +429,8 @@ pub enum Response {
     Job(Box<JobInfo>),
     /// Only a caller that has sent [`Since::NotYet`] gets this.
     Position(QueuePosition),
+    /// Only a caller that has sent [`Ticketing::Wanted`] gets this.
+    Ticket(Ticket),
     /// All that is left of a watched job that has dropped out of the history.
     Forgotten(JobState, Exit),
     Jobs {

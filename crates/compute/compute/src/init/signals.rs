@@ -3,8 +3,10 @@
 use std::ffi::CStr;
 use std::fs;
 
+use sk_protocol::compute::{Relayed, STEP_RELAY_NAME};
 use sk_protocol::job::Recipients;
 use sk_sys::launch::send_signal;
+use sk_sys::signal_queue;
 
 use crate::bounds::process_table::{Process, processes};
 
@@ -32,25 +34,50 @@ pub fn pass_on(first_process: i32, signal: i32) {
 }
 
 pub fn send(first_process: i32, runs_script: bool, recipients: Recipients, signal: i32) {
+    let processes = if recipients == Recipients::FirstProcess { Vec::new() } else { processes() };
     let mut pids = match recipients {
         Recipients::FirstProcess => vec![first_process],
-        Recipients::Steps | Recipients::All => choose(&processes(), recipients),
+        Recipients::Steps | Recipients::All => choose(&processes, recipients),
     };
     // A plain command is its job's one step.
     if pids.is_empty() && recipients == Recipients::Steps && !runs_script {
         pids.push(first_process);
     }
-    pids.into_iter().for_each(|pid| _ = send_signal(pid, signal));
+    let relayed = match (recipients, signal as u8) {
+        (Recipients::All, _) if signal == libc::SIGTERM && is_job_terminating() => Relayed::Termination,
+        (Recipients::All, signal) => Relayed::ToAll { signal },
+        (_, signal) => Relayed::ToTasks { signal },
+    };
+    send_or_relay(&processes, pids, signal, relayed);
+}
+
+/// A target that stands for a step's tasks on another node is told what to pass on. Only `SIGKILL` is for the relay itself,
+/// with which those tasks die.
+fn send_or_relay(processes: &[Process], targets: Vec<i32>, signal: i32, relayed: Relayed) {
+    let relays: Vec<_> = processes
+        .iter()
+        .filter(|it| it.name.as_bytes() == STEP_RELAY_NAME.to_bytes())
+        .map(|it| it.pid)
+        .collect();
+    for target in targets {
+        let is_relay = signal != libc::SIGKILL && relays.contains(&target.abs());
+        if !is_relay || signal_queue::send(target.abs(), libc::SIGRTMAX(), relayed.to_value()).is_err() {
+            _ = send_signal(target, signal);
+        }
+    }
 }
 
 /// Each of a step's tasks leads a process group.
 pub fn send_to_step(number: u32, signal: i32) {
     let processes = processes();
     for srun in processes.iter().filter(|process| process.step() == Some(number)) {
-        processes
-            .iter()
-            .filter(|task| task.parent == srun.pid)
-            .for_each(|task| _ = send_signal(-task.pid, signal));
+        let groups = processes.iter().filter(|task| task.parent == srun.pid).map(|task| -task.pid);
+        send_or_relay(
+            &processes,
+            groups.collect(),
+            signal,
+            Relayed::ToStep { step: number, signal: signal as u8 },
+        );
     }
 }
 

@@ -42,6 +42,8 @@ pub fn admit(
     if spec.batch.as_ref().is_some_and(|batch| batch.program.image.is_some()) {
         members.view.version.require(sk_protocol::job::Program::IMAGE_SINCE, "--container-image")?;
     }
+    // An older replica could not read it.
+    spec.batch.iter_mut().for_each(|batch| batch.forbids_requeue &= queue.is_strict());
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
     }

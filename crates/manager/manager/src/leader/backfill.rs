@@ -31,7 +31,9 @@ impl Deadlines {
         }
         if let Some(job) = queue.jobs.get(&id).filter(|job| !job.state.has_ended())
             && let Some(start) = job.start.as_ref().filter(|start| !start.is_suspended())
-            && let began = Timestamp(start.at.0.saturating_add(start.suspended.earlier_ms))
+            && let began = Timestamp(
+                start.at.0.saturating_add(start.suspended.earlier_ms).saturating_sub(start.resumed_at_ms),
+            )
             && let Some(at) = deadline(began, queue.terms_of(job).time_limit_seconds)
         {
             for (node, share) in start.shares() {

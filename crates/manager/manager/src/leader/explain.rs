@@ -7,10 +7,12 @@ use sk_protocol::job::{Condition, Hold};
 use sk_protocol::sharing::{self, HeldBy, Holder};
 
 use super::ledger::{Holding, Ledger};
+use super::resuming::may_resume_on;
 use super::rooms::{Room, has_enough_nodes};
 use crate::state::RackState;
 use crate::state::queue::{Job, Priority};
 
+const MAY_HAVE_RUN: &str = "; it may have run before `recover`, and its record have expired";
 const BEHIND_ANOTHER: &str =
     "the free resources are kept for an earlier job, or for one with a higher priority";
 
@@ -48,12 +50,19 @@ impl<'a> Outlook<'a> {
         (is_behind.then_some(Hold::Priority), words)
     }
 
+    /// For a stored job that is queued to resume.
+    pub fn lack_of_nodes(&self, job: &Job) -> Option<String> {
+        let has_none = !self.rooms.iter().any(|room| may_resume_on(&self.state.queue, job, room));
+        has_none.then(|| "it resumes once a compute node that it may use is up and taking jobs".into())
+    }
+
     fn hold_of(&self, id: JobId, job: &Job) -> Option<(Hold, String)> {
         let RackState { queue, allowances, recent_use, .. } = self.state;
         let (submission, queueing) = (&queue.submissions[&job.submission], queue.terms_of(job).queueing);
         if let Some(by) = queueing.held_by {
             let who = if by == HeldBy::Root { "root" } else { "its owner" };
-            return Some((Hold::Held(by), format!("it is held until {who} runs `scontrol release`")));
+            let doubt = if queue.may_have_run_unrecorded(job) { MAY_HAVE_RUN } else { "" };
+            return Some((Hold::Held(by), format!("it is held until {who} runs `scontrol release`{doubt}")));
         }
         if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
             return Some((Hold::Dependency, format!("it waits for job {job} to {must}")));

@@ -5,8 +5,9 @@ use std::fmt;
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Hold, JobSpec, JobState};
+use sk_protocol::manager::JOBS_AT_ONCE_MAX;
 use sk_protocol::sharing::{
-    self, Allowance, Association, HeldBy, Holder, JobChange, Limited, Queueing, Setting,
+    self, Allowance, Association, HeldBy, Holder, JobChange, Limited, Queueing, Setting, TaskUpdate,
 };
 use sk_protocol::size::ByteSize;
 
@@ -17,6 +18,10 @@ use crate::state::{ROOT, RackState};
 const ACCOUNT_NAME_BYTES_MAX: usize = 64;
 const CHANGES_MAX: usize = 16;
 const CHANGES_BYTES_MAX: usize = 16 << 10;
+const UPDATES_MAX: usize = 1000;
+const REQUEST_BYTES_MAX: usize = 1 << 20;
+/// Each job gets a copy of its changes.
+const APPLIED_BYTES_MAX: usize = 16 << 20;
 
 /// A limit that some jobs would exceed together.
 pub(crate) struct Excess {
@@ -105,7 +110,7 @@ impl Allowances {
     }
 }
 
-/// Also gives the job the account that it is charged to, if it names none.
+/// Also gives the job the account that it is charged to, if there is one.
 pub(super) fn check_submission(
     RackState { members, allowances, .. }: &RackState,
     spec: &mut JobSpec,
@@ -123,8 +128,8 @@ pub(super) fn check_submission(
         ));
     }
     let association = allowances.association_of(spec);
-    if spec.labels.account.is_none() {
-        spec.labels.account = association.account.as_deref().map(String::from);
+    if let Some(account) = &association.account {
+        spec.labels.account = Some(account.to_string());
     }
     match allowances.excess(&association, |_| Holding::wanted(spec)) {
         Some(excess) if spec.parent.is_none() => Err(format!("this job could never start: {excess}")),
@@ -132,18 +137,40 @@ pub(super) fn check_submission(
     }
 }
 
-/// Gives the spec as it would be afterwards.
+pub(super) fn check_updates(state: &RackState, updates: &mut [TaskUpdate], uid: u32) -> Result<(), String> {
+    let jobs: usize = updates.iter().map(|it| it.jobs.len()).sum();
+    let bytes: usize = updates.iter().map(|it| it.jobs.len() * encoded_bytes(&it.changes)).sum();
+    if updates.len() > UPDATES_MAX
+        || jobs > JOBS_AT_ONCE_MAX
+        || bytes > APPLIED_BYTES_MAX
+        || encoded_bytes(&updates) > REQUEST_BYTES_MAX
+    {
+        return Err("these are too many jobs or changes for one command; name fewer at a time".into());
+    }
+    let mut outcome = Err("all these jobs have ended".into());
+    for TaskUpdate { jobs, changes } in updates {
+        jobs.sort_unstable();
+        for tasks in state.queue.by_submission(jobs, uid) {
+            check_update(state, (tasks[0], true), &tasks, changes, uid)?;
+            outcome = Ok(());
+        }
+    }
+    outcome
+}
+
+/// The tasks are those of one submission that the id stands for.
 pub(super) fn check_update(
     RackState { members, queue, allowances, .. }: &RackState,
     (id, task_only): (JobId, bool),
+    tasks: &[JobId],
     changes: &[JobChange],
     uid: u32,
-) -> Result<JobSpec, String> {
+) -> Result<(), String> {
     members.view.version.require(sharing::SINCE, "changing a job")?;
     if changes.len() > CHANGES_MAX || encoded_bytes(&changes) > CHANGES_BYTES_MAX {
         return Err("these changes are too many or too long for one request".into());
     }
-    let tasks: Vec<_> = queue.to_update(id, task_only, uid)?.iter().map(|task| &queue.jobs[task]).collect();
+    let tasks: Vec<_> = tasks.iter().map(|task| &queue.jobs[task]).collect();
     let (array, mut spec) = (tasks[0].submission, JobSpec::clone(queue.spec_of(tasks[0])));
     for change in changes {
         tasks.iter().try_for_each(|task| allowances.check_right(uid, queue.terms_of(task), change))?;
@@ -176,7 +203,7 @@ pub(super) fn check_update(
             _ => {}
         }
     }
-    Ok(spec)
+    super::admission::check_spec(&spec)
 }
 
 pub(super) fn check_settings(

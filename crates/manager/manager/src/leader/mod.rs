@@ -32,7 +32,7 @@ use std::time::Duration;
 use sk_protocol::checkpoints;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobReport, JobSpec, JobState, Outcome, Timestamp, Usage, shortened};
-use sk_protocol::manager::{Since, Token};
+use sk_protocol::manager::{JOBS_AT_ONCE_MAX, STRICT_QUEUE_SINCE, Since, Ticket, Token};
 use sk_protocol::version::Version;
 use sk_protocol::view::MemberState;
 
@@ -48,12 +48,17 @@ const TOKENS_PER_NODE: usize = 8;
 const ATTEMPTS_MAX: u32 = 60_000;
 const STAYS_MAX: u16 = 30_000;
 const SIGNAL_MAX: i32 = 64;
+/// No more than a compute node can queue for a job that has yet to run.
+const HELD_SIGNALS_MAX: usize = 60;
+const STATES_MAX: usize = 16;
 
 #[derive(Clone, Debug)]
 pub enum Ask {
     Submit(Submit, JobIds),
     Move(MoveRequest),
     Command(Command),
+    /// Takes effect at most once.
+    Once(Ticket, Box<Ask>),
 }
 
 /// See [`sk_protocol::manager::Request::Submit`].
@@ -133,13 +138,27 @@ impl Leader {
 
     /// `by` is the attempt from inside which the request comes.
     pub fn handle(&mut self, by: Option<AttemptId>, ask: Ask) -> Reply {
-        let reply = self.draft.state().check_asker(by).and_then(|()| match ask {
-            Ask::Submit(submit, ids) => self.submit(by, submit, ids),
-            Ask::Move(request) => moving::begin(&mut self.draft, &self.upgraded, by, request),
-            Ask::Command(command) => self.command(by, command),
-        });
+        let may_ask = self.draft.state().check_asker(by);
+        let reply = match ask {
+            Ask::Once(ticket, ask) => return self.handle_once(by, ticket, *ask),
+            Ask::Submit(submit, ids) => may_ask.and_then(|()| self.submit(by, submit, ids)),
+            Ask::Move(request) => {
+                may_ask.and_then(|()| moving::begin(&mut self.draft, &self.upgraded, by, request))
+            }
+            Ask::Command(command) => may_ask.and_then(|()| self.command(by, command)),
+        };
         self.place_pages();
         reply.unwrap_or_else(Reply::Refused)
+    }
+
+    fn handle_once(&mut self, by: Option<AttemptId>, ticket: Ticket, ask: Ask) -> Reply {
+        self.draft.state().receipts.earlier_reply(ticket).unwrap_or_else(|| {
+            let reply = self.handle(by, ask);
+            if self.draft.state().queue.is_strict() {
+                self.draft.decide(self.draft.state().receipts.command_to_keep(ticket, &reply));
+            }
+            reply
+        })
     }
 
     /// The size of the requests so far.
@@ -165,7 +184,7 @@ impl Leader {
     pub fn finish_entry(&mut self) -> Entry {
         moving::relieve_draining_nodes(&mut self.draft, &self.upgraded);
         self.scheduler.follow(&mut self.draft);
-        if !self.holds_starts {
+        if !self.holds_starts && !self.draft.state().queue.doubt.awaits_archive {
             self.scheduler.schedule(&mut self.draft);
         }
         forgetting::forget_excess(&mut self.draft);
@@ -209,6 +228,9 @@ impl Leader {
         {
             report.usage = None;
         }
+        if needs_strict_queue(&command) {
+            self.draft.state().members.view.version.require(STRICT_QUEUE_SINCE, "this request")?;
+        }
         match &mut command {
             Command::Join(application) => admission::check_application(application)?,
             Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
@@ -217,8 +239,27 @@ impl Leader {
                 self.draft.state().members.view.version.require(Version(13), "revoking a credential")?;
             }
             Command::Update { job, task_only, changes, uid } => {
-                let spec = limits::check_update(self.draft.state(), (*job, *task_only), changes, *uid)?;
-                admission::check_spec(&spec)?;
+                let tasks = self.draft.state().queue.to_update(*job, *task_only, *uid)?;
+                limits::check_update(self.draft.state(), (*job, *task_only), &tasks, changes, *uid)?;
+            }
+            Command::UpdateTasks { updates, uid } => {
+                limits::check_updates(self.draft.state(), updates, *uid)?
+            }
+            Command::CancelTasks { jobs, states, .. }
+                if jobs.len() > JOBS_AT_ONCE_MAX || states.len() > STATES_MAX =>
+            {
+                return Err("these are too many jobs or states for one request".into());
+            }
+            Command::FenceHolds(_) if self.draft.state().queue.doubt.awaits_archive => {
+                return Err("the archive may have other ends for the node's jobs".into());
+            }
+            Command::HoldSignal { job, uid, .. }
+                if self.draft.state().queue.start_of_head(*job, *uid)?.held_signals.len()
+                    >= HELD_SIGNALS_MAX =>
+            {
+                return Err(format!(
+                    "{HELD_SIGNALS_MAX} signals wait for job {job} already; resume it first"
+                ));
             }
             Command::Allow { holder, settings } => {
                 limits::check_settings(self.draft.state(), holder, settings.as_deref())?
@@ -242,7 +283,18 @@ impl Leader {
             | Command::Rehearsed { is_lost: true, .. } => {
                 self.draft.state().members.view.version.require(checkpoints::SINCE, "a checkpoint")?;
             }
-            Command::Requeue { .. } => forgetting::check_archive_keeps_up(&self.draft.state().queue)?,
+            Command::Requeue { attempt, uid } => {
+                let queue = &self.draft.state().queue;
+                if queue
+                    .spec_of(queue.find(attempt.job, *uid)?)
+                    .batch
+                    .as_ref()
+                    .is_some_and(|it| it.forbids_requeue)
+                {
+                    return Err(format!("job {} was submitted with --no-requeue", attempt.job));
+                }
+                forgetting::check_archive_keeps_up(queue)?
+            }
             Command::Suspend { .. } | Command::Suspended { .. } | Command::Resume { .. } => {
                 self.draft.state().members.view.version.require(Version(12), "suspending a job")?;
             }
@@ -339,6 +391,19 @@ impl Leader {
             self.draft.decide(Command::Place { epoch, groups });
         }
     }
+}
+
+fn needs_strict_queue(command: &Command) -> bool {
+    use Command::{CancelTasks, CheckpointLost, DateEnd, NoteProgress, PartOutOfMemory, UpdateTasks};
+    matches!(
+        command,
+        CancelTasks { .. }
+            | UpdateTasks { .. }
+            | NoteProgress { .. }
+            | DateEnd { .. }
+            | CheckpointLost { .. }
+            | PartOutOfMemory { .. }
+    )
 }
 
 fn report_in(command: &mut Command) -> Option<&mut JobReport> {

@@ -66,7 +66,7 @@ impl<'a> Pass<'a> {
             deadlines,
             victims: OnceCell::new(),
             free_dram: queue.unexpected_dram(members),
-            is_idle: queue.running_jobs() == 0,
+            is_idle: queue.started_jobs() == 0,
             claims: 0,
             lent: BTreeMap::new(),
         }

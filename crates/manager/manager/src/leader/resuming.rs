@@ -1,12 +1,13 @@
 //! Finds room for suspended jobs: on the nodes that they have, or on any if they have left theirs.
 
 use sk_protocol::ids::JobId;
-use sk_protocol::job::Timestamp;
+use sk_protocol::job::{Resources, Timestamp};
 
+use super::capacity::suits;
 use super::moving::{best_target, has_backed_off};
 use super::rooms::Room;
 use crate::state::Command;
-use crate::state::queue::Queue;
+use crate::state::queue::{Job, Queue};
 use crate::state::stored::{Share, Start};
 
 /// So many nodes are tried for a stored job one after another. After that it backs off as a drain's moves do.
@@ -19,13 +20,23 @@ pub(super) fn decide(rooms: &mut [Room], queue: &Queue, id: JobId, now: Timestam
         return claim_room(rooms, queue, id).then_some(Command::Wake(id));
     }
     let spec = queue.spec_of(job);
-    let suits = |room: &Room| is_due(start, now) && queue.suits(room, spec);
+    let suits = |room: &Room| is_due(start, now) && may_resume_on(queue, job, room);
     let to =
         best_target(rooms.iter().filter(|room| suits(room)), start, &spec.resources, queue.expectation(job));
     let claimable = rooms.iter_mut().filter(|room| suits(room) && to.is_none_or(|to| to.node == room.node));
     let room = claimable.max_by_key(|room| (room.free.cpus, room.node == start.node))?;
     room.free = room.free.minus(Share::needed(&spec.resources, room.member));
     Some(Command::Restore { job: id, to: to? })
+}
+
+/// A job may go back to the node that it has left, to which `move --to` may have sent it in spite of its `-w`.
+pub(super) fn may_resume_on(queue: &Queue, job: &Job, room: &Room) -> bool {
+    let (spec, name) = (queue.spec_of(job), room.node.name);
+    let has_left_it = job.start.as_ref().is_some_and(|start| start.node.name == name);
+    queue.suits(room, spec)
+        || (has_left_it
+            && room.is_up()
+            && suits(&Resources { node: None, ..spec.resources.clone() }, name, room.member))
 }
 
 /// Whether a stored job that no node could rebuild should be tried again.

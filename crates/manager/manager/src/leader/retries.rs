@@ -1,18 +1,41 @@
-//! Keeps a submission that is sent again from making a second job, also after the first has been forgotten.
+//! Keeps a request that is sent again from taking effect twice, also after the first has been forgotten.
 
 use std::ops::Bound;
 use std::time::Duration;
 
 use sk_protocol::ids::JobId;
-use sk_protocol::job::Timestamp;
-use sk_protocol::manager::{QueuePosition, Since};
+use sk_protocol::job::{Timestamp, shortened};
+use sk_protocol::manager::{QueuePosition, Since, Ticket, Token};
 use sk_protocol::version::Version;
 
 use super::Submit;
-use crate::state::{Queue, RackState};
+use crate::state::stored::Receipts;
+use crate::state::{Command, Queue, RackState, Reply};
 
 /// For builds of version 11: a token this young is taken to be remembered, and replicas' clocks may differ by this much.
 const TOKEN_SLACK: Duration = Duration::from_secs(5);
+
+const RECEIPTS_MAX: usize = 16_384;
+
+impl Receipts {
+    /// The answer for a request that must not be carried out, since it has been or may have been.
+    pub(super) fn earlier_reply(&self, ticket: Ticket) -> Option<Reply> {
+        if let Some((_, refusal)) = self.kept.iter().rfind(|(token, _)| *token == ticket.token) {
+            return Some(refusal.clone().map_or(Reply::Done, Reply::Refused));
+        }
+        let doubt = "this command was interrupted for so long that the rack cannot tell whether it took effect; check, and give it again";
+        (self.forgotten > ticket.used_before).then(|| Reply::Refused(doubt.into()))
+    }
+
+    pub(super) fn command_to_keep(&self, Ticket { token, .. }: Ticket, reply: &Reply) -> Command {
+        let refusal = if let Reply::Refused(reason) = reply { Some(shortened(reason.clone())) } else { None };
+        Command::KeepReceipt { token, refusal, forget: (self.kept.len() + 1).saturating_sub(RECEIPTS_MAX) }
+    }
+
+    pub(crate) fn new_ticket(&self) -> Ticket {
+        Ticket { token: Token(rand::random()), used_before: self.forgotten + self.kept.len() as u64 }
+    }
+}
 
 impl Queue {
     pub fn position(&self) -> QueuePosition {

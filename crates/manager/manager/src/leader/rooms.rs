@@ -164,8 +164,7 @@ impl Queue {
     /// on, or a task that counts against its array's limit. After an override that may be any node of the earlier era.
     pub(super) fn awaited_fence(&self, job: &Job, members: &Members) -> Option<NodeName> {
         let submission = &self.submissions[&job.submission];
-        let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
-        let siblings = array.and_then(|array| array.running_max).map(|_| &submission.lost_on);
+        let siblings = submission.running_max().map(|_| &submission.lost_on);
         let mut all = [&job.lost_on, &submission.awaited_lost_on].into_iter().chain(siblings);
         all.find_map(|lost_on| lost_on.lingering(members)).or_else(|| {
             let mut nodes = members.lingering.iter().take_while(|_| self.is_from_an_earlier_era(job));

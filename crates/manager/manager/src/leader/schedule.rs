@@ -122,7 +122,7 @@ impl Scheduler {
         let RackState { members, queue, recent_use, .. } = draft.state();
         let age = draft.now().0.abs_diff(recent_use.as_of.0);
         // No entry may follow for a long time once the last job has ended.
-        let is_due = age >= NOTING_INTERVAL_MS || (age > 0 && queue.running_jobs() == 0);
+        let is_due = age >= NOTING_INTERVAL_MS || (age > 0 && queue.started_jobs() == 0);
         if members.view.version >= sharing::SINCE
             && (at_once || (is_due && !self.ledger.balances().is_empty()))
         {
@@ -327,7 +327,7 @@ impl Walk<'_> {
         if class != Class::Child && !self.standings.is_within_limits(association, wanted) {
             return Served::IsLimited;
         }
-        let is_patient = |&overtaken: &usize| overtaken < queue.running_jobs().max(4) * OVERTAKING_ROUNDS;
+        let is_patient = |&overtaken: &usize| overtaken < queue.started_jobs().max(4) * OVERTAKING_ROUNDS;
         let patience = Patience {
             may_defer: self.scheduler.overtaken.get(&id).is_none_or(is_patient)
                 && deferred.len() < CLAIMS_MAX,

@@ -25,6 +25,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::ListCheckpoints { node, .. }
             | Request::NoteCheckpoint { node, .. }
             | Request::Stored { node, .. }
+            | Request::NoteProgress { node, .. }
             | Request::Overdue { node, .. },
             _,
         ) if !is(node.name) => {
@@ -47,6 +48,8 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::TestSubmission { .. }
             | Request::Cancel { .. }
             | Request::CancelTask { .. }
+            | Request::CancelTasks { .. }
+            | Request::UpdateTasks { .. }
             | Request::Requeue { .. }
             | Request::Update { .. }
             | Request::Suspend { .. }
@@ -65,6 +68,8 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             Request::Watch { uid, .. }
             | Request::Cancel { uid, .. }
             | Request::CancelTask { uid, .. }
+            | Request::CancelTasks { uid, .. }
+            | Request::UpdateTasks { uid, .. }
             | Request::Requeue { uid, .. }
             | Request::Update { uid, .. }
             | Request::Shares { uid }

@@ -10,7 +10,7 @@ use sk_consensus::GroupError;
 use sk_protocol::archive::ArchiveError;
 use sk_protocol::ids::{AttemptId, JobId, LogMark, NodeId, NodeName, Role};
 use sk_protocol::job::{JobInfo, JobState, Timestamp, shortened};
-use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen, Since, Token};
+use sk_protocol::manager::{LONG_POLL, OrderNumber, Request, Response, Seen, Since, Ticketing, Token};
 use sk_transport::Peer;
 use tokio::sync::Notify;
 use tokio::time::timeout_at;
@@ -26,6 +26,8 @@ const START_UP: Duration = Duration::from_secs(120);
 const VOUCHING_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough to pass over one silent storage node.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(3500);
+/// A job whose end is reported sooner is dated by the report's arrival.
+const LATE_REPORT: Duration = Duration::from_secs(1);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
 
 type Answer = Result<Response, GroupError>;
@@ -66,14 +68,34 @@ impl Monitor {
     }
 
     async fn respond(&self, by: Option<AttemptId>, request: Request) -> Response {
-        self.carry_out(by, request).await.unwrap_or_else(|_| {
+        let cancelled = match &request {
+            Request::Cancel { job, .. } => self
+                .read(|state| state.queue.find(*job, ROOT).map(|_| state.queue.tasks_of(*job).collect()))
+                .unwrap_or_default(),
+            Request::CancelTask { job, .. } => vec![*job],
+            Request::CancelTasks { jobs, .. } => jobs.clone(),
+            _ => Vec::new(),
+        };
+        let response = self.carry_out(by, request).await.unwrap_or_else(|_| {
             let status = self.group.status();
             Response::NotLeader { leader: status.leader, reason: status.waiting }
+        });
+        self.await_third_copies(match &response {
+            Response::Done => cancelled,
+            Response::Job(job) => vec![job.attempt.job],
+            Response::Jobs { jobs, .. } => jobs.iter().map(|job| job.attempt.job).collect(),
+            _ => Vec::new(),
         })
+        .await;
+        response
     }
 
-    async fn carry_out(&self, by: Option<AttemptId>, request: Request) -> Answer {
-        let command = |command: Command, uid| self.command(by, command.into(), uid);
+    async fn carry_out(&self, by: Option<AttemptId>, mut request: Request) -> Answer {
+        let ticketing = request.ticket_mut().map_or(Ticketing::Without, |it| *it);
+        let once = |ask: Ask| {
+            if let Ticketing::With(ticket) = ticketing { Ask::Once(ticket, ask.into()) } else { ask }
+        };
+        let command = |command: Command, uid| self.command(by, once(command.into()), uid);
         let status = self.group.status();
         match request {
             Request::Status { from_any_replica: true } => Ok(Response::Status(self.status())),
@@ -84,6 +106,9 @@ impl Monitor {
                 Ok(Response::View(self.read(|state| (*state.members.view).clone())))
             }
             _ if !status.is_leader => Err(GroupError::NotLeader(status.leader)),
+            _ if ticketing == Ticketing::Wanted && self.read(|state| state.queue.is_strict()) => {
+                Ok(Response::Ticket(self.read(|state| state.receipts.new_ticket())))
+            }
             Request::View => Err(GroupError::Uncertain),
             Request::Status { .. } => self.group.read(|_| ()).await.map(|()| Response::Status(self.status())),
             Request::Join {
@@ -124,7 +149,11 @@ impl Monitor {
             {
                 Ok(Response::Done)
             }
-            Request::Ended { node, attempt, outcome, .. } => {
+            Request::Ended { node, attempt, outcome, age, .. } => {
+                if age >= LATE_REPORT {
+                    let at = Timestamp(Timestamp::now().0.saturating_sub(age.as_millis() as u64));
+                    command(Command::DateEnd { node, attempt, at }, ROOT).await?;
+                }
                 command(Command::Ended { node, attempt, outcome }, ROOT).await
             }
             Request::Overdue { node, attempt } => command(Command::Overdue { node, attempt }, ROOT).await,
@@ -143,22 +172,37 @@ impl Monitor {
                 Ok(verdict.map_or_else(Response::Refused, |()| Response::Done))
             }
             Request::Watch { job, seen, uid } => self.watch(job, seen, uid).await,
-            Request::Cancel { job, uid } => command(Command::Cancel { job, uid }, uid).await,
-            Request::CancelTask { job, uid } => command(Command::CancelTask { job, uid }, uid).await,
-            Request::Requeue { attempt, uid } => command(Command::Requeue { attempt, uid }, uid).await,
-            Request::Suspend { job, uid } => {
-                self.command_on(job, by, Command::Suspend { job, cause: Cause::User(uid) }.into(), uid).await
+            Request::Cancel { job, uid, .. } => command(Command::Cancel { job, uid }, uid).await,
+            Request::CancelTask { job, uid, .. } => command(Command::CancelTask { job, uid }, uid).await,
+            Request::CancelTasks { jobs, states, uid, .. } => {
+                command(Command::CancelTasks { jobs, states, uid }, uid).await
+            }
+            Request::UpdateTasks { updates, uid, .. } => {
+                command(Command::UpdateTasks { updates, uid }, uid).await
+            }
+            Request::NoteProgress { node, attempt, stay, report } => {
+                command(Command::NoteProgress { node, attempt, stay, report }, ROOT).await
+            }
+            Request::Requeue { attempt, uid, .. } => command(Command::Requeue { attempt, uid }, uid).await,
+            Request::Suspend { job, uid, .. } => {
+                self.command_on(job, by, once(Command::Suspend { job, cause: Cause::User(uid) }.into()), uid)
+                    .await
             }
             Request::Suspended { node, attempt, order, refusal } => {
                 command(Command::Suspended { node, attempt, order, refusal: refusal.map(shortened) }, ROOT)
                     .await
             }
-            Request::Resume { job, uid } => {
-                self.command_on(job, by, Command::Resume { job, uid }.into(), uid).await
+            Request::Resume { job, uid, .. } => {
+                self.command_on(job, by, once(Command::Resume { job, uid }.into()), uid).await
             }
-            Request::MoveRunning { attempt, last_move, to, uid } => {
-                self.command_on(attempt.job, by, Ask::Move(MoveRequest { attempt, last_move, to, uid }), uid)
-                    .await
+            Request::MoveRunning { attempt, last_move, to, uid, .. } => {
+                self.command_on(
+                    attempt.job,
+                    by,
+                    once(Ask::Move(MoveRequest { attempt, last_move, to, uid })),
+                    uid,
+                )
+                .await
             }
             Request::Saved { node, attempt, stay, outcome } => {
                 command(Command::Saved { node, attempt, stay, outcome: outcome.map_err(shortened) }, ROOT)
@@ -184,13 +228,15 @@ impl Monitor {
             Request::Stored { node, attempt, stay, order } => {
                 command(Command::Stored { node, attempt, stay, order }, ROOT).await
             }
-            Request::HoldSignal { job, signal, recipients, uid } => {
+            Request::HoldSignal { job, signal, recipients, uid, .. } => {
                 command(Command::HoldSignal { job, signal, recipients, uid }, uid).await
             }
-            Request::Update { job, task_only, changes, uid } => {
+            Request::Update { job, task_only, changes, uid, .. } => {
                 command(Command::Update { job, task_only, changes, uid }, uid).await
             }
-            Request::Allow { holder, settings } => command(Command::Allow { holder, settings }, ROOT).await,
+            Request::Allow { holder, settings, .. } => {
+                command(Command::Allow { holder, settings }, ROOT).await
+            }
             Request::Shares { uid } => {
                 self.group.read(|it| Response::Shares(it.state.shares(Timestamp::now(), uid))).await
             }
@@ -212,7 +258,10 @@ impl Monitor {
                 }
                 command(Command::Move { attempt, uid }, uid).await
             }
-            Request::PartLost { reason } => match by {
+            Request::PartLost { reason, is_out_of_memory } => match by {
+                Some(attempt) if is_out_of_memory => {
+                    command(Command::PartOutOfMemory { attempt, reason: shortened(reason) }, ROOT).await
+                }
                 Some(attempt) => {
                     command(Command::PartLost { attempt, reason: shortened(reason) }, ROOT).await
                 }
@@ -231,11 +280,11 @@ impl Monitor {
                 let (jobs, more) = self.group.read(|it| it.state.requeued_attempts(after, uid)).await?;
                 Ok(Response::Jobs { jobs, more })
             }
-            Request::ForgetNode { node } => command(Command::ForgetNode { node }, ROOT).await,
+            Request::ForgetNode { node, .. } => command(Command::ForgetNode { node }, ROOT).await,
             Request::Revoke { uid, issued_until } => {
                 command(Command::Revoke { uid, issued_until }, ROOT).await
             }
-            Request::Drain { node, draining } => command(Command::Drain { node, draining }, ROOT).await,
+            Request::Drain { node, draining, .. } => command(Command::Drain { node, draining }, ROOT).await,
         }
     }
 

@@ -17,7 +17,7 @@
 use std::sync::Arc;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
-use sk_protocol::job::{JobState, Outcome, Recipients, Timestamp};
+use sk_protocol::job::{JobReport, JobState, Outcome, Recipients, Timestamp};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::memory::JobKey;
 
@@ -27,6 +27,7 @@ use super::{Members, RackState};
 
 /// So many nodes may fail to rebuild a job before it starts from the beginning.
 const TRIES_MAX: u8 = 3;
+const FIRST_REAL_TIME_SIGNAL: i32 = 32;
 const HAS_LEFT: &str = "it no longer runs there";
 const NO_STAY_LEFT: &str = "it has been moved or suspended too often";
 
@@ -98,6 +99,23 @@ impl Queue {
         }
     }
 
+    pub(super) fn note_progress(&mut self, (node, attempt, stay): Stay, report: Box<JobReport>) {
+        if self.stay_on(node, attempt) == Some(stay) {
+            self.change_start(attempt.job, |start| {
+                if start.awaits_restoring() {
+                    start.resumed_at_ms = (report.wall_seconds * 1000.0) as u64;
+                }
+                start.report = Some(report);
+            });
+        }
+    }
+
+    pub(super) fn lose_checkpoint(&mut self, id: JobId, key: JobKey) {
+        if self.stored.contains(&id) && self.checkpoints.get(&id).is_some_and(|listing| listing.key == key) {
+            self.set_listing(id, None);
+        }
+    }
+
     /// Succeeds if the stay is over, now or since earlier. The node may thaw the job only after a refusal.
     pub(super) fn note_stored(
         &mut self,
@@ -134,8 +152,12 @@ impl Queue {
         if !start.is_stored || start.move_under_way().is_some() {
             return Err(format!("job {id} has a node again"));
         }
-        if !start.held_signals.contains(&signal) {
-            self.change_start(id, |start| start.held_signals.push(signal));
+        if self.is_strict() || !start.held_signals.contains(&signal) {
+            // As in the kernel, only real-time signals are counted. The last of a `SIGSTOP` and a `SIGCONT` must win.
+            self.change_start(id, |start| {
+                start.held_signals.retain(|&held| held != signal || signal.1 >= FIRST_REAL_TIME_SIGNAL);
+                start.held_signals.push(signal);
+            });
         }
         Ok(())
     }
@@ -178,7 +200,9 @@ impl Queue {
                     self.program_ended(now, node, attempt, Outcome::killed(stop.state, &stop.reason))
                 }
                 (None, None) => {
-                    self.change_start(id, |start| start.has_begun = true);
+                    self.note_begun(id);
+                    self.touched.jobs.push(id);
+                    self.touched.nodes.push(node.name);
                     self.set_listing(id, None);
                 }
                 (None, Some(reason)) => {
@@ -256,13 +280,15 @@ impl Queue {
             let job = &self.jobs[&id];
             let outcome = match &job.stop {
                 Some(stop) => Outcome::killed(stop.state, &stop.reason),
-                None if self.checkpoints.contains_key(&id) => continue,
+                None if self.checkpoints.contains_key(&id) || self.doubt.awaits_archive => continue,
                 None => Outcome::killed(
                     JobState::NodeFail,
                     "it was suspended, and `recover` has made its checkpoint void",
                 ),
             };
-            let node = job.start.as_ref().expect("it was started").node;
+            let start = job.start.as_ref().expect("it was started");
+            let (node, outcome) =
+                (start.node, Outcome { report: start.report.as_deref().cloned(), ..outcome });
             self.program_ended(now, node, AttemptId { job: id, attempt: job.attempt }, outcome);
         }
     }

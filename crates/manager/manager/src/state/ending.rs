@@ -58,6 +58,12 @@ impl Queue {
         job.and_then(|job| job.start.as_ref()).is_some_and(|start| start.ending.is_some())
     }
 
+    pub(super) fn date_end(&mut self, node: NodeId, attempt: AttemptId, at: Timestamp) {
+        if self.node_of(attempt) == Some(node) {
+            self.change_start(attempt.job, |start| start.ended_at = Some(at.max(start.at)));
+        }
+    }
+
     /// Nothing of the attempt is left on its own node.
     pub(super) fn program_ended(
         &mut self,
@@ -83,7 +89,7 @@ impl Queue {
                 // It has lost a part, whatever its program made of that. Or `scancel` has answered, though its node
                 // had yet to hear of it. But a `run` command has gone by the node's word.
                 let was_cancelled = stop.state == JobState::Cancelled && is_batch && outcome.reason.is_none();
-                if stop.state == JobState::NodeFail || was_cancelled {
+                if matches!(stop.state, JobState::NodeFail | JobState::OutOfMemory) || was_cancelled {
                     outcome = Outcome { report: outcome.report, ..Outcome::killed(stop.state, stop.reason) };
                 }
                 stop.requeue
@@ -94,7 +100,7 @@ impl Queue {
         job.state = JobState::Completing;
         job.start.as_mut().expect("it has a node").ending = Some(Ending { outcome, requeue });
 
-        let (reason, mut ending) = (format!("job {id}, which started it, has ended"), Vec::new());
+        let (reason, mut ending) = (parent_has_ended(id), Vec::new());
         for child in job.children.clone() {
             match self.jobs[&child].state {
                 JobState::Pending => ending.push((child, Outcome::killed(JobState::Cancelled, &reason))),
@@ -127,7 +133,12 @@ impl Queue {
         let array = job.submission;
         let submission = self.submissions.get_mut(&array).expect("it has not ended");
         submission.told[0] = false;
+        let is_throttled = submission.running_max().is_some();
         self.make_runnable(id);
+        // Its array's limit may have been lowered, and the job may be held.
+        if is_throttled && self.is_strict() {
+            self.release_afresh(array);
+        }
         self.touched.jobs.push(id);
     }
 
@@ -172,7 +183,8 @@ impl Queue {
         if let Some(followed) = submission.following.remove(&id) {
             self.followers.remove(&(followed.job, id));
         }
-        (job.state, job.stop, job.end) = (outcome.state, None, Some(Box::new((now, outcome))));
+        let ended = job.start.as_ref().and_then(|start| start.ended_at).unwrap_or(now);
+        (job.state, job.stop, job.end) = (outcome.state, None, Some(Box::new((ended, outcome))));
         self.touched.jobs.push(id);
         self.unarchived.jobs.insert(id);
 
@@ -216,6 +228,10 @@ impl Queue {
             self.history.newest_forgotten = self.history.newest_forgotten.max(submission.submitted);
         }
     }
+}
+
+pub(super) fn parent_has_ended(parent: JobId) -> String {
+    format!("job {parent}, which started it, has ended")
 }
 
 pub(crate) fn node_failure(node: NodeName) -> Outcome {

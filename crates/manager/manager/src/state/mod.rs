@@ -15,6 +15,7 @@ mod lost_on;
 mod members;
 mod moving;
 pub(crate) mod queue;
+mod settling;
 pub(crate) mod sizes;
 mod snapshot;
 mod starting;
@@ -27,19 +28,21 @@ mod updating;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId, NodeName};
-use sk_protocol::job::{Outcome, Progress, Recipients, Timestamp};
-use sk_protocol::manager::OrderNumber;
+use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
+use sk_protocol::job::{JobReport, JobState, Outcome, Progress, Recipients, Timestamp};
+use sk_protocol::manager::{OrderNumber, Token};
+use sk_protocol::memory::JobKey;
 use sk_protocol::placement::{Group, GroupId};
-use sk_protocol::sharing::{Holder, JobChange, Setting};
+use sk_protocol::sharing::{Holder, JobChange, Setting, TaskUpdate};
 use sk_protocol::storage::HighWater;
 use sk_protocol::version::Version;
 
 pub use members::{Application, CAPACITY_BYTES_MAX, MemberChange, Members};
 pub use queue::{Admitted, Queue, ROOT};
+pub use settling::RecordedEnd;
 pub use starting::Grant;
 pub use stored::Past;
-use stored::{Allowances, Cause, Kind, RecentUse, Target, Use};
+use stored::{Allowances, Cause, Kind, Receipts, RecentUse, Target, Use};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -229,6 +232,51 @@ pub enum Command {
     SkipJobIds {
         last: JobId,
     },
+    /// This and the next two are [requests](sk_protocol::manager::Request) of the same names. They and the rest need version 14.
+    CancelTasks {
+        jobs: Vec<JobId>,
+        states: Vec<JobState>,
+        uid: u32,
+    },
+    UpdateTasks {
+        updates: Vec<TaskUpdate>,
+        uid: u32,
+    },
+    NoteProgress {
+        node: NodeId,
+        attempt: AttemptId,
+        stay: u16,
+        report: Box<JobReport>,
+    },
+    /// The report of this end has been held up, and follows.
+    DateEnd {
+        node: NodeId,
+        attempt: AttemptId,
+        at: Timestamp,
+    },
+    /// A step on another node has outgrown its job's memory.
+    PartOutOfMemory {
+        attempt: AttemptId,
+        reason: String,
+    },
+    /// A stored job's checkpoint is gone from the storage nodes.
+    CheckpointLost {
+        job: JobId,
+        key: JobKey,
+    },
+    /// Keeps the answer to a request that had a ticket, and forgets so many of the oldest.
+    KeepReceipt {
+        token: Token,
+        refusal: Option<String>,
+        forget: usize,
+    },
+    /// What the archive has of jobs from before the present recovery epoch.
+    AdoptEnds(Vec<RecordedEnd>),
+    /// The archive has no more such ends. It does nothing unless `epoch` is still the view's first incarnation.
+    EndsAdopted {
+        epoch: Incarnation,
+        unrecorded_until: Timestamp,
+    },
 }
 
 /// An entry of the log: what the leader was asked at one time, and what it decided. Nobody sees it half applied.
@@ -272,6 +320,7 @@ pub struct RackState {
     pub past: Past,
     pub allowances: Allowances,
     pub recent_use: RecentUse,
+    pub receipts: Receipts,
 }
 
 /// A number above all that a lost part of the log can have given out after `last`.
@@ -294,6 +343,7 @@ impl RackState {
 
     pub(crate) fn apply(&mut self, now: Timestamp, Change { by, command }: Change) -> Reply {
         let reply = self.check_asker(by).and_then(|()| self.change(now, command));
+        self.queue.rack_version = self.members.view.version;
         self.queue.complete_suspensions();
         self.settle_checkpoints(now);
         reply.unwrap_or_else(Reply::Refused)
@@ -321,7 +371,7 @@ impl RackState {
 
     fn change(&mut self, now: Timestamp, command: Command) -> Result<Reply, String> {
         let known = self.high_water();
-        let Self { members, queue, past, era, allowances, recent_use, .. } = self;
+        let Self { members, queue, past, era, allowances, recent_use, receipts, .. } = self;
         match command {
             Command::Join(application) => return members.join(now, application).map(Reply::Joined),
             Command::Introduced { had_others, high_water } => {
@@ -329,8 +379,9 @@ impl RackState {
                 if is_successor || known.join(high_water) != known {
                     let began = Timestamp(leap(high_water.job.0.max(high_water.epoch.0), now));
                     members.begin_era(began, now);
-                    queue.begin_era(began);
                     members.raise_version(high_water.version);
+                    queue.rack_version = members.view.version;
+                    queue.begin_era(began);
                 }
             }
             Command::RaiseVersion { as_of, .. } if as_of != known.epoch => {}
@@ -363,6 +414,7 @@ impl RackState {
             Command::Requeue { attempt, uid } => queue.requeue(attempt, uid)?,
             Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid)?,
             Command::Claim { job, nodes } => queue.claim(job, nodes, members)?,
+            Command::PartOutOfMemory { attempt, reason } => queue.part_out_of_memory(attempt, &reason),
             Command::PartLost { attempt, reason } => queue.part_lost(attempt, &reason),
             Command::Suspend { job, cause } => queue.suspend(now, job, cause)?,
             Command::Suspended { node, attempt, order, refusal } => {
@@ -417,6 +469,23 @@ impl RackState {
             }
             Command::Archived { attempts } => queue.note_archived(attempts),
             Command::ForgetToken(node) => members.forget_oldest_token(node),
+            Command::CancelTasks { jobs, states, uid } => queue.cancel_tasks(now, jobs, &states, uid),
+            Command::UpdateTasks { updates, uid } => {
+                updates.iter().for_each(|it| queue.update_tasks(&it.jobs, &it.changes, uid))
+            }
+            Command::NoteProgress { node, attempt, stay, report } => {
+                queue.note_progress((node, attempt, stay), report)
+            }
+            Command::DateEnd { node, .. } if members.view.is_fenced(node) => {}
+            Command::DateEnd { node, attempt, at } => queue.date_end(node, attempt, at),
+            Command::CheckpointLost { job, key } => queue.lose_checkpoint(job, key),
+            Command::KeepReceipt { token, refusal, forget } => {
+                receipts.forgotten += receipts.kept.drain(..forget.min(receipts.kept.len())).count() as u64;
+                receipts.kept.push_back((token, refusal));
+            }
+            Command::AdoptEnds(ends) => ends.into_iter().for_each(|end| queue.adopt_end(now, end)),
+            Command::EndsAdopted { epoch, .. } if epoch != members.view.first_incarnation => {}
+            Command::EndsAdopted { unrecorded_until, .. } => queue.finish_settling(unrecorded_until),
         }
         Ok(Reply::Done)
     }

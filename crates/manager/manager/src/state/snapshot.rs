@@ -14,7 +14,7 @@ use super::{Members, RackState, stored};
 
 impl RackState {
     pub fn to_stored(&self) -> stored::State {
-        let Self { entries, era, past, members, queue, allowances, recent_use } = self;
+        let Self { entries, era, past, members, queue, allowances, recent_use, receipts } = self;
         let (mut environments, mut places) = (Vec::new(), HashMap::new());
         let mut place_of = |environment: &Arc<Environment>| {
             *places.entry(Arc::as_ptr(environment)).or_insert_with(|| {
@@ -42,6 +42,8 @@ impl RackState {
             allowances: allowances.clone(),
             recent_use: recent_use.clone(),
             checkpoints: queue.checkpoints.clone(),
+            receipts: receipts.clone(),
+            doubt: queue.doubt,
         }
     }
 
@@ -53,6 +55,8 @@ impl RackState {
             last_order: state.last_order,
             last_starts: state.last_starts.into_iter().map(|start| (start.0.name, start)).collect(),
             checkpoints: state.checkpoints,
+            doubt: state.doubt,
+            rack_version: state.members.view.version,
             ..Queue::default()
         };
         state.experience.into_iter().for_each(|(kind, used)| queue.experience.learn(kind, used));
@@ -72,6 +76,7 @@ impl RackState {
             queue,
             allowances: state.allowances,
             recent_use: state.recent_use,
+            receipts: state.receipts,
         })
     }
 }
@@ -144,6 +149,7 @@ impl Queue {
             token: stored.token,
             unfinished: jobs.iter().filter(|job| !job.state.has_ended()).count(),
             any_failed: jobs.iter().any(has_failed),
+            has_own_terms: jobs.iter().any(|job| job.terms.is_some()),
         };
         ensure!(submission.job_ids().contains(&id), "job {id} is not among its own tasks");
         let mut runnable = Vec::new();

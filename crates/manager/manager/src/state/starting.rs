@@ -50,25 +50,15 @@ impl Queue {
         let (resumes, stay) = self.next_try(id).unzip();
         let start = Start {
             order: self.last_order,
-            at,
-            node,
             share,
             claimed: other_nodes.iter().map(|other| other.name).collect(),
             other_nodes,
             expected,
             is_borrowed,
             spare_bytes: reservation - spec.resources.memory.0,
-            has_begun: false,
-            ending: None,
-            suspension: None,
             stay: stay.unwrap_or(0),
             resumes,
-            last_stay: 0,
-            is_stored: false,
-            held_signals: Vec::new(),
-            protection: None,
-            moving: None,
-            suspended: Default::default(),
+            ..Start::new(at, node)
         };
         let job = self.job_mut(id);
         (job.state, job.start, job.lost_on) = (JobState::Running, Some(start.into()), Default::default());
@@ -83,6 +73,7 @@ impl Queue {
     /// Adds what a started job holds to the sums for its nodes and for the rack.
     pub(super) fn occupy(&mut self, id: JobId) {
         self.occupy_nodes(id);
+        self.yet_to_begin.extend((!self.has_begun(id)).then_some(id));
         let job = &self.jobs[&id];
         if !job.start.as_ref().expect("it was started").is_borrowed {
             self.reserved_bytes = self.reserved_bytes.saturating_add(self.spec_of(job).reservation().0);
@@ -132,6 +123,7 @@ impl Queue {
     /// Gives back what a job took when it was started.
     pub(super) fn vacate(&mut self, id: JobId) {
         self.vacate_nodes(id);
+        self.yet_to_begin.remove(&id);
         self.excuse_from_suspension(id);
         let job = &self.jobs[&id];
         let (start, spec) = (job.start.as_ref().expect("it was started"), self.spec_of(job).clone());
@@ -150,6 +142,36 @@ impl Queue {
 }
 
 impl Start {
+    /// One that holds nothing.
+    pub(super) fn new(at: Timestamp, node: NodeId) -> Self {
+        Self {
+            order: Default::default(),
+            at,
+            node,
+            share: Share::default(),
+            claimed: Default::default(),
+            other_nodes: Vec::new(),
+            expected: Expectation::default(),
+            is_borrowed: false,
+            spare_bytes: 0,
+            has_begun: false,
+            ending: None,
+            suspension: None,
+            stay: 0,
+            resumes: None,
+            last_stay: 0,
+            is_stored: false,
+            held_signals: Vec::new(),
+            protection: None,
+            moving: None,
+            suspended: Default::default(),
+            report: None,
+            resumed_at_ms: 0,
+            suspensions: Vec::new(),
+            ended_at: None,
+        }
+    }
+
     /// What the job holds of each of its nodes, unless it is suspended.
     pub fn shares(&self) -> impl Iterator<Item = (NodeName, Share)> {
         self.other_nodes.iter().map(|other| (other.name, other.share)).chain([(self.node.name, self.share)])

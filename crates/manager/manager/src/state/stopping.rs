@@ -9,8 +9,23 @@ use super::stored::{Ending, Stop};
 impl Queue {
     pub(super) fn cancel(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
         self.find(id, uid)?;
-        self.tasks_of(id).for_each(|task| _ = self.cancel_task(now, task, uid));
+        self.cancel_tasks(now, self.tasks_of(id).collect(), &[], uid);
         Ok(())
+    }
+
+    pub(super) fn cancel_tasks(
+        &mut self,
+        now: Timestamp,
+        mut jobs: Vec<JobId>,
+        states: &[JobState],
+        uid: u32,
+    ) {
+        jobs.retain(|id| {
+            states.is_empty() || self.jobs.get(id).is_some_and(|job| states.contains(&job.shown_state()))
+        });
+        // The tasks that an array's limit holds back go first, so that none is chosen to follow a cancelled one.
+        jobs.sort_by_cached_key(|&id| self.is_strict() && self.is_runnable(id));
+        jobs.into_iter().for_each(|id| _ = self.cancel_task(now, id, uid));
     }
 
     pub(super) fn cancel_task(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
@@ -87,6 +102,12 @@ impl Queue {
         let requeue = self.jobs.get(&attempt.job).is_some_and(|job| self.survives_a_failure(job));
         if let Some(stop) = self.stop(attempt, JobState::NodeFail, reason) {
             (stop.requeue, stop.at_once) = (requeue, true);
+        }
+    }
+
+    pub(super) fn part_out_of_memory(&mut self, attempt: AttemptId, reason: &str) {
+        if let Some(stop) = self.stop(attempt, JobState::OutOfMemory, reason) {
+            stop.at_once = true;
         }
     }
 

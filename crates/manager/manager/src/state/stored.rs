@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::checkpoints::Protection;
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::{
-    Condition, Exit, JobSpec, JobState, Outcome, Progress, Recipients, TimeSuspended, Timestamp,
+    Condition, Exit, JobReport, JobSpec, JobState, Outcome, Progress, Recipients, TimeSuspended, Timestamp,
 };
 use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::memory::JobKey;
@@ -49,6 +49,28 @@ pub struct State {
     pub recent_use: RecentUse,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub checkpoints: BTreeMap<JobId, Listing>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub receipts: Receipts,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub doubt: Doubt,
+}
+
+/// The answers to the latest requests that had a [`Ticket`](sk_protocol::manager::Ticket).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipts {
+    /// How many came before those that are kept.
+    pub forgotten: u64,
+    /// Oldest first, each with its refusal if it was refused.
+    pub kept: VecDeque<(Token, Option<String>)>,
+}
+
+/// What is unknown about the jobs from before the present recovery epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The archive has yet to say which of them ended in the lost part of the log.
+    pub awaits_archive: bool,
+    /// Those that were submitted up to this date may have ended and left no record.
+    pub unrecorded_until: Timestamp,
 }
 
 /// The stay from whose checkpoint a job can go on. Only the names group knows whether a standby one exists and is valid.
@@ -226,6 +248,17 @@ pub struct Start {
     /// What its node has last said.
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub protection: Option<Protection>,
+    /// Its figures at the checkpoint with which it last left a node, or from which it has gone on.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub report: Option<Box<JobReport>>,
+    /// See [`sk_protocol::job::JobInfo`] for this and the next.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub resumed_at_ms: u64,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub suspensions: Vec<(Timestamp, Timestamp)>,
+    /// When its program ended, if the managers heard of that only later.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub ended_at: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,6 +18,9 @@ use sk_protocol::manager::OrderNumber;
 use super::queue::{Job, Queue, ROOT};
 use super::stored::{Cause, Phase, Start, Suspension};
 
+/// Of later suspensions, only the sum of their lengths is kept.
+const DATED_SUSPENSIONS_MAX: usize = 64;
+
 impl Start {
     pub fn phase(&self) -> Phase {
         self.suspension.as_ref().map_or(Phase::Resumed, |it| it.phase)
@@ -172,10 +175,14 @@ impl Queue {
     }
 
     pub(super) fn end_suspension(&mut self, now: Timestamp, head: JobId) {
+        let keeps_dates = self.is_strict();
         for member in self.family_of(head) {
             let order = self.next_order();
             self.change_start(member, |start| {
                 start.suspension.iter_mut().for_each(|it| (it.order, it.phase) = (order, Phase::Resumed));
+                if keeps_dates && start.suspensions.len() < DATED_SUSPENSIONS_MAX {
+                    start.suspensions.extend(start.suspended.since.map(|since| (since, now)));
+                }
                 start.suspended = TimeSuspended { earlier_ms: start.suspended.total_ms(now), since: None };
             });
             self.touched.parents.push(member);

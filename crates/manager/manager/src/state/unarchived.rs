@@ -57,7 +57,7 @@ impl Queue {
             suspended: start.suspended,
             node: start.node,
             other_nodes: start.other_nodes.iter().map(|other| other.name).collect(),
-            ended: now,
+            ended: start.ended_at.unwrap_or(now),
             outcome: outcome.clone(),
         };
         self.unarchived.earlier.insert(AttemptId { job: id, attempt: job.attempt }, earlier);

@@ -45,8 +45,26 @@ impl Queue {
         changes: &[JobChange],
         uid: u32,
     ) -> Result<(), String> {
-        let (tasks, order) = (self.to_update(id, task_only, uid)?, self.next_order());
-        for task in tasks {
+        let tasks = self.to_update(id, task_only, uid)?;
+        self.change_tasks(&tasks, changes);
+        Ok(())
+    }
+
+    /// Those of the jobs that are the user's and have not ended, with neighbours of one submission together.
+    pub(crate) fn by_submission(&self, jobs: &[JobId], uid: u32) -> Vec<Vec<JobId>> {
+        let mut jobs = jobs.to_vec();
+        jobs.retain(|&id| self.find(id, uid).is_ok_and(|job| !job.state.has_ended()));
+        jobs.chunk_by(|a, b| self.jobs[a].submission == self.jobs[b].submission).map(Vec::from).collect()
+    }
+
+    pub(super) fn update_tasks(&mut self, jobs: &[JobId], changes: &[JobChange], uid: u32) {
+        self.by_submission(jobs, uid).iter().for_each(|tasks| self.change_tasks(tasks, changes));
+    }
+
+    /// There is at least one task, and all are of one submission.
+    fn change_tasks(&mut self, tasks: &[JobId], changes: &[JobChange]) {
+        let (array, order) = (self.jobs[&tasks[0]].submission, self.next_order());
+        for &task in tasks {
             let before = self.terms_of(&self.jobs[&task]);
             let mut terms = before;
             for change in changes {
@@ -65,25 +83,27 @@ impl Queue {
             }
             if terms != before {
                 self.job_mut(task).terms = Some(terms.into());
+                self.submissions.get_mut(&array).expect("it has not ended").has_own_terms = true;
                 self.touched.jobs.push(task);
                 self.touched.runnable.push(task);
                 self.touched.nodes.extend(self.jobs[&task].start.as_ref().map(|start| start.node.name));
             }
         }
         if changes.iter().any(JobChange::is_for_whole_array) {
-            self.update_spec(self.jobs[&id].submission, changes);
+            self.update_spec(array, changes);
         }
-        Ok(())
+        let is_throttled = self.submissions[&array].running_max().is_some();
+        let changes_who_may_start = |change: &JobChange| match change {
+            JobChange::Hold(_) | JobChange::Begin(_) => is_throttled && self.is_strict(),
+            _ => matches!(change, JobChange::ArrayLimit(_)),
+        };
+        if changes.iter().any(changes_who_may_start) {
+            self.release_afresh(array);
+        }
     }
 
     fn update_spec(&mut self, id: JobId, changes: &[JobChange]) {
-        // A lower limit takes back the tasks that the old one had released.
-        let mut released: Vec<_> = self.tasks_of(id).filter(|&task| self.is_runnable(task)).collect();
-        released.retain(|_| changes.iter().any(|change| matches!(change, JobChange::ArrayLimit(_))));
-        released.iter().for_each(|&task| self.leave_runnable(task));
-
         let submission = self.submissions.get_mut(&id).expect("it has not ended");
-        submission.held.extend(released);
         let (priority, uid) = (submission.priority(), submission.spec.user.uid);
         let spec = Arc::make_mut(&mut submission.spec);
         self.names.remove(&(uid, spec.name.clone(), id));
@@ -99,6 +119,5 @@ impl Queue {
         let (usage, bytes) =
             (self.usage.get_mut(&(priority, uid)).expect("it was charged"), charged_bytes(spec));
         usage.bytes = usage.bytes + bytes - std::mem::replace(&mut submission.charged_bytes, bytes);
-        self.release(id);
     }
 }

@@ -48,13 +48,13 @@ impl Rack {
         self.state.members.view.checkpoints.len()
     }
 
-    fn kill_node_of(&mut self, job: JobId) {
+    pub(super) fn kill_node_of(&mut self, job: JobId) {
         let node = self.lose(&self.job(job).compute.unwrap().0.name.to_string());
         self.apply(Command::JobsGone(node));
     }
 }
 
-fn protected() -> (Rack, JobId) {
+pub(super) fn protected() -> (Rack, JobId) {
     let mut rack = Rack::doubting(4);
     let job = rack.submit(batch(|it| it.requeue = true));
     rack.list_checkpoints(job);
@@ -62,7 +62,7 @@ fn protected() -> (Rack, JobId) {
     (rack, job)
 }
 
-fn stored() -> (Rack, JobId) {
+pub(super) fn stored() -> (Rack, JobId) {
     let mut rack = Rack::doubting(3);
     let job = rack.submit(batch(|_| ()));
     rack.apply(Command::Suspend { job, cause: Cause::User(UID) });

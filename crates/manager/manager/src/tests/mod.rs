@@ -13,6 +13,8 @@ mod histories;
 mod long_queues;
 mod moving;
 mod queue;
+mod recovery;
+mod requests;
 mod shared_day;
 mod sharing;
 mod sickness;
@@ -116,6 +118,9 @@ impl Rack {
             twin.is_none_or(|twin| twin.0 == self.state && twin.1 == reply),
             "a new leader decides otherwise"
         );
+        if self.state.queue.doubt.awaits_archive && !self.archive_is_down {
+            self.adopt_ends(Vec::new(), Timestamp(0));
+        }
         reply
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::seq::SliceRandom;
 use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, Role};
-use sk_protocol::job::{JobInfo, kill_message};
+use sk_protocol::job::{Exit, JobInfo, JobState, kill_message};
 use sk_protocol::view::MemberState;
 use sk_transport::Client;
 
@@ -61,7 +61,20 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 async fn print_jobs(queue: &Queue, name: JobName, arguments: &Arguments) -> Result<()> {
     let mut reader = LogReader { queue, node: None, last_piece: Bytes::new() };
     let mut gone = Vec::new();
-    for job in queue.find_or_recall(name).await? {
+    let jobs = match queue.find_or_recall(name).await {
+        Ok(jobs) => jobs,
+        Err(unknown) => {
+            let mut attempts = room::unrecorded_attempts(queue, name, &unknown).await?;
+            attempts.retain(|it| arguments.attempt.is_none_or(|wanted| wanted == it.attempt));
+            ensure!(!attempts.is_empty(), unknown);
+            output::notice(format_args!("job {name} has no record, so how it ended is unknown"));
+            for attempt in attempts {
+                reader.print_rest(attempt, &mut 0).await?;
+            }
+            return Ok(());
+        }
+    };
+    for job in jobs {
         let name = JobName::of(&job);
         match print_job(&mut reader, job, arguments).await {
             Err(error)
@@ -121,8 +134,10 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
             break has_log;
         }
     };
-    // A job that has a report got as far as making its log.
-    let is_gone = !has_log && has_output_in_log && job.report.is_some();
+    // A job that has a report got as far as making its log. So, as a rule, did one that was killed and has none, as when
+    // its node had failed.
+    let was_cut_off = job.exit == Some(Exit::KILLED) && (job.has_begun || job.state == JobState::NodeFail);
+    let is_gone = !has_log && has_output_in_log && (job.report.is_some() || was_cut_off);
     // The job's pid 1 writes this line itself, if it gets the chance.
     if let Some(line) = job.exit.zip(job.reason).map(|(exit, reason)| kill_message(id, exit, &reason))
         && !reader.last_piece.trim_ascii_end().ends_with(line.as_bytes())

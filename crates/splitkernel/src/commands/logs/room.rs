@@ -6,12 +6,12 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use sk_archive::ArchiveClient;
 use sk_protocol::archive::{LogFile, log_folder};
-use sk_protocol::ids::JobId;
+use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::manager::JobFilter;
 use sk_protocol::size::ByteSize;
 
-use crate::job::Queue;
 use crate::job::syntax::JobName;
+use crate::job::{NoRecord, Queue};
 use crate::{output, users};
 
 const FOLDERS_AT_ONCE: usize = 4;
@@ -27,6 +27,20 @@ async fn logs_of(archive: &ArchiveClient, user: Option<&str>) -> Result<Vec<LogF
     let mut logs = logs_in(archive, archive.log_folders().await?).await?;
     logs.retain(|log| uid.is_none_or(|uid| log.uid == uid));
     Ok(logs)
+}
+
+/// The attempts of a job that have a log, in order, if the `failure` to find the job is that it has no record.
+pub async fn unrecorded_attempts(
+    queue: &Queue,
+    name: JobName,
+    failure: &anyhow::Error,
+) -> Result<Vec<AttemptId>> {
+    if name.array_index.is_some() || !failure.is::<NoRecord>() {
+        return Ok(Vec::new());
+    }
+    let logs = queue.archive()?.logs_in(log_folder(name.id)).await?;
+    let attempts: BTreeSet<_> = logs.iter().map(|log| log.attempt).filter(|it| it.job == name.id).collect();
+    Ok(attempts.into_iter().collect())
 }
 
 fn size_of(logs: &[LogFile]) -> ByteSize {

@@ -61,7 +61,7 @@ fn print_table(columns: &[Column<Row>], rows: &[Row], with_header: bool) -> Resu
 /// A value that is cut short ends in `+`.
 fn cell(column: &Column<Row>, row: &Row) -> String {
     let value = (column.field.value)(row);
-    match column.width.filter(|&width| value.chars().count() > width) {
+    match column.width.filter(|&width| !column.is_never_cut && value.chars().count() > width) {
         Some(width) => column.cell(&value.chars().take(width - 1).chain(['+']).collect::<String>()),
         None => column.cell(&value),
     }

@@ -22,6 +22,8 @@ pub struct Column<Row: 'static> {
     /// With none, a value takes the room that it needs.
     pub width: Option<usize>,
     pub aligns_right: bool,
+    /// A job's id that is cut short may be another job's. So one is cut only to a width that the user has asked for.
+    pub is_never_cut: bool,
     pub before: String,
     pub after: String,
 }
@@ -46,6 +48,7 @@ impl<Row> Column<Row> {
             field,
             title,
             width: width.map(Into::into),
+            is_never_cut: false,
             aligns_right,
             before: String::new(),
             after: after.into(),
@@ -56,6 +59,7 @@ impl<Row> Column<Row> {
         let (Self { before, after, .. }, text) = (self, output::harmless(text));
         match self.width {
             None => format!("{before}{text}{after}"),
+            Some(width) if self.is_never_cut && text.len() >= width => format!("{before}{text}{after}"),
             Some(width) if self.aligns_right => format!("{before}{text:>width$.width$}{after}"),
             Some(width) => format!("{before}{text:<width$.width$}{after}"),
         }
@@ -71,7 +75,11 @@ pub fn chosen<Row>(
 ) -> Result<Vec<Column<Row>>> {
     match (letters, names) {
         (None, Some(names)) => by_names(fields, &names),
-        (letters, _) => by_letters(fields, letters.as_deref().unwrap_or(usual_letters)),
+        (Some(letters), _) => by_letters(fields, &letters),
+        (None, None) => {
+            let columns = by_letters(fields, usual_letters)?.into_iter();
+            Ok(columns.map(|column| Column { is_never_cut: column.field.letter == 'i', ..column }).collect())
+        }
     }
 }
 
@@ -112,10 +120,19 @@ pub fn for_accounting<Row>(fields: &'static [Field<Row>], format: &str) -> Resul
             "ExitCode" => 8,
             _ => 10,
         };
+        let is_never_cut = width.is_empty() && title.starts_with("JobID");
         let width: i16 = if width.is_empty() { Ok(usual) } else { width.parse() }
             .with_context(|| format!("`{item}` has no width after its %"))?;
         let (aligns_right, width) = (width > 0, Some(width.unsigned_abs().into()).filter(|&width| width > 0));
-        Ok(Column { field, title, width, aligns_right, before: String::new(), after: " ".into() })
+        Ok(Column {
+            field,
+            title,
+            width,
+            aligns_right,
+            is_never_cut,
+            before: String::new(),
+            after: " ".into(),
+        })
     };
     format.split(',').filter(|item| !item.is_empty()).map(column).collect()
 }

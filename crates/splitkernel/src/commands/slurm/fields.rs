@@ -63,7 +63,9 @@ pub const FIELDS: &[Field<Row>] = &[
     field('Q', &["Priority", "PriorityLong"], "PRIORITY", |row| priority(row.job.queueing).to_string()),
     field(' ', &["Cluster"], "CLUSTER", |_| sk_protocol::job::CLUSTER_NAME.into()),
     field('b', &["Gres", "tres-per-node"], "TRES_PER_NODE", |_| "N/A".into()),
-    field('T', &["State"], "STATE", |row| row.job.state.to_string()),
+    field('T', &["State"], "STATE", |row| {
+        if is_requeued(&row.job) { "REQUEUED".into() } else { row.job.state.to_string() }
+    }),
     field('t', &["StateCompact"], "ST", |row| {
         STATE_CODES.iter().find(|(state, _)| *state == row.job.state).map_or("", |(_, code)| code).into()
     }),
@@ -81,7 +83,7 @@ pub const FIELDS: &[Field<Row>] = &[
     field('B', &["BatchHost"], "EXEC_HOST", |row| {
         nodes_of(&row.job).next().map_or("n/a".into(), |it| it.to_string())
     }),
-    field(' ', &["ExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit {
+    field(' ', &["ExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit_of_process() {
         Some(Exit::Code(code)) => format!("{code}:0"),
         Some(Exit::Signal(signal)) => format!("0:{signal}"),
         None => "0:0".into(),
@@ -149,7 +151,11 @@ pub const FIELDS: &[Field<Row>] = &[
     field('e', &["End", "EndTime"], "END_TIME", |row| {
         let limit = row.job.started.zip(row.job.time_limit_seconds).filter(|_| !row.is_for_accounting);
         let deadline = limit.map(|(start, limit)| {
-            Timestamp((start.0 + row.suspended_ms()).saturating_add(limit.saturating_mul(1000)))
+            Timestamp(
+                (start.0 + row.suspended_ms())
+                    .saturating_sub(row.job.resumed_at_ms)
+                    .saturating_add(limit.saturating_mul(1000)),
+            )
         });
         row.moment(row.job.ended.or(deadline))
     }),
@@ -266,12 +272,14 @@ impl Row {
         self.job.tasks.unwrap_or(Tasks::one(self.job.resources.cpus))
     }
 
+    /// A job holds as many on each of its nodes.
     fn cpus(&self) -> u64 {
-        self.tasks().count.saturating_mul(self.tasks().cpus_each).max(self.job.resources.cpus).into()
+        u64::from(self.job.resources.cpus) * u64::from(self.tasks().nodes)
     }
 
+    /// With the run up to the checkpoint that it has gone on from, as its time limit and its CPU time count.
     fn elapsed(&self) -> u64 {
-        self.job.seconds_run()
+        self.job.seconds_run() + self.job.resumed_at_ms / 1000
     }
 
     fn suspended_ms(&self) -> u64 {
@@ -350,6 +358,11 @@ pub fn local_time(at: Timestamp) -> Option<String> {
 /// The one that runs its script is the first.
 pub fn nodes_of(job: &JobInfo) -> impl Iterator<Item = NodeName> {
     job.compute.iter().map(|(node, _)| node.name).chain(job.other_nodes.iter().copied())
+}
+
+/// Whether `scontrol requeue` has ended this attempt. Slurm has a state for that.
+pub fn is_requeued(job: &JobInfo) -> bool {
+    job.was_requeued && job.state != JobState::NodeFail
 }
 
 pub fn partition_of(job: &JobInfo) -> &str {

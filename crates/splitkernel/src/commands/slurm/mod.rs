@@ -72,3 +72,13 @@ impl Command {
         Ok(ExitCode::SUCCESS)
     }
 }
+
+/// Refuses a list of clusters that lacks this rack, since another cluster's job may have the id of one of ours.
+fn this_cluster(list: &str) -> Result<String> {
+    let name = sk_protocol::job::CLUSTER_NAME;
+    anyhow::ensure!(
+        list.is_empty() || list.split(',').any(|it| ["all", "-1", name].contains(&it)),
+        "these commands reach only the cluster `{name}`; leave out -M, and unset SLURM_CLUSTERS"
+    );
+    Ok(list.into())
+}

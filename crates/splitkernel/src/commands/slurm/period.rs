@@ -1,8 +1,9 @@
 //! The period that `sacct` is asked about, and the jobs that fall into it. See DEFAULT TIME WINDOW in Slurm's sacct(1).
 
 use anyhow::Result;
-use sk_protocol::job::{JobInfo, JobState, Timestamp};
+use sk_protocol::job::{JobInfo, JobState, TimeSuspended, Timestamp};
 
+use super::fields::is_requeued;
 use crate::job::moments;
 
 const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
@@ -44,8 +45,14 @@ impl Period {
         };
         match state {
             JobState::Pending => overlaps(job.submitted, job.started.or(job.ended)),
-            JobState::Running => job.started.is_some_and(|started| overlaps(started, job.ended)),
-            _ => job.state == state && job.ended.is_none_or(|ended| ended <= self.until),
+            JobState::Running => {
+                let covers = |(from, to)| {
+                    from <= self.in_state.0 && self.in_state.1.min(job.ended.unwrap_or(END_OF_TIME)) <= to
+                };
+                job.started.is_some_and(|started| overlaps(started, job.ended))
+                    && !suspensions_of(job, END_OF_TIME).any(covers)
+            }
+            _ => job.state == state && !is_requeued(job) && job.ended.is_none_or(|ended| ended <= self.until),
         }
     }
 
@@ -53,6 +60,24 @@ impl Period {
     pub fn truncate(&self, job: &mut JobInfo) {
         let within = |at: Timestamp| at.clamp(self.since, self.until);
         let end = job.ended.or(job.started.and(Some(self.until)).filter(|&until| until < Timestamp::now()));
+        if let Some(started) = job.started {
+            let last = job.ended.unwrap_or_else(Timestamp::now);
+            let whole = |(from, to): (Timestamp, Timestamp)| to.0.saturating_sub(from.0);
+            let part = |(from, to)| whole((within(from), within(to)));
+            let dated_ms: u64 = suspensions_of(job, last).map(whole).sum();
+            let inside_ms: u64 = suspensions_of(job, last).map(part).sum();
+            // The suspensions whose dates were not kept are spread evenly over the rest of the run.
+            let share = part((started, last)).saturating_sub(inside_ms) as f64
+                / whole((started, last)).saturating_sub(dated_ms).max(1) as f64;
+            let undated_ms = job.suspended.total_ms(last).saturating_sub(dated_ms) as f64 * share;
+            job.suspended = TimeSuspended { earlier_ms: inside_ms + undated_ms as u64, since: None };
+            job.resumed_at_ms *= u64::from(within(started) == started);
+        }
         (job.started, job.ended) = (job.started.map(within), end.map(within));
     }
+}
+
+/// The start and end of each that has them on record. One that still lasts ends `now`.
+fn suspensions_of(job: &JobInfo, now: Timestamp) -> impl Iterator<Item = (Timestamp, Timestamp)> {
+    job.suspensions.iter().copied().chain(job.suspended.since.map(|since| (since, job.ended.unwrap_or(now))))
 }

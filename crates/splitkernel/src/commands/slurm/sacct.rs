@@ -9,7 +9,7 @@ use sk_protocol::sharing::Qos;
 
 use super::accounting::{Style, list_fields};
 use super::columns;
-use super::fields::{FIELDS, Row, USAGE_FIELDS, check_time_format, local_time};
+use super::fields::{FIELDS, Row, USAGE_FIELDS, check_time_format, is_requeued, local_time};
 use super::period::Period;
 use super::selection::{Selection, split_ids, states_among};
 use crate::job::syntax::NodeList;
@@ -75,7 +75,7 @@ pub struct Arguments {
     /// These ask for what is so anyway.
     #[arg(short = 'X', long, short_aliases = ['a', 'L'], aliases = ["allusers", "allclusters", "array", "expand-patterns", "federation", "local", "use-local-uid"], hide = true)]
     allocations: bool,
-    #[arg(short = 'M', long, hide = true)]
+    #[arg(short = 'M', long, hide = true, env = "SLURM_CLUSTERS", value_parser = super::this_cluster)]
     clusters: Option<String>,
 }
 
@@ -98,6 +98,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     jobs.iter_mut().for_each(|id| *id = id.trim_end_matches(".batch").into());
     let only_steps = jobs.extract_if(.., |id| id.contains('.')).count() > 0 && jobs.is_empty();
     let (wanted_states, names_jobs) = (states_among(&states)?, !jobs.is_empty());
+    let wants_requeued = states.iter().any(|name| ["RQ", "REQUEUED", "ALL"].contains(&&*name.to_uppercase()));
     let selection =
         Selection { jobs, users, names, partitions, accounts, qos, nodes, ..Selection::default() };
 
@@ -107,18 +108,25 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     if !only_steps && (!names_jobs || arguments.duplicates || !remembered.unknown.is_empty()) {
         is_whole = add_archived(&queue, &selection, &period, &mut attempts).await;
     }
+    // Of two records of one attempt, the managers' is the first, and stays.
+    attempts.sort_by_cached_key(|job| (job.attempt.job, job.submitted, Reverse(job.attempt.attempt)));
+    attempts
+        .dedup_by_key(|job| (job.attempt.job, job.submitted, arguments.duplicates.then_some(job.attempt)));
     attempts.retain(|job| {
         // A step's CPUs and memory are in its job's line already.
         (job.step_of.is_none() || names_jobs)
             && !only_steps
             && period.has(job)
-            && (states.is_empty() || wanted_states.iter().any(|&state| period.has_in_state(job, state)))
+            && (arguments.duplicates || !job.was_requeued)
+            && (states.is_empty()
+                || (wants_requeued && is_requeued(job))
+                || wanted_states.iter().any(|&state| period.has_in_state(job, state)))
     });
-    // Of two records of one attempt, the managers' is the first, and stays.
-    attempts.sort_by_cached_key(|job| (job.attempt.job, job.submitted, Reverse(job.attempt.attempt)));
-    attempts
-        .dedup_by_key(|job| (job.attempt.job, job.submitted, arguments.duplicates.then_some(job.attempt)));
     attempts.sort_by_cached_key(|job| job.attempt);
+    if arguments.duplicates {
+        // The earlier attempts' lines have that time.
+        attempts.iter_mut().for_each(|job| job.resumed_at_ms = 0);
+    }
     if arguments.truncate {
         attempts.iter_mut().for_each(|job| period.truncate(job));
     }

@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use sk_membership::ManagerError;
 use sk_protocol::compute::Request;
-use sk_protocol::ids::JobId;
-use sk_protocol::job::{BEING_RESUMED, CLUSTER_NAME, JobInfo, JobState, Recipients};
+use sk_protocol::job::{BEING_RESUMED, JobInfo, JobState, Recipients};
 use sk_protocol::sharing::Qos;
 
-use super::selection::{Selection, split_ids};
-use super::steps;
-use crate::job::live::NODE_TIMEOUT;
-use crate::job::syntax::{self, JobName, NodeList};
-use crate::job::{Queue, option_variables, turn_to_be_cancelled};
+use super::selection::{Selection, split_ids, states_among};
+use super::{steps, this_cluster};
+use crate::interruptions::Interruptions;
+use crate::job::live::{NODE_TIMEOUT, is_on_a_node};
+use crate::job::syntax::{self, NodeList};
+use crate::job::{Queue, is_callers, option_variables};
 use crate::rack::Rack;
 
 #[derive(clap::Args)]
@@ -27,7 +27,7 @@ pub struct Arguments {
     #[arg(short, long, group = "which")]
     user: Option<String>,
     /// Only yours
-    #[arg(long, group = "which")]
+    #[arg(long, group = "which", overrides_with = "user")]
     me: bool,
     /// Only those with this name
     #[arg(short, long, short_alias = 'J', aliases = ["jobname", "job-name"], group = "which")]
@@ -62,8 +62,7 @@ pub struct Arguments {
     /// These ask for what is so anyway.
     #[arg(short, long, short_alias = 'H', aliases = ["ctld", "hurry"], hide = true, action = clap::ArgAction::Count)]
     verbose: u8,
-    /// Another cluster's job may have the id of one of ours.
-    #[arg(short = 'M', long, hide = true, value_parser = ["all", CLUSTER_NAME])]
+    #[arg(short = 'M', long, hide = true, env = "SLURM_CLUSTERS", value_parser = this_cluster)]
     clusters: Option<String>,
 }
 
@@ -79,11 +78,7 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
         [user, name, state, partition, account].map(Vec::from_iter);
     let (steps, ids): (Vec<_>, Vec<_>) =
         split_ids(&arguments.jobs).into_iter().partition(|id| id.contains('.'));
-    let is_filtered = nodes.is_some()
-        || arguments.qos.is_some()
-        || [&users, &names, &states, &partitions, &accounts].iter().any(|it| !it.is_empty());
-    let (takes_whole_arrays, jobs) =
-        (arguments.signal.is_none() && !is_filtered && !arguments.me, ids.clone());
+    let (jobs, wanted_states) = (ids.clone(), states_among(&states)?);
     let selection = Selection {
         jobs,
         users,
@@ -113,39 +108,41 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
             return result;
         }
     }
-    let found = selection.find(&queue).await?;
+    let mut found = selection.find(&queue).await?;
     let recipients = match (arguments.full, arguments.batch) {
         (true, _) => Recipients::All,
         (_, true) => Recipients::FirstProcess,
         _ => Recipients::Steps,
     };
 
-    let named: BTreeSet<_> = ids.iter().filter_map(|id| id.parse().ok().map(JobId)).collect();
-    // One request an array, and not one a task.
-    let whole =
-        |job: &JobInfo| Some(JobName::of(job).id).filter(|id| takes_whole_arrays && named.contains(id));
-    let mut groups: Vec<_> = found.jobs.chunk_by(|a, b| whole(a).is_some() && whole(a) == whole(b)).collect();
-    groups.sort_by_cached_key(|tasks| turn_to_be_cancelled(tasks));
-    for job in groups.into_iter().map(|tasks| &tasks[0]) {
-        let outcome = match arguments.signal {
-            None if let Some(id) = whole(job) => queue.cancel(JobName { id, array_index: None }).await,
-            None => cancel(&queue, job).await,
-            Some(libc::SIGKILL) => {
+    // A job that another has started ends with that one. By itself it is chosen only by its id, its name or its node.
+    let chosen: BTreeSet<_> = found.jobs.iter().map(|job| job.attempt.job).collect();
+    let may_choose_parts =
+        (!selection.names.is_empty() || selection.nodes.is_some()) && !selection.asks_about_whole_jobs();
+    found.jobs.retain(|job| {
+        let parent = job.parent.or(job.step_of);
+        !ids.is_empty() || parent.is_none_or(|parent| may_choose_parts && !chosen.contains(&parent))
+    });
+    found.jobs.sort_by_cached_key(is_callers);
+    match arguments.signal {
+        None => result = result.and(queue.cancel(found.jobs, &wanted_states).await),
+        Some(libc::SIGKILL) => {
+            // A job that cancels itself gets `SIGTERM`.
+            let _survived = found.jobs.iter().any(is_callers).then(Interruptions::catch).transpose()?;
+            result = result.and(queue.cancel(found.jobs.clone(), &wanted_states).await);
+            for job in found.jobs.iter().filter(|job| is_on_a_node(job)) {
                 // It may end of the cancellation before the signal comes.
-                let cancelled = cancel(&queue, job).await;
                 _ = signal(&queue, job, libc::SIGKILL, Recipients::All).await;
-                cancelled
             }
-            Some(number) => signal(&queue, job, number, recipients).await,
-        };
-        result = result.and(outcome);
+        }
+        Some(number) => {
+            for job in &found.jobs {
+                result = result.and(signal(&queue, job, number, recipients).await);
+            }
+        }
     }
     ensure!(found.unknown.is_empty() || arguments.quiet, "you have no job {}", found.unknown.join(" or "));
     result
-}
-
-async fn cancel(queue: &Queue, job: &JobInfo) -> Result<()> {
-    Ok(queue.while_rack_is_up(queue.manager.cancel_task(job.attempt.job)).await??)
 }
 
 /// Follows a job that moves, or is suspended or resumed, meanwhile.

@@ -38,6 +38,8 @@ pub struct Arguments {
     /// These ask for what is so anyway.
     #[arg(short, long, short_alias = 'a', alias = "all", global = true, hide = true, action = clap::ArgAction::Count)]
     details: u8,
+    #[arg(short = 'M', long, global = true, hide = true, env = "SLURM_CLUSTERS", value_parser = super::this_cluster)]
+    clusters: Option<String>,
     #[command(subcommand)]
     command: Command,
 }

@@ -85,6 +85,12 @@ impl Selection {
         self.jobs.iter().map(|text| Ok(parse_jobs(text)?.0)).collect()
     }
 
+    /// A step on another node is listed as a job, but its state, QOS and partition are not those of the job that it is part of.
+    pub fn asks_about_whole_jobs(&self) -> bool {
+        let names_states = self.states.iter().any(|name| !name.eq_ignore_ascii_case("all"));
+        names_states || !self.qos.is_empty() || !self.partitions.is_empty()
+    }
+
     /// Says of any job whether it is selected.
     pub fn filter(&self) -> Result<impl Fn(&JobInfo) -> bool> {
         let uids: Vec<_> = self.users.iter().map(|user| users::uid_of(user)).collect::<Result<_>>()?;
@@ -105,7 +111,13 @@ impl Selection {
                 && (self.qos.is_empty() || self.qos.contains(&job.queueing.qos))
                 && is_among(&self.names, &job.name)
                 && is_among(&self.partitions, partition_of(job))
-                && is_among(&self.accounts, job.labels.account.as_deref().unwrap_or_default())
+                && (self.accounts.is_empty()
+                    || job
+                        .labels
+                        .account
+                        .as_ref()
+                        .is_some_and(|it| !it.is_empty() && self.accounts.contains(it)))
+                && (job.step_of.is_none() || !named.is_empty() || !self.asks_about_whole_jobs())
                 && self.nodes.as_ref().is_none_or(|nodes| nodes_of(job).any(|node| nodes.0.contains(&node)))
         })
     }

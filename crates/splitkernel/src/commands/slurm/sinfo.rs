@@ -93,9 +93,9 @@ const FIELDS: &[Field<Row>] = &[
     field('E', &["Reason"], "REASON", |row| row.nodes[0].note.clone().unwrap_or("none".into())),
     field('c', &["CPUs"], "CPUS", |row| row.nodes[0].cpus.to_string()),
     field('C', &["CPUsState"], "CPUS(A/I/O/T)", |row| tally(row, |node| (node.allocated_cpus, node.cpus))),
-    field('F', &["NodeAIOT"], "NODES(A/I/O/T)", |row| tally(row, |node| (node.jobs, 1))),
+    field('F', &["NodeAIOT"], "NODES(A/I/O/T)", |row| tally(row, |node| (node.allocated_cpus, 1))),
     field('A', &["NodeAI"], "NODES(A/I)", |row| {
-        tally(row, |node| (node.jobs, 1)).split('/').take(2).collect::<Vec<_>>().join("/")
+        tally(row, |node| (node.allocated_cpus, 1)).split('/').take(2).collect::<Vec<_>>().join("/")
     }),
     field('u', &["User"], "USER", |_| "Unknown".into()),
     field('H', &["TimeStamp"], "TIMESTAMP", |_| "Unknown".into()),

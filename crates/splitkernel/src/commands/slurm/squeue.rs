@@ -87,7 +87,7 @@ pub struct Arguments {
     /// These ask for what is so anyway.
     #[arg(short, long, aliases = ["federation", "hide", "local", "sibling", "expand-patterns"], hide = true)]
     all: bool,
-    #[arg(short = 'M', long, hide = true)]
+    #[arg(short = 'M', long, hide = true, env = "SLURM_CLUSTERS", value_parser = super::this_cluster)]
     clusters: Option<String>,
     /// Print help
     #[arg(long, action = ArgAction::Help)]
@@ -98,9 +98,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let Arguments { jobs, users, names, mut states, partitions, accounts, qos, nodelist: nodes, .. } =
         arguments;
     let (letters, fields) = match (arguments.format, arguments.fields) {
-        (None, None) if arguments.start => (Some(START_FORMAT.into()), None),
-        (None, None) if arguments.steps.is_some() => (None, None),
-        (None, None) if arguments.long => (Some(LONG_FORMAT.into()), None),
+        (None, None) if arguments.start || arguments.long || arguments.steps.is_some() => (None, None),
         (None, None) => (std::env::var("SQUEUE_FORMAT").ok(), std::env::var("SQUEUE_FORMAT2").ok()),
         (letters, fields) => (letters.filter(|_| fields.is_none()), fields),
     };
@@ -115,7 +113,12 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         let columns = columns::chosen(steps::FIELDS, letters, fields, steps::USUAL_FORMAT)?;
         return columns::print(&columns, &steps::find(&queue, selection, &ids).await?, !arguments.noheader);
     }
-    let columns = columns::chosen(FIELDS, letters, fields, USUAL_FORMAT)?;
+    let usual = match (arguments.start, arguments.long) {
+        (true, _) => START_FORMAT,
+        (_, true) => LONG_FORMAT,
+        _ => USUAL_FORMAT,
+    };
+    let columns = columns::chosen(FIELDS, letters, fields, usual)?;
     let mut found = selection.find_recent(&queue).await?;
     ensure!(named != 1 || found.unknown.is_empty(), "Invalid job id specified");
 

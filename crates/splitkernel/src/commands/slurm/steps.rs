@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use sk_protocol::compute::{LiveStep, Request};
+use sk_protocol::compute::{LiveStep, Request, STEP_RELAY_NAME};
 use sk_protocol::job::{JobInfo, Recipients};
 use sk_protocol::version::Version;
 
@@ -46,7 +46,9 @@ impl Row {
     fn is_called(&self, id: &str) -> bool {
         let (job, number) = id.split_once('.').map_or((id, None), |(job, number)| (job, Some(number)));
         let name = JobName::of(&self.job);
-        [name.to_string(), name.id.to_string(), self.job.attempt.job.to_string()].iter().any(|own| own == job)
+        // With a step's number, an array's id names only the task that has it.
+        let is_in_array = number.is_none() && name.id.to_string() == job;
+        (is_in_array || name.to_string() == job || self.job.attempt.job.to_string() == job)
             && number.is_none_or(|number| number == self.number())
     }
 }
@@ -75,7 +77,10 @@ pub async fn find(queue: &Queue, mut selection: Selection, ids: &[String]) -> Re
                 .filter(|it| it.step_of == Some(job.attempt.job) && Some(&it.name) == name.as_ref());
             // Its first child is such a job's `run` command only if it has no task here.
             let own = Some(job).filter(|_| {
-                parts.clone().next().is_none() || step.as_ref().is_none_or(|it| it.name != "splitkernel")
+                parts.clone().next().is_none()
+                    || step.as_ref().is_none_or(|it| {
+                        ![b"splitkernel", STEP_RELAY_NAME.to_bytes()].contains(&it.name.as_bytes())
+                    })
             });
             let nodes = own.into_iter().chain(parts).filter_map(|it| Some(it.compute.as_ref()?.0.name));
             Row { job: job.clone(), nodes: NodeList(nodes.collect()), step }

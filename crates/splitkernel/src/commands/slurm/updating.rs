@@ -1,13 +1,14 @@
 //! The commands of `scontrol` that change jobs.
 
 use anyhow::{Context, Result, bail, ensure};
+use sk_membership::ManagerError;
 use sk_protocol::job::{JobInfo, Timestamp};
-use sk_protocol::sharing::{HeldBy, JobChange};
+use sk_protocol::sharing::{HeldBy, JobChange, TaskUpdate};
 
 use super::selection::{Selection, split_ids};
 use crate::interruptions::Interruptions;
 use crate::job::syntax::{self, JobName};
-use crate::job::{Queue, moments};
+use crate::job::{Queue, is_callers, moments};
 use crate::rack::Rack;
 
 #[derive(clap::Args)]
@@ -37,12 +38,20 @@ pub async fn requeue(rack: &Rack, list: &JobList, hold: Option<HeldBy>) -> Resul
     for id in split_ids(&list.jobs) {
         result = result.and(find(&queue, &id).await.map(|found| tasks.extend(found)));
     }
+    tasks.sort_by_cached_key(is_callers);
     for task in tasks {
         let requeued = async {
             if hold.is_some() {
                 queue.manager.update(task.attempt.job, true, vec![JobChange::Hold(hold)]).await?;
             }
-            queue.manager.requeue(task.attempt).await
+            let outcome = queue.manager.requeue(task.attempt).await;
+            if hold.is_some() && matches!(outcome, Err(ManagerError::Refused(_))) {
+                _ = queue
+                    .manager
+                    .update(task.attempt.job, true, vec![JobChange::Hold(task.queueing.held_by)])
+                    .await;
+            }
+            outcome
         };
         result = result.and(requeued.await.with_context(|| format!("job {}", JobName::of(&task))));
     }
@@ -137,28 +146,26 @@ async fn change_each(
         tasks.retain(|task| !task.state.has_ended());
         let changes = tasks.iter().map(&changes_for).collect::<Result<Vec<_>>>()?;
         let first = changes.first().with_context(|| format!("job {id} has ended"))?;
-        // One request an array, so that no task starts unchanged meanwhile.
+        // Only a request about a whole array may change its name or comment.
         if let Ok(JobName { id: whole, array_index: None }) = id.parse()
-            && !is_own(id)
             && changes.iter().all(|it| it == first)
         {
             return Ok(queue.manager.update(whole, false, first.clone()).await?);
         }
+        let mut updates = Vec::<TaskUpdate>::new();
         for (task, changes) in tasks.iter().zip(changes) {
-            queue.manager.update(task.attempt.job, true, changes).await?;
+            match updates.iter_mut().find(|update| update.changes == changes) {
+                Some(update) => update.jobs.push(task.attempt.job),
+                None => updates.push(TaskUpdate { jobs: vec![task.attempt.job], changes }),
+            }
         }
-        anyhow::Ok(())
+        anyhow::Ok(queue.manager.update_tasks(updates).await?)
     };
     let mut result = Ok(());
     for id in ids {
         result = result.and(change(&id).await);
     }
     result
-}
-
-/// One task has its array's id, and to its script that id is its own.
-fn is_own(id: &str) -> bool {
-    std::env::var("SLURM_JOB_ID").is_ok_and(|own| own == id)
 }
 
 /// At least one job.
@@ -169,10 +176,7 @@ async fn find(queue: &Queue, id: &str) -> Result<Vec<JobInfo>> {
         }
         _ => Selection { jobs: vec![id.into()], ..Selection::default() },
     };
-    let mut jobs = selection.find(queue).await?.jobs;
-    if is_own(id) {
-        jobs.retain(|task| task.attempt.job.to_string() == id);
-    }
+    let jobs = selection.find(queue).await?.jobs;
     ensure!(!jobs.is_empty(), "you have no job {id}; `splitkernel jobs` lists yours");
     Ok(jobs)
 }

@@ -64,3 +64,39 @@ fn only_an_arrays_last_task_has_the_arrays_id() {
     login.end_of(&login.sbatch("-a 3-9:3", script));
     assert_eq!(login.read("last"), "9\n");
 }
+
+#[test]
+fn scancel_spares_the_jobs_that_it_does_not_name_and_their_steps() {
+    let login = Login::up("--compute 2");
+    let step = "srun sh -c 'touch began.$SLURM_PROCID; until [ -e go ]; do sleep 0.1; done'";
+    let job = login.sbatch("-N 2 --mem 64M -q low -p long", &format!("trap : USR1; {step}"));
+    ["began.0", "began.1"].iter().for_each(|name| login.wait_for_file(name));
+    login.shell("scancel -q normal; scancel -p rack; scancel -A ''; scancel --me -b -s USR1");
+    assert!(!login.try_shell(&format!("SLURM_CLUSTERS=other scancel {job}")).status.success());
+    login.shell("touch go");
+    assert_eq!(login.end_of(&job), "COMPLETED");
+
+    let array = login.sbatch(
+        "-a 0-1 --mem 64M",
+        "srun sh -c 'touch task.$SLURM_ARRAY_TASK_ID; until [ -e end ]; do sleep 0.1; done'",
+    );
+    ["task.0", "task.1"].iter().for_each(|name| login.wait_for_file(name));
+    login.shell(&format!("scancel {array}.0"));
+    assert_eq!(login.end_of(&format!("{array}_1")), "FAILED");
+    login.shell("touch end");
+    assert_eq!(login.end_of(&format!("{array}_0")), "COMPLETED");
+}
+
+#[test]
+fn jobs_that_wait_behind_one_that_is_cancelled_with_them_never_start() {
+    let login = Login::up("");
+    login.sbatch("--mem 64M", "touch began; sleep 1000");
+    login.wait_for_file("began");
+    let small = login.sbatch("--mem 64M -a 1-300 --nice --hold", "true");
+    login.sbatch("--mem 64M --exclusive", "true");
+    login.shell(&format!("scontrol release {small}; scancel -t PENDING"));
+    assert_eq!(
+        login.shell(&format!("sacct -nP -j {small} -o State,Start,ExitCode | uniq")),
+        "CANCELLED|Unknown|0:0"
+    );
+}

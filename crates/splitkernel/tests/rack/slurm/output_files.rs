@@ -165,3 +165,15 @@ async fn a_job_that_ignores_a_failed_write_of_its_output_does_not_succeed() {
         assert_eq!(login.end_of(&id), "FAILED", "{options}: {script}");
     }
 }
+
+#[test]
+fn a_step_appends_to_its_file_if_and_only_if_it_is_asked_to() {
+    let login = Login::up("");
+    let script = "srun -o plain echo new; SLURM_OPEN_MODE=Append srun -o kept echo new
+        [ -n \"$SLURM_RESTART_COUNT\" ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }";
+    login.shell("echo old > kept");
+    login.output_of("", script);
+    assert_eq!([login.read("kept"), login.read("plain")], ["old\nnew\nnew\n", "new\n"]);
+    login.shell("SLURM_OPEN_MODE=append sbatch --wait --wrap 'srun -o plain echo more'");
+    assert_eq!(login.read("plain"), "new\nmore\n");
+}

@@ -4,6 +4,7 @@
 //! nothing here refers to a job that has been forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Condition, Dependency, JobState, Milestone, Outcome};
@@ -81,6 +82,16 @@ impl Queue {
         }
     }
 
+    /// Only now has the job started for its dependents. Until then it could still have gone back to the queue.
+    pub(in crate::state) fn note_begun(&mut self, id: JobId) {
+        self.job_mut(id).start.as_mut().expect("it was started").has_begun = true;
+        if self.yet_to_begin.remove(&id) && self.is_strict() {
+            self.submission(self.jobs[&id].submission).told[0] = false;
+            // A start makes no job hopeless.
+            self.tell_dependents(id);
+        }
+    }
+
     /// Call this when a job has started or ended.
     pub(in crate::state) fn tell_dependents(&mut self, id: JobId) -> Hopeless {
         let (mut hopeless, array) = (Vec::new(), self.jobs[&id].submission);
@@ -122,6 +133,11 @@ impl Queue {
         !submission.held.is_empty()
             || !submission.following.is_empty()
             || self.runnable.range((priority, tasks.start)..(priority, tasks.end)).next().is_some()
+            || self.any_has_yet_to_begin(tasks)
+    }
+
+    fn any_has_yet_to_begin(&self, jobs: impl RangeBounds<JobId>) -> bool {
+        self.is_strict() && self.yet_to_begin.range(jobs).next().is_some()
     }
 
     /// Drops what has been decided about `job`. Returns whether the submission may still start.
@@ -174,7 +190,9 @@ impl Queue {
         };
         match must {
             Milestone::Start if array.is_some() => (!self.has_pending_tasks(job)).then_some(true),
-            Milestone::Start => (state != JobState::Pending).then_some(true),
+            Milestone::Start => {
+                (state != JobState::Pending && !self.any_has_yet_to_begin(job..=job)).then_some(true)
+            }
             Milestone::End => has_ended.then_some(true),
             // Not at an array's first failure: what waits for the dependent's end would then run beside the other tasks.
             Milestone::Succeed => has_ended.then_some(!has_failed),

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{Condition, JobSpec, JobState, Outcome, Timestamp};
-use sk_protocol::manager::{OrderNumber, Token};
+use sk_protocol::manager::{OrderNumber, STRICT_QUEUE_SINCE, Token};
+use sk_protocol::version::Version;
 
 pub(super) use self::dependencies::Awaited;
 use super::environments::{self, Environments};
@@ -18,7 +19,7 @@ use super::history::History;
 use super::leap;
 use super::sizes::charged_bytes;
 use super::stored::{
-    Environment, Expectation, Kind, Listing, LostOn, Recovery, Share, Start, Stop, Terms, Unarchived,
+    Doubt, Environment, Expectation, Kind, Listing, LostOn, Recovery, Share, Start, Stop, Terms, Unarchived,
 };
 
 /// The user who sees, and may cancel, everybody's jobs.
@@ -73,6 +74,11 @@ pub struct Queue {
     pub(crate) names: BTreeSet<(u32, String, JobId)>,
     pub(crate) history: History,
     pub(super) unarchived: Unarchived,
+    pub(crate) doubt: Doubt,
+    /// The jobs that have been given a node, and have yet to begin there.
+    pub(super) yet_to_begin: BTreeSet<JobId>,
+    /// A copy of the view's.
+    pub(super) rack_version: Version,
     pub touched: Touched,
 }
 
@@ -120,6 +126,8 @@ pub(crate) struct Submission {
     pub token: Token,
     pub unfinished: usize,
     pub any_failed: bool,
+    /// Some of its tasks have been changed, and may differ from the others.
+    pub has_own_terms: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -178,12 +186,21 @@ impl Submission {
         Priority::of(&self.spec)
     }
 
+    pub fn running_max(&self) -> Option<u32> {
+        self.spec.batch.as_ref()?.array.as_ref()?.running_max
+    }
+
     pub fn job_ids(&self) -> Range<JobId> {
         self.first_job..JobId(self.first_job.0 + self.tasks as u64)
     }
 }
 
 impl Queue {
+    /// Until then, commands must do what they do on a replica of an older release.
+    pub(crate) fn is_strict(&self) -> bool {
+        self.rack_version >= STRICT_QUEUE_SINCE
+    }
+
     pub(super) fn submit(&mut self, now: Timestamp, admitted: Admitted) -> Result<JobId, String> {
         let Admitted { token, spec, kind, requeues_max } = admitted;
         if let Some(&id) = self.tokens.get(&token) {
@@ -223,6 +240,7 @@ impl Queue {
             token,
             unfinished: tasks,
             any_failed: false,
+            has_own_terms: false,
         };
         self.add_submission(id, submission);
         let hopeless = self.begin_waiting(id);
@@ -331,10 +349,10 @@ impl Queue {
 
     pub(super) fn begin(&mut self, node: NodeId, attempt: AttemptId) -> Result<(), String> {
         if self.node_of(attempt) == Some(node)
-            && let Job { start: Some(start), stop, .. } = self.job_mut(attempt.job)
+            && let Job { start: Some(start), stop, .. } = &self.jobs[&attempt.job]
             && (start.has_begun || stop.is_none())
         {
-            start.has_begun = true;
+            self.note_begun(attempt.job);
             return Ok(());
         }
         Err("it is no longer to run there".into())
@@ -347,7 +365,9 @@ impl Queue {
         self.last_job.0 = leap(self.last_job.0, began);
         for (_, id) in self.running().collect::<Vec<_>>() {
             self.job_mut(id).start.iter_mut().for_each(|start| start.has_begun = true);
+            self.yet_to_begin.remove(&id);
         }
+        self.doubt.awaits_archive = self.is_strict() && self.unfinished_jobs > 0;
     }
 
     /// To the clock's microseconds, which no count of jobs keeps up with. So it passes what any lost log gave out.
@@ -376,16 +396,39 @@ impl Queue {
 
     /// Makes as many of a submission's held tasks runnable as its dependencies and its limit allow.
     pub(super) fn release(&mut self, id: JobId) {
-        let submission = self.submissions.get_mut(&id).expect("only ended submissions are forgotten");
-        let array = submission.spec.batch.as_ref().and_then(|batch| batch.array.as_ref());
-        let most = array.and_then(|array| array.running_max).map_or(usize::MAX, |most| most as usize);
-        let mut released = Vec::new();
-        while submission.awaited.is_empty()
-            && submission.unfinished - submission.held.len() - submission.following.len() < most
-            && let Some(task) = submission.held.pop_first()
-        {
-            released.push(task);
+        let submission = &self.submissions[&id];
+        let most = submission.running_max().map_or(usize::MAX, |most| most as usize);
+        let places =
+            most.saturating_sub(submission.unfinished - submission.held.len() - submission.following.len());
+        if !submission.awaited.is_empty() || places == 0 {
+            return;
         }
-        released.into_iter().for_each(|task| self.make_runnable(task));
+        // A task that `scontrol` has held or postponed gets a place only if no task that could start sooner lacks one.
+        let delay = |task: &JobId| {
+            let queueing = self.terms_of(&self.jobs[task]).queueing;
+            if self.is_strict() { (queueing.held_by.is_some(), queueing.begin) } else { (false, None) }
+        };
+        let held = || submission.held.iter().copied();
+        let is_prompt = |task: &JobId| !submission.has_own_terms || delay(task) == (false, None);
+        let mut released: Vec<_> = held().filter(is_prompt).take(places).collect();
+        if released.len() < places.min(submission.held.len()) {
+            released = held().collect();
+            released.sort_by_cached_key(delay);
+            released.truncate(places);
+        }
+        for task in released {
+            self.submissions.get_mut(&id).expect("only ended submissions are forgotten").held.remove(&task);
+            self.make_runnable(task);
+        }
+    }
+
+    /// Takes back the array's tasks that wait for a node, and chooses anew which may have one.
+    pub(super) fn release_afresh(&mut self, id: JobId) {
+        let (priority, tasks) = (self.submissions[&id].priority(), self.submissions[&id].job_ids());
+        let released = self.runnable.range((priority, tasks.start)..(priority, tasks.end));
+        let released: Vec<_> = released.map(|&(_, task)| task).collect();
+        released.iter().for_each(|&task| self.leave_runnable(task));
+        self.submissions.get_mut(&id).expect("it has not ended").held.extend(released);
+        self.release(id);
     }
 }

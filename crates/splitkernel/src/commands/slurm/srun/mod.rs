@@ -53,6 +53,11 @@ pub struct Arguments {
     /// End the other tasks when one fails
     #[arg(short = 'K', long, num_args = 0..=1, require_equals = true, default_missing_value = "1", value_name = "0|1")]
     kill_on_bad_exit: Option<u8>,
+    /// `-K0` and `-K1` are parsed as two short options each.
+    #[arg(short = '0', hide = true, requires = "kill_on_bad_exit")]
+    spares_others: bool,
+    #[arg(short = '1', hide = true, requires = "kill_on_bad_exit", overrides_with = "spares_others")]
+    kills_others: bool,
     /// Share CPUs with the job's other steps, instead of waiting for them
     #[arg(long, short_alias = 'O', alias = "overcommit")]
     overlap: bool,
@@ -109,6 +114,8 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
     let mut program = Program { arguments: arguments.command.clone(), ..sk_compute::inherit_from_caller() };
     arguments.streams.export(&mut program);
     let job = own.context("the job's SPLITKERNEL_ variables are gone")?;
+    // If an `srun` outside the job has started us, our end is recorded as the job's.
+    let stands_for_its_tasks = arguments.planned_step.as_ref().is_some_and(|step| step.part.is_none());
     let step = match arguments.planned_step.take() {
         Some(step) => step,
         None => arguments.step_within(&job)?,
@@ -120,7 +127,8 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
         let error = command.args(&program.arguments[1..]).env_clear().envs(program.environment).exec();
         return Err(error).with_context(|| format!("cannot run {}", arguments.command[0].display()));
     }
-    step.run(rack, &job, program).await
+    let exit = step.run(rack, &job, program).await?;
+    Ok(run::end_as(if stands_for_its_tasks { exit } else { as_code(exit) }))
 }
 
 async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
@@ -133,7 +141,13 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     }
     let tasks = spec.tasks.expect("it was laid out");
     let program = arguments.program(&paths, Step { seconds: None, ..arguments.step(tasks)? })?;
-    run::attach(queue, spec, program, *pty, options.report.as_deref()).await
+    let outcome = run::attach(queue, spec, program, *pty, options.report.as_deref()).await?;
+    Ok(run::end_as(if *pty || outcome.reason.is_some() { outcome.exit } else { as_code(outcome.exit) }))
+}
+
+/// Slurm's `srun` tells of a task's signal as a shell does.
+fn as_code(exit: Exit) -> Exit {
+    if let Exit::Signal(signal) = exit { Exit::Code(128 + signal) } else { exit }
 }
 
 /// Runs a step in a job from outside it.
@@ -154,7 +168,8 @@ async fn visit(rack: &Rack, name: JobName, arguments: Arguments) -> Result<ExitC
     let program =
         arguments.program(&Paths::new(rack, &queue.config, arguments.options.chdir.as_deref())?, step)?;
     let exit = attached::visit(&queue, &job, program, arguments.pty).await;
-    match exit.with_context(|| format!("cannot run it in job {name}"))? {
+    let exit = exit.with_context(|| format!("cannot run it in job {name}"))?;
+    match if arguments.pty { exit } else { as_code(exit) } {
         Exit::Code(code) => Ok(ExitCode::from(code as u8)),
         Exit::Signal(signal) => terminal::die_of(signal),
     }
@@ -215,7 +230,15 @@ impl Arguments {
         let nodes = nodes.or(fills_job.then_some(job.tasks.nodes));
         let options = TaskOptions { ntasks, nodes, ntasks_per_node, exclusive: None };
         let mut step = self.step(options.lay_out(cpus_each, listed, job.cpus / cpus_each))?;
+        job.follow_move(&mut step.listed_nodes);
         step.may_crowd = nodes.or(listed).or(ntasks_per_node).is_none();
+        // As under Slurm, the tasks spread over all the job's nodes.
+        if step.may_crowd {
+            step.tasks.nodes = step
+                .tasks
+                .nodes
+                .max(step.tasks.count.min(job.tasks.nodes.saturating_sub(step.excluded_nodes.len() as u32)));
+        }
         step.binds_tasks |= self.options.cpus.is_some() || self.exact || self.tasks.exclusive.is_some();
         step.binds_tasks &= self.may_bind();
         step.overlaps |= std::env::var_os("SLURM_STEP_ID").is_some();
@@ -240,10 +263,6 @@ impl Arguments {
             Ok(is_file.then(|| paths::with_user_name(pattern)))
         };
         let errors_stay_apart = self.streams.error.is_some() && self.streams.output.is_some();
-        let appends_by_default = || {
-            std::env::var("SLURM_OPEN_MODE")
-                .map_or(std::env::var_os("SLURM_RESTART_COUNT").is_some(), |mode| mode == "a")
-        };
         Ok(Step {
             tasks,
             listed_nodes: self.options.listed_nodes().into(),
@@ -258,10 +277,10 @@ impl Arguments {
             input: file(&self.streams.input)?,
             output: file(&self.streams.output)?,
             error: file(&self.streams.error)?.or(errors_stay_apart.then(|| OWN_ERRORS.into())),
-            appends: self.streams.appends().unwrap_or_else(appends_by_default),
+            appends: self.streams.appends().unwrap_or(false),
             labels_lines: self.label,
             is_unbuffered: self.unbuffered,
-            ends_on_failure: self.kill_on_bad_exit.is_some_and(|on| on > 0),
+            ends_on_failure: self.kill_on_bad_exit.is_some_and(|on| on > 0) && !self.spares_others,
             part: None,
         })
     }

@@ -5,7 +5,6 @@ mod tasks;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
 use sk_protocol::compute::{ComputeRpc, JOB_COMMANDS_DIR};
 use sk_protocol::ids::{JobId, NodeName};
-use sk_protocol::job::{ArrayTask, JobInfo, Program, Tasks};
+use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
 use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_transport::Service;
@@ -73,6 +72,8 @@ pub struct Part {
 pub struct ThisJob {
     pub id: JobId,
     node: NodeName,
+    /// The node that its variables name. They stay as they are when it moves.
+    first_node: NodeName,
     /// All the nodes that it holds, beginning with this one.
     nodes: Vec<NodeName>,
     pub tasks: Tasks,
@@ -88,12 +89,20 @@ impl ThisJob {
         let tasks = Tasks { count, nodes: count, ..job.tasks.unwrap_or(Tasks::one(cpus)) };
         Some(Self {
             id: job.attempt.job,
+            first_node: *nodes.first()?,
             node: *nodes.first()?,
             nodes,
             tasks,
             cpus,
             memory: job.resources.memory,
         })
+    }
+
+    /// A script that names its node by a variable means the one that it has moved to.
+    pub fn follow_move(&self, listed: &mut [NodeName]) {
+        if !listed.contains(&self.node) {
+            listed.iter_mut().filter(|node| **node == self.first_node).for_each(|node| *node = self.node);
+        }
     }
 
     pub fn from_environment() -> Option<Self> {
@@ -106,9 +115,12 @@ impl ThisJob {
             cpus_each: fact("CPUS_PER_TASK")?,
         };
         let memory = ByteSize(fact::<u64>("MEM_PER_NODE")? * MIB);
-        let NodeList(nodes) = fact("JOB_NODELIST")?;
+        let NodeList(mut nodes) = fact("JOB_NODELIST")?;
+        let first_node = *nodes.first()?;
+        nodes[0] = rustix::system::uname().nodename().to_string_lossy().parse().unwrap_or(first_node);
         Some(Self {
             id: JobId(fact("JOB_ID")?),
+            first_node,
             node: *nodes.first()?,
             nodes,
             tasks,
@@ -126,7 +138,7 @@ impl Step {
             && !self.excluded_nodes.contains(&job.node)
     }
 
-    pub async fn run(mut self, rack: &Rack, job: &ThisJob, mut program: Program) -> Result<ExitCode> {
+    pub async fn run(mut self, rack: &Rack, job: &ThisJob, mut program: Program) -> Result<Exit> {
         let is_first = self.part.is_none();
         let part = match self.part.take() {
             Some(part) => part,
@@ -134,6 +146,7 @@ impl Step {
         };
         program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_"));
         part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
+        program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
         let own = part.nodes.iter().position(|&node| node == job.node).map(|number| number as u32);
         let ranks = own.map_or(0..0, |number| ranks_on(self.tasks, number));
         let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;

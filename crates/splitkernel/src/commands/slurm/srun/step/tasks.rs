@@ -4,14 +4,14 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
-use std::process::{ExitCode, ExitStatus, Stdio};
+use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use sk_compute::{FileNaming, is_job_terminating};
-use sk_protocol::job::Program;
+use sk_protocol::job::{Exit, Program};
 use sk_sys::launch::send_signal;
 use sk_sys::tripwire::Tripwire;
 use tokio::net::unix::pipe;
@@ -26,6 +26,9 @@ use crate::output;
 
 /// How long to wait for further output once the tasks have ended. A daemon of theirs may hold their pipes for ever.
 const LAST_OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
+const TICK: Duration = Duration::from_millis(250);
+/// A tick that takes longer has met a suspension or a move of the job, and counts only for this much.
+const LONGEST_TICK: Duration = Duration::from_secs(1);
 const GROUP_POLL: Duration = Duration::from_millis(50);
 
 pub struct Children {
@@ -57,6 +60,29 @@ struct Groups(Vec<i32>);
 impl Groups {
     fn signal(&self, signal: i32) {
         self.0.iter().for_each(|group| _ = send_signal(-group, signal));
+    }
+}
+
+/// A signal that is due once the job has run for some time. The job's clocks go on while it is suspended, so this counts ticks.
+struct Blow {
+    signal: i32,
+    left: Duration,
+    counted_until: Instant,
+}
+
+impl Blow {
+    fn after(left: Duration, signal: i32) -> Self {
+        Self { signal, left, counted_until: Instant::now() }
+    }
+
+    /// Safe to cancel.
+    async fn falls(&mut self) -> i32 {
+        while !self.left.is_zero() {
+            sleep_until(self.counted_until + self.left.min(TICK)).await;
+            let tick = std::mem::replace(&mut self.counted_until, Instant::now()).elapsed();
+            self.left = self.left.saturating_sub(tick.min(LONGEST_TICK));
+        }
+        self.signal
     }
 }
 
@@ -125,15 +151,10 @@ impl Children {
         Ok(())
     }
 
-    /// Passes signals on until all have ended. Gives the highest exit code, with 128 added to a signal's number.
-    pub async fn wait(
-        mut self,
-        limit: Option<Duration>,
-        kill_wait: Duration,
-        ends_on_failure: bool,
-    ) -> ExitCode {
+    /// Passes signals on until all have ended. Gives the highest exit, where a signal counts as its number plus 128.
+    pub async fn wait(mut self, limit: Option<Duration>, kill_wait: Duration, ends_on_failure: bool) -> Exit {
         let mut broadcast = std::pin::pin!(self.streams.broadcast(self.inputs).fuse());
-        let mut next_blow = limit.map(|limit| (Instant::now() + limit, libc::SIGTERM));
+        let (mut next_blow, mut worst_signal) = (limit.map(|limit| Blow::after(limit, libc::SIGTERM)), None);
         let (mut highest, mut is_ending) = (0, false);
         let (mut has_sent_term, mut leftovers) = (false, JoinSet::new());
         loop {
@@ -147,29 +168,31 @@ impl Children {
                     leftovers.spawn(end_group(end.pid, if is_asked_to_end { kill_wait } else { Duration::ZERO }));
                     let code = end.report();
                     highest = highest.max(code);
-                    let lost_a_node = end.rank.is_none() && end.status.is_ok_and(|status| status.signal().is_some());
-                    if !is_ending && (lost_a_node || (ends_on_failure && code > 0)) {
-                        (is_ending, next_blow) = (true, Some((Instant::now(), libc::SIGTERM)));
+                    let signal = end.status.ok().and_then(|status| status.signal());
+                    worst_signal = worst_signal.max(signal);
+                    let lost_a_node = end.rank.is_none() && signal.is_some();
+                    if !is_ending && !is_job_terminating() && (lost_a_node || (ends_on_failure && code > 0)) {
+                        (is_ending, next_blow) = (true, Some(Blow::after(Duration::ZERO, libc::SIGTERM)));
                     }
                 }
                 Err(error) = &mut broadcast => {
                     output::notice(format_args!("the step's input could not be read: {error}"));
                     highest = highest.max(1);
-                    (is_ending, next_blow) = (true, Some((Instant::now(), libc::SIGKILL)));
+                    (is_ending, next_blow) = (true, Some(Blow::after(Duration::ZERO, libc::SIGKILL)));
                 }
                 signal = self.signals.next() => {
                     has_sent_term |= signal == libc::SIGTERM;
                     self.groups.signal(signal);
                     self.signals.follow(signal);
                 }
-                Some(signal) = async { sleep_until(next_blow?.0).await; Some(next_blow?.1) } => {
+                Some(signal) = async { Some(next_blow.as_mut()?.falls().await) } => {
                     if !std::mem::replace(&mut is_ending, true) {
                         output::notice("the step reached its time limit");
                         highest = highest.max(1);
                     }
                     has_sent_term |= signal == libc::SIGTERM;
                     self.groups.signal(signal);
-                    next_blow = (signal == libc::SIGTERM).then(|| (Instant::now() + kill_wait, libc::SIGKILL));
+                    next_blow = (signal == libc::SIGTERM).then(|| Blow::after(kill_wait, libc::SIGKILL));
                 }
             }
         }
@@ -189,7 +212,9 @@ impl Children {
                 highest = highest.max(1);
             }
         }
-        highest.into()
+        worst_signal
+            .filter(|signal| 128 + signal == i32::from(highest))
+            .map_or(Exit::Code(highest.into()), Exit::Signal)
     }
 }
 

@@ -1,0 +1,69 @@
+//! Which jobs `scontrol` requeues or changes, and how the accounts show jobs that were interrupted.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use super::Login;
+use crate::manager_loss::MANAGERS;
+
+#[test]
+fn a_job_that_must_not_be_requeued_is_not_and_a_requeued_one_is_not_listed_as_cancelled() {
+    let login = Login::up("");
+    let once = login.sbatch("--mem 64M --no-requeue", "touch once; sleep 1000");
+    let twice = login.sbatch("--mem 64M", "touch run${SLURM_RESTART_COUNT:-0}; sleep 1000");
+    ["once", "run0"].iter().for_each(|name| login.wait_for_file(name));
+    assert!(login.try_shell(&format!("scontrol requeuehold {once}")).stderr.contains("--no-requeue"));
+    assert_eq!(login.shell(&format!("squeue -h -j {once} -o %T,%Q")), "RUNNING,30000");
+
+    login.shell(&format!("scontrol requeue {twice}"));
+    login.wait_for_file("run1");
+    assert_eq!(login.shell("sacct -nP -s CANCELLED -o JobID"), "");
+    assert_eq!(login.shell(&format!("sacct -nPD -j {twice} -o State")), "REQUEUED\nRUNNING");
+}
+
+#[test]
+fn an_arrays_id_names_all_its_tasks_in_its_last_task_too() {
+    let login = Login::up("");
+    let array = login.sbatch("-a 0-1 --hold", "scontrol update JobId=$SLURM_ARRAY_JOB_ID TimeLimit=7");
+    login.shell(&format!("scontrol release {array}_1"));
+    assert_eq!(login.end_of(&format!("{array}_1")), "COMPLETED");
+    assert_eq!(login.shell(&format!("squeue -h -j {array}_0 -o %l")), "7:00");
+}
+
+#[test]
+fn a_suspension_counts_against_no_steps_limit_and_only_against_its_own_period() {
+    let login = Login::up("");
+    let job =
+        login.sbatch("", "srun -t 0:06 sh -c 'touch began; until [ -e go ]; do sleep 0.1; done'; sleep 4");
+    login.wait_for_file("began");
+    login.shell(&format!("scontrol suspend {job}; sleep 7; scontrol resume {job}; sleep 1; touch go"));
+    let border = login.shell("date +%FT%T");
+    login.end_of(&job);
+    assert_eq!(login.read(&format!("slurm-{job}.out")), "");
+    let after: u32 = login.shell(&format!("sacct -nPT -S {border} -j {job} -o ElapsedRaw")).parse().unwrap();
+    assert!(after >= 3, "{after}");
+}
+
+#[test]
+fn a_job_is_not_charged_for_an_outage_of_the_managers_and_no_long_id_is_cut_short() {
+    let login = Login::up("");
+    let job = login.sbatch("", "touch began; until [ -e go ]; do sleep 0.1; done; touch ended");
+    login.wait_for_file("began");
+    MANAGERS.iter().for_each(|name| login.rack.kill(name));
+    login.shell("touch go");
+    login.wait_for_file("ended");
+    sleep(Duration::from_secs(6));
+    let restart = login.shell("date +%FT%T");
+    MANAGERS.iter().for_each(|name| login.rack.start(name));
+    assert_eq!(login.end_of(&job), "COMPLETED");
+    assert!(login.shell(&format!("sacct -nP -j {job} -o End")) < restart);
+
+    // Ids come from the clock while the storage nodes are down.
+    ["storage-0", "storage-1"].iter().for_each(|name| login.rack.kill(name));
+    let array = crate::batch::submit(&login.rack, "-a 12 --hold", "true");
+    ["storage-0", "storage-1"].iter().for_each(|name| login.rack.start(name));
+    for list in ["squeue -h", "squeue -hl", "sacct -n"] {
+        let line = login.rack.cli(&format!("{list} -j {array}")).succeeded();
+        assert_eq!(line.split_whitespace().next(), Some(&*format!("{array}_12")));
+    }
+}

@@ -1,0 +1,68 @@
+//! A job's tasks on other nodes are parts of that job, and fare as those on its first node do.
+
+use std::fs;
+
+use sk_testkit::wait_until;
+
+use super::{Login, sorted};
+
+#[test]
+fn signals_reach_the_same_processes_on_every_node() {
+    const TASK: &str = "trap 'touch warned.$SLURM_PROCID' USR1
+setsid sh -c 'trap \"sleep 1; touch saved.$SLURM_PROCID; exit\" TERM; touch began.$SLURM_PROCID; sleep 1000 & wait' &
+(while :; do cut -d ' ' -f 3 /proc/$$/stat > state.$SLURM_PROCID; sleep 0.2; done) &
+while :; do wait; done";
+    let login = Login::up("--compute 2");
+    fs::write(login.path("task.sh"), TASK).unwrap();
+    let job = login.sbatch("-N 2 --mem 128M", "srun sh task.sh");
+    let await_both = |name: &str| (0..2).for_each(|task| login.wait_for_file(&format!("{name}.{task}")));
+    ["began", "state"].into_iter().for_each(await_both);
+    login.shell(&format!("scancel -s USR1 {job}"));
+    await_both("warned");
+    for (signal, state) in [("STOP", "t\n"), ("CONT", "s\n")] {
+        login.shell(&format!("scancel -s {signal} {job}"));
+        let is_seen = |task| login.read(&format!("state.{task}")).to_lowercase() == state;
+        wait_until("the tasks' children see what the signal did to the tasks", || (0..2).all(is_seen));
+    }
+    login.shell(&format!("scancel {job}"));
+    assert_eq!(login.end_of(&job), "CANCELLED");
+    assert_eq!(login.shell("echo saved.*"), "saved.0 saved.1");
+}
+
+#[test]
+fn a_job_is_counted_once_and_on_all_its_nodes() {
+    let login = Login::up("--compute 3");
+    let job =
+        login.sbatch("-N 3 --exclusive --mem 64M", "srun -N 2 sh -c 'touch began.$SLURM_PROCID; sleep 1000'");
+    login.wait_for_file("began.1");
+    let cpus = login.shell("sinfo -h -o %C | cut -d / -f 4");
+    assert_eq!(login.shell(&format!("sacct -nP -j {job} -o AllocCPUS")), cpus);
+    assert_eq!(login.shell("sinfo -h -o %F"), "3/0/0/3");
+    assert_eq!(login.rack.json("status")["running_jobs"], 1);
+}
+
+#[test]
+fn a_step_spreads_over_its_jobs_nodes_and_its_tasks_deaths_are_recorded_as_they_were() {
+    let login = Login::up("--compute 2");
+    let hosts = login.output_of("-N 2 -n 4 --mem 64M", "srun -K1 -n 2 hostname");
+    assert_eq!(sorted(&hosts), ["compute-0", "compute-1"]);
+
+    let greedy = login.sbatch("-N 2 --mem 64M", "srun sh -c '[ $SLURM_PROCID = 0 ] || tail /dev/zero'");
+    assert_eq!(login.end_of(&greedy), "OUT_OF_MEMORY");
+
+    assert_eq!(login.try_shell("exec srun -J crash sh -c 'kill -SEGV $$'").status.code(), Some(139));
+    wait_until("the crash is on record", || login.shell("sacct -nP --name crash -o ExitCode") == "0:11");
+    assert!(login.try_shell("SLURM_MPI_TYPE=pmix srun true").stderr.contains("--mpi"));
+}
+
+#[test]
+fn a_step_of_a_job_that_has_moved_runs_where_the_job_is_now() {
+    let login = Login::up("--compute 2");
+    let script = "echo data > /tmp/x; touch began; until [ -e go ]; do sleep 0.1; done
+        srun -w $(hostname) cat /tmp/x; srun -w $SLURM_JOB_NODELIST printenv SLURMD_NODENAME";
+    let job = login.sbatch("-w compute-0", script);
+    login.wait_for_file("began");
+    login.shell(&format!("splitkernel move {job} --to compute-1; splitkernel drain compute-0"));
+    login.shell(&format!("scontrol suspend {job}; scontrol resume {job}; touch go"));
+    wait_until("it has gone on", || login.read(&format!("slurm-{job}.out")) == "data\ncompute-1\n");
+}
