@@ -148,6 +148,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Lost data
 
 - [move-changed-unread-bytes](bugs/move-changed-unread-bytes.md): a move lost spliced or received bytes and joined packets, and a suspension doubled those in a FIFO
+- [recover-ignored-the-archive](bugs/recover-ignored-the-archive.md): `recover` lost the ends of jobs, and ran completed and cancelled jobs again
+- [open-mode-of-a-step](bugs/open-mode-of-a-step.md): `srun -o` emptied a file that it was to append to, and appended to one that it was to empty
+- [log-of-a-running-job-expired](bugs/log-of-a-running-job-expired.md): a requeued job's first log expired while the job ran
 - [accounts-with-a-silent-gap](bugs/accounts-with-a-silent-gap.md): after a recovery, `sacct` lacked records and said nothing
 - [retry-after-a-clock-leap](bugs/retry-after-a-clock-leap.md): a submission that was sent again could run twice, once the first had been forgotten
 - [jobs-ended-just-after-recover](bugs/jobs-ended-just-after-recover.md): a job that started just after a recovery was ended with the older ones
@@ -214,6 +217,13 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [shared-file-had-no-blocks](bugs/shared-file-had-no-blocks.md): a file in `/dev/shm` that was filled through a mapping had no blocks, so `tar` archived zeros
+- [array-limit-and-after](bugs/array-limit-and-after.md): an array's limit and `after` went by jobs that did not run
+- [accounts-were-wrong](bugs/accounts-were-wrong.md): `sacct`, `sinfo`, `status` and `logs` gave wrong figures and states
+- [steps-went-astray](bugs/steps-went-astray.md): steps ran on the wrong nodes, and their ends were recorded wrongly
+- [signals-on-other-nodes](bugs/signals-on-other-nodes.md): signals reached other processes on a job's other nodes than on its first
+- [jobs-changed-one-by-one](bugs/jobs-changed-one-by-one.md): `scancel` and `scontrol` changed jobs one by one, and others started meanwhile
+- [no-requeue-job-requeued](bugs/no-requeue-job-requeued.md): `scontrol requeue` ran a `--no-requeue` job a second time
+- [late-copy-of-a-command](bugs/late-copy-of-a-command.md): a late copy of `scontrol release` started a job that had been held since
 - [slurms-values-misread](bugs/slurms-values-misread.md): options and variables of Slurm's were accepted, and meant something else
 - [half-read-status](bugs/half-read-status.md): a `/proc/PID/status` that was half read ended early, or went on in another text
 - [size-lacked-shared-memory](bugs/size-lacked-shared-memory.md): a process's size left out its evicted shared pages
@@ -336,6 +346,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Crashes and hangs
 
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
+- [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced
+- [stored-jobs-stayed](bugs/stored-jobs-stayed.md): a suspended job stayed stopped, or suspended, for ever
+- [scancel-hit-other-jobs](bugs/scancel-hit-other-jobs.md): `scancel` killed jobs that it had not been asked to
 - [a-log-filled-the-rack](bugs/a-log-filled-the-rack.md): a job's log had no bound, and no command removed it
 - [a-failed-disk-walked-every-chunk](bugs/a-failed-disk-walked-every-chunk.md): the names group stood still for a walk through its whole state, just when a disk had failed
 - [waiting-jobs-choked-the-managers](bugs/waiting-jobs-choked-the-managers.md): 20,000 jobs for a drained node delayed every command, and the rack did not restart

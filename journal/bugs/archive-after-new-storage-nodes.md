@@ -1,0 +1,13 @@
+# No record was stored once all storage nodes had been replaced
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** `sacct` failed after 30 s, and `status` showed no problem.
+
+**Cause.** The managers' client of the archive took its nodes from `rack.toml`, once.
+
+**Fix.** It follows the view, and so does the one with which a compute node looks for an earlier run.
+
+**Test.** `the_archive_is_found_on_storage_nodes_that_only_the_view_names`. It cannot run on the old code.
+
+**Cost.** None.
