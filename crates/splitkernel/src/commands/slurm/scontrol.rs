@@ -38,8 +38,6 @@ pub struct Arguments {
     /// These ask for what is so anyway.
     #[arg(short, long, short_alias = 'a', alias = "all", global = true, hide = true, action = clap::ArgAction::Count)]
     details: u8,
-    #[arg(short = 'M', long, global = true, hide = true, env = "SLURM_CLUSTERS", value_parser = super::this_cluster)]
-    clusters: Option<String>,
     #[command(subcommand)]
     command: Command,
 }
@@ -101,6 +99,7 @@ enum Show {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
+    super::this_cluster(&std::env::var("SLURM_CLUSTERS").unwrap_or_default())?;
     let records = match arguments.command {
         Command::Requeue(jobs) => return updating::requeue(rack, &jobs, None).await,
         Command::Requeuehold(jobs) => return updating::requeue(rack, &jobs, Some(own_hold())).await,
