@@ -21,6 +21,8 @@ pub const OUTPUT_FILE_FLAGS: i32 = libc::O_APPEND | libc::O_ASYNC;
 /// An output file that a program has opened again, by a name such as `/dev/stdout`, has these. Like a pipe, it cannot be
 /// emptied or sought in. `O_NONBLOCK` does nothing to a regular file either.
 pub const REOPENED_OUTPUT_FLAGS: i32 = OUTPUT_FILE_FLAGS | libc::O_NONBLOCK;
+/// The file client gives this error for such an open that lacks those flags. The supervisor then repeats it with them.
+pub const MUST_APPEND: i32 = libc::ESPIPE;
 
 const FLOCK: u32 = 0x5380;
 

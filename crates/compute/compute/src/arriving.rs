@@ -68,9 +68,11 @@ pub async fn take_over(
         job.stop(JobState::Completed, "it can be rebuilt".into());
         bail!("it was only a trial");
     }
-    output::check(job_files, job.earlier.get())
+    output::check(job_files, job)
         .await
         .map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
+    // A failure after the manager's answer would cost the job an attempt.
+    init.replay_output().await.map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
     if let Some((checkpoint, _)) = &claimed {
         checkpoint.check().await.map_err(|reason| restoring::give_up(job, &reason))?;
     }
@@ -83,7 +85,6 @@ pub async fn take_over(
         None => job_files.settle_locks(true).await?,
     }
     monitor.files.unseal_scratch(job.node.attempt);
-    init.replay_output().await.map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
     if let Arrival::Restore { signals, .. } = &job.arrival {
         signals.iter().for_each(|&(recipients, signal)| job.tell_init(ToInit::SignalTo(recipients, signal)));
     }

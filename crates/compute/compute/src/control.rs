@@ -65,6 +65,8 @@ pub struct Launch {
     pub resumes: bool,
     /// How far its output had got at that checkpoint. A node of protocol version 12 saves no mark.
     pub output_mark: Option<OutputMark>,
+    /// By inode, a path on the node for each of the mark's files, whatever has become of its own name.
+    pub output_paths: BTreeMap<u64, PathBuf>,
     /// It may get checkpoints that are kept while it runs on, so the supervisor must watch its peers.
     pub has_standbys: bool,
     pub has_private_network: bool,
@@ -111,12 +113,26 @@ pub struct OutputMark {
 /// The part of a log or an output file that has been added since the program began.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct OutputSpan {
-    /// Zero if the file has been renamed or removed.
+    /// Zero for a log, and for a file that is gone.
     pub inode: u64,
     pub start: u64,
     pub end: u64,
     /// How much the job has written. The rest is from others.
     pub own_bytes: u64,
+}
+
+impl OutputMark {
+    /// The spans of the output files that still existed.
+    pub fn files(&self) -> impl Iterator<Item = OutputSpan> {
+        self.spans.iter().flatten().copied().filter(|span| span.inode != 0)
+    }
+}
+
+impl OutputSpan {
+    /// We cannot tell other writers' bytes from the job's, so such a span cannot be printed again.
+    pub fn is_shared(&self) -> bool {
+        self.start + self.own_bytes != self.end
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -150,7 +166,8 @@ pub enum ToInit {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FromInit {
-    Forked,
+    /// With the inodes of the job's output files in `/rack`.
+    Forked(Vec<u64>),
     Drained(OutputMark),
     Replayed,
     /// The first process has ended by itself, and the others are about to be killed.

@@ -29,11 +29,11 @@ impl InitProcess {
         Ok(Self { control: UnixStream::from_std(control)? })
     }
 
-    /// Returns once the job's first process is waiting for `run`.
-    pub async fn prepare(&mut self, launch: &Launch, logs: BorrowedFd<'_>) -> anyhow::Result<()> {
+    /// Returns once the job's first process is waiting for `run`. Gives the inodes of its output files.
+    pub async fn prepare(&mut self, launch: &Launch, logs: BorrowedFd<'_>) -> anyhow::Result<Vec<u64>> {
         _ = self.control.write_all(&control::encode(launch)).await;
         match control::receive_async(&mut self.control).await.context("its pid 1 died")? {
-            FromInit::Forked => Ok(control::send_descriptors(&self.control, &[logs])?),
+            FromInit::Forked(outputs) => Ok(control::send_descriptors(&self.control, &[logs]).map(|()| outputs)?),
             FromInit::Failed(reason) => bail!(reason),
             _ => bail!("it ended before it began"),
         }
@@ -99,7 +99,7 @@ impl InitProcess {
                 }
                 Ok(FromInit::Ended(exit)) => return Ok(exit),
                 Ok(FromInit::Failed(reason)) => bail!(reason),
-                Ok(FromInit::Forked | FromInit::Replayed) | Err(_) => {
+                Ok(FromInit::Forked(_) | FromInit::Replayed) | Err(_) => {
                     bail!("its pid 1 was killed on the compute node")
                 }
             }

@@ -33,7 +33,8 @@ use sk_protocol::job::User;
 use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
 use sk_storage_client::{Leasing, Session, StorageClient};
 
-pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint};
+pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint, PrintedFile};
+pub use crate::client::hand_over::ShownOrphan;
 pub use crate::client::job_files::{CachedFiles, JobFiles};
 use crate::client::{Client, housekeeping, inquiries};
 pub use crate::inode::lease_state;

@@ -7,7 +7,7 @@
 use std::ffi::CStr;
 
 use sk_sys::ptrace::{Registers, Tracee};
-use sk_sys::rack_files::{OUTPUT_FILE_FLAGS, REOPENED_OUTPUT_FLAGS};
+use sk_sys::rack_files::{MUST_APPEND, OUTPUT_FILE_FLAGS, REOPENED_OUTPUT_FLAGS};
 
 use crate::addresses::PAGE;
 use crate::procfs;
@@ -18,7 +18,9 @@ use crate::thread_memory::ThreadMemory;
 const NAME_BYTES_MAX: usize = 32;
 
 /// If this open would overwrite an output file by one of its descriptors' names, gives the call to make in its place.
-pub fn appending_instead(thread: &ThreadMemory, entry: &Registers) -> Option<Registers> {
+///
+/// `refused` has the arguments of the thread's last open, if the file client found that its path led to such a name.
+pub fn appending_instead(thread: &ThreadMemory, entry: &Registers, refused: Option<[u64; 6]>) -> Option<Registers> {
     let [a, b, c, d, ..] = arguments(entry);
     let (number, path, flags, mode) = match i64::from(entry.orig_rax as i32) {
         libc::SYS_creat => (libc::SYS_open, a, libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC, b),
@@ -28,12 +30,18 @@ pub fn appending_instead(thread: &ThreadMemory, entry: &Registers) -> Option<Reg
     if flags & libc::O_ACCMODE == libc::O_RDONLY || flags & libc::O_PATH != 0 {
         return None;
     }
-    let (holder, descriptor) = read_descriptor(thread, path)?;
+    let is_output = refused == Some(arguments(entry))
+        || read_descriptor(thread, path).is_some_and(|(holder, it)| has_flags(holder, it, OUTPUT_FILE_FLAGS));
     let flags = (flags & !(libc::O_TRUNC | libc::O_DIRECT) | REOPENED_OUTPUT_FLAGS) as u64;
-    has_flags(holder, descriptor, OUTPUT_FILE_FLAGS).then(|| match number {
+    is_output.then(|| match number {
         libc::SYS_open => replaced(entry, number, &[path, flags, mode]),
         _ => replaced(entry, number, &[a, path, flags, mode]),
     })
+}
+
+/// Whether an open with this result is to be made again, appending. The flags of an `openat2` are not ours to change.
+pub fn must_be_repeated(entry: &Registers, result: u64) -> bool {
+    result as i64 == failure(MUST_APPEND) && i64::from(entry.orig_rax as i32) != libc::SYS_openat2
 }
 
 /// The result of an `ftruncate` that is not to be made. Some programs, such as `sort`, empty their output in this way.

@@ -10,9 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{DataVersion, InodeId, Lock, Place, SessionId};
 use crate::ids::{AttemptId, JobId};
+use crate::version::Version;
 
 /// How many of the rack's files a job may write after a checkpoint, and keep it.
 pub const GUARDS_MAX: usize = 64;
+/// From this version on, a checkpoint can know that the end of an output file is its job's own.
+pub const TAILS_SINCE: Version = Version(14);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointId {
@@ -91,6 +94,13 @@ pub enum CheckpointChange {
     TwinLock { stay: AttemptId, inode: InodeId, lock: Lock },
     /// Ends the offer, and frees the locks of the node on which the job does not go on. It may be repeated.
     SettleLocks { stay: AttemptId, has_moved: bool },
+    /// The job's output file has this length, and what the holder adds from now on is the job's *tail*. Any other session's
+    /// write ends that. This change and the next two need [`TAILS_SINCE`].
+    BeginTail { id: CheckpointId, inode: InodeId, length: u64 },
+    /// The tail must stay: it is about to be synced, or another job on the holder's node is about to write to the file.
+    KeepTail { id: CheckpointId, inode: InodeId },
+    /// For a claimed checkpoint: removes the tail from the file. Fails with `NotFound` if the tail must stay.
+    CutTail { id: CheckpointId, inode: InodeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

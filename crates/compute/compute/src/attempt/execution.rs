@@ -9,14 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use sk_file_client::JobFiles;
 use sk_protocol::checkpoints::Schedule;
-use sk_protocol::codec;
 use sk_protocol::job::{Exit, JobState, Outcome, Program};
 use sk_protocol::storage::FileError;
 
 use super::{Attempt, Wiring};
 use crate::bounds::Bounds;
 use crate::bounds::cgroup::JobGroup;
-use crate::checkpoints::{self, standby};
+use crate::checkpoints::{self, output, standby};
 use crate::control::Launch;
 use crate::jobs::Running;
 use crate::monitor::Monitor;
@@ -62,7 +61,7 @@ impl Attempt {
         let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
         let (streams, terminal, batch) = match wiring {
             Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),
-            Wiring::Batch(batch) => (Vec::new(), None, Some(batch)),
+            Wiring::Batch => (Vec::new(), None, self.spec.batch.as_ref().map(|it| self.batch_output(it))),
         };
         let start = async {
             let limited = process.group.as_ref().map(|group| group.limit(bounds, &cpus));
@@ -75,6 +74,8 @@ impl Attempt {
                 }
             };
             let (shared_memory, ()) = tokio::join!(admitted, make_tmp);
+            let output_mark = output::earlier_mark(&self.job)?;
+            let shown = output::show(monitor, output_mark.as_ref()).await?;
             let launch = Launch {
                 attempt: node.attempt,
                 node: node.compute.name,
@@ -94,13 +95,8 @@ impl Attempt {
                 has_private_network: self.spec.batch.as_ref().is_some_and(|batch| batch.private_network),
                 rack_dir: monitor.context.rack_dir.clone(),
                 resumes,
-                output_mark: self
-                    .job
-                    .earlier
-                    .get()
-                    .and_then(|it| it.output_mark.as_deref())
-                    .map(codec::decode)
-                    .transpose()?,
+                output_mark,
+                output_paths: shown.iter().map(|(&inode, it)| (inode, it.path(&monitor.mounts))).collect(),
                 has_standbys,
             };
             self.launch(launch.into(), streams, init_socket, &shim).await
@@ -162,9 +158,10 @@ impl Attempt {
         let since = Instant::now();
         let mut init = InitProcess::new(init_socket, &streams.iter().map(AsFd::as_fd).collect::<Vec<_>>())?;
         drop(streams);
-        init.prepare(&launch, self.monitor.logs.as_fd()).await?;
+        let outputs = init.prepare(&launch, self.monitor.logs.as_fd()).await?;
         let pid_namespace = shim.trace().await?;
         let files = self.admit_to_files(pid_namespace);
+        files.set_outputs(&outputs);
         _ = self.job.running.set(Running {
             shim: shim.clone(),
             since,

@@ -39,7 +39,7 @@ pub struct Attempt {
 /// Where a job's standard streams lead.
 enum Wiring {
     Attached([OwnedFd; 3], Option<WindowSize>),
-    Batch(BatchOutput),
+    Batch,
 }
 
 impl Attempt {
@@ -47,14 +47,14 @@ impl Attempt {
         let (tell_run, outcome_for_run) = oneshot::channel();
         let wired = match &self.spec.batch {
             Some(batch) if !matches!(self.job.arrival, Arrival::Start) => {
-                Ok((batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
+                Ok((batch.program.clone(), Wiring::Batch))
             }
             Some(batch) => {
                 drop(attached);
                 if self.may_have_run {
                     self.stop_if_it_has_run().await;
                 }
-                self.begin().await.map(|()| (batch.program.clone(), Wiring::Batch(self.batch_output(batch))))
+                self.begin().await.map(|()| (batch.program.clone(), Wiring::Batch))
             }
             None => self.attach(attached, outcome_for_run).await,
         };
@@ -119,8 +119,8 @@ impl Attempt {
     fn start_trial(&self, job: Job) -> JoinHandle<Outcome> {
         let trial = Self::of_arrival(self.monitor.clone(), job, self.array_task);
         let batch = self.spec.batch.as_ref().expect("only batch jobs are stored");
-        let (program, wiring) = (batch.program.clone(), Wiring::Batch(self.batch_output(batch)));
-        tokio::spawn(async move { trial.execute(program, wiring).await })
+        let program = batch.program.clone();
+        tokio::spawn(async move { trial.execute(program, Wiring::Batch).await })
     }
 
     /// For a job of which nothing is left here. A rehearsal may have failed just after the manager had moved the job.

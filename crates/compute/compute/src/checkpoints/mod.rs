@@ -63,7 +63,7 @@ async fn save(
     running: &Running,
     presence: &mut Presence,
     purpose: Purpose,
-) -> anyhow::Result<CheckpointFolder> {
+) -> anyhow::Result<(CheckpointFolder, Progress)> {
     let (Monitor { files, mounts, .. }, attempt) = (monitor, job.node.attempt);
     let generation = match purpose {
         Purpose::Standby => presence.generation().unwrap_or_default().next(),
@@ -100,12 +100,13 @@ async fn save(
         folders: vec![attempt, folder.name()],
         in_rack: saved.in_rack,
         in_tmp: saved.in_tmp,
+        outputs: if purpose == Purpose::Standby { output::printed_files(&output_mark) } else { Vec::new() },
         is_only_copy: purpose == Purpose::Suspension,
-        note: codec::encode(&Note { attempt, key: job.node.key(), progress }),
+        note: codec::encode(&Note { attempt, key: job.node.key(), progress: progress.clone() }),
     };
     presence.checkpoint = Some((files.save_checkpoint(mounts, &running.files, plan).await?, generation));
     tracing::info!(job = %attempt.job, ?purpose, ?flushed, paused = ?began.elapsed(), "a checkpoint was taken");
-    Ok(folder)
+    Ok((folder, progress))
 }
 
 /// Frees the pages of all checkpoints but the present one, and lets the job run.

@@ -1,15 +1,41 @@
-//! Others can empty and rewrite a job's output file without voiding its checkpoint. Their bytes must not be replayed as the job's.
+//! The monitor's part in keeping a job's output files across a checkpoint. It knows them by their inodes.
 
-use anyhow::ensure;
-use sk_file_client::JobFiles;
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use sk_file_client::{JobFiles, PrintedFile, ShownOrphan};
 use sk_protocol::codec;
-use sk_protocol::job::Progress;
+use sk_protocol::storage::FileError;
 
 use crate::control::{OutputMark, OutputSpan};
+use crate::jobs::Job;
+use crate::monitor::Monitor;
 
 /// So much is read at each end of what the job has printed.
 const SAMPLE_BYTES: u64 = 64 << 10;
 
+/// That of the checkpoint from which the job goes on.
+pub fn earlier_mark(job: &Job) -> anyhow::Result<Option<OutputMark>> {
+    Ok(job.earlier.get().and_then(|it| it.output_mark.as_deref()).map(codec::decode).transpose()?)
+}
+
+pub fn printed_files(mark: &OutputMark) -> Vec<PrintedFile> {
+    mark.files().map(|it| PrintedFile { inode: it.inode, length: it.end, is_shared: it.is_shared() }).collect()
+}
+
+/// Gives the mark's files names by which pid 1 can open them. It leaves out those that no longer exist.
+pub async fn show(monitor: &Monitor, mark: Option<&OutputMark>) -> anyhow::Result<BTreeMap<u64, ShownOrphan>> {
+    let mut shown = BTreeMap::new();
+    for PrintedFile { inode, .. } in mark.map(printed_files).unwrap_or_default() {
+        match monitor.files.show_orphans(&monitor.mounts, None, &[inode]).await {
+            Err(FileError::InodeGone) => {}
+            found => shown.extend([inode].into_iter().zip(found.context("cannot find its output file")?)),
+        }
+    }
+    Ok(shown)
+}
+
+/// Others can empty and rewrite an output file without voiding the checkpoint. Their bytes must not be replayed as the job's.
 pub async fn fingerprint(files: &JobFiles, mark: &OutputMark) -> anyhow::Result<u64> {
     let mut samples = Vec::new();
     for span in &mark.spans {
@@ -24,9 +50,8 @@ pub async fn fingerprint(files: &JobFiles, mark: &OutputMark) -> anyhow::Result<
 }
 
 /// Call it once pid 1 has opened the files again.
-pub async fn check(files: &JobFiles, progress: Option<&Progress>) -> anyhow::Result<()> {
-    let Some(encoded) = progress.and_then(|it| it.output_mark.as_ref()) else { return Ok(()) };
-    let mark: OutputMark = codec::decode(encoded)?;
+pub async fn check(files: &JobFiles, job: &Job) -> anyhow::Result<()> {
+    let Some(mark) = earlier_mark(job)? else { return Ok(()) };
     let Some(earlier) = mark.fingerprint else { return Ok(()) };
     ensure!(
         fingerprint(files, &mark).await? == earlier,

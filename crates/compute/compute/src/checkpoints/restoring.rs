@@ -9,7 +9,7 @@ use sk_protocol::job::{JobState, Orphans, Progress};
 use sk_protocol::memory::JobKey;
 use sk_protocol::storage::FileError;
 
-use super::{Note, fresh_folder_name};
+use super::{Note, fresh_folder_name, output};
 use crate::jobs::Job;
 use crate::monitor::Monitor;
 use crate::moving::{CheckpointFolder, MANIFEST_NAME};
@@ -39,7 +39,7 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
         Err(FileError::NotFound) => return Err(give_up(job, IS_VOID)),
         claimed => claimed.context("its checkpoint could not be claimed")?,
     };
-    job.presence.lock().await.checkpoint = Some((checkpoint, generation));
+    job.presence.lock().await.checkpoint = Some((checkpoint.clone(), generation));
     // The shim could only die of that, which says nothing of whether another try would help.
     if files.check_readable(name, MANIFEST_NAME).await == Err(FileError::Unreadable) {
         return Err(give_up(job, "the storage nodes have lost its checkpoint"));
@@ -47,7 +47,16 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
     let (in_rack, in_tmp) =
         tokio::join!(files.orphans_among(found.in_rack), files.orphans_among(found.in_tmp));
     job.go_on_from(Progress { orphans: Orphans { in_rack, in_tmp }, ..progress });
-    Ok(CheckpointFolder::adopt(files, name))
+    let folder = CheckpointFolder::adopt(files, name);
+    if let Some((mark, batch)) = output::earlier_mark(job)?.zip(job.spec.batch.as_ref()).filter(|_| saver != attempt) {
+        for file in output::printed_files(&mark) {
+            // If it can, an output file keeps all that earlier attempts have printed, as after any requeue.
+            if !batch.open_mode.keeps_contents(false) || !checkpoint.has_room_to_copy(file, job.node.user.uid).await {
+                checkpoint.cut_tail(file).await;
+            }
+        }
+    }
+    Ok(folder)
 }
 
 /// Stops the rehearsal in the way that tells the manager that no other node need try.

@@ -26,14 +26,15 @@ pub async fn store(
     let (mut presence, mut is_saved) = (job.presence.lock().await, false);
     let stay = unless_ended(job, list(monitor, job, &mut presence)).await?;
     let outcome = async {
-        let folder = save(monitor, job, running, &mut presence, Purpose::Suspension).await?;
+        let (folder, progress) = save(monitor, job, running, &mut presence, Purpose::Suspension).await?;
         is_saved = true;
         job.clock.set_running(false);
         // The original is given up only once it is known that it can be rebuilt.
         files.offer_scratch(mounts, attempt).await?;
         let node = VirtualNode { stay, ..job.node.clone() };
-        let trial =
-            rehearse(Job::new(node, job.spec.clone(), Arrival::Trial { folder: folder.name() })).await?;
+        let trial = Job::new(node, job.spec.clone(), Arrival::Trial { folder: folder.name() });
+        trial.go_on_from(progress);
+        let trial = rehearse(trial).await?;
         if trial.state != JobState::Completed {
             bail!("it could not be rebuilt: {}", trial.reason.unwrap_or_default());
         }

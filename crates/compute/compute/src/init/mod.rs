@@ -98,7 +98,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     rustix::stdio::dup2_stderr(io::stdout())?;
     let seed: Option<Seed> = launch.resumes.then(|| control::receive(&pid_requests)).transpose()?;
     let log_path = launch.batch.as_ref().map(|batch| batch.log.clone()).unwrap_or_default();
-    let mut replay = Replay::plan(&launch);
+    let replay = Replay::plan(&launch)?;
     if let Some(seed) = &seed {
         clocks::continue_from(seed.clocks).context("cannot set its clocks")?;
         let batch = launch.batch.as_mut().context("only a batch job can resume")?;
@@ -106,6 +106,8 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         // Its processes have an input, a folder and signal handlers of their own by now.
         (launch.program.directory_is_required, launch.program.ignored_signals) = (false, 0);
     }
+    let earlier = launch.output_mark.as_ref().map(|mark| output::reopen(mark, &launch.output_paths));
+    let earlier = earlier.transpose().context("cannot open its output file again")?;
     let name = home::EarlyName::for_job(&launch);
     root::enter(&launch, seed.as_ref().and_then(|seed| seed.container_image))?;
     let mut warnings = Vec::new();
@@ -122,12 +124,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         program::link_files_alias(&launch.program);
         warnings.extend(program::enter_directory(&launch.program)?);
         if let Some(batch) = &launch.batch {
-            let (streams, mut outputs) = Outputs::open(batch, &launch.user, launch.output_mark.as_ref())?;
-            match &mut replay {
-                Some(replay) => replay.open_files(&mut outputs)?,
-                None if launch.resumes => outputs.continue_spans(launch.output_mark.as_ref()),
-                None => {}
-            }
+            let (streams, outputs) = Outputs::open(batch, &launch.user, earlier)?;
             return Ok((streams, outputs, None));
         }
         let streams = attached_streams.context("no streams were sent")?;
@@ -150,7 +147,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     };
     keep_job_out()?;
     pids.serve_in_background()?;
-    control::send(monitor, &FromInit::Forked)?;
+    control::send(monitor, &FromInit::Forked(outputs.inodes()))?;
     // Only now, when no path of the user's can reach it through our descriptors.
     let logs = control::receive_descriptors(monitor)?.map(|[logs]| logs);
     let log = logs.zip(launch.batch).map(|(logs, batch)| PlannedLog {

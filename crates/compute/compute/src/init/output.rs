@@ -9,7 +9,7 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, ErrorKind, PipeReader, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -71,10 +71,16 @@ fn create(path: &Path, keeps_contents: bool) -> io::Result<File> {
     check_outlasts_job(&file).map(|()| file)
 }
 
-/// Gives nothing unless `path` still leads the user to this inode.
-fn reopen(path: &Path, inode: u64) -> Option<File> {
-    std::fs::metadata(path).ok().filter(|found| found.is_file() && found.ino() == inode)?;
-    open(OpenOptions::new().append(true).custom_flags(OUTPUT_FILE_FLAGS), path).ok()
+/// For each of a mark's spans, the file that the job wrote to itself.
+pub type EarlierFiles = Vec<Option<(File, OutputSpan)>>;
+
+/// Call it with root's rights. The user could open these files when the job began, and the job has had them since.
+pub fn reopen(mark: &OutputMark, paths: &BTreeMap<u64, PathBuf>) -> io::Result<EarlierFiles> {
+    let reopen = |span: OutputSpan| match paths.get(&span.inode) {
+        Some(path) => Ok((OpenOptions::new().append(true).custom_flags(OUTPUT_FILE_FLAGS).open(path)?, span)),
+        None => Ok((OpenOptions::new().write(true).open("/dev/null")?, OutputSpan::default())),
+    };
+    mark.spans.iter().map(|span| span.map(reopen).transpose()).collect()
 }
 
 /// Refuses an output file that would vanish with the job that we are in.
@@ -87,34 +93,42 @@ pub fn check_outlasts_job(file: &File) -> io::Result<()> {
     }
 }
 
+/// Gives nothing unless it is one of the rack's files.
+fn first_span(file: &File) -> io::Result<Option<OutputSpan>> {
+    let found = file.metadata()?;
+    let is_in_rack = found.is_file() && found.dev() == std::fs::metadata("/rack")?.dev();
+    Ok(is_in_rack.then(|| OutputSpan { inode: found.ino(), start: found.len(), end: found.len(), own_bytes: 0 }))
+}
+
 impl Outputs {
     /// Also returns the job's three standard streams. As with Slurm, errors go with the output unless they
     /// have a file of their own.
     ///
-    /// A job that goes on from a `mark` has its files open already, so none is made for it.
+    /// A job that goes on from a checkpoint has its `earlier` files, so none is made for it.
     pub fn open(
         batch: &BatchOutput,
         user: &User,
-        mark: Option<&OutputMark>,
+        earlier: Option<EarlierFiles>,
     ) -> anyhow::Result<([OwnedFd; 3], Self)> {
-        let mut outputs = Self::default();
-        let mut add = |place: usize, path: Option<&Path>| {
-            let Some(path) = path else { return anyhow::Ok(outputs.add(None, user)?) };
-            let Some(span) = mark.and_then(|mark| *mark.spans.get(place)?) else {
+        let has_two = earlier.as_ref().map_or(batch.error != batch.output, |files| files.len() > 1);
+        let (mut outputs, mut earlier) = (Self::default(), earlier.into_iter().flatten());
+        let mut add = |path: Option<&Path>| match (path, earlier.next().flatten()) {
+            (None, _) => anyhow::Ok(outputs.add(None, None, user)?),
+            (_, Some((file, span))) => Ok(outputs.add(Some(file), Some(span), user)?),
+            (Some(path), None) => {
                 let file = create(path, batch.append)
                     .with_context(|| format!("cannot create the output file {}", path.display()))?;
-                return Ok(outputs.add(Some(file), user)?);
-            };
-            Ok(match reopen(path, span.inode) {
-                Some(file) => outputs.add(Some(file), user)?,
-                None => outputs.add_lost()?,
-            })
+                let span = first_span(&file)?;
+                Ok(outputs.add(Some(file), span, user)?)
+            }
         };
-        let output = add(0, batch.output.as_deref())?;
+        let output = add(batch.output.as_deref())?;
         let error = match &batch.error {
-            Some(path) if batch.error != batch.output => add(1, Some(path))?,
+            Some(path) if has_two => add(Some(path))?,
             _ => output.try_clone()?,
         };
+        // Two paths can lead to one file, whose contents must be printed again only once.
+        outputs.sinks.dedup_by(|a, b| a.inode().is_some() && a.inode() == b.inode());
         let input = batch.input.as_deref().unwrap_or(Path::new("/dev/null"));
         let input = open(OpenOptions::new().read(true), input)
             .with_context(|| format!("cannot open the input file {}", input.display()))?;
@@ -125,10 +139,7 @@ impl Outputs {
         self.sinks[0].target.get_or_insert(Target::Log(log));
     }
 
-    fn add(&mut self, file: Option<File>, user: &User) -> io::Result<OwnedFd> {
-        let found = file.as_ref().map(File::metadata).transpose()?.filter(|found| found.is_file());
-        let span =
-            found.map(|it| OutputSpan { inode: it.ino(), start: it.len(), end: it.len(), own_bytes: 0 });
+    fn add(&mut self, file: Option<File>, span: Option<OutputSpan>, user: &User) -> io::Result<OwnedFd> {
         let (pipe, stream) = match &file {
             Some(file) if span.is_some() => {
                 self.check_at = Some(Instant::now() + CHECK_INTERVAL);
@@ -150,18 +161,8 @@ impl Outputs {
         Ok(stream)
     }
 
-    /// Stands for an output file that only the job still has.
-    fn add_lost(&mut self) -> io::Result<OwnedFd> {
-        let nowhere = OpenOptions::new().write(true).open("/dev/null")?;
-        let (stream, span) = (nowhere.try_clone()?.into(), Some(OutputSpan::default()));
-        self.sinks.push(Sink {
-            pipe: None,
-            target: Some(Target::File(nowhere)),
-            span,
-            held: Vec::new(),
-            held_until: None,
-        });
-        Ok(stream)
+    pub fn inodes(&self) -> Vec<u64> {
+        self.sinks.iter().filter_map(Sink::inode).collect()
     }
 
     /// For each sink, its file and span if the job writes to that itself.
@@ -174,15 +175,6 @@ impl Outputs {
         if let Some(Target::Log(log)) = &mut self.sinks.first_mut()?.target { Some(log) } else { None }
     }
 
-    /// For a job that has been moved, with the `mark` from its last node.
-    pub fn continue_spans(&mut self, mark: Option<&OutputMark>) {
-        for (place, file) in self.files().enumerate() {
-            let Some((_, span)) = file else { continue };
-            let earlier = mark.and_then(|mark| *mark.spans.get(place)?);
-            *span = earlier.filter(|earlier| earlier.inode == span.inode).unwrap_or_default();
-        }
-    }
-
     /// Call it after [`Self::drain`]. `printed_bytes` is as in [`ToInit::Drain`](crate::control::ToInit::Drain).
     pub fn spans(&self, printed_bytes: &BTreeMap<u64, u64>) -> Vec<Option<OutputSpan>> {
         let span_of = |sink: &Sink| match sink.target.as_ref()? {
@@ -192,7 +184,10 @@ impl Outputs {
             Target::File(file) => {
                 let span = sink.span?;
                 let own_bytes = span.own_bytes + printed_bytes.get(&span.inode).unwrap_or(&0);
-                Some(OutputSpan { end: file.metadata().ok()?.len(), own_bytes, ..span })
+                // An end that is unknown makes it a shared file's.
+                let end = file.metadata().map_or(0, |found| found.len());
+                let start = if own_bytes == 0 { end } else { span.start };
+                Some(OutputSpan { start, end, own_bytes, ..span })
             }
         };
         self.sinks.iter().map(span_of).collect()
@@ -268,6 +263,10 @@ impl Target {
 }
 
 impl Sink {
+    fn inode(&self) -> Option<u64> {
+        Some(self.span?.inode).filter(|&inode| inode != 0)
+    }
+
     /// Returns whether there was anything to copy.
     fn copy_piece(&mut self) -> io::Result<bool> {
         let (Some(pipe), Some(_)) = (&mut self.pipe, &self.target) else { return Ok(false) };

@@ -1,11 +1,12 @@
 //! Prints again what a job had printed at its checkpoint, when it goes on from there in a new attempt.
 //!
-//! Its log and its output files then end as after any requeue: with the whole output of one run.
+//! Its log and its output files then end as after any requeue: with the whole output of one run. A file that ends
+//! where it did at the checkpoint needs nothing, and the monitor may have cut it back to there.
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::FileExt;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use anyhow::{Context, ensure};
 use rustix::fs::{Mode, OFlags};
@@ -14,47 +15,31 @@ use super::output::Outputs;
 use crate::control::{Launch, OutputMark, OutputSpan};
 
 const COPY_BYTES: u64 = 256 << 10;
+const REMOVED: &str = "its output file has been removed or replaced";
 
 pub struct Replay {
     mark: OutputMark,
-    /// A new attempt keeps what is in the output files.
-    appends: bool,
-    /// For each sink, a way to read its file, if the job's part of that is to be copied.
+    /// For each sink, a way to read its file, if the job writes to that itself.
     readers: Vec<Option<File>>,
     earlier_log: io::Result<File>,
 }
 
 impl Replay {
     /// Gives nothing for a job that starts from its beginning, or that goes on in the same attempt.
-    pub fn plan(launch: &Launch) -> Option<Self> {
-        let (mark, batch) = launch.output_mark.clone().zip(launch.batch.as_ref())?;
-        let earlier_log = Err(io::ErrorKind::NotFound.into());
-        (mark.log != batch.log).then_some(Self {
-            mark,
-            appends: batch.append,
-            readers: Vec::new(),
-            earlier_log,
-        })
-    }
-
-    /// Call it with the user's rights. It changes nothing.
-    pub fn open_files(&mut self, outputs: &mut Outputs) -> anyhow::Result<()> {
-        for (file, earlier) in outputs.files().zip(&self.mark.spans) {
-            let mut reader = None;
-            if let Some((file, span)) = file {
-                let earlier = earlier.filter(|earlier| earlier.inode == span.inode && span.inode != 0);
-                let earlier =
-                    earlier.context("its output file is not the one that it had at its checkpoint")?;
-                // Other writers' lines must not be repeated, and we cannot tell them from the job's.
-                let is_all_its_own = earlier.start + earlier.own_bytes == earlier.end;
-                if self.appends && is_all_its_own {
-                    let opened = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()));
-                    reader = Some(opened.context("cannot read its output file")?);
-                }
-            }
-            self.readers.push(reader);
-        }
-        Ok(())
+    ///
+    /// Call it with root's rights, and outside the job's root. It changes nothing.
+    pub fn plan(launch: &Launch) -> anyhow::Result<Option<Self>> {
+        let found = launch.output_mark.clone().zip(launch.batch.as_ref());
+        let Some((mark, batch)) = found.filter(|(mark, batch)| mark.log != batch.log) else { return Ok(None) };
+        let open = |span: OutputSpan| {
+            let file = File::open(launch.output_paths.get(&span.inode).context(REMOVED)?)?;
+            ensure!(file.metadata()?.nlink() > 0, REMOVED);
+            Ok(file)
+        };
+        let spans = mark.spans.iter().zip([&batch.output, &batch.error]);
+        let readers = spans.map(|(span, path)| span.filter(|_| path.is_some()).map(open).transpose());
+        let readers = readers.collect::<anyhow::Result<_>>()?;
+        Ok(Some(Self { mark, readers, earlier_log: Err(io::ErrorKind::NotFound.into()) }))
     }
 
     /// Call it with root's rights.
@@ -72,16 +57,15 @@ impl Replay {
                 .and_then(|from| copy(&from, earlier, |piece| log.append(piece)))
                 .context(LOST)?;
         }
-        for ((file, earlier), reader) in outputs.files().zip(self.mark.spans).zip(self.readers) {
-            let Some(((mut file, span), earlier)) = file.zip(earlier) else { continue };
+        for (file, reader) in outputs.files().zip(self.readers) {
+            let Some(((mut file, span), from)) = file.zip(reader) else { continue };
             let length = file.metadata()?.len();
-            ensure!(length >= earlier.end, LOST);
-            *span = earlier;
-            if !self.appends {
-                file.set_len(earlier.end)?;
-            } else if let Some(from) = reader {
-                copy(&from, &earlier, |piece| file.write_all(piece))?;
-                span.start = length;
+            ensure!(length >= span.end, LOST);
+            // The job has added nothing to a shared span, since that would have voided its checkpoint.
+            if length > span.end && !span.is_shared() {
+                copy(&from, span, |piece| file.write_all(piece))?;
+                // The file client counts the copy among what the job has printed on this node.
+                (span.start, span.own_bytes) = (length, 0);
             }
         }
         outputs.drain()

@@ -18,8 +18,6 @@ use crate::callers::quota::Quota;
 const UNHEARD_LOSS_AGE_MAX: Duration = Duration::from_secs(30);
 /// A request that stayed unanswered would keep its thread from dying.
 const KILL_WAIT_MAX: Duration = Duration::from_secs(10);
-/// A job has two, but it can open any file with their flags.
-const OUTPUT_FILES_MAX: usize = 1024;
 const KILL_POLL_PERIOD: Duration = Duration::from_millis(5);
 
 /// One job's dealings with files.
@@ -37,7 +35,7 @@ pub struct JobRecord {
     pub parked_writes: Arc<Quota>,
     /// The shared files that it may have mapped for writing.
     pub mappable_files: Mutex<BTreeSet<InodeId>>,
-    /// By inode, how much it has written through the descriptors of its output files.
+    /// For each of its output files, by inode, how much it has appended through any descriptor.
     pub printed_bytes: Mutex<BTreeMap<u64, u64>>,
     pub made_names: Mutex<MadeNames>,
     /// Set while it is being moved here, and its original still holds its locks.
@@ -67,10 +65,7 @@ struct UnheardLosses {
 
 impl JobRecord {
     pub fn note_printed(&self, file: InodeId, bytes: u64) {
-        let mut printed = self.printed_bytes.lock();
-        if printed.len() < OUTPUT_FILES_MAX || printed.contains_key(&file.0) {
-            *printed.entry(file.0).or_default() += bytes;
-        }
+        self.printed_bytes.lock().entry(file.0).and_modify(|printed| *printed += bytes);
     }
 
     pub fn add_unheard_loss(&self, error: FileError) {
@@ -235,8 +230,12 @@ pub enum Effect {
     None,
     /// It changes a file's contents or times, which a guard can undo.
     Write(InodeId),
-    /// It promises that the writes so far will last.
-    Sync,
+    /// The same, but it only adds to the file's end.
+    Append(InodeId),
+    /// It promises that the job's writes so far will last, and anybody's to this file or folder.
+    Sync(InodeId),
+    /// It promises that of every write on the node.
+    SyncAll,
     /// It cannot be undone. Users are shown this reason.
     Lasting(&'static str),
 }

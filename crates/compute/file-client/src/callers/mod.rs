@@ -3,5 +3,6 @@
 pub mod identity;
 pub mod jobs;
 pub mod quota;
+pub mod reopening;
 pub mod standbys;
 pub mod system_calls;

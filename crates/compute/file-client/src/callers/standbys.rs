@@ -4,6 +4,8 @@
 //! is voided before its job does anything that cannot be undone, and before a neighbour sees anything that could.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -15,10 +17,13 @@ use sk_storage_client::Session;
 use crate::Result;
 use crate::callers::jobs::{Effect, JobRecord};
 
+const HAS_SYNCED: &str = "what it wrote to the rack's files has been synced";
+
 pub struct Standby {
     pub id: CheckpointId,
     locks: Vec<(InodeId, Lock)>,
     pub made: MadeNames,
+    pub outputs: Vec<Output>,
     /// While the job is rebuilt, its calls only restore what the checkpoint has.
     is_rehearsed: bool,
     /// Held during each change at the names group.
@@ -27,6 +32,24 @@ pub struct Standby {
     pub guards: Mutex<HashSet<InodeId>>,
     /// Why this node no longer holds it.
     pub end: OnceLock<String>,
+}
+
+/// One of the job's output files. Others may read what it prints there, since a resumed job prints its whole run again.
+pub struct Output {
+    pub inode: InodeId,
+    /// Others' bytes lie among the job's, so its earlier output could not be printed again.
+    pub is_shared: bool,
+    /// The names group may take all that has been added since the checkpoint for the job's own, and cut it off.
+    pub has_tail: AtomicBool,
+}
+
+/// What a checkpoint needs before a request may take effect.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Precaution {
+    Guard(InodeId),
+    KeepTail(InodeId),
+    /// Users are shown this reason.
+    Void(&'static str),
 }
 
 pub struct Standbys {
@@ -52,12 +75,13 @@ impl Table {
 }
 
 impl Standby {
-    pub fn new(spec: &CheckpointSpec, is_rehearsed: bool) -> Self {
+    pub fn new(spec: &CheckpointSpec, outputs: Vec<Output>, is_rehearsed: bool) -> Self {
         let (turn, guards, end) = Default::default();
         Self {
             id: spec.id,
             locks: spec.locks.clone(),
             made: spec.made.clone(),
+            outputs,
             is_rehearsed,
             turn,
             guards,
@@ -65,14 +89,35 @@ impl Standby {
         }
     }
 
-    fn is_affected_by(&self, effect: Effect) -> bool {
-        !self.is_rehearsed
-            && match effect {
-                Effect::None => false,
-                Effect::Write(inode) => !self.guards.lock().contains(&inode),
-                Effect::Sync => !self.guards.lock().is_empty(),
-                Effect::Lasting(_) => true,
+    pub fn output(&self, inode: InodeId) -> Option<&Output> {
+        self.outputs.iter().find(|output| output.inode == inode)
+    }
+
+    /// The next one that is still to be taken. `is_own` says whether the request comes from this checkpoint's job.
+    pub fn precaution(&self, effect: Effect, is_own: bool) -> Option<Precaution> {
+        use Precaution::*;
+        let keep_tail = |output: &Output| output.has_tail.load(SeqCst).then_some(KeepTail(output.inode));
+        let guards = self.guards.lock();
+        match effect {
+            _ if self.is_rehearsed || self.end.get().is_some() => None,
+            Effect::None => None,
+            Effect::Lasting(reason) => is_own.then_some(Void(reason)),
+            Effect::SyncAll if !guards.is_empty() => Some(Void("a job on its node has called sync")),
+            Effect::SyncAll => self.outputs.iter().find_map(keep_tail),
+            Effect::Sync(inode) if guards.contains(&inode) || (is_own && !guards.is_empty()) => {
+                Some(Void(HAS_SYNCED))
             }
+            Effect::Write(inode) | Effect::Append(inode) if is_own => match self.output(inode) {
+                None => (!guards.contains(&inode)).then_some(Guard(inode)),
+                Some(_) if matches!(effect, Effect::Write(_)) => {
+                    Some(Void("it has changed its output file other than by appending"))
+                }
+                Some(output) => {
+                    output.is_shared.then_some(Void("it has printed to a file that others have written too"))
+                }
+            },
+            Effect::Sync(inode) | Effect::Write(inode) | Effect::Append(inode) => keep_tail(self.output(inode)?),
+        }
     }
 }
 
@@ -102,27 +147,30 @@ impl Standbys {
 
     /// But for one that is being rehearsed.
     pub fn of_job(&self, job: &Arc<JobRecord>) -> Vec<Arc<Standby>> {
-        self.affected(Some(job), Effect::Lasting(""))
-    }
-
-    /// The job's checkpoints that must be voided, or get a guard, before this effect.
-    pub fn affected(&self, job: Option<&Arc<JobRecord>>, effect: Effect) -> Vec<Arc<Standby>> {
-        let Some(job) = job.filter(|_| !matches!(effect, Effect::None)) else { return Vec::new() };
-        let table = self.table.lock();
-        let standbys = table.by_job.get(&Some(job.owner.0)).into_iter().flatten();
-        standbys.filter(|standby| standby.is_affected_by(effect)).cloned().collect()
+        self.of_jobs(|owner| owner == Some(job.owner.0))
     }
 
     /// The same, for a request that may come from any job.
-    pub fn all_affected(&self, effect: Effect) -> Vec<Arc<Standby>> {
-        self.table
-            .lock()
-            .by_job
-            .values()
-            .flatten()
-            .filter(|standby| standby.is_affected_by(effect))
-            .cloned()
-            .collect()
+    pub fn of_all_jobs(&self) -> Vec<Arc<Standby>> {
+        self.of_jobs(|_| true)
+    }
+
+    fn of_jobs(&self, is_wanted: impl Fn(Option<u64>) -> bool) -> Vec<Arc<Standby>> {
+        let table = self.table.lock();
+        let standbys = table.by_job.iter().filter(|(owner, _)| is_wanted(**owner)).flat_map(|(_, all)| all);
+        standbys.filter(|standby| !standby.is_rehearsed).cloned().collect()
+    }
+
+    /// A checkpoint that needs a precaution before this job's request has this effect, and whether it is that job's own.
+    pub fn next_affected(&self, job: Option<&Arc<JobRecord>>, effect: Effect) -> Option<(Arc<Standby>, bool)> {
+        if matches!(effect, Effect::None) {
+            return None;
+        }
+        self.table.lock().by_job.iter().find_map(|(owner, standbys)| {
+            let is_own = job.is_some_and(|job| *owner == Some(job.owner.0));
+            let affected = standbys.iter().find(|standby| standby.precaution(effect, is_own).is_some())?;
+            Some((affected.clone(), is_own))
+        })
     }
 
     /// From now on, a neighbour that looks at the file voids the checkpoint.
@@ -163,12 +211,18 @@ impl Standbys {
     pub async fn void(&self, standbys: Vec<Arc<Standby>>, reason: &str) -> Result<()> {
         for standby in standbys {
             let _turn = standby.turn.lock().await;
-            if standby.end.get().is_none() {
-                // It is boxed to keep the future of every request small.
-                match Box::pin(self.session.change_checkpoint(CheckpointChange::Void(standby.id))).await {
-                    Ok(()) | Err(FileError::NotFound) => self.end(&standby, reason),
-                    Err(error) => return Err(error),
-                }
+            self.void_in_turn(&standby, reason).await?;
+        }
+        Ok(())
+    }
+
+    /// The same for one checkpoint, whose turn the caller has.
+    pub async fn void_in_turn(&self, standby: &Standby, reason: &str) -> Result<()> {
+        if standby.end.get().is_none() {
+            // It is boxed to keep the future of every request small.
+            match Box::pin(self.session.change_checkpoint(CheckpointChange::Void(standby.id))).await {
+                Ok(()) | Err(FileError::NotFound) => self.end(standby, reason),
+                Err(error) => return Err(error),
             }
         }
         Ok(())

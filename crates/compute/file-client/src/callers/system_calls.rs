@@ -2,7 +2,7 @@
 //!
 //! Looking can wait for an `execve`, so it is left to a thread that serves no request.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -59,13 +59,17 @@ pub async fn new_name(thread: u32) -> Option<Name> {
         _ => return None,
     };
     let look = move || {
-        // The read ends early at a page that is missing.
-        let mut bytes = [0; libc::PATH_MAX as usize];
-        let length = File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, address).ok()?;
-        let path = CStr::from_bytes_until_nul(&bytes[..length]).ok()?;
+        let path = path_at(thread, address)?;
         path.to_bytes().rsplit(|&byte| byte == b'/').find(|part| !part.is_empty()).map(Name::from)
     };
     tokio::task::spawn_blocking(look).await.ok()?
+}
+
+pub(super) fn path_at(thread: u32, address: u64) -> Option<CString> {
+    // The read ends early at a page that is missing.
+    let mut bytes = [0; libc::PATH_MAX as usize];
+    let length = File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, address).ok()?;
+    CStr::from_bytes_until_nul(&bytes[..length]).ok().map(CString::from)
 }
 
 /// Gives `None` for io_uring, whose requests we cannot see.
@@ -100,7 +104,7 @@ pub fn is_in_this_process(thread: u32) -> bool {
 }
 
 /// Its number and its arguments: proc_pid_syscall(5). The kernel's own threads for io_uring count as in `io_uring_enter`.
-async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
+pub(super) async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let look = move || loop {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         let mut fields = call.split_ascii_whitespace();

@@ -10,13 +10,16 @@ use sk_protocol::storage::{
     CheckpointChange, CheckpointId, CheckpointSpec, DataVersion, FileError, FileKind, InodeId, scratch_name,
 };
 
-use crate::callers::standbys::Standby;
+use crate::callers::standbys::{Output, Standby};
 use crate::client::Client;
 use crate::{FileClient, JobFiles, Mounts, Result};
 
 pub const VOIDED_ELSEWHERE: &str =
     "somebody else has used a file or lock that it has changed, or the storage nodes needed the room";
 const CHECKED_BYTES: u32 = 4 << 20;
+/// Earlier output is copied only if that takes no more than this, and this share of the rack's free room.
+const COPIED_BYTES_MAX: u64 = 64 << 20;
+const COPIED_SHARE: u64 = 16;
 const CLAIM_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct CheckpointPlan {
@@ -27,9 +30,19 @@ pub struct CheckpointPlan {
     pub in_rack: Vec<u64>,
     /// The same in its `/tmp`.
     pub in_tmp: Vec<u64>,
+    pub outputs: Vec<PrintedFile>,
     /// See [`CheckpointSpec::is_only_copy`].
     pub is_only_copy: bool,
     pub note: Vec<u8>,
+}
+
+/// One of a job's output files, as it was at a checkpoint.
+#[derive(Clone, Copy)]
+pub struct PrintedFile {
+    pub inode: u64,
+    pub length: u64,
+    /// Others have written to it since the job began.
+    pub is_shared: bool,
 }
 
 /// A checkpoint that this node has saved or claimed.
@@ -56,7 +69,7 @@ impl FileClient {
         job: &JobFiles,
         plan: CheckpointPlan,
     ) -> anyhow::Result<Checkpoint> {
-        let CheckpointPlan { folders, in_rack, in_tmp, is_only_copy, note, .. } = plan;
+        let CheckpointPlan { folders, in_rack, in_tmp, outputs, is_only_copy, note, .. } = plan;
         let Client { session, standbys, .. } = &*self.0;
         session.check_has_checkpoints().await?;
         let shared = async {
@@ -101,7 +114,12 @@ impl FileClient {
             note: note.into(),
         };
         let replaced = standbys.of_job(job.record());
-        let standby = Arc::new(Standby::new(&spec, false));
+        let watch = |it: &PrintedFile| Output {
+            inode: InodeId(it.inode),
+            is_shared: it.is_shared,
+            has_tail: false.into(),
+        };
+        let standby = Arc::new(Standby::new(&spec, outputs.iter().map(watch).collect(), false));
         let checkpoint = Checkpoint { client: self.0.clone(), standby, folders };
         checkpoint.begin(Some(job), CheckpointChange::Save(spec.into())).await.map_err(
             |error| match error {
@@ -113,6 +131,9 @@ impl FileClient {
             },
         )?;
         replaced.iter().for_each(|old| standbys.end(old, "a newer checkpoint has replaced it"));
+        for output in outputs {
+            self.0.begin_tail(&checkpoint.standby, job.record(), InodeId(output.inode), output.length).await;
+        }
         Ok(checkpoint)
     }
 
@@ -156,7 +177,7 @@ impl FileClient {
     ) -> Result<Checkpoint> {
         let (id, began) = (found.spec.id, std::time::Instant::now());
         loop {
-            let standby = Arc::new(Standby::new(&found.spec, true));
+            let standby = Arc::new(Standby::new(&found.spec, Vec::new(), true));
             let checkpoint = Checkpoint { client: self.0.clone(), standby, folders: folders.clone() };
             // The kernel must have forgotten an earlier stay of the job's, whose inodes had the same numbers.
             let claimed = match self.0.scratch.has_remains_of(id.job) {
@@ -223,6 +244,20 @@ impl Checkpoint {
             self.void(VOIDED_ELSEWHERE).await;
         }
         self.standby.end.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// For a claimed checkpoint. Removes what the job has printed since, unless others' or synced bytes would go too.
+    pub async fn cut_tail(&self, output: PrintedFile) {
+        let change = CheckpointChange::CutTail { id: self.standby.id, inode: InodeId(output.inode) };
+        // The job's pid 1 copies the earlier output if it finds the tail still there.
+        _ = self.client.session.change_checkpoint(change).await;
+    }
+
+    /// Whether a second copy of the file would take no room that the user's job may need.
+    pub async fn has_room_to_copy(&self, output: PrintedFile, uid: u32) -> bool {
+        let session = &self.client.session;
+        let free_bytes = session.space().await.map_or(0, |space| space.free_bytes);
+        output.length <= COPIED_BYTES_MAX.min(free_bytes / COPIED_SHARE) && !session.is_near_quota(uid)
     }
 
     /// For a claimed checkpoint, before the job is rebuilt. That job may then take its locks again.

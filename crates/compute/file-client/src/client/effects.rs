@@ -7,45 +7,89 @@ use sk_protocol::storage::{CheckpointChange, FileError, FileKind, GUARDS_MAX, In
 
 use crate::Result;
 use crate::callers::jobs::{Effect, JobRecord};
-use crate::callers::standbys::Standby;
+use crate::callers::standbys::{Precaution, Standby};
 use crate::client::Client;
-
-const HAS_SYNCED: &str = "it has synced what it wrote to the rack's files";
+use crate::inode::handles::OpenFile;
 
 impl Client {
     /// Fails only if this node is fenced.
     pub async fn prepare_for(&self, effect: Effect, job: Option<&Arc<JobRecord>>) -> Result<()> {
-        for standby in self.standbys.affected(job, effect) {
-            let reason = match (effect, job) {
-                (Effect::Write(inode), Some(job)) => Box::pin(self.guard(&standby, job, inode)).await.err(),
-                (Effect::Lasting(reason), _) => Some(reason.into()),
-                _ => Some(HAS_SYNCED.into()),
-            };
-            if let Some(reason) = reason {
-                self.standbys.void(vec![standby], &reason).await?;
-            }
+        while let Some((standby, is_own)) = self.standbys.next_affected(job, effect) {
+            // It is boxed to keep the future of every request small.
+            Box::pin(self.take_precaution(&standby, effect, job.filter(|_| is_own))).await?;
         }
         Ok(())
     }
 
+    /// `job` is given only if the checkpoint is its own.
+    async fn take_precaution(
+        &self,
+        standby: &Arc<Standby>,
+        effect: Effect,
+        job: Option<&Arc<JobRecord>>,
+    ) -> Result<()> {
+        let _turn = standby.turn.lock().await;
+        let outcome = match standby.precaution(effect, job.is_some()) {
+            None => Ok(()),
+            Some(Precaution::Void(reason)) => Err(reason.into()),
+            Some(Precaution::Guard(inode)) => {
+                self.guard(standby, job.expect("only a job's own writes are guarded"), inode).await
+            }
+            Some(Precaution::KeepTail(inode)) => self.keep_tail(standby, inode).await,
+        };
+        match outcome {
+            Ok(()) => Ok(()),
+            Err(reason) => self.standbys.void_in_turn(standby, &reason).await,
+        }
+    }
+
+    /// For an output file of a job that is still frozen for this checkpoint. After a failure, the file is never cut.
+    pub(super) async fn begin_tail(&self, standby: &Standby, job: &Arc<JobRecord>, inode: InodeId, length: u64) {
+        let Some(output) = standby.output(inode).filter(|output| !output.is_shared) else { return };
+        let _turn = standby.turn.lock().await;
+        // A write gives its handle a job and then looks for tails, so one of the two finds the other.
+        output.has_tail.store(true, Ordering::SeqCst);
+        let has_other_writer = self.files.all().iter().any(|file| {
+            file.inode.id == inode && !file.is_onlooker() && file.job().is_some_and(|it| !Arc::ptr_eq(&it, job))
+        });
+        let has_other_writer = has_other_writer
+            || self.inodes.get(inode).is_ok_and(|known| !known.state.lock().pending.is_empty());
+        let change = CheckpointChange::BeginTail { id: standby.id, inode, length };
+        if has_other_writer || self.session.change_checkpoint(change).await.is_err() {
+            output.has_tail.store(false, Ordering::SeqCst);
+        }
+    }
+
+    /// Gives the reason why the checkpoint must be voided instead.
+    async fn keep_tail(&self, standby: &Standby, inode: InodeId) -> Result<(), String> {
+        let kept = self.session.change_checkpoint(CheckpointChange::KeepTail { id: standby.id, inode }).await;
+        kept.map_err(|error| format!("its output could not have been kept: {error}"))?;
+        standby.output(inode).inspect(|output| output.has_tail.store(false, Ordering::SeqCst));
+        Ok(())
+    }
+
+    /// It goes by the handle's job, since one of the kernel's own threads may ask, as for `IOCB_CMD_FSYNC`.
+    pub async fn prepare_for_sync(&self, file: &OpenFile) -> Result<()> {
+        let effect = if file.inode.is_shared() { Effect::Sync(file.inode.id) } else { Effect::None };
+        self.prepare_for(file.unless_log(effect), file.job().as_ref()).await
+    }
+
     /// For `sync` and `syncfs`, which promise that every job's writes will last.
     pub async fn sync_all(&self) -> Result<()> {
-        self.standbys
-            .void(self.standbys.all_affected(Effect::Sync), "a job on its node has called sync")
-            .await?;
+        self.prepare_for(Effect::SyncAll, None).await?;
         self.files.save_all().await
     }
 
     /// A job is about to map the file by a handle that can write. We would hear of its stores too late.
     pub async fn prepare_for_mapping(&self, inode: InodeId) -> Result<()> {
         let reason = "it has mapped one of the rack's files for writing";
-        if self.standbys.all_affected(Effect::Lasting(reason)).is_empty() {
+        if self.standbys.of_all_jobs().is_empty() {
             return Ok(());
         }
         for file in self.files.all().iter().filter(|file| file.inode.id == inode && file.is_mappable()) {
             let standbys = match file.job() {
-                Some(job) => self.standbys.affected(Some(&job), Effect::Lasting(reason)),
-                None => self.standbys.all_affected(Effect::Lasting(reason)),
+                Some(job) => self.standbys.of_job(&job),
+                None => self.standbys.of_all_jobs(),
             };
             self.standbys.void(standbys, reason).await?;
         }
@@ -54,13 +98,13 @@ impl Client {
 
     /// Gives the reason why the checkpoint must be voided instead.
     async fn guard(&self, standby: &Arc<Standby>, job: &Arc<JobRecord>, id: InodeId) -> Result<(), String> {
-        let _turn = standby.turn.lock().await;
-        if standby.end.get().is_some() || standby.guards.lock().contains(&id) {
-            return Ok(());
-        }
         let inode =
             self.inodes.get(id).ok().filter(|it| it.state.lock().attributes().kind == FileKind::Regular);
         let inode = inode.ok_or("it has changed the times of one of the rack's folders")?;
+        let attributes = inode.state.lock().attributes();
+        if attributes.mode != attributes.mode_without_set_id() {
+            return Err("it has written to a set-id file, whose mode that can change".into());
+        }
         // An `open` adds its handle and then looks for guards, so one of the two finds the other.
         self.standbys.begin_guard(standby, job, id);
         let is_open_elsewhere = (self.files.all().iter()).any(|file| {

@@ -22,6 +22,13 @@ pub struct ShownOrphan {
     hold: Arc<Hold>,
 }
 
+impl ShownOrphan {
+    /// For one of the shared files. Only root can reach it there.
+    pub fn path(&self, mounts: &Mounts) -> std::path::PathBuf {
+        mounts.shared.directory().join(&self.name)
+    }
+}
+
 impl Drop for ShownOrphan {
     fn drop(&mut self) {
         self.client.0.scratch.remove_orphans_name(std::mem::take(&mut self.name));

@@ -72,6 +72,11 @@ impl JobFiles {
         })
     }
 
+    /// Call it before the job runs, with the inodes of its `-o` and `-e` files.
+    pub fn set_outputs(&self, inodes: &[u64]) {
+        *self.record.printed_bytes.lock() = inodes.iter().map(|&inode| (inode, 0)).collect();
+    }
+
     /// By inode, how much it has written to its output files.
     pub fn printed_bytes(&self) -> std::collections::BTreeMap<u64, u64> {
         self.record.printed_bytes.lock().clone()
@@ -82,13 +87,14 @@ impl JobFiles {
         (self.record.read_bytes.load(Ordering::Relaxed), self.record.written_bytes.load(Ordering::Relaxed))
     }
 
-    /// Reads what has been committed of a file that is open on this node.
+    /// Reads a file that is open on this node, once all that the node's jobs have written to it is committed.
     pub async fn read_committed(
         &self,
         inode: u64,
         range: std::ops::Range<u64>,
     ) -> Result<Vec<u8>, FileError> {
         let inode = self.client.inodes.get(InodeId(inode))?;
+        self.client.committer.commit_all(&inode).await;
         Ok(RangeReader::committed(&self.client.session, &inode).read(range).await?.concat())
     }
 

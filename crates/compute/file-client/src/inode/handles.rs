@@ -35,7 +35,7 @@ pub struct OpenFile {
     pub has_locked_byte_0: AtomicBool,
     /// A supervisor has asked for its locks, and its job has not locked or closed it since.
     pub are_locks_described: AtomicBool,
-    /// It is a job's standard output or error.
+    /// It is the standard output or error of a job, or of a step's task.
     pub is_output: AtomicBool,
     /// One of this process's threads has opened it, and will tell nobody what it reads.
     pub is_ours: AtomicBool,
@@ -114,10 +114,9 @@ impl OpenFile {
         is_new
     }
 
-    /// Output is never undone. A job that goes on from a checkpoint replays it.
-    pub fn unless_output(&self, effect: Effect) -> Effect {
-        let is_output = self.is_output.load(Ordering::Relaxed) || self.inode.is_log.load(Ordering::Relaxed);
-        if is_output { Effect::None } else { effect }
+    /// A log is never undone. A job that goes on from a checkpoint gets a new one.
+    pub fn unless_log(&self, effect: Effect) -> Effect {
+        if self.inode.is_log.load(Ordering::Relaxed) { Effect::None } else { effect }
     }
 
     pub fn has_appended(&self) -> bool {

@@ -88,10 +88,7 @@ impl Volume {
         self.client.files.end_writes_to(inode);
         let mut caller = self.changing(request);
         if changes.mode.is_none() && changes.uid.or(changes.gid).is_none() {
-            let effect = Effect::Write(inode);
-            caller = caller.with_effect(
-                handle.filter(|_| is_allowed).map_or(effect, |it| self.file(it).unless_output(effect)),
-            );
+            caller = caller.with_effect(Effect::Write(inode));
         }
         let job = caller.job().cloned();
         self.serve_attr(caller, reply, async move |client| {

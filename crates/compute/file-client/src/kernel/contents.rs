@@ -142,10 +142,9 @@ impl Volume {
     ) {
         let IncomingWrite { mut write, sync, clears_set_id } = incoming;
         file.note_user(caller.job());
-        let effect =
-            if sync { Effect::Lasting("it has written with O_SYNC") } else { Effect::Write(file.inode.id) };
-        let caller = caller.with_effect(file.unless_output(effect));
-        let affects_checkpoint = !self.client.standbys.affected(caller.job(), caller.effect).is_empty();
+        let effect = if write.append { Effect::Append(file.inode.id) } else { Effect::Write(file.inode.id) };
+        let caller = caller.with_effect(file.unless_log(effect));
+        let affects_checkpoint = self.client.standbys.next_affected(caller.job(), caller.effect).is_some();
         if write.source == Source::Direct {
             drop(Gate::note_locked(&file.inode));
         }
@@ -239,7 +238,10 @@ impl Volume {
                 client.kernel_cache.wait_for_room().await;
             }
             match (sync, waits) {
-                (true, _) => client.files.fsync(&file).await?,
+                (true, _) => {
+                    client.prepare_for_sync(&file).await?;
+                    client.files.fsync(&file).await?
+                }
                 (false, true) => client.committer.finish_write(&file).await?,
                 (false, false) => {}
             }
@@ -260,8 +262,8 @@ impl Volume {
                 let caller = self.asking(request);
                 let job = caller.job().cloned();
                 let work = async move |client: Arc<Client>| {
-                    // Neighbours can read the bytes before we get them.
-                    client.prepare_for(Effect::Write(id), job.as_ref()).await?;
+                    // Neighbours can read the bytes before we get them. Only the write itself says where they go.
+                    client.prepare_for(Effect::Append(id), job.as_ref()).await?;
                     pinned_pages::prepare_truncation(&client.kernel_cache, &inode, thread).await;
                     // The kernel ignores our error. Whatever caused it will fail the write's commit too.
                     _ = client.truncations.guard_cached_write(&inode).await;

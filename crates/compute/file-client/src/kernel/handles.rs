@@ -8,14 +8,14 @@ use fuser::{
     Errno, FileHandle, FopenFlags, Generation, INodeNo, IoctlFlags, LockOwner, OpenAccMode, OpenFlags,
     ReplyCreate, ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
 };
-use sk_protocol::storage::NewInode;
+use sk_protocol::storage::{InodeId, NewInode};
 use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 
 use super::{Volume, convert};
 use crate::Result;
 use crate::callers::identity::check_open;
-use crate::callers::jobs::{Effect, JobRecord};
-use crate::callers::system_calls;
+use crate::callers::jobs::JobRecord;
+use crate::callers::{reopening, system_calls};
 use crate::client::Client;
 use crate::files::WRITE_TIMEOUT;
 use crate::inode::handles::OpenFile;
@@ -39,9 +39,16 @@ impl Volume {
                 return client
                     .files
                     .open_for_probe(inode)
-                    .inspect(|file| file.is_ours.store(true, Ordering::Relaxed));
+                    .inspect(|file| file.is_ours.store(true, Ordering::Relaxed))
+                    .map(Some);
             }
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
+                if job.is_some()
+                    && may_overwrite_output(&client, inode, flags)
+                    && reopening::is_by_a_descriptors_name(thread).await
+                {
+                    return Ok(None);
+                }
                 client.databases.claim_joined(thread).await?;
             }
             let file = client.files.open(inode, flags, check).await?;
@@ -49,9 +56,12 @@ impl Volume {
             if is_unsupervised {
                 client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
             }
-            Ok(file)
+            Ok(Some(file))
         };
-        self.serve(caller, reply, work, move |reply, file| reply.opened(FileHandle(file.id), open_flags));
+        self.serve(caller, reply, work, move |reply, file| match file {
+            Some(file) => reply.opened(FileHandle(file.id), open_flags),
+            None => reply.error(Errno::from_i32(rack_files::MUST_APPEND)),
+        });
     }
 
     /// With no name, it is for `O_TMPFILE`.
@@ -138,12 +148,15 @@ impl Volume {
     pub(super) fn serve_fsync(&self, request: &Request, handle: FileHandle, reply: ReplyEmpty) {
         let (file, thread) = (self.file(handle), request.pid());
         self.client.committer.note_end_of_write(&file.inode);
+        let caller = self.saving(request);
+        file.note_user(caller.job());
         self.serve_empty(
-            self.saving(request).with_effect(file.unless_output(Effect::Sync)),
+            caller,
             reply,
             async move |client| {
                 let _locked = client.note_locked(file.inode.id);
                 let syncing = async {
+                    client.prepare_for_sync(&file).await?;
                     client.databases.claim_joined(thread).await?;
                     if file.inode.is_shared() {
                         client.files.commit_stores_of(file.job().as_ref()).await;
@@ -206,6 +219,12 @@ impl Volume {
             _ => reply.error(Errno::ENOTTY),
         }
     }
+}
+
+fn may_overwrite_output(client: &Client, inode: InodeId, flags: OpenFlags) -> bool {
+    flags.0 & OUTPUT_FILE_FLAGS != OUTPUT_FILE_FLAGS
+        && client.inodes.get(inode).is_ok_and(|known| known.state.lock().handles.has_appender())
+        && client.files.all().iter().any(|it| it.inode.id == inode && it.is_output.load(Ordering::Relaxed))
 }
 
 /// Fails only if this node is fenced.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use fuser::*;
 use sk_protocol::storage::{FileKind, Lock, LockFamily, NewInode, XattrMode};
-use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
+use sk_sys::rack_files;
 use sk_sys::stand_in::{self, Role};
 
 use super::contents::IncomingWrite;
@@ -280,7 +280,7 @@ impl Filesystem for Volume {
     ) {
         let incoming = IncomingWrite::new(request, offset, write_flags, flags, owner);
         let (caller, file) = (self.saving(request), self.file(handle));
-        if let Some(job) = caller.job().filter(|_| flags.0 & OUTPUT_FILE_FLAGS == OUTPUT_FILE_FLAGS) {
+        if let Some(job) = caller.job().filter(|_| flags.0 & libc::O_APPEND != 0) {
             job.note_printed(file.inode.id, data.len() as u64);
         }
         self.serve_write(caller, file, incoming, data, reply);
@@ -343,7 +343,7 @@ impl Filesystem for Volume {
     ) {
         let file = self.file(handle);
         self.client.files.end_writes_to(file.inode.id);
-        let caller = self.changing(request).with_effect(file.unless_output(Effect::Write(file.inode.id)));
+        let caller = self.changing(request).with_effect(Effect::Write(file.inode.id));
         self.serve_fallocate(caller, file, offset..offset + length, mode, reply);
     }
 
@@ -400,8 +400,8 @@ impl Filesystem for Volume {
         reply.ok();
     }
 
-    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.serve_sync(self.changing(request).with_effect(Effect::Sync), reply);
+    fn fsyncdir(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        self.serve_sync(self.changing(request).with_effect(Effect::Sync(self.root.inode(ino))), reply);
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {

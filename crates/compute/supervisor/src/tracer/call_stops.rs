@@ -7,7 +7,8 @@ use sk_sys::ptrace::{Registers, Stop, Tracee};
 use super::tracees::ExitAction;
 use super::traps::{self, Trap};
 use super::{Tracer, effects, layout_calls, usage};
-use crate::opens;
+use crate::registers::{arguments, postponed};
+use crate::{opens, output_files};
 
 impl Tracer {
     pub(super) fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
@@ -70,6 +71,12 @@ impl Tracer {
         match exit_action {
             ExitAction::Restore(entry) => tracee.set_registers(&Registers { rax: exit.rax, ..*entry })?,
             ExitAction::RestoreWait(entry) => crate::restart::end_replaced_wait(tracee, &entry, exit.rax)?,
+            ExitAction::Open { entry, flags }
+                if flags & libc::O_ASYNC == 0 && output_files::must_be_repeated(&entry, exit.rax) =>
+            {
+                task.refused_open = Some(arguments(&entry));
+                tracee.set_registers(&postponed(&entry))?
+            }
             ExitAction::Open { entry, flags } => {
                 task.exit_action = opens::end(tracee, &entry, exit.rax, flags)?.map(ExitAction::InjectedCall);
             }

@@ -244,7 +244,8 @@ impl Trap<'_> {
             Call::ReceiveAll => self.begin_receive()?,
             Call::Open { mut flags } => {
                 let thread = self.tracees.memory_of(tracee);
-                if let Some(appending) = output_files::appending_instead(&thread, &self.entry) {
+                let refused = self.tracees.task_mut(tracee).refused_open.take();
+                if let Some(appending) = output_files::appending_instead(&thread, &self.entry, refused) {
                     tracee.set_registers(&appending)?;
                     flags |= libc::O_ASYNC;
                 } else if flags & libc::O_DIRECT != 0 {

@@ -3,7 +3,7 @@
 use sk_protocol::ids::JobId;
 use sk_protocol::storage::{
     CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, FileError, InodeId, Lock, NamesReply,
-    NamesRequest,
+    NamesRequest, TAILS_SINCE,
 };
 use sk_protocol::version::Version;
 
@@ -17,6 +17,9 @@ impl Session {
 
     /// It comes after all of this node's earlier changes.
     pub async fn change_checkpoint(&self, change: CheckpointChange) -> Result<(), FileError> {
+        if matches!(change, CheckpointChange::BeginTail { .. } | CheckpointChange::CutTail { .. }) {
+            self.require_version(TAILS_SINCE).await?;
+        }
         if !matches!(change, CheckpointChange::Void(_)) {
             // A loss is for the jobs that it hits.
             _ = self.flush().await;

@@ -59,6 +59,17 @@ pub struct Checkpoint {
     pub holder: Option<SessionId>,
     /// The shared files that the job has written since, as they were before.
     pub guards: SavedInodes,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tails: Vec<Tail>,
+}
+
+/// The end of an output file, which only the job has written since its checkpoint.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Tail {
+    pub inode: InodeId,
+    pub start: u64,
+    /// The session of the node on which the job ran.
+    pub writer: SessionId,
 }
 
 /// The part of a checkpoint that never changes.

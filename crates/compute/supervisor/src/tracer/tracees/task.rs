@@ -30,6 +30,8 @@ pub struct Task {
     pub must_pause: bool,
     /// Its call may give it a peer outside the job, so `effects` must see its exit.
     pub may_reach_out: bool,
+    /// The arguments of an open that it is to make again. See `output_files`.
+    pub refused_open: Option<[u64; 6]>,
     /// Job control has stopped it.
     pub is_stopped: bool,
     /// In a leader: its process's threads stop at every call until then. See `ignored_signals`.
@@ -89,6 +91,7 @@ impl Task {
             remote_write: None,
             must_pause: false,
             may_reach_out: false,
+            refused_open: None,
             is_stopped: false,
             watched_until: None,
             is_vfork_child: false,

@@ -4,6 +4,7 @@
 
 mod lock_offers;
 mod table;
+mod tails;
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use sk_protocol::storage::{
 };
 
 pub use self::table::Checkpoints;
-use super::stored::{Checkpoint, SavedFiles};
+use super::stored::{Checkpoint, SavedFiles, Tail};
 use super::{Names, Outcome};
 
 /// These two bound the time for which one command holds up all others.
@@ -53,6 +54,11 @@ impl Names {
             CheckpointChange::OfferLocks { stay, locks } => self.offer_locks(session, stay, locks)?,
             CheckpointChange::TwinLock { stay, inode, lock } => self.twin_lock(session, stay, inode, lock)?,
             CheckpointChange::SettleLocks { stay, has_moved } => self.settle_locks(stay, has_moved),
+            CheckpointChange::BeginTail { id, inode, length } => {
+                self.begin_tail(id, Tail { inode, start: length, writer: session })?
+            }
+            CheckpointChange::KeepTail { id, inode } => self.keep_tail(id, inode),
+            CheckpointChange::CutTail { id, inode } => self.cut_tail(session, id, inode, now)?,
         }
         Ok(self.tree.inode(InodeId::ROOT)?.attributes)
     }
@@ -143,7 +149,7 @@ impl Names {
             return Err(FileError::TooLarge);
         }
 
-        let checkpoint = Checkpoint { saved, holder: Some(session), guards: SavedInodes::default() };
+        let checkpoint = Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), tails: Vec::new() };
         if !self.is_intact(&checkpoint.saved) {
             return Err(FileError::Running);
         }
@@ -159,9 +165,12 @@ impl Names {
         let parents = spec.made.names.iter().map(|(parent, _)| *parent);
         let mut watched =
             parents.chain(spec.made.folders.iter().copied()).chain(spec.programs.iter().map(|it| it.0));
-        let is_hidden =
-            |&id: &InodeId| self.leases.is_delegated(id) && self.leases.mode_of(id, session).is_none();
-        watched.find(is_hidden).map_or(Ok(()), |id| Err(FileError::Leased(id)))
+        watched.find(|&id| self.is_hidden_from(session, id)).map_or(Ok(()), |id| Err(FileError::Leased(id)))
+    }
+
+    /// Whether another node may have changed the inode without telling us yet.
+    fn is_hidden_from(&self, session: SessionId, inode: InodeId) -> bool {
+        self.leases.is_delegated(inode) && self.leases.mode_of(inode, session).is_none()
     }
 
     fn is_intact(&self, saved: &SavedFiles) -> bool {
@@ -223,7 +232,7 @@ impl Names {
         names: Vec<AttemptId>,
         now: FileTime,
     ) -> Outcome<()> {
-        let Checkpoint { saved, holder, guards } = self.checkpoints.get(id)?.clone();
+        let Checkpoint { saved, holder, guards, tails } = self.checkpoints.get(id)?.clone();
         if names.len() != saved.tops.len() || (1..names.len()).any(|at| names[..at].contains(&names[at])) {
             return Err(FileError::Invalid);
         }
@@ -249,7 +258,7 @@ impl Names {
         guards.iter().for_each(|before| {
             self.counting(&[before.attributes.inode], |names| names.undo_writes(before, now))
         });
-        self.add_checkpoint(Checkpoint { saved, holder: Some(session), guards: SavedInodes::default() });
+        self.add_checkpoint(Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), tails });
         Ok(())
     }
 
@@ -283,6 +292,9 @@ impl Names {
         for inode in self.touched_by(&change).into_iter().chain([change.subject()]) {
             self.guarded_from(session, inode).into_iter().for_each(|job| self.void(job));
         }
+        if change.writes_data() {
+            self.keep_others_tails(session, change.subject());
+        }
         let outlocked = match &change {
             Change::SetLock { inode, lock } => {
                 self.locked_against(session, *inode, |held| held.excludes(lock))
@@ -315,10 +327,12 @@ impl Names {
         jobs.into_iter().chain(self.guarded_from(session, inode)).for_each(|job| self.void(job));
     }
 
-    /// Under a lease, a node shows a file and grants locks on it without asking.
+    /// Under a lease, a node shows a file, writes to it and grants locks on it without asking.
     pub(super) fn checkpoints_bar_lease(&self, session: SessionId, inode: InodeId, mode: LeaseMode) -> bool {
         let is_in_the_way = |held: &Lock| mode == LeaseMode::Exclusive || held.mode == LockMode::Exclusive;
         self.guarded_from(session, inode).is_some()
             || !self.locked_against(session, inode, is_in_the_way).is_empty()
+            || (mode == LeaseMode::Exclusive
+                && self.checkpoints.tails_of(inode).any(|(_, tail)| tail.writer != session))
     }
 }

@@ -7,7 +7,7 @@ use sk_protocol::ids::JobId;
 use sk_protocol::storage::{CheckpointId, FileError, InodeId};
 
 use crate::names::Outcome;
-use crate::names::stored::{Checkpoint, SavedFiles};
+use crate::names::stored::{Checkpoint, SavedFiles, Tail};
 
 /// What each of a checkpoint's held files, locks and watched names takes in memory, roughly.
 const ITEM_BYTES: u64 = 256;
@@ -18,6 +18,7 @@ pub struct Checkpoints {
     guarded: OrdMap<InodeId, JobId>,
     locked: Index,
     held: Index,
+    with_tails: Index,
     bytes: u64,
 }
 
@@ -67,6 +68,21 @@ impl Checkpoints {
         self.locked.jobs(inode).map(|job| &self.by_job[&job])
     }
 
+    pub fn tails_of(&self, inode: InodeId) -> impl Iterator<Item = (JobId, Tail)> {
+        self.with_tails.jobs(inode).filter_map(move |job| {
+            Some((job, *self.of_job(job)?.tails.iter().find(|tail| tail.inode == inode)?))
+        })
+    }
+
+    /// Replaces or removes the tail that the job's checkpoint has in this file.
+    pub fn set_tail(&mut self, job: JobId, inode: InodeId, tail: Option<Tail>) {
+        let Some(checkpoint) = self.by_job.get_mut(&job) else { return };
+        checkpoint.tails.retain(|other| other.inode != inode);
+        checkpoint.tails.extend(tail);
+        self.with_tails.0.remove(&(inode, job));
+        self.with_tails.0.extend(tail.map(|_| (inode, job)));
+    }
+
     pub fn holds(&self, inode: InodeId) -> bool {
         self.held.jobs(inode).next().is_some()
     }
@@ -78,20 +94,22 @@ impl Checkpoints {
 
     /// The job must have none.
     pub fn insert(&mut self, checkpoint: Checkpoint) {
-        let Checkpoint { saved, guards, .. } = &checkpoint;
+        let Checkpoint { saved, guards, tails, .. } = &checkpoint;
         self.guarded.extend(guards.ids().map(|inode| (inode, saved.spec.id.job)));
         self.locked.0.extend(saved.locked());
         self.held.0.extend(saved.held());
+        self.with_tails.0.extend(tails.iter().map(|tail| (tail.inode, saved.spec.id.job)));
         self.bytes += saved.bytes() + guards.bytes();
         self.by_job.insert(saved.spec.id.job, checkpoint);
     }
 
     pub fn remove(&mut self, job: JobId) -> Option<Checkpoint> {
         let checkpoint = self.by_job.remove(&job)?;
-        let Checkpoint { saved, guards, .. } = &checkpoint;
+        let Checkpoint { saved, guards, tails, .. } = &checkpoint;
         guards.ids().for_each(|inode| _ = self.guarded.remove(&inode));
         saved.locked().for_each(|entry| _ = self.locked.0.remove(&entry));
         saved.held().for_each(|entry| _ = self.held.0.remove(&entry));
+        tails.iter().for_each(|tail| _ = self.with_tails.0.remove(&(tail.inode, job)));
         self.bytes -= saved.bytes() + guards.bytes();
         Some(checkpoint)
     }
