@@ -39,8 +39,9 @@ impl ProcessMemory {
         Ok(())
     }
 
-    /// Slower, but reads pages that the program has made unreadable.
-    fn gather_by_force(&self, ranges: &[Range<u64>], mut into: &mut [u8]) -> io::Result<()> {
+    /// Slower, but reads pages that the program has made unreadable. Nor does it pin pages, for which the kernel would first
+    /// copy those that a fork has shared.
+    pub fn gather_by_force(&self, ranges: &[Range<u64>], mut into: &mut [u8]) -> io::Result<()> {
         let memory = self.agent.open_proc("mem")?;
         for range in ranges {
             let (part, rest) = into.split_at_mut((range.end - range.start) as usize);

@@ -28,6 +28,11 @@ pub trait Process: Send + Sync {
     /// Copies from within one page, unless that is absent. The caller must be [`Reading`](crate::Reading).
     fn peek(&self, address: u64, into: &mut [u8]) -> bool;
 
+    /// Like [`Self::read`], which gives the process a copy of each frame that it shares. This is slower, but does not.
+    fn read_shared(&self, runs: &[Range<Page>], into: &mut [u8]) -> io::Result<()> {
+        self.read(runs, into)
+    }
+
     /// Takes up to 512 runs away.
     fn drop_pages(&self, runs: &[Range<Page>]) -> Kept;
 

@@ -68,9 +68,7 @@ pub async fn take_over(
         job.stop(JobState::Completed, "it can be rebuilt".into());
         bail!("it was only a trial");
     }
-    output::check(job_files, job)
-        .await
-        .map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
+    output::check(job_files, job).await.map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
     // A failure after the manager's answer would cost the job an attempt.
     init.replay_output().await.map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
     if let Some((checkpoint, _)) = &claimed {

@@ -33,7 +33,9 @@ impl InitProcess {
     pub async fn prepare(&mut self, launch: &Launch, logs: BorrowedFd<'_>) -> anyhow::Result<Vec<u64>> {
         _ = self.control.write_all(&control::encode(launch)).await;
         match control::receive_async(&mut self.control).await.context("its pid 1 died")? {
-            FromInit::Forked(outputs) => Ok(control::send_descriptors(&self.control, &[logs]).map(|()| outputs)?),
+            FromInit::Forked(outputs) => {
+                Ok(control::send_descriptors(&self.control, &[logs]).map(|()| outputs)?)
+            }
             FromInit::Failed(reason) => bail!(reason),
             _ => bail!("it ended before it began"),
         }

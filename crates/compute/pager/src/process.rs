@@ -157,6 +157,11 @@ impl sk_cache::Process for Process {
         inside.reading(runs, |runs| inside.memory.gather(runs, into))
     }
 
+    fn read_shared(&self, runs: &[Range<Page>], into: &mut [u8]) -> io::Result<()> {
+        let inside = self.inside()?;
+        inside.reading(runs, |runs| inside.memory.gather_by_force(runs, into))
+    }
+
     fn peek(&self, address: u64, into: &mut [u8]) -> bool {
         let Ok(inside) = self.inside() else { return false };
         let file = &inside.memory_files[sched_getcpu() % inside.memory_files.len()];

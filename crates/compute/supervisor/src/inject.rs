@@ -46,6 +46,10 @@ impl<'a> Borrowed<'a> {
         self.tracee
     }
 
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
     pub fn caller(&mut self, workspace: Workspace) -> Caller<'_> {
         Caller { stops: self.stops, tracee: self.tracee, workspace }
     }
@@ -85,6 +89,17 @@ impl<'a> Borrowed<'a> {
             }
         }
         Err(last_error)
+    }
+
+    /// Undoes [`Self::install_agent_code`], after a failure to start the agent.
+    pub fn remove_agent_code(&mut self, area: Area) -> io::Result<()> {
+        self.run_from(syscall_instruction_in_vdso(self.tracee)?, FINAL_CALL)?;
+        self.tracee.set_registers(&replaced(
+            &self.registers,
+            libc::SYS_munmap,
+            &[area.entry(), Area::BYTES],
+        ))?;
+        self.run_until(Resume::ToSyscall, Stop::Syscall)
     }
 
     /// Runs the agent's code, and returns the new agent's pid in the job's namespace.

@@ -77,7 +77,12 @@ pub struct Machine {
     /// The real numbers of its CPUs.
     pub cpus: Vec<usize>,
     pub proc_folders: ProcFolders,
+    /// With more processes and threads than this, agents included, the job is killed.
+    pub most_tasks: u64,
 }
+
+/// It is told when every process is paged, or why that cannot be.
+type PagingRequest = SyncSender<Result<(), String>>;
 
 /// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
 pub fn enter(extras: Extras) -> io::Result<()> {
@@ -90,7 +95,7 @@ pub fn enter(extras: Extras) -> io::Result<()> {
 /// The thread that traces one job. If it ends for any reason, the kernel kills the job's processes.
 pub struct Supervisor {
     requests: Requests,
-    paging_requests: SyncSender<SyncSender<()>>,
+    paging_requests: SyncSender<PagingRequest>,
     rebuilt: Mutex<Receiver<Result<(), String>>>,
 }
 
@@ -188,9 +193,11 @@ impl Supervisor {
 
     /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.
     ///
-    /// Returns whether that was done within `timeout`. It works on stopped processes.
-    pub fn page_every_process(&self, timeout: Duration) -> bool {
+    /// Says why if that could harm the job, or was not done within `timeout`. It works on stopped processes.
+    pub fn page_every_process(&self, timeout: Duration) -> Result<(), String> {
         let (report, done) = mpsc::sync_channel(1);
-        self.paging_requests.try_send(report).is_ok() && done.recv_timeout(timeout).is_ok()
+        let answer =
+            self.paging_requests.try_send(report).ok().and_then(|()| done.recv_timeout(timeout).ok());
+        answer.unwrap_or_else(|| Err("its processes did not hold still to be paged; try again".into()))
     }
 }

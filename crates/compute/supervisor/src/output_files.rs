@@ -20,7 +20,11 @@ const NAME_BYTES_MAX: usize = 32;
 /// If this open would overwrite an output file by one of its descriptors' names, gives the call to make in its place.
 ///
 /// `refused` has the arguments of the thread's last open, if the file client found that its path led to such a name.
-pub fn appending_instead(thread: &ThreadMemory, entry: &Registers, refused: Option<[u64; 6]>) -> Option<Registers> {
+pub fn appending_instead(
+    thread: &ThreadMemory,
+    entry: &Registers,
+    refused: Option<[u64; 6]>,
+) -> Option<Registers> {
     let [a, b, c, d, ..] = arguments(entry);
     let (number, path, flags, mode) = match i64::from(entry.orig_rax as i32) {
         libc::SYS_creat => (libc::SYS_open, a, libc::O_WRONLY | libc::O_CREAT | libc::O_TRUNC, b),

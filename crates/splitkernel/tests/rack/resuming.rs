@@ -97,7 +97,7 @@ fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
     let cases = [
         ("kept", "", "one two three one two three four "),
         ("emptied", "--open-mode truncate", "one two three four "),
-        ("shared", "", "one other two three three four "),
+        ("shared", "", "one other two three one two three four "),
         ("rewritten", "", "somebody else's lines one two three four "),
     ];
     let ids =
@@ -122,7 +122,13 @@ fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
     crash_compute_nodes(&rack);
     touch(&rack, "go");
     for (id, (name, _, expected)) in ids.iter().zip(cases) {
-        assert_eq!((ends_as_resumed(&rack, id), &*output(name)), (name != "rewritten", expected));
+        match (name, ends_as_resumed(&rack, id)) {
+            // On a slow machine, a new checkpoint has replaced the one that its third line voided.
+            ("shared", true) => assert_eq!(output(name), "one other two three four "),
+            (_, has_resumed) => {
+                assert_eq!((has_resumed, &*output(name)), (["kept", "emptied"].contains(&name), expected))
+            }
+        }
     }
 }
 

@@ -129,8 +129,11 @@ sk_agent_code_start:
     mov edi, {CLONE_FLAGS}
     syscall
     test rax, rax
-    js .Lsk_report
     jz .Lsk_go_between
+    jns .Lsk_await
+    mov [rbx + {SCRATCH}], rax
+    jmp .Lsk_reap_again
+.Lsk_await:
     mov rdi, rax
     mov eax, {SYS_setpgid}
     mov rsi, rdi
@@ -143,6 +146,7 @@ sk_agent_code_start:
     mov edx, {WAIT_ALL}
     xor r10d, r10d
     syscall
+.Lsk_reap_again:
     mov esi, [rbx + {SCRATCH} + 8]
     test esi, esi
     jz .Lsk_created

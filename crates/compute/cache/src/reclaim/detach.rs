@@ -30,10 +30,13 @@ pub struct Detached {
     frames: Option<Box<dyn HeldFrames>>,
     /// The pages whose contents are unknown, and which the process still has.
     pub kept: Vec<Range<Page>>,
+    /// Some of the job's cached pages have been through a fork.
+    may_be_shared: bool,
 }
 
 pub fn run(cache: &Cache, batch: &Batch, buffer: &mut [u8]) -> Detached {
-    let (process, mut detached) = (&*batch.space.process, Detached::default());
+    let (process, may_be_shared) = (&*batch.space.process, cache.budget.doubtful() > 0);
+    let mut detached = Detached { may_be_shared, ..Detached::default() };
     let list = || batch.parts.iter().map(|part| exclusive_suspects(cache, batch, part)).collect::<Vec<_>>();
     let (exclusive, mut to_lift) = (list(), Vec::new());
     let mut to_hold = Vec::new();
@@ -103,6 +106,7 @@ fn exclusive_suspects(cache: &Cache, batch: &Batch, part: &Victims) -> Vec<Page>
 fn protect_and_read(
     process: &dyn Process,
     method: Method,
+    may_be_shared: bool,
     pages: &[Page],
     into: &mut [u8],
 ) -> io::Result<()> {
@@ -113,6 +117,8 @@ fn protect_and_read(
             io::ErrorKind::WouldBlock => Err(error),
             _ => runs.iter().try_for_each(|run| process.protect(run)),
         })?;
+    } else if may_be_shared {
+        return process.read_shared(&runs, into);
     }
     process.read(&runs, into)
 }
@@ -136,7 +142,7 @@ impl Detached {
         buffer: &mut [u8],
     ) -> Vec<Range<Page>> {
         let into = &mut buffer[self.copied * PAGE_BYTES..][..pages.len() * PAGE_BYTES];
-        if protect_and_read(&*batch.space.process, batch.method, pages, into).is_err() {
+        if protect_and_read(&*batch.space.process, batch.method, self.may_be_shared, pages, into).is_err() {
             self.kept.extend(runs(pages.iter().copied()));
         }
         self.suspects.extend(pages.iter().map(|&page| (part, page)));

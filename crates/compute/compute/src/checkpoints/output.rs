@@ -20,11 +20,16 @@ pub fn earlier_mark(job: &Job) -> anyhow::Result<Option<OutputMark>> {
 }
 
 pub fn printed_files(mark: &OutputMark) -> Vec<PrintedFile> {
-    mark.files().map(|it| PrintedFile { inode: it.inode, length: it.end, is_shared: it.is_shared() }).collect()
+    mark.files()
+        .map(|it| PrintedFile { inode: it.inode, length: it.end, is_shared: it.is_shared() })
+        .collect()
 }
 
 /// Gives the mark's files names by which pid 1 can open them. It leaves out those that no longer exist.
-pub async fn show(monitor: &Monitor, mark: Option<&OutputMark>) -> anyhow::Result<BTreeMap<u64, ShownOrphan>> {
+pub async fn show(
+    monitor: &Monitor,
+    mark: Option<&OutputMark>,
+) -> anyhow::Result<BTreeMap<u64, ShownOrphan>> {
     let mut shown = BTreeMap::new();
     for PrintedFile { inode, .. } in mark.map(printed_files).unwrap_or_default() {
         match monitor.files.show_orphans(&monitor.mounts, None, &[inode]).await {

@@ -48,10 +48,14 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
         tokio::join!(files.orphans_among(found.in_rack), files.orphans_among(found.in_tmp));
     job.go_on_from(Progress { orphans: Orphans { in_rack, in_tmp }, ..progress });
     let folder = CheckpointFolder::adopt(files, name);
-    if let Some((mark, batch)) = output::earlier_mark(job)?.zip(job.spec.batch.as_ref()).filter(|_| saver != attempt) {
+    if let Some((mark, batch)) =
+        output::earlier_mark(job)?.zip(job.spec.batch.as_ref()).filter(|_| saver != attempt)
+    {
         for file in output::printed_files(&mark) {
             // If it can, an output file keeps all that earlier attempts have printed, as after any requeue.
-            if !batch.open_mode.keeps_contents(false) || !checkpoint.has_room_to_copy(file, job.node.user.uid).await {
+            if !batch.open_mode.keeps_contents(false)
+                || !checkpoint.has_room_to_copy(file, job.node.user.uid).await
+            {
                 checkpoint.cut_tail(file).await;
             }
         }

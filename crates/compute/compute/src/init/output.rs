@@ -97,7 +97,12 @@ pub fn check_outlasts_job(file: &File) -> io::Result<()> {
 fn first_span(file: &File) -> io::Result<Option<OutputSpan>> {
     let found = file.metadata()?;
     let is_in_rack = found.is_file() && found.dev() == std::fs::metadata("/rack")?.dev();
-    Ok(is_in_rack.then(|| OutputSpan { inode: found.ino(), start: found.len(), end: found.len(), own_bytes: 0 }))
+    Ok(is_in_rack.then(|| OutputSpan {
+        inode: found.ino(),
+        start: found.len(),
+        end: found.len(),
+        own_bytes: 0,
+    }))
 }
 
 impl Outputs {

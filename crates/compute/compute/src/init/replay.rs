@@ -30,7 +30,9 @@ impl Replay {
     /// Call it with root's rights, and outside the job's root. It changes nothing.
     pub fn plan(launch: &Launch) -> anyhow::Result<Option<Self>> {
         let found = launch.output_mark.clone().zip(launch.batch.as_ref());
-        let Some((mark, batch)) = found.filter(|(mark, batch)| mark.log != batch.log) else { return Ok(None) };
+        let Some((mark, batch)) = found.filter(|(mark, batch)| mark.log != batch.log) else {
+            return Ok(None);
+        };
         let open = |span: OutputSpan| {
             let file = File::open(launch.output_paths.get(&span.inode).context(REMOVED)?)?;
             ensure!(file.metadata()?.nlink() > 0, REMOVED);

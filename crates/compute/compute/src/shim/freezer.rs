@@ -92,7 +92,7 @@ impl State {
             FreezerOrder::Suspend => {
                 // A first process that is frozen before it has installed its filter could never be paged.
                 let early = self.supervisor.clone();
-                tokio::task::spawn_blocking(move || early.page_every_process(ADOPTION_TIMEOUT)).await?;
+                _ = tokio::task::spawn_blocking(move || early.page_every_process(ADOPTION_TIMEOUT)).await?;
                 let hold = self.freeze().await?;
                 self.write_out().await?;
                 (self.hold, self.is_suspended) = (Some(hold), true);
@@ -161,7 +161,7 @@ impl State {
         let (supervisor, was_frozen) = (self.supervisor.clone(), self.hold.is_some());
         let hold = self.freeze().await?;
         let work = move || {
-            ensure!(supervisor.page_every_process(ADOPTION_TIMEOUT), "its job could not be paged");
+            supervisor.page_every_process(ADOPTION_TIMEOUT).map_err(anyhow::Error::msg)?;
             Ok(supervisor.dump_core(process, CORE_PIECE_TIMEOUT)?)
         };
         let written = self.on_its_cpus(work).await;
@@ -183,10 +183,7 @@ impl State {
         let (supervisor, memory, shared_memory) =
             (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
         let work = move || {
-            ensure!(
-                supervisor.page_every_process(ADOPTION_TIMEOUT),
-                "one of its processes could not be paged"
-            );
+            supervisor.page_every_process(ADOPTION_TIMEOUT).map_err(anyhow::Error::msg)?;
             memory.empty_cache();
             shared_memory.flush();
             Ok(memory.flush_frozen()?)

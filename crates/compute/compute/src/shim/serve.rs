@@ -238,7 +238,7 @@ impl Tenant {
         let proc_folders = ProcFolders { jobs: in_image("/proc"), covers: PROCESS_FILES_DIR.into() };
         Ok(Self {
             init: prepared.init,
-            machine: Machine { memory_bytes, cpus, proc_folders },
+            machine: Machine { memory_bytes, cpus, proc_folders, most_tasks: bounds.tasks },
             shared_memory,
             checkpoint,
             memory,
@@ -320,10 +320,8 @@ impl Tenant {
         let (memory, supervisor) =
             (self.memory.clone(), self.supervisor.clone().context("it has yet to start")?);
         let flush = move || {
-            let answer = match supervisor.page_every_process(FLUSH_TIMEOUT) {
-                true => memory.flush().map(|()| Answer::Flushed).map_err(|error| error.to_string()),
-                false => Err("its processes did not hold still to be flushed; try again".into()),
-            };
+            let answer = (supervisor.page_every_process(FLUSH_TIMEOUT))
+                .and_then(|()| memory.flush().map(|()| Answer::Flushed).map_err(|error| error.to_string()));
             _ = outbox.blocking_send(FromShim::Answer(number, answer));
         };
         // It moves agents to its own CPU, so that must be one of the job's.

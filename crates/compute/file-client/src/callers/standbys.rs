@@ -116,7 +116,9 @@ impl Standby {
                     output.is_shared.then_some(Void("it has printed to a file that others have written too"))
                 }
             },
-            Effect::Sync(inode) | Effect::Write(inode) | Effect::Append(inode) => keep_tail(self.output(inode)?),
+            Effect::Sync(inode) | Effect::Write(inode) | Effect::Append(inode) => {
+                keep_tail(self.output(inode)?)
+            }
         }
     }
 }
@@ -162,7 +164,11 @@ impl Standbys {
     }
 
     /// A checkpoint that needs a precaution before this job's request has this effect, and whether it is that job's own.
-    pub fn next_affected(&self, job: Option<&Arc<JobRecord>>, effect: Effect) -> Option<(Arc<Standby>, bool)> {
+    pub fn next_affected(
+        &self,
+        job: Option<&Arc<JobRecord>>,
+        effect: Effect,
+    ) -> Option<(Arc<Standby>, bool)> {
         if matches!(effect, Effect::None) {
             return None;
         }

@@ -44,13 +44,21 @@ impl Client {
     }
 
     /// For an output file of a job that is still frozen for this checkpoint. After a failure, the file is never cut.
-    pub(super) async fn begin_tail(&self, standby: &Standby, job: &Arc<JobRecord>, inode: InodeId, length: u64) {
+    pub(super) async fn begin_tail(
+        &self,
+        standby: &Standby,
+        job: &Arc<JobRecord>,
+        inode: InodeId,
+        length: u64,
+    ) {
         let Some(output) = standby.output(inode).filter(|output| !output.is_shared) else { return };
         let _turn = standby.turn.lock().await;
         // A write gives its handle a job and then looks for tails, so one of the two finds the other.
         output.has_tail.store(true, Ordering::SeqCst);
         let has_other_writer = self.files.all().iter().any(|file| {
-            file.inode.id == inode && !file.is_onlooker() && file.job().is_some_and(|it| !Arc::ptr_eq(&it, job))
+            file.inode.id == inode
+                && !file.is_onlooker()
+                && file.job().is_some_and(|it| !Arc::ptr_eq(&it, job))
         });
         let has_other_writer = has_other_writer
             || self.inodes.get(inode).is_ok_and(|known| !known.state.lock().pending.is_empty());

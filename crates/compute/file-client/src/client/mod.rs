@@ -2,7 +2,7 @@
 
 pub mod checkpoints;
 mod effects;
-mod hand_over;
+pub mod hand_over;
 pub mod housekeeping;
 pub mod inquiries;
 pub mod job_files;

@@ -150,23 +150,19 @@ impl Volume {
         self.client.committer.note_end_of_write(&file.inode);
         let caller = self.saving(request);
         file.note_user(caller.job());
-        self.serve_empty(
-            caller,
-            reply,
-            async move |client| {
-                let _locked = client.note_locked(file.inode.id);
-                let syncing = async {
-                    client.prepare_for_sync(&file).await?;
-                    client.databases.claim_joined(thread).await?;
-                    if file.inode.is_shared() {
-                        client.files.commit_stores_of(file.job().as_ref()).await;
-                    }
-                    client.files.fsync(&file).await
-                };
-                // It may be waiting for the mapping of a node whose truncation waits for this lock.
-                KernelCache::lend_lock_during(&file.inode, syncing).await
-            },
-        );
+        self.serve_empty(caller, reply, async move |client| {
+            let _locked = client.note_locked(file.inode.id);
+            let syncing = async {
+                client.prepare_for_sync(&file).await?;
+                client.databases.claim_joined(thread).await?;
+                if file.inode.is_shared() {
+                    client.files.commit_stores_of(file.job().as_ref()).await;
+                }
+                client.files.fsync(&file).await
+            };
+            // It may be waiting for the mapping of a node whose truncation waits for this lock.
+            KernelCache::lend_lock_during(&file.inode, syncing).await
+        });
     }
 
     pub(super) fn serve_ioctl(

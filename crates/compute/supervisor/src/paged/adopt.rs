@@ -27,6 +27,8 @@ use crate::sizes::Meter;
 /// What `execve` allows with the usual stack limit.
 pub const MOST_ARGUMENT_BYTES: u64 = 2 << 20;
 
+type NewAgent = (Agent, AgentResources);
+
 /// What a forked child gets from a paged parent. The pager serves its faults already, but it has no agent.
 pub struct ForkedSpace {
     space: Space,
@@ -45,15 +47,19 @@ impl ForkedSpace {
 }
 
 impl Paged {
+    /// Gives a light process an agent, and does nothing yet that could not be undone. After a failure, any `area` that has
+    /// been mapped for the agent is still there.
+    pub fn first_agent(job: &Job, thread: &mut Borrowed, area: &mut Option<Area>) -> io::Result<NewAgent> {
+        let _limits = Lifted::new(thread.tracee().0)?;
+        let area = *area.insert(thread.install_agent_code()?);
+        start_agent(job, thread, area, Source::Device(job.userfaultfd_device.as_fd()))
+    }
+
     /// Adopts a light process. Its other threads may be running, but none may be in a layout call.
     ///
     /// `is_fresh` says that the program has not yet run an instruction.
-    pub fn adopt(job: &Job, thread: &mut Borrowed, is_fresh: bool) -> io::Result<Self> {
-        let limits = Lifted::new(thread.tracee().0)?;
-        let area = thread.install_agent_code()?;
-        let device = Source::Device(job.userfaultfd_device.as_fd());
-        let (agent, AgentResources { userfaultfd, anchor }) = start_agent(job, thread, area, device)?;
-        drop(limits);
+    pub fn adopt(job: &Job, thread: &mut Borrowed, agent: NewAgent, is_fresh: bool) -> io::Result<Self> {
+        let (agent, AgentResources { userfaultfd, anchor }) = agent;
         let space = job.memory.adopt(Userfaultfd::from(userfaultfd), agent.clone())?;
         let mut paged = Self::empty(space, agent, anchor)?;
         paged.heap =
@@ -156,7 +162,7 @@ pub(super) fn start_agent(
     thread: &mut Borrowed,
     area: Area,
     source: Source,
-) -> io::Result<(Agent, AgentResources)> {
+) -> io::Result<NewAgent> {
     let own_pid = thread.create_agent(area)?;
     job.subreapers.borrow_mut().note_agent(own_pid);
     job.pids.borrow_mut().note(own_pid)?;

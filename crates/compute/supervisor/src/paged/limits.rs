@@ -57,7 +57,25 @@ impl Drop for Lifted {
     }
 }
 
+/// An agent and the workspace of a description take about 100 MiB of addresses. A process must have this much to spare.
+const SPARE_BYTES_MIN: u64 = 8 * Area::BYTES;
+
 impl Paged {
+    /// The option of `ulimit` whose limit is so tight that the process would miss what an agent takes of it.
+    pub fn limit_against_agent(tracee: Tracee, tasks_with_agents: u64) -> io::Result<Option<&'static str>> {
+        let (limits, sizes) = (procfs::Limits::of(tracee.0)?, procfs::sizes(tracee.0)?);
+        for (name, option, wanted) in [
+            ("Max address space", "-v", sizes.mapped_bytes + SPARE_BYTES_MIN),
+            ("Max data size", "-d", sizes.writable_bytes + SPARE_BYTES_MIN),
+            ("Max processes", "-u", 2 * tasks_with_agents),
+        ] {
+            if limits.get(name)?.current.is_some_and(|limit| limit < wanted) {
+                return Ok(Some(option));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether the program may have so much more writable memory. The kernel would check only the agent's limits.
     pub(super) fn is_within_limits(&self, tracee: Tracee, more_bytes: u64) -> io::Result<bool> {
         let (limits, sizes) = (procfs::Limits::of(tracee.0)?, procfs::sizes(tracee.0)?);

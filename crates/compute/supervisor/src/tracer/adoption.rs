@@ -19,6 +19,13 @@ use crate::stops::Stops;
 
 /// A killed task can wait for a lock that is held until we go on.
 const STRAYS_TIMEOUT: Duration = Duration::from_millis(100);
+const ADVICE: &str = "its limits on processes, descriptors or address space, or its own seccomp filter";
+/// What the kernel and the shim hold for a small process and its agent. No reservation is charged for that, but a node
+/// kills a job that makes it hold 128 MiB more than its reservation, or 1 GiB more than its cache.
+const AGENT_BYTES: u64 = 320 << 10;
+/// So those that are made only to save a job may take this much, and up to so much more of what it leaves unused.
+const AGENTS_FREE_BYTES: u64 = 96 << 20;
+const AGENTS_MORE_BYTES: u64 = 512 << 20;
 
 /// Whether a process must be adopted before it makes this call.
 pub fn is_needed(job: &Job, tracees: &mut Tracees, tracee: Tracee, call: &LayoutCall) -> io::Result<bool> {
@@ -40,10 +47,36 @@ fn is_crowded_by_a_copy_of(job: &Job, tracees: &mut Tracees, tracee: Tracee) -> 
     Ok(tracees.light_bytes() + copy > job.light_fork_limit())
 }
 
+/// Says why the job's light processes cannot all be adopted, or why that could harm it. It then cannot be saved.
+pub fn obstacle_to_saving(job: &Job, tracees: &mut Tracees) -> Option<String> {
+    let (mut lights, mut has_failed) = (Vec::new(), false);
+    for (_, space) in tracees.spaces_mut() {
+        if let Memory::Light(light) = &mut space.memory {
+            has_failed |= std::mem::take(&mut light.has_refused_agent);
+            lights.extend(space.users.last().copied());
+        }
+    }
+    if has_failed {
+        return Some(format!("one of its processes could not be paged; check {ADVICE}"));
+    }
+    let agents = tracees.spaces().count() as u64;
+    let (tasks, unused_bytes) =
+        (tracees.count() as u64 + agents, job.machine.memory_bytes.saturating_sub(job.memory.used_bytes()));
+    let room = AGENTS_FREE_BYTES + (unused_bytes / 2).min(AGENTS_MORE_BYTES);
+    if !lights.is_empty() && (tasks > job.machine.most_tasks / 4 * 3 || agents * AGENT_BYTES > room) {
+        return Some(format!("its node has no room to page each of its {agents} processes"));
+    }
+    // An error means that the process has just ended.
+    let option = lights.into_iter().find_map(|user| Paged::limit_against_agent(user, tasks).ok()?)?;
+    Some(format!("one of its processes has too tight a `ulimit {option}` to be paged"))
+}
+
 /// Whether a space is waiting for one of its threads to pause, so that it can be adopted.
 pub fn is_due(space: &AddressSpace) -> bool {
     match &space.memory {
-        Memory::Light(light) => light.is_wanted && space.layout_call.is_none(),
+        Memory::Light(light) => {
+            (light.is_wanted || light.is_wanted_for_saving) && space.layout_call.is_none()
+        }
         Memory::Forked(forked) => forked.is_wanted,
         Memory::Paged(_) | Memory::Ending => false,
     }
@@ -54,6 +87,7 @@ pub fn has_room_for_agent(space: &mut AddressSpace, user: Tracee) -> io::Result<
     let Some(light) = space.light_mut() else { return Ok(true) };
     let has_room = procfs::spare_mappings(user.0)? >= MAPPINGS_NEEDED;
     (light.is_wanted, light.is_fresh) = (light.is_wanted && has_room, light.is_fresh && has_room);
+    light.is_wanted_for_saving &= has_room;
     Ok(has_room)
 }
 
@@ -62,7 +96,22 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
     let tracee = thread.tracee();
     let memory = &mut tracees.space_of_mut(tracee).memory;
     let paged = match std::mem::replace(memory, Memory::Light(Light::default())) {
-        Memory::Light(light) => Paged::adopt(job, &mut thread, light.is_fresh),
+        Memory::Light(light) => {
+            let mut area = None;
+            match Paged::first_agent(job, &mut thread, &mut area) {
+                Err(_) if !light.is_wanted && thread.position() == Position::Paused => {
+                    *memory = Memory::Light(Light {
+                        is_wanted_for_saving: false,
+                        has_refused_agent: true,
+                        ..light
+                    });
+                    kill_stray_agents(tracees);
+                    area.map_or(Ok(()), |area| thread.remove_agent_code(area))?;
+                    return give_back(tracees, thread);
+                }
+                agent => agent.and_then(|agent| Paged::adopt(job, &mut thread, agent, light.is_fresh)),
+            }
+        }
         Memory::Forked(forked) => {
             // A `vfork` child's parent goes on using the space.
             let mut forked = Some(forked);
@@ -74,8 +123,7 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
     };
     let mut paged = paged.map_err(|error| {
         kill_stray_agents(tracees);
-        let advice = "its limits on processes, descriptors or address space, or its own seccomp filter";
-        io::Error::other(format!("a process's memory could not be paged ({error}); check {advice}"))
+        io::Error::other(format!("a process's memory could not be paged ({error}); check {ADVICE}"))
     })?;
     for user in tracees.space_of(tracee).users.clone() {
         if let Some(words) = tracees.task_mut(user).futex_words() {
@@ -88,8 +136,7 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
     }
     tracees.space_of_mut(tracee).memory = Memory::Paged(paged);
     show_true_size(job, tracees, &mut thread)?;
-    let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
-    tracees.task_mut(tracee).must_pause |= was_stopped;
+    give_back(tracees, thread)?;
     charges.update(tracees);
     Ok(())
 }
@@ -123,6 +170,11 @@ pub fn rewire_if_left_out(
     let Some(paged) = space.paged().filter(|_| was_left_out) else { return Ok(()) };
     let mut thread = Borrowed::new(stops, tracee, Position::Trapped)?;
     rewire(&mut thread, paged, &job.sizes.borrow(), space.users.len() == 1)?;
+    give_back(tracees, thread)
+}
+
+fn give_back(tracees: &mut Tracees, thread: Borrowed) -> io::Result<()> {
+    let tracee = thread.tracee();
     let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
     tracees.task_mut(tracee).must_pause |= was_stopped;
     Ok(())

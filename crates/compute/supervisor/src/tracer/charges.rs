@@ -11,6 +11,10 @@ use crate::job::Job;
 use crate::paged::Paged;
 use crate::procfs;
 
+/// The pager charges for page tables, and a light process pays for none. So the first few are free, or a job that fits in
+/// its reservation could outgrow that when its processes are adopted for a checkpoint.
+const FREE_TABLE_BYTES: u64 = 32 << 10;
+
 pub struct Charges {
     job: Rc<Job>,
     account: Account,
@@ -68,7 +72,8 @@ impl Charges {
     fn usage(&self, tracees: &Tracees) -> Usage {
         let shared_bytes = self.segment_bytes + self.job.unpaged_shared_bytes.get();
         let bytes = tracees.light_bytes() + unpaged_bytes(tracees) + shared_bytes;
-        Usage { local_bytes: bytes, total_bytes: bytes }
+        let free_bytes = tracees.paged().count() as u64 * FREE_TABLE_BYTES;
+        Usage { local_bytes: bytes, total_bytes: bytes.saturating_sub(free_bytes) }
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::mpsc::SyncSender;
 use sk_manifest::Refusal;
 
 use super::freeze::Freeze;
-use super::{Tracer, describe, rebuild};
+use super::{Tracer, adoption, describe, rebuild};
 use crate::description::{Checkpoint, Description};
 
 impl Tracer {
@@ -19,13 +19,19 @@ impl Tracer {
             return Ok(Err(Refusal::NotNow("a program of `srun --jobid` runs in it".into())));
         }
         self.handle_ready_stops()?;
-        self.tracees.spaces_mut().for_each(|(_, space)| space.want_adopted());
+        if let Some(obstacle) = adoption::obstacle_to_saving(&self.job, &mut self.tracees) {
+            return Ok(Err(Refusal::Lasting(obstacle)));
+        }
+        self.tracees.spaces_mut().for_each(|(_, space)| space.want_for_saving());
         self.freeze
             .wanted_for_adoption(&self.tracees)
             .into_iter()
             .try_for_each(|thread| self.unpark(thread))?;
         self.handle_ready_stops()?;
-        let description = describe::describe(&self.job, &mut self.stops, &mut self.tracees, self.first);
+        let description = match adoption::obstacle_to_saving(&self.job, &mut self.tracees) {
+            Some(failure) => Err(Refusal::Lasting(failure)),
+            None => describe::describe(&self.job, &mut self.stops, &mut self.tracees, self.first),
+        };
         if description.is_ok() {
             self.job.standby.note_checkpoint();
         }

@@ -105,7 +105,7 @@ impl Tracer {
         pid: i32,
         job: Job,
         requests: Receiver<Request>,
-        paging_requests: Receiver<SyncSender<()>>,
+        paging_requests: Receiver<crate::PagingRequest>,
     ) -> io::Result<Self> {
         let (stops, job, mut tracees) =
             (Stops::new(job.machine.cpus.len())?, Rc::new(job), Tracees::default());

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::io;
 use std::rc::Rc;
-use std::sync::mpsc::{Receiver, SyncSender};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -11,6 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::charges::Charges;
 use super::tracees::{ExitAction, Memory, Tracees};
 use super::{file_mappings, ignored_signals};
+use crate::PagingRequest;
 use crate::filter::LARGE_FILE_MAPPING;
 use crate::job::Job;
 use crate::paged::WORTH_PAGING;
@@ -28,13 +29,13 @@ pub struct Scan {
     /// New processes bring the next scan no further forward than this.
     earliest: Instant,
     /// Each asks that every process be paged, and is told when they are.
-    paging_requests: Receiver<SyncSender<()>>,
+    paging_requests: Receiver<PagingRequest>,
     /// The one that is being carried out.
-    paging_request: Option<SyncSender<()>>,
+    paging_request: Option<PagingRequest>,
 }
 
 impl Scan {
-    pub fn new(job: Rc<Job>, paging_requests: Receiver<SyncSender<()>>) -> Self {
+    pub fn new(job: Rc<Job>, paging_requests: Receiver<PagingRequest>) -> Self {
         let now = Instant::now();
         Self { job, due: now + INTERVAL, earliest: now, paging_requests, paging_request: None }
     }
@@ -96,6 +97,12 @@ impl Scan {
         if self.paging_request.is_none() {
             self.paging_request = self.paging_requests.try_recv().ok();
         }
+        if let Some(report) = &self.paging_request
+            && let Some(obstacle) = super::adoption::obstacle_to_saving(&self.job, tracees)
+        {
+            _ = report.try_send(Err(obstacle));
+            self.paging_request = None;
+        }
         let (mut total, wants_all) = (tracees.light_bytes(), self.paging_request.is_some());
         let (mut lights, mut wanted) = (Vec::new(), Vec::new());
         for space in tracees.spaces() {
@@ -107,13 +114,16 @@ impl Scan {
             }
         }
         if lights.is_empty() && wanted.is_empty() {
-            self.paging_request.take().map(|report| report.try_send(()));
+            self.paging_request.take().map(|report| report.try_send(Ok(())));
         }
         lights.sort_by_key(|&(bytes, _)| Reverse(bytes));
         for (bytes, user) in lights {
-            if wants_all || bytes > self.job.light_process_limit() || total > self.job.light_total_limit() {
+            if bytes > self.job.light_process_limit() || total > self.job.light_total_limit() {
                 total -= bytes;
                 wanted.push(user);
+            } else if wants_all {
+                tracees.space_of_mut(user).want_for_saving();
+                tracees.pause(user);
             }
         }
         for user in wanted {

@@ -65,6 +65,10 @@ enum Other {
 async fn a_checkpoint_is_void_by_the_time_that_anybody_could_contradict_it() {
     use Other::*;
     const WRITE: &str = "write(open('data', O_WRONLY | O_APPEND), b'x')";
+    // The calls are `io_setup`, `io_submit` of an `IOCB_CMD_FSYNC`, and `io_destroy`, which waits for that.
+    const AIO_SYNC: &str = "f = open('data', O_WRONLY); write(f, b'x'); call, word = ctypes.CDLL(None).syscall, ctypes.c_long
+context, block = word(), (word * 8)(0, 0, 2 | f << 32)
+assert [call(206, 1, ctypes.byref(context)), call(209, context, 1, ctypes.byref(ctypes.pointer(block))), call(207, context)] == [0, 1, 0]";
     const UNLOCK: &str = "lockf(lock, LOCK_UN)";
     const LOCK: &str = "python3 -c 'import fcntl; fcntl.lockf(open(\"lock\", \"a\"), fcntl.LOCK_EX | fcntl.LOCK_NB)' || true";
     let rack = Rack::up("--compute 1");
@@ -82,6 +86,8 @@ async fn a_checkpoint_is_void_by_the_time_that_anybody_could_contradict_it() {
         ),
         ("f = open('data', O_RDWR); write(f, b'x'); fsync(f)", Nobody, false),
         ("write(open('data', O_WRONLY | O_SYNC), b'x')", Nobody, false),
+        (AIO_SYNC, Nobody, false),
+        ("write(open('data', O_WRONLY | O_APPEND | O_ASYNC), b'x')", LoginMachine("stat data"), false),
         ("truncate('data', 2); sync()", Nobody, false),
         ("[truncate(str(n), 0) for n in range(1, 65)]", Nobody, true),
         ("[truncate(str(n), 0) for n in range(1, 66)]", Nobody, false),

@@ -1,6 +1,8 @@
 //! A `--requeue` job goes on from its standby checkpoint after its compute node is killed, or else begins again.
 
 mod files;
+mod output;
+mod unharmed;
 
 use std::fs;
 

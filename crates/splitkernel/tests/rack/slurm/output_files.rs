@@ -134,6 +134,20 @@ fn a_program_that_truncates_a_standard_stream_or_names_it_by_a_pid_empties_no_ou
     assert_eq!(Login::up("").output_of("", script), "one\ntwo\nthree\nfour\nfive\n");
 }
 
+#[test]
+fn a_link_to_a_standard_stream_empties_no_output_but_a_link_to_the_file_itself_does() {
+    let login = Login::up("");
+    let script = "ln -s /dev/stdout a; ln -s a b; ln -s /dev/fd /tmp/c
+        echo one; echo two > b; echo three > /tmp/c/2; echo four | sort -o a; cd /dev; echo five > ./stderr";
+    assert_eq!(login.output_of("", script), "one\ntwo\nthree\nfour\nfive\n");
+    for name in ["/rack/work/out", "../work/out", "link"] {
+        login.shell(&format!(
+            "ln -sf /rack/work/out link; sbatch -W -o out --wrap 'echo one; echo two > {name}'"
+        ));
+        assert_eq!(login.read("out"), "two\n", "{name}");
+    }
+}
+
 /// Its writes are appended, so a header that it went back to fill in would land at the end.
 #[test]
 fn a_program_that_opens_a_standard_stream_by_name_cannot_seek_in_it() {

@@ -22,6 +22,10 @@ pub struct Light {
     pub expected_until: Option<Instant>,
     /// It is to be adopted at its next stop.
     pub is_wanted: bool,
+    /// It is to be adopted at its next pause, only so that its job can be saved. If that fails, it stays light.
+    pub is_wanted_for_saving: bool,
+    /// That has just failed.
+    pub has_refused_agent: bool,
     /// Its program has not yet run an instruction.
     pub is_fresh: bool,
 }

@@ -78,6 +78,14 @@ impl AddressSpace {
         if let Memory::Light(light) = &mut self.memory { Some(light) } else { None }
     }
 
+    /// See [`Light::is_wanted_for_saving`]. A forked child needs its agent soon in any case.
+    pub fn want_for_saving(&mut self) {
+        match self.light_mut() {
+            Some(light) => light.is_wanted_for_saving = true,
+            None => self.want_adopted(),
+        }
+    }
+
     /// It is to be adopted at its next stop.
     pub fn want_adopted(&mut self) {
         match &mut self.memory {

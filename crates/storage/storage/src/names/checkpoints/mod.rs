@@ -149,7 +149,8 @@ impl Names {
             return Err(FileError::TooLarge);
         }
 
-        let checkpoint = Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), tails: Vec::new() };
+        let checkpoint =
+            Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), tails: Vec::new() };
         if !self.is_intact(&checkpoint.saved) {
             return Err(FileError::Running);
         }
@@ -258,7 +259,12 @@ impl Names {
         guards.iter().for_each(|before| {
             self.counting(&[before.attributes.inode], |names| names.undo_writes(before, now))
         });
-        self.add_checkpoint(Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), tails });
+        self.add_checkpoint(Checkpoint {
+            saved,
+            holder: Some(session),
+            guards: SavedInodes::default(),
+            tails,
+        });
         Ok(())
     }
 

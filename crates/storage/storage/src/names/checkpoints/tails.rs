@@ -52,7 +52,8 @@ impl Names {
 
     /// Call it before the session changes the file's contents.
     pub(super) fn keep_others_tails(&mut self, session: SessionId, inode: InodeId) {
-        let others: Vec<_> = self.checkpoints.tails_of(inode).filter(|(_, it)| it.writer != session).collect();
+        let others: Vec<_> =
+            self.checkpoints.tails_of(inode).filter(|(_, it)| it.writer != session).collect();
         others.into_iter().for_each(|(job, _)| self.checkpoints.set_tail(job, inode, None));
     }
 }

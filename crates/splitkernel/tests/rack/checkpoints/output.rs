@@ -1,0 +1,118 @@
+//! A resumed job's output file ends with one whole run, and loses nothing that is another writer's or was synced.
+
+use std::fs;
+
+use sk_testkit::{Rack, wait_until};
+
+use super::{crash_node_of, finish, has_checkpoint};
+use crate::batch::{field, submit};
+
+/// Defines `at`, which waits until a file of that name appears.
+const AT: &str = "at() { until [ -e /rack/$1 ]; do sleep 0.05; done; }";
+
+fn words(rack: &Rack, name: &str) -> String {
+    fs::read_to_string(rack.files().join(name)).unwrap_or_default().trim().replace('\n', " ")
+}
+
+fn touch(rack: &Rack, name: &str) {
+    fs::write(rack.files().join(name), "").unwrap();
+}
+
+#[test]
+fn an_output_file_ends_with_one_run_after_two_resumes_by_whatever_name_it_is_reached() {
+    let rack = Rack::up("--compute 1");
+    fs::create_dir(rack.files().join("old")).unwrap();
+    let cases = [
+        ("plain", "-o /rack/plain", "echo 1"),
+        ("named", "-o /rack/named", "echo 1 >> /rack/named"),
+        ("twice", "-o /rack/twice -e /rack/old/../twice", "echo 1 >&2"),
+        ("new/out", "-o /rack/old/out", "echo 1"),
+    ];
+    let ids = cases.map(|(_, files, first)| {
+        let script = format!("{AT}; {first}; at 2; echo 2; at 3; echo 3; at go; echo 4");
+        submit(&rack, &format!("--requeue {files}"), &script)
+    });
+    let all_print = |word: &str| {
+        wait_until("all have printed", || cases.iter().all(|it| words(&rack, it.0).ends_with(word)))
+    };
+    wait_until("it has its file", || words(&rack, "old/out") == "1");
+    fs::rename(rack.files().join("old"), rack.files().join("new")).unwrap();
+    all_print("1");
+    for (attempt, word) in [(1, "2"), (2, "3")] {
+        rack.cli(&format!("checkpoint {}", ids.join(" "))).succeeded();
+        touch(&rack, word);
+        all_print(word);
+        crash_node_of(&rack, &ids[0]);
+        wait_until("all have resumed", || ids.iter().all(|id| has_checkpoint(&rack, id, attempt)));
+        all_print(word);
+    }
+    for (id, (name, ..)) in ids.iter().zip(cases) {
+        assert_eq!((finish(&rack, id).1, &*words(&rack, name)), (true, "1 2 1 2 3 1 2 3 4"), "{name}");
+    }
+}
+
+#[test]
+fn a_resume_cuts_off_no_output_that_is_another_writers_or_was_synced() {
+    let rack = Rack::up("--compute 1");
+    let cases = [
+        ("neighbours", ":", "1 2 other"),
+        ("remote", ":", "1 2 other"),
+        ("synced", "sync /rack/synced", "1 2"),
+    ];
+    let ids = cases.map(|(name, act, _)| {
+        let script = format!("{AT}; echo 1; at act; echo 2; {act}; echo acted >&2; at go");
+        submit(&rack, &format!("--requeue --open-mode truncate -o /rack/{name} -e /rack/{name}.err"), &script)
+    });
+    wait_until("all have begun", || cases.iter().all(|it| words(&rack, it.0) == "1"));
+    rack.cli(&format!("checkpoint {}", ids.join(" "))).succeeded();
+    touch(&rack, "act");
+    wait_until("all have acted", || cases.iter().all(|it| words(&rack, &format!("{}.err", it.0)) == "acted"));
+    rack.shell("", "echo other >> /rack/neighbours");
+    let mut remote = fs::File::options().append(true).open(rack.files().join("remote")).unwrap();
+    std::io::Write::write_all(&mut remote, b"other\n").unwrap();
+    drop(remote);
+    crash_node_of(&rack, &ids[0]);
+    for (id, (name, _, kept)) in ids.iter().zip(cases) {
+        assert_eq!((finish(&rack, id).1, words(&rack, name)), (true, format!("{kept} 1 2")), "{name}");
+        assert_eq!(words(&rack, &format!("{name}.err")), "acted");
+    }
+}
+
+#[test]
+fn a_quota_fails_a_job_whose_output_it_cuts_short_but_no_job_for_being_resumed() {
+    let rack = Rack::up("--compute 2");
+    rack.cli("quota set --user 61001 --bytes 10M").succeeded();
+    let script = format!("{AT}; head -c 6M /dev/zero; at act; echo; at go; head -c 6M /dev/zero; true");
+    let mut command = rack.account(61_001).command("submit --parsable --requeue -D /rack -o old --wrap");
+    let id = sk_testkit::finish(command.arg(script)).succeeded().trim().to_owned();
+    let has_bytes = |name, bytes| fs::metadata(rack.files().join(name)).is_ok_and(|it| it.len() == bytes);
+    wait_until("it has printed", || has_bytes("old", 6 << 20));
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    touch(&rack, "act");
+    wait_until("it has acted", || has_bytes("old", (6 << 20) + 1));
+    crash_node_of(&rack, &id);
+    wait_until("it has resumed", || has_checkpoint(&rack, &id, 1) && has_bytes("old", (6 << 20) + 1));
+
+    fs::rename(rack.files().join("old"), rack.files().join("new")).unwrap();
+    rack.cli(&format!("move {id}")).succeeded();
+    touch(&rack, "go");
+    rack.cli(&format!("wait {id}"));
+    assert_eq!(field(&rack, &id, "state"), "FAILED");
+}
+
+#[test]
+fn a_job_keeps_its_output_file_wherever_its_pattern_would_lead_now() {
+    let rack = Rack::up("--compute 2");
+    let id = submit(
+        &rack,
+        "--requeue -o /rack/%N.%r",
+        &format!("{AT}; echo 1; mv /rack/compute-* /rack/out; at go; echo 2"),
+    );
+    wait_until("it has begun", || words(&rack, "out") == "1");
+    ["suspend", "resume"].iter().for_each(|order| _ = rack.cli(&format!("{order} {id}")).succeeded());
+    wait_until("it runs again", || field(&rack, &id, "state") == "RUNNING");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    rack.kill(&field(&rack, &id, "node"));
+    assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (true, "1 2"));
+    assert_eq!(rack.shell("", "ls /rack | grep -c compute || true"), "0\n");
+}
