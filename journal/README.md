@@ -155,6 +155,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [retry-after-a-clock-leap](bugs/retry-after-a-clock-leap.md): a submission that was sent again could run twice, once the first had been forgotten
 - [jobs-ended-just-after-recover](bugs/jobs-ended-just-after-recover.md): a job that started just after a recovery was ended with the older ones
 - [vanishing-accounts](bugs/vanishing-accounts.md): after 20,000 later jobs, a job was missing from `sacct` and its log was deleted
+- [link-to-dev-stdout](bugs/link-to-dev-stdout.md): `>` to a link to `/dev/stdout` emptied a job's output file
+- [resume-cut-others-output](bugs/resume-cut-others-output.md): with `--open-mode=truncate`, a resume cut another task's result from a shared output file
+- [sync-by-a-kernel-thread](bugs/sync-by-a-kernel-thread.md): a resume undid a write that `IOCB_CMD_FSYNC` had confirmed
 - [undecodable-taken-for-torn](bugs/undecodable-taken-for-torn.md): a record or a snapshot that a replica could not decode cost it its log or its only snapshot
 - [job-ran-in-the-wrong-folder](bugs/job-ran-in-the-wrong-folder.md): after another machine had renamed a shell's folder, its `sbatch` ran in a new one of that name
 - [steps-killed-their-programs-at-once](bugs/steps-killed-their-programs-at-once.md): under `srun`, a cancelled program below a shell got no time to save its work
@@ -228,6 +231,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [half-read-status](bugs/half-read-status.md): a `/proc/PID/status` that was half read ended early, or went on in another text
 - [size-lacked-shared-memory](bugs/size-lacked-shared-memory.md): a process's size left out its evicted shared pages
 - [size-counted-only-the-cache](bugs/size-counted-only-the-cache.md): a program that spills when it grows never saw itself grow, and was killed
+- [output-known-by-its-flags](bugs/output-known-by-its-flags.md): resumes repeated lines of an output file, and a renamed one was no longer watched after a move
 - [same-pids](bugs/same-pids.md): every job had the same pids, so the tasks of an array delivered each other's results
 - [node-names-were-not-host-names](bugs/node-names-were-not-host-names.md): a job could not reach its own node by the name that Slurm's variables gave
 - [spill-setting-ignored](bugs/spill-setting-ignored.md): `up --node-spill` succeeded on a running rack, whose memory nodes kept their old size
@@ -353,6 +357,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [a-failed-disk-walked-every-chunk](bugs/a-failed-disk-walked-every-chunk.md): the names group stood still for a walk through its whole state, just when a disk had failed
 - [waiting-jobs-choked-the-managers](bugs/waiting-jobs-choked-the-managers.md): 20,000 jobs for a drained node delayed every command, and the rack did not restart
 - [full-queue-killed-running-jobs](bugs/full-queue-killed-running-jobs.md): a running job's next step was refused as new work
+- [checkpoint-killed-its-job](bugs/checkpoint-killed-its-job.md): a checkpoint killed forked pools, jobs of many small processes, and jobs with `ulimit -v`
 - [unrecorded-node](bugs/unrecorded-node.md): a killed `up` left a node that `down` did not stop
 - [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
 - [silent-spares-delayed-a-fence](bugs/silent-spares-delayed-a-fence.md): after drained storage nodes were switched off, a frozen compute node was not fenced for up to 30 s

@@ -30,6 +30,6 @@ The supervisor, which stops every `ftruncate` anyway, skips one to length 0 and 
 | Stop each forward `lseek` in the supervisor | A filter cannot tell descriptors apart, so every program that skips through a file would pay a stop for each skip |
 | Put writes at their offset from where the file ended at the open | They would overwrite what other writers have appended since |
 
-**What remains.** A link of the user's own to `/dev/stdout` empties the file, as under Slurm. To follow it, the supervisor's one thread would have to wait for the storage nodes at every open.
+A link of the user's own to `/dev/stdout` was [dealt with later](link-to-dev-stdout.md).
 
 **Tests.** `a_program_that_truncates_a_standard_stream_or_names_it_by_a_pid_empties_no_output`, `a_program_that_opens_a_standard_stream_by_name_cannot_seek_in_it`.
