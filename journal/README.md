@@ -151,6 +151,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [recover-ignored-the-archive](bugs/recover-ignored-the-archive.md): `recover` lost the ends of jobs, and ran completed and cancelled jobs again
 - [open-mode-of-a-step](bugs/open-mode-of-a-step.md): `srun -o` emptied a file that it was to append to, and appended to one that it was to empty
 - [log-of-a-running-job-expired](bugs/log-of-a-running-job-expired.md): a requeued job's first log expired while the job ran
+- [deleted-snapshot-lists-as-empty](bugs/deleted-snapshot-lists-as-empty.md): an open folder of a deleted snapshot gave no names and no error
+- [late-heartbeat-drops-a-hold](bugs/late-heartbeat-drops-a-hold.md): a heartbeat that a later one had passed gave up the hold on an unlinked file
+- [linked-tmpfile-destroyed](bugs/linked-tmpfile-destroyed.md): the metadata service took a linked file for an orphan
+- [returned-rename-lost](bugs/returned-rename-lost.md): the rename of a new file was saved only a moment after it returned
 - [accounts-with-a-silent-gap](bugs/accounts-with-a-silent-gap.md): after a recovery, `sacct` lacked records and said nothing
 - [retry-after-a-clock-leap](bugs/retry-after-a-clock-leap.md): a submission that was sent again could run twice, once the first had been forgotten
 - [jobs-ended-just-after-recover](bugs/jobs-ended-just-after-recover.md): a job that started just after a recovery was ended with the older ones
@@ -227,6 +231,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [jobs-changed-one-by-one](bugs/jobs-changed-one-by-one.md): `scancel` and `scontrol` changed jobs one by one, and others started meanwhile
 - [no-requeue-job-requeued](bugs/no-requeue-job-requeued.md): `scontrol requeue` ran a `--no-requeue` job a second time
 - [late-copy-of-a-command](bugs/late-copy-of-a-command.md): a late copy of `scontrol release` started a job that had been held since
+- [first-acl-missed](bugs/first-acl-missed.md): a path that needs no lookup found no extended attributes
+- [times-in-tmp](bugs/times-in-tmp.md): a ctime changed by itself, and a new file could be older than its source in `/rack`
+- [write-older-than-its-readers](bugs/write-older-than-its-readers.md): a write that became visible late got its earlier time
+- [rename-over-snapshots-folder](bugs/rename-over-snapshots-folder.md): a user's folder hid all snapshots, and stopped new ones
+- [snapshot-misses-earlier-write](bugs/snapshot-misses-earlier-write.md): a snapshot did not wait for the writes that nodes held for open files
 - [slurms-values-misread](bugs/slurms-values-misread.md): options and variables of Slurm's were accepted, and meant something else
 - [half-read-status](bugs/half-read-status.md): a `/proc/PID/status` that was half read ended early, or went on in another text
 - [size-lacked-shared-memory](bugs/size-lacked-shared-memory.md): a process's size left out its evicted shared pages
@@ -349,10 +358,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [checkpoint-drops-tmp-over-quota](bugs/checkpoint-drops-tmp-over-quota.md): small files were sent early, refused, and dropped
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced
 - [stored-jobs-stayed](bugs/stored-jobs-stayed.md): a suspended job stayed stopped, or suspended, for ever
 - [scancel-hit-other-jobs](bugs/scancel-hit-other-jobs.md): `scancel` killed jobs that it had not been asked to
+- [room-for-names-counted-too-little](bugs/room-for-names-counted-too-little.md): a snapshot's copies, locks and chunks' inodes took the room that replicas need
 - [a-log-filled-the-rack](bugs/a-log-filled-the-rack.md): a job's log had no bound, and no command removed it
 - [a-failed-disk-walked-every-chunk](bugs/a-failed-disk-walked-every-chunk.md): the names group stood still for a walk through its whole state, just when a disk had failed
 - [waiting-jobs-choked-the-managers](bugs/waiting-jobs-choked-the-managers.md): 20,000 jobs for a drained node delayed every command, and the rack did not restart

@@ -79,6 +79,7 @@ async fn suspend(monitor: &Monitor, job: &Job, running: &Running, wanted: Wanted
     // Only now, or a job that refuses to freeze could run on for nothing.
     job.clock.set_running(false);
     running.files.set_allowance(0);
+    running.files.set_suspended(true);
     monitor.cache.lock().remove(job.node.memory_id());
     monitor.cpus.lock().set_suspended(job.node.memory_id(), true);
     running.shim.refresh().await
@@ -90,6 +91,7 @@ async fn resume(monitor: &Monitor, job: &Job, running: &Running) {
     let cache_bytes = monitor.cache.lock().add(&job.node, Instant::now());
     running.shim.set_cache_bytes(cache_bytes).await;
     job.clock.set_running(true);
+    running.files.set_suspended(false);
     let mut presence = job.presence.lock().await;
     _ = running.shim.order(FreezerOrder::Resume).await;
     presence.is_paused = false;

@@ -225,3 +225,28 @@ fn space_that_is_freed_on_the_disks_is_used_without_a_restart() {
     fillers().for_each(|filler| fs::remove_file(filler).unwrap());
     (0..16).for_each(|number| save_a_mebibyte(rack.files().join(number.to_string())).unwrap());
 }
+
+#[test]
+fn chunks_leave_the_metadata_service_some_inodes() {
+    let (rack, disks) = rack_on_small_disks("512M,nr_inodes=128");
+    let data = |number: u32| rack.files().join(format!("data-{number}"));
+    assert_eq!(
+        (0..).find_map(|number| save_a_mebibyte(data(number)).err()).unwrap().kind(),
+        ErrorKind::StorageFull
+    );
+    disks.iter().for_each(|disk| fs::write(disk.0.join("new"), "").unwrap());
+}
+
+#[test]
+fn managers_refuse_jobs_for_which_their_disks_lack_room() {
+    let rack = Rack::empty();
+    let script = r#"mkdir -p "$0"; mount -t tmpfs -o size=48M,mode=700 disk "$0""#;
+    let _disks = [0, 1, 2].map(|index| OwnDisk::mount(rack.disk(&format!("manager-{index}")), script));
+    rack.cli("up --memory 2").succeeded();
+    let job = rack.dir().join("job.sh");
+    fs::write(&job, format!("#!/bin/sh\n# {}\n", "x".repeat(900_000))).unwrap();
+    let mut submissions = (0..30).map(|_| finish(rack.command("sbatch --hold -D /rack").arg(&job)));
+    assert!(submissions.find(|it| !it.status.success()).unwrap().stderr.contains("managers' disks"));
+    rack.cli("scancel --user root").succeeded();
+    rack.shell("", "true");
+}

@@ -11,8 +11,8 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use sk_protocol::storage::{Attributes, FileError, InodeId, Listing, Name, PAGE_ITEMS_MAX, SnapshotNumber};
 
-use crate::sizes::{entry_bytes, saved_bytes};
-use crate::{Body, Directory, Inode, Outcome, Tree};
+use crate::sizes::{INODE_BYTES, entry_bytes, saved_bytes};
+use crate::{Body, Directory, Inode, Outcome, Tree, xattr_bytes};
 
 const MARK_BYTES: u64 = 32;
 /// How many old values one step of pruning looks at.
@@ -150,6 +150,17 @@ impl Tree {
     /// Whether a change to the inode would have its present value kept.
     pub fn is_in_a_snapshot(&self, inode: &Inode) -> bool {
         self.history.showing(inode).is_some()
+    }
+
+    /// What the next change to the inode would add to [`Self::bytes`] by keeping its present value.
+    pub fn bytes_to_keep(&self, id: InodeId) -> u64 {
+        match self.inode(id) {
+            Ok(inode) if self.is_in_a_snapshot(inode) && inode.is_directory() => {
+                INODE_BYTES + xattr_bytes(&inode.xattrs)
+            }
+            Ok(inode) if self.is_in_a_snapshot(inode) => saved_bytes(inode),
+            _ => 0,
+        }
     }
 
     pub fn needs_pruning(&self) -> bool {

@@ -68,6 +68,7 @@ impl Inode {
             changed: now,
             version: DataVersion(0),
             has_xattrs: false,
+            shown_changed: None,
         };
         Self { attributes, body, xattrs: Xattrs::new() }
     }

@@ -198,6 +198,7 @@ impl Tree {
         attributes.gid = changes.gid.unwrap_or(attributes.gid);
         attributes.accessed = changes.accessed.map_or(attributes.accessed, time);
         attributes.modified = changes.modified.map_or(attributes.modified, time);
+        attributes.shown_changed = changes.shown_changed.or(attributes.shown_changed);
         Ok(id)
     }
 

@@ -15,11 +15,8 @@ impl Tree {
     /// that is taken or absent, since Linux gives that error first.
     pub fn check_permission(&self, change: &Change, user: &Identity) -> Outcome<()> {
         match change {
-            Change::Create { parent: InodeId::FILES, name, .. }
-            | Change::Link { parent: InodeId::FILES, name, .. }
-            | Change::LinkUnnamed { parent: InodeId::FILES, name, .. }
-            | Change::Rename { new_parent: InodeId::FILES, new_name: name, .. }
-                if name == HOMES_NAME.as_bytes() && self.find(InodeId::FILES, name)?.is_none() =>
+            _ if change.new_name() == Some((InodeId::FILES, HOMES_NAME.as_bytes()))
+                && self.find(InodeId::FILES, HOMES_NAME.as_bytes())?.is_none() =>
             {
                 Err(FileError::NotPermitted)
             }

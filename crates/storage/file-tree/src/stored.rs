@@ -43,7 +43,8 @@ struct InodeRow<'a>(
     [Time; 3],
     DataVersion,
     StoredBody<'a>,
-    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")] Cow<'a, Xattrs>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")] Option<Cow<'a, Xattrs>>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")] Option<Time>,
 );
 
 /// The mode, the user and the group.
@@ -176,6 +177,7 @@ impl<'a> From<&'a Inode> for InodeRow<'a> {
             changed,
             version,
             has_xattrs: _,
+            shown_changed,
         } = *attributes;
         let row = |&Extent { offset, length, chunk, chunk_offset }| {
             ExtentRow(offset, length, chunk.session, chunk.sequence, chunk_offset)
@@ -200,7 +202,9 @@ impl<'a> From<&'a Inode> for InodeRow<'a> {
             times,
             version,
             body,
-            Cow::Borrowed(xattrs),
+            // Fields go by their places, so only those at the end can be left out.
+            (!xattrs.is_empty() || shown_changed.is_some()).then_some(Cow::Borrowed(xattrs)),
+            shown_changed.map(|time| (time.seconds, time.nanoseconds)),
         )
     }
 }
@@ -216,7 +220,9 @@ impl From<InodeRow<'_>> for Inode {
             version,
             body,
             xattrs,
+            shown_changed,
         ) = row;
+        let xattrs = xattrs.unwrap_or_default();
         let extent = |ExtentRow(offset, length, session, sequence, chunk_offset)| Extent {
             offset,
             length,
@@ -255,6 +261,7 @@ impl From<InodeRow<'_>> for Inode {
             changed,
             version,
             has_xattrs: !xattrs.is_empty(),
+            shown_changed: shown_changed.map(|(seconds, nanoseconds)| FileTime { seconds, nanoseconds }),
         };
         Self { attributes, body, xattrs: xattrs.into_owned() }
     }

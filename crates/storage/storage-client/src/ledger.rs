@@ -1,5 +1,6 @@
 //! What a session has open and under way, which its heartbeats tell the names group.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
@@ -27,6 +28,8 @@ struct State {
     /// A count of orphans, and the first change begun after hearing it. An earlier one may be creating
     /// one of those orphans and not hold it yet, so the count is confirmed only once they are all done.
     orphans_unconfirmed: Option<(u64, u64)>,
+    heartbeats: u64,
+    term_heard: u64,
 }
 
 impl State {
@@ -68,13 +71,25 @@ impl Ledger {
             state.orphans_heard = orphans;
         }
         let left = state.abandoned.len().saturating_sub(ABANDONED_AT_ONCE_MAX);
+        state.heartbeats += 1;
         SessionHeartbeat {
             session: self.session,
+            sequence: state.heartbeats,
+            term_heard: state.term_heard,
+            ready_for_snapshot: None,
             orphans_heard: state.orphans_heard,
             held: Held::new(state.held.keys().copied().collect()),
             abandoned: state.abandoned.split_off(left),
             map_version,
         }
+    }
+
+    /// Compares a leader's Raft term with the highest so far.
+    pub fn hear_of_term(&self, term: u64) -> Ordering {
+        let mut state = self.state.lock();
+        let order = term.cmp(&state.term_heard);
+        state.term_heard = term.max(state.term_heard);
+        order
     }
 
     /// Returns whether that is news.

@@ -11,6 +11,7 @@ use sk_protocol::manager::NodeStatus;
 use sk_protocol::storage::{
     CHUNK_BYTES_MAX, Disk, DiskReport, NAMES_LOG_IS_BEHIND, NamesReply, Receipt, Room, Standing,
 };
+use sk_protocol::version::Version;
 use sk_protocol::view::RackView;
 use sk_transport::NodeContext;
 
@@ -92,7 +93,14 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
             space.set_names_bytes(replica.group.read_local(Names::bytes));
         }
         space.set_names_file_bytes(replica.group.disk_bytes());
-        let room = Room { replica_waits: replica.group.status().shortage.is_some(), ..local.store.room() };
+        space.measure_managers(replica.config.nodes_of(Role::Manager).map(|(_, node)| &*node.data_dir));
+        let has_version_14 = replica.view.borrow().as_ref().is_some_and(|view| view.version >= Version(14));
+        let group = replica.group.status();
+        let room = Room {
+            replica_waits: group.shortage.is_some(),
+            is_spare: has_version_14 && !group.voters.contains(&local.disk.name()),
+            ..local.store.room()
+        };
         let is_near = |old: u64, new: u64, used| {
             old.abs_diff(new) <= ROOM_NOISE_BYTES.max(new.saturating_sub(used) / 16)
         };
@@ -100,7 +108,7 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
             local.receipt() == Some(receipt)
                 && at.elapsed() < MEASURE_AT_LEAST_EVERY
                 && is_near(old.capacity_bytes, room.capacity_bytes, local.store.used_bytes())
-                && old.replica_waits == room.replica_waits
+                && (old.replica_waits, old.is_spare) == (room.replica_waits, room.is_spare)
                 && is_near(old.names_bytes, room.names_bytes, space.names_bytes())
         };
         if let Some(receipt) = local.receipt().filter(|_| !reported.as_ref().is_some_and(is_known)) {

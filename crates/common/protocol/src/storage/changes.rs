@@ -157,6 +157,17 @@ impl Change {
         }
     }
 
+    /// The name that it gives to something, with its directory.
+    pub fn new_name(&self) -> Option<(InodeId, &[u8])> {
+        match self {
+            Self::Create { parent, name, .. }
+            | Self::Link { parent, name, .. }
+            | Self::LinkUnnamed { parent, name, .. }
+            | Self::Rename { new_parent: parent, new_name: name, .. } => Some((*parent, name)),
+            _ => None,
+        }
+    }
+
     /// An inode that it changes.
     pub fn subject(&self) -> InodeId {
         match self {
@@ -183,6 +194,13 @@ impl Change {
             Self::Commit(commit) => &commit.chunks,
             Self::Rewrite { chunk, .. } => std::slice::from_ref(chunk),
             _ => &[],
+        }
+    }
+
+    /// For a log that an older build may have to read.
+    pub fn drop_fields_of_version_14(&mut self) {
+        if let Self::SetAttributes { changes, .. } = self {
+            changes.shown_changed = None;
         }
     }
 

@@ -115,6 +115,9 @@ pub struct Attributes {
     pub version: DataVersion,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub has_xattrs: bool,
+    /// The change time that programs see in place of `changed`. The kernel keeps that of a regular file in `/tmp` itself.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub shown_changed: Option<FileTime>,
 }
 
 impl Attributes {
@@ -169,6 +172,9 @@ pub struct AttributeChanges {
     pub modified: Option<SetTime>,
     /// Takes the set-id bits from whatever mode the file has by then, as a write or a change of owner does.
     pub clears_set_id: bool,
+    /// See [`Attributes::shown_changed`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub shown_changed: Option<FileTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

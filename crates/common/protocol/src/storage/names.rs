@@ -138,6 +138,16 @@ impl NamesRequest {
         if is_held { LONG_POLL } else { Duration::ZERO }
     }
 
+    pub fn changes_mut(&mut self) -> Vec<&mut Change> {
+        match self {
+            Self::Change(_, change, _) => vec![change],
+            Self::Replay(_, steps) | Self::UpdateLeases(_, LeaseUpdate { steps, .. }) => {
+                steps.iter_mut().map(|step| &mut step.change).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// The session that sends it. Only such a request may renew a [term](super::LEASE_TERM).
     pub fn session(&self) -> Option<SessionId> {
         match *self {
@@ -188,6 +198,12 @@ pub enum NamesReply {
         /// See [`Grants::users_near_quota`].
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         users_near_quota: Vec<u32>,
+        /// The leader's Raft term. Builds before version 14 send none.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        term: Option<u64>,
+        /// See [`SessionHeartbeat::ready_for_snapshot`].
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        awaited_snapshot: Option<u64>,
     },
     Attributes(Attributes),
     Changed(Changed),

@@ -36,6 +36,9 @@ pub struct Room {
     pub names_bytes: u64,
     /// Its replica has a write that waits for room, whatever these figures say.
     pub replica_waits: bool,
+    /// It is no member of the metadata service, so the names need not fit on its disk.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_spare: bool,
 }
 
 /// The chunks that are in none of these are needed where they are.

@@ -33,6 +33,15 @@ pub struct SessionHeartbeat {
     /// The sequence numbers of chunks that will never be committed.
     pub abandoned: Vec<u64>,
     pub map_version: u64,
+    /// Counts the session's heartbeats from 1, since they can pass each other. Builds before version 14 send 0.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub sequence: u64,
+    /// `held` was listed after hearing from the leader of this Raft term.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub term_heard: u64,
+    /// The token of an awaited snapshot. The session has committed all its writes, and commits each new one at once.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub ready_for_snapshot: Option<u64>,
 }
 
 /// The inodes that a session holds. If they are too many to list, it claims more than it has, which only delays deletions.

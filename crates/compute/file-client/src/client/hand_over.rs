@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{AttributeChanges, Change, FileError, FileKind, InodeId, SetTime};
+use sk_protocol::storage::{AttributeChanges, Change, FileError, FileKind, InodeId};
 use sk_storage_client::Hold;
+use tokio::sync::oneshot;
 
 use crate::inode::{Inode, Sharing};
 use crate::kernel_cache::WHOLE_FILE;
@@ -43,8 +44,12 @@ impl FileClient {
     }
 
     pub(super) async fn settle_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
-        let inodes = futures::stream::iter(self.0.inodes.in_scratch(attempt)).map(Ok).boxed();
-        inodes.try_for_each_concurrent(FILES_AT_ONCE, |inode| self.settle(mounts, inode)).await
+        let inodes =
+            self.0.inodes.in_scratch(attempt).into_iter().map(|inode| Ok((inode.reprieve.grant(), inode)));
+        let inodes = futures::stream::iter(inodes.collect::<Vec<_>>()).boxed();
+        inodes
+            .try_for_each_concurrent(FILES_AT_ONCE, |(refusal, inode)| self.settle(mounts, inode, refusal))
+            .await
     }
 
     /// Shows an offered folder at [`Mounts::scratch`], sealed. After a success, it must be removed here too.
@@ -99,18 +104,34 @@ impl FileClient {
         Ok(all)
     }
 
-    async fn settle(&self, mounts: &Mounts, inode: Arc<Inode>) -> Result<()> {
+    async fn settle(
+        &self,
+        mounts: &Mounts,
+        inode: Arc<Inode>,
+        refusal: oneshot::Receiver<FileError>,
+    ) -> Result<()> {
+        tokio::select! {
+            biased;
+            Ok(error) = refusal => Err(error),
+            outcome = self.send(mounts, &inode) => {
+                inode.reprieve.withdraw();
+                outcome
+            }
+        }
+    }
+
+    async fn send(&self, mounts: &Mounts, inode: &Arc<Inode>) -> Result<()> {
         // The kernel has written a file's pages and times back when it was closed.
         let is_open = inode.state.lock().handles.is_open();
         if is_open && mounts.scratch_prober.with_file(inode.id, File::sync_all).await.is_none() {
-            self.0.kernel_cache.drop_pages(&inode, WHOLE_FILE).await;
+            self.0.kernel_cache.drop_pages(inode, WHOLE_FILE).await;
         }
-        self.0.committer.commit_all(&inode).await;
+        self.0.committer.commit_all(inode).await;
         // The job has yet to hear of such a loss, and its next node could not tell it.
         inode.state.lock().losses.since(0)?;
-        let Some((accessed, modified)) = inode.state.lock().unsaved_times.get() else { return Ok(()) };
-        let (accessed, modified) = (Some(SetTime::To(accessed)), Some(SetTime::To(modified)));
-        let changes = AttributeChanges { accessed, modified, ..Default::default() };
+        let Some(changes) = inode.state.lock().unsaved_times.get().map(AttributeChanges::from) else {
+            return Ok(());
+        };
         match self.0.namespace.change(Change::SetAttributes { inode: inode.id, changes }).await {
             Ok(_) | Err(FileError::InodeGone) => Ok(()),
             Err(error) => Err(error),

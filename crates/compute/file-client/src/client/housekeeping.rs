@@ -3,29 +3,33 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use sk_protocol::storage::{AttributeChanges, Change, SetTime};
+use sk_protocol::storage::Change;
 
 use crate::client::Client;
 use crate::client::records::{INODES_MAX, count_records};
-use crate::inode::Inode;
+use crate::inode::{Inode, SCRATCH_WRITE_DELAY};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// How long writes may wait for company. Somebody may be following a shared file, such as a log.
 const SHARED_WRITE_DELAY: Duration = Duration::from_millis(500);
-/// Most scratch files are deleted sooner than this, and so are never sent.
-const SCRATCH_WRITE_DELAY: Duration = Duration::from_secs(5);
+
 /// Counting jobs' records may take this share of a CPU.
 const COUNTING_TIME_SHARE: u32 = 100;
 const LONGEST_COUNTING_INTERVAL: Duration = Duration::from_secs(2);
 
 pub async fn run(client: Weak<Client>) {
-    let mut count_due = Instant::now();
+    let (mut count_due, mut prepared_for) = (Instant::now(), None);
     loop {
         tokio::time::sleep(PERIOD).await;
         let Some(client) = client.upgrade() else { return };
         for inode in client.inodes.unsettled() {
             write_behind(&client, &inode);
             client.inodes.unmark_if_settled(&inode);
+        }
+        if let Some(snapshot) = client.session.awaited_snapshot()
+            && prepared_for.replace(snapshot) != Some(snapshot)
+        {
+            client.runtime.spawn(commit_for_snapshot(client.clone(), snapshot));
         }
         client.writer.trim();
         client.jobs.forget_threads();
@@ -39,6 +43,12 @@ pub async fn run(client: Weak<Client>) {
     }
 }
 
+async fn commit_for_snapshot(client: Arc<Client>, snapshot: u64) {
+    // A loss is for the jobs that it hits.
+    _ = client.files.save_all().await;
+    client.session.note_committed_for(snapshot);
+}
+
 fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
     let delay = if inode.is_shared() { SHARED_WRITE_DELAY } else { SCRATCH_WRITE_DELAY };
     let mut state = inode.state.lock();
@@ -50,8 +60,7 @@ fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
     {
         let (namespace, inode) = (client.namespace.clone(), inode.clone());
         client.runtime.spawn(async move {
-            let (accessed, modified) = (Some(SetTime::To(times.0)), Some(SetTime::To(times.1)));
-            let changes = AttributeChanges { accessed, modified, ..Default::default() };
+            let changes = times.into();
             // It fails only if the file or the session is gone.
             _ = namespace.change(Change::SetAttributes { inode: inode.id, changes }).await;
             inode.state.lock().unsaved_times.end_saving(times);

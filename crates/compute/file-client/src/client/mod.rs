@@ -73,6 +73,7 @@ pub struct Client {
 
 impl Client {
     pub fn new(session: Session, bound: ByteSize) -> io::Result<Self> {
+        session.begin_buffering_writes();
         let budget = Budget::within(bound);
         let inodes = Arc::new(Inodes::default());
         let kernel_cache = Arc::new(KernelCache::start(session.clone(), inodes.clone(), budget.page_cache)?);

@@ -332,6 +332,7 @@ impl Revalidator {
         if has_shrunk {
             self.resizer.shrink(inode).await;
         }
+        #[expect(clippy::result_large_err, reason = "the attributes are an answer as usual as the size")]
         let begin = |state: &mut State| {
             let size = state.size();
             state.kernel_size.let_grow(size);

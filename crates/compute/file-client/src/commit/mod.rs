@@ -174,7 +174,13 @@ impl Committer {
         };
         let (mut chunks, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
         while let Some((batch, upload)) = take_upload(inode, chunks.len(), (oldest.kind, is_part)) {
-            let chunk = upload.await.map_err(|_| FileError::SessionEnded)??;
+            let mut stored = upload.await.map_err(|_| FileError::SessionEnded)?;
+            while let Err(error) = stored
+                && inode.is_reprieved(error).await
+            {
+                stored = self.session.store_scratch(batch.data.clone()).await;
+            }
+            let chunk = stored?;
             extents.extend(batch.extents(chunk.id(), bytes));
             bytes += batch.len() as u64;
             chunks.push(chunk);
@@ -196,6 +202,7 @@ impl Committer {
                     inode.state.lock().pending.note_refusal();
                     await_turn(&self.session, inode.id).await?
                 }
+                Err(error) if inode.is_reprieved(error).await => {}
                 outcome => return outcome.map(|()| chunks.len()),
             }
         }

@@ -18,6 +18,7 @@ mod losses;
 mod mapping;
 mod pending;
 pub mod range_reader;
+mod reprieve;
 mod requests;
 mod runners;
 mod size_guard;
@@ -30,7 +31,7 @@ mod waiters;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_fuse::Owner;
@@ -56,11 +57,13 @@ use self::losses::Losses;
 use self::mapping::Mapping;
 use self::pending::Pending;
 pub use self::pending::Sealed;
+pub use self::reprieve::SCRATCH_WRITE_DELAY;
 pub use self::requests::{PageRequest, SizePromise};
 use self::runners::Runners;
 use self::size_guard::SizeGuard;
 pub use self::table::Inodes;
 use self::twins::Twins;
+pub use self::unsaved_times::Times;
 use self::unsaved_times::UnsavedTimes;
 use self::waiters::Drops;
 use self::waiters::Waiters;
@@ -107,6 +110,7 @@ pub struct Inode {
     pub fetching_layout: tokio::sync::Mutex<()>,
     /// Held while the lease ends, so that no lock is noted too late.
     pub noted_locks: tokio::sync::Mutex<NotedLocks>,
+    pub reprieve: reprieve::Reprieve,
 }
 
 impl Inode {
@@ -125,6 +129,7 @@ impl Inode {
             drops: Default::default(),
             fetching_layout: Default::default(),
             noted_locks: Default::default(),
+            reprieve: Default::default(),
         }
     }
 
@@ -404,8 +409,9 @@ impl State {
             attributes.modified = written_at;
             attributes.changed = attributes.changed.max(written_at);
         }
-        if let Some((accessed, modified)) = self.unsaved_times.get() {
-            (attributes.accessed, attributes.modified) = (accessed, modified);
+        if let Some(Times { accessed, modified, changed }) = self.unsaved_times.get() {
+            (attributes.accessed, attributes.modified, attributes.shown_changed) =
+                (accessed, modified, changed);
         }
         attributes
     }
@@ -431,7 +437,8 @@ impl State {
     }
 
     pub fn note_write(&mut self) {
-        self.written_at = Some(SystemTime::now().into());
+        self.written_at = Some(sk_sys::clock::file_time().into());
+        self.unsaved_times.note_write();
     }
 
     pub fn is_settled(&self) -> bool {
@@ -467,5 +474,6 @@ pub fn directory(inode: InodeId, mode: u16) -> Attributes {
         changed: FileTime::default(),
         version: DataVersion::default(),
         has_xattrs: false,
+        shown_changed: None,
     }
 }

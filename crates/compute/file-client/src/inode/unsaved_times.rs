@@ -1,13 +1,32 @@
-//! A scratch file's access and modification times, which the kernel sets at each close, and which are saved later.
+//! A scratch file's times, which the kernel sets at each close, and which are saved later.
 
-use sk_protocol::storage::FileTime;
+use sk_protocol::storage::{AttributeChanges, FileTime, SetTime};
 
-type Times = (FileTime, FileTime);
+#[derive(Clone, Copy, PartialEq)]
+pub struct Times {
+    pub accessed: FileTime,
+    pub modified: FileTime,
+    pub changed: Option<FileTime>,
+}
+
+impl From<Times> for AttributeChanges {
+    fn from(Times { accessed, modified, changed }: Times) -> Self {
+        Self {
+            accessed: Some(SetTime::To(accessed)),
+            modified: Some(SetTime::To(modified)),
+            shown_changed: changed,
+            ..Self::default()
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct UnsavedTimes {
     times: Option<Times>,
+    saved: Option<Times>,
     is_saving: bool,
+    /// A write has come since the saving began.
+    is_overtaken: bool,
 }
 
 impl UnsavedTimes {
@@ -15,8 +34,14 @@ impl UnsavedTimes {
         self.times
     }
 
-    pub fn set(&mut self, accessed: FileTime, modified: FileTime) {
-        self.times = Some((accessed, modified));
+    pub fn set(&mut self, times: Times) {
+        self.times = Some(times);
+    }
+
+    /// The kernel may send pages after their times, and committing those would stamp the file anew.
+    pub(super) fn note_write(&mut self) {
+        self.times = self.times.or(self.saved);
+        self.is_overtaken = self.is_saving;
     }
 
     pub fn is_saving(&self) -> bool {
@@ -29,8 +54,9 @@ impl UnsavedTimes {
     }
 
     pub fn end_saving(&mut self, saved: Times) {
-        self.is_saving = false;
-        self.times.take_if(|times| *times == saved);
+        (self.is_saving, self.saved) = (false, Some(saved));
+        let is_overtaken = std::mem::take(&mut self.is_overtaken);
+        self.times.take_if(|times| *times == saved && !is_overtaken);
     }
 
     pub(super) fn discard(&mut self) {

@@ -154,6 +154,7 @@ impl Volume {
             && write.source != Source::WriteBack
             && (self.misses_syncs
                 || self.client.session.is_short_of_room()
+                || self.client.session.awaited_snapshot().is_some()
                 || self.client.session.is_near_quota(known.uid));
         let clears_set_id = clears_set_id && known.mode != known.mode_without_set_id();
 

@@ -43,7 +43,7 @@ pub fn file_attr(ino: INodeNo, attributes: &Attributes) -> FileAttr {
         blocks: attributes.stored_bytes.div_ceil(512).max((attributes.kind == FileKind::Regular).into()),
         atime: attributes.accessed.into(),
         mtime: attributes.modified.into(),
-        ctime: attributes.changed.into(),
+        ctime: attributes.shown_changed.unwrap_or(attributes.changed).into(),
         crtime: attributes.changed.into(),
         kind: file_type(attributes.kind),
         perm: attributes.mode,
@@ -72,6 +72,7 @@ pub fn attribute_changes(changes: SetAttr) -> AttributeChanges {
         size: changes.size,
         accessed: changes.atime.map(time),
         modified: changes.mtime.map(time),
+        shown_changed: changes.ctime.map(Into::into),
     }
 }
 

@@ -28,7 +28,7 @@ impl Volume {
         let job = caller.job().cloned();
         self.serve_entry(caller, reply, async move |client| {
             let found = match client.namespace.lookup(parent, &place.1).await {
-                Err(FileError::InodeGone) => return Err(FileError::NotFound),
+                Err(FileError::InodeGone) if !parent.is_read_only() => return Err(FileError::NotFound),
                 outcome if parent == InodeId::SCRATCH => return Ok((outcome?, root.lifetimes())),
                 // Inode 0 tells the kernel that the name is absent.
                 Err(FileError::NotFound) => {

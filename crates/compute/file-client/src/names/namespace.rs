@@ -16,7 +16,7 @@ use crate::coherence::truncations::Truncations;
 use crate::commit::Committer;
 use crate::inode::handles::ORPHAN_LIFETIME_MIN;
 use crate::inode::range_reader::RangeReader;
-use crate::inode::{Inode, Inodes, Sharing};
+use crate::inode::{Inode, Inodes, Sharing, Times};
 use crate::lending::Loans;
 use crate::names::scratch::{ORPHAN_PREFIX, ScratchFolders};
 
@@ -104,6 +104,9 @@ impl Namespace {
         if asked_at.elapsed() >= lifetime || self.inodes.renamed_since(asked_at) {
             let asked_at = Instant::now();
             let attributes = match self.session.attributes(inode.id).await {
+                Err(FileError::InodeGone) if inode.id.is_read_only() && kind != FileKind::Directory => {
+                    return Err(FileError::InodeGone);
+                }
                 // Nothing holds a FIFO, a directory or what was opened with `O_PATH`, but their descriptors go on working.
                 Err(FileError::InodeGone) => Attributes { links: 0, ..inode.state.lock().attributes() },
                 outcome => outcome?,
@@ -116,12 +119,9 @@ impl Namespace {
         Ok(())
     }
 
-    /// The kernel has just asked for the inode's attributes, unless the call names an open file.
     pub async fn xattrs(&self, id: InodeId) -> Result<Xattrs> {
         let Ok(inode) = self.inodes.get(id) else { return Ok(Xattrs::new()) };
-        if inode.state.lock().asked_at().elapsed() >= ATTRIBUTE_LIFETIME {
-            self.refresh_attributes(&inode).await?;
-        }
+        self.refresh_attributes(&inode).await?;
         if inode.state.lock().attributes().has_xattrs {
             self.session.xattrs(id).await
         } else {
@@ -139,6 +139,10 @@ impl Namespace {
             return Err(FileError::NotPermitted);
         }
         let inode = self.inodes.get(id)?;
+        if !inode.is_shared() {
+            // A rename may have taken one of its links.
+            self.refresh_attributes(&inode).await?;
+        }
         if let Some(attributes) = self.defer_times(&inode, changes) {
             return Ok(attributes);
         }
@@ -182,10 +186,15 @@ impl Namespace {
             None => old,
         };
         let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
-        state.unsaved_times.set(resolve(changes.accessed, old.accessed), resolve(modified, old.modified));
+        state.unsaved_times.set(Times {
+            accessed: resolve(changes.accessed, old.accessed),
+            modified: resolve(modified, old.modified),
+            changed: changes.shown_changed.or(old.shown_changed),
+        });
         self.inodes.mark_unsettled(inode);
         let size = changes.size.filter(|&size| size != old.size || state.losses.has_any());
-        let others = AttributeChanges { accessed: None, modified: None, size, ..changes };
+        let others =
+            AttributeChanges { accessed: None, modified: None, shown_changed: None, size, ..changes };
         (others == AttributeChanges::default()).then(|| state.visible_attributes())
     }
 
@@ -277,11 +286,8 @@ impl Namespace {
         {
             self.loans.note_rename(other, &to, &from, thread);
         }
-        // Many programs that save by `fsync` and `rename` never sync the directory, and any node may have made the `fsync`.
-        let may_be_synced = mode == RenameMode::Exchange
-            || moved.kind == FileKind::Directory
-            || !self.session.is_never_synced(moved.inode);
-        if may_be_synced { self.session.flush().await } else { Ok(()) }
+        // Programs publish a file by a rename, and many never sync the directory.
+        self.session.flush().await
     }
 
     /// Makes the file at least this long.

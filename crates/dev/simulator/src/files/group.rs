@@ -45,7 +45,7 @@ impl Group {
         for disk in 0..3 {
             _ = self.names.apply(Command::DiskMeasured(
                 Disk(disk),
-                Room { capacity_bytes: 1 << 40, names_bytes, replica_waits: false },
+                Room { capacity_bytes: 1 << 40, names_bytes, ..Room::default() },
             ));
         }
     }

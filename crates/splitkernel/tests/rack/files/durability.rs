@@ -31,6 +31,16 @@ fn the_rename_of_a_file_that_another_node_synced_is_saved_before_it_returns() {
 }
 
 #[test]
+fn the_rename_of_a_new_file_is_saved_before_it_returns() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("mkdir('top'); chdir('top'); mknod('file')");
+    job.run(WARM_UP);
+    job.run("Path('next').write_text('new')");
+    assert_waits_for_storage(&rack, &mut job, "rename('next', 'file')");
+}
+
+#[test]
 fn the_unlock_of_a_shared_lock_saves_what_came_before() {
     let rack = Rack::up("");
     let mut job = Puppet::on(&rack, "compute-0");

@@ -27,7 +27,7 @@ fn a_login_machine_copies_a_tree_in_and_out_in_fewer_requests_than_it_has_files(
     let (_mount, mut login) = write_behind(&rack);
     login.run("chdir('..'); sh = lambda command: subprocess.run(command, shell=True, check=True)");
     login.run("[(makedirs(f'tree/{n // 50}', exist_ok=True), Path(f'tree/{n // 50}/{n}').write_text(str(n) * n)) for n in range(1500)]");
-    let entries = log_entries_for(&rack, &mut login, "sh('rsync -a tree other')");
+    let entries = log_entries_for(&rack, &mut login, "sh('rsync -a --inplace tree other')");
     assert!(entries < 1500, "{entries} log entries for 1,500 files");
 
     rack.shell("", "cp -a /rack/tree /rack/copy");

@@ -25,6 +25,7 @@ mod small_files;
 mod snapshots;
 mod streams;
 mod suites;
+mod times;
 mod tools;
 mod truncations;
 mod watching;

@@ -116,6 +116,22 @@ fn a_rack_that_a_snapshot_has_filled_is_mended_by_deleting_it() {
     user.shell(write).succeeded();
 }
 
+#[test]
+fn a_job_whose_tmp_is_over_its_quota_gets_no_checkpoint_and_keeps_its_files() {
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    rack.cli("quota set --user 1001 --bytes 10K").succeeded();
+    let script = "yes | head -c 99K > /tmp/a; touch ready; until [ -e go ]; do sleep 0.05; done; yes | head -c 99K | cmp - /tmp/a";
+    let id = sk_testkit::finish(
+        user.command("submit --parsable --requeue --mem 64M -D /rack/all --wrap").arg(script),
+    )
+    .succeeded();
+    wait_until("it has its file", || rack.files().join("all/ready").exists());
+    assert!(rack.cli(&format!("checkpoint {id}")).refusal().contains("quota"));
+    std::fs::write(rack.files().join("all/go"), "").unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
+}
+
 mod known_issues {
     use super::*;
 

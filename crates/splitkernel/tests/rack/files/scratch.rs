@@ -88,3 +88,20 @@ fn many_small_files_in_tmp_that_are_soon_removed_are_never_sent() {
     let entries = super::small_files::log_entries_for(&rack, &mut job, work);
     assert!(entries < 40, "{entries} log entries for up to 600 files");
 }
+
+#[test]
+fn an_unnamed_file_in_tmp_lasts_once_it_is_linked() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("import time; f = open('/tmp', O_TMPFILE | O_RDWR); write(f, b'kept'); fsync(f); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
+    job.run("link(f'/proc/self/fd/{f}', '/tmp/saved', src_dir_fd=f); close(f); time.sleep(4)");
+    assert_eq!(job.ask("Path('/tmp/saved').read_text()"), "'kept'");
+}
+
+#[test]
+fn a_file_in_tmp_loses_the_link_that_a_rename_takes() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("chdir('/tmp'); mknod('a'); link('a', 'b'); mknod('new'); rename('new', 'a'); utime('b')");
+    assert_eq!(job.ask("stat('b').st_nlink"), "1");
+}

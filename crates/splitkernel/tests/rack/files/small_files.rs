@@ -94,9 +94,11 @@ fn a_small_file_is_made_as_tar_does_in_a_dozen_requests_and_a_share_of_a_log_ent
     let requests =
         requests_for(rack.pid("compute-0"), &mut job, "[(make(f'a{n}'), stat(f'a{n}')) for n in range(500)]");
     assert!(requests < 500 * 13, "{requests} requests for 500 files");
+    let entries = log_entries_for(&rack, &mut job, "[make(f'b{n}') for n in range(1000)]");
+    assert!(entries < 300, "{entries} log entries for 1,000 files");
     let entries =
-        log_entries_for(&rack, &mut job, "[(make('next'), rename('next', f'b{n}')) for n in range(1000)]");
-    assert!(entries < 300, "{entries} log entries for 1,000 files and renames");
+        log_entries_for(&rack, &mut job, "[(make('next'), rename('next', f'c{n}')) for n in range(1000)]");
+    assert!(entries < 1300, "{entries} log entries for 1,000 files, and their renames, which are each saved");
 }
 
 #[test]

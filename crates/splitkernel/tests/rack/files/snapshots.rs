@@ -51,6 +51,7 @@ fn a_snapshot_has_all_that_was_closed_keeps_its_permissions_and_cannot_be_change
         "setxattr('0', 'user.a', b'')",
         "mkdir('../../new')",
         "rmdir('../../before')",
+        "mkdir('/rack/mine'); rename('/rack/mine', '/rack/.snapshots')",
     ] {
         assert_eq!(reader.ask(change), "EROFS", "{change}");
     }
@@ -115,4 +116,34 @@ fn a_backup_of_a_busy_rack_is_one_moment_of_it_and_is_restored_whole_into_a_new_
             .unwrap()
     };
     assert!(newest("b") >= 200 && matches!(newest("a") - newest("b"), 0 | 1));
+}
+
+#[test]
+fn a_deleted_snapshot_gives_errors_and_no_empty_folder() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("mkdir('d'); mknod('d/file')");
+    rack.cli("snapshot create gone").succeeded();
+
+    job.run("folder = open('.snapshots/gone/d', O_RDONLY); names = scandir('.snapshots/gone/d')");
+    rack.cli("snapshot delete gone").succeeded();
+    assert_eq!([job.ask("list(names)"), job.ask("stat('file', dir_fd=folder)")], ["ESTALE"; 2]);
+}
+
+#[test]
+fn a_snapshot_has_every_write_that_came_before_a_change_that_it_has() {
+    let rack = Rack::up("");
+    let program = "import os, time
+records = os.open('records', os.O_CREAT | os.O_WRONLY)
+print(flush=True)
+for number in range(10**6): os.write(records, b'x'), os.mknod(f'done-{number}'), time.sleep(0.005)";
+    let mut job = rack.spawn("-D /rack", &["python3", "-c", program]);
+    job.read_line();
+    for name in 0..3 {
+        rack.cli(&format!("snapshot create {name}")).succeeded();
+        shell_in(
+            &rack.files().join(format!(".snapshots/{name}")),
+            "test $(wc -c < records) -ge $(ls | grep -c done-)",
+        );
+    }
 }

@@ -77,3 +77,14 @@ fn an_acl_that_another_node_sets_holds_at_once() {
     }
     assert_eq!(user.ask(&format!("{ACL}; setxattr('d/f', A, acl(7))")), "EPERM");
 }
+
+#[test]
+fn a_folders_first_attribute_is_seen_by_a_path_that_needs_no_lookup() {
+    let (_rack, mut setter, mut reader) = Puppet::pair();
+    for number in 0..5 {
+        setter.run(&format!("mkdir('{number}')"));
+        assert_eq!(reader.ask(&format!("folder = open('{number}', O_RDONLY); listxattr(folder)")), "[]");
+        setter.run(&format!("setxattr('{number}', 'user.a', b'')"));
+        assert_eq!(reader.ask("listxattr(f'/proc/self/fd/{folder}')"), "['user.a']");
+    }
+}

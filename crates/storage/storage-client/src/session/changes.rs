@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use sk_protocol::storage::{
-    Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest, NewInode,
+    Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest, NewInode, SNAPSHOTS_NAME,
 };
 use sk_protocol::version::Version;
 
@@ -77,6 +77,9 @@ impl Session {
         if !matches!(change, Change::SetLock { .. })
             && change.touched(|_, _| None).into_iter().any(InodeId::is_read_only)
         {
+            return Err(FileError::ReadOnly);
+        }
+        if change.new_name() == Some((InodeId::FILES, SNAPSHOTS_NAME.as_bytes())) {
             return Err(FileError::ReadOnly);
         }
         self.check_supported(&change).await?;

@@ -9,6 +9,7 @@ mod prefetch;
 mod queries;
 mod quotas;
 mod read;
+mod snapshots;
 mod write;
 
 use std::ops::Range;
@@ -18,7 +19,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_protocol::storage::{
-    ChangeId, FileError, InodeId, LEASE_TERM, NamesReply, NamesRequest, Query, SessionHolder, SessionId, Step,
+    ChangeId, FileError, InodeId, LEASE_TERM, NamesReply, NamesRequest, Query, SessionHeartbeat,
+    SessionHolder, SessionId, Step,
 };
 use sk_protocol::version::Version;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -67,6 +69,7 @@ struct Shared {
     /// The highest that the rack has been seen to have.
     rack_version: Mutex<Version>,
     quotas: quotas::Quotas,
+    snapshot: Mutex<snapshots::Readiness>,
     last_heard: Mutex<Instant>,
     heartbeat_wanted: Arc<Notify>,
     prefetched: Mutex<Prefetched>,
@@ -95,6 +98,7 @@ impl Session {
             has_room: AtomicBool::new(false),
             rack_version: Mutex::default(),
             quotas: Default::default(),
+            snapshot: Mutex::default(),
             last_heard: Mutex::new(Instant::now()),
             heartbeat_wanted: Arc::default(),
             prefetched: Mutex::default(),
@@ -265,6 +269,8 @@ impl Session {
         if matches!(answer, Err(FileError::SessionEnded)) {
             self.abort();
         }
+        // The answer may have times by a fine clock. After this, the kernel stamps no file in `/tmp` with an earlier one.
+        sk_sys::clock::file_time();
         answer
     }
 
@@ -283,16 +289,28 @@ impl Session {
     async fn keep_alive(shared: Weak<Shared>) -> Result<(), FileError> {
         while let Some(session) = shared.upgrade().map(Self) {
             let (sent_at, wanted) = (Instant::now(), session.0.heartbeat_wanted.clone());
-            let heartbeat = session.0.ledger.heartbeat(session.0.client.map().version);
+            let heartbeat = SessionHeartbeat {
+                ready_for_snapshot: session.0.snapshot.lock().ready_for(),
+                ..session.0.ledger.heartbeat(session.0.client.map().version)
+            };
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
-            let NamesReply::Alive { orphans, map, has_room, users_near_quota } = reply else {
+            let NamesReply::Alive { orphans, map, has_room, users_near_quota, term, awaited_snapshot } =
+                reply
+            else {
                 panic!("the names group gave the wrong kind of reply: {reply:?}")
             };
             session.0.quotas.set_near(&users_near_quota, sent_at);
             session.0.has_room.store(has_room, Ordering::Relaxed);
-            *session.0.last_heard.lock() = sent_at;
+            let leaders_age = term.map(|term| session.0.ledger.hear_of_term(term));
+            // What a deposed leader has heard protects no orphan.
+            if leaders_age.is_none_or(|age| age.is_ge()) {
+                *session.0.last_heard.lock() = sent_at;
+                session.0.snapshot.lock().awaited = awaited_snapshot;
+            }
             map.into_iter().for_each(|map| session.0.client.learn_map(map));
-            let news = session.0.ledger.hear_of_orphans(orphans);
+            let news = session.0.ledger.hear_of_orphans(orphans)
+                || leaders_age.is_some_and(|age| age.is_gt())
+                || awaited_snapshot.is_some();
             drop(session);
             let period = if news { HEARTBEAT_PERIOD_AFTER_NEWS } else { HEARTBEAT_PERIOD };
             _ = tokio::time::timeout(period, wanted.notified()).await;

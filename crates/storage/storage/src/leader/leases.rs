@@ -1,7 +1,7 @@
 //! Ends the leases of sessions that have ended, once their nodes can no longer trust them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use sk_protocol::storage::{LEASE_TERM, SessionId};
 use sk_protocol::version::Version;
@@ -57,6 +57,7 @@ pub async fn run(replica: &Replica, term: u64) {
     loop {
         let tick = |names: &Names| leadership.lapses.lock().tick(names, leadership.now());
         for session in replica.group.read_own_term(term, tick).unwrap_or_default() {
+            leadership.looks.lock().forget(SystemTime::now().into());
             let is_upgraded = replica.group.read_local(Names::rack_version) >= Version(13);
             let command =
                 if is_upgraded { Command::FreeLeases { session } } else { Command::EndLeases(session) };

@@ -9,6 +9,7 @@ mod defragmentation;
 mod holdups;
 mod inquiries;
 mod leases;
+mod looks;
 mod members;
 mod repair;
 mod rewrite;
@@ -90,6 +91,7 @@ pub struct Leadership {
     /// Repair has made up for this many losses.
     repaired_losses: Mutex<Option<u64>>,
     backlog: Mutex<Backlog>,
+    pub looks: Mutex<looks::Looks>,
     pub lock_waits: Mutex<deadlocks::Waits>,
     pub client_waits: Mutex<holdups::ClientWaits>,
     pub room_demand: compaction::RoomDemand,
@@ -113,16 +115,16 @@ impl Leadership {
         lapses.heard(session, self.now());
     }
 
-    pub fn hear(&self, heartbeat: SessionHeartbeat) {
+    pub fn hear(&self, heartbeat: SessionHeartbeat, term: u64) {
         self.silences.lock().heard(heartbeat.session);
-        self.heard.lock().insert(heartbeat.session, heartbeat.into());
+        self.heard.lock().entry(heartbeat.session).or_default().hear(heartbeat, term);
     }
 }
 
 pub async fn run(replica: Arc<Replica>) {
     let mut status = replica.group.watch();
     while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
-        replica.leadership.heard.lock().clear();
+        replica.leadership.heard.lock().retain(|_, last| last.term == term);
         let tasks = async {
             let replica = &replica;
             tokio::join!(

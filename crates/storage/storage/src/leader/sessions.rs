@@ -10,13 +10,22 @@ use crate::names::{Command, Names};
 
 #[derive(Default)]
 pub struct LastHeard {
+    pub term: u64,
+    sequence: u64,
+    pub ready_for_snapshot: Option<u64>,
     orphans_heard: u64,
     held: Held,
 }
 
-impl From<SessionHeartbeat> for LastHeard {
-    fn from(heartbeat: SessionHeartbeat) -> Self {
-        Self { orphans_heard: heartbeat.orphans_heard, held: heartbeat.held }
+impl LastHeard {
+    /// A session can take over the hold on an old orphan, so a heartbeat that a later one has passed must not count.
+    /// That later one may have gone to an earlier leader, unless the session has heard of this leader's `term`.
+    pub fn hear(&mut self, heartbeat: SessionHeartbeat, term: u64) {
+        let SessionHeartbeat { sequence, term_heard, ready_for_snapshot, orphans_heard, held, .. } =
+            heartbeat;
+        if sequence == 0 || (sequence > self.sequence && term_heard == term) {
+            *self = Self { term, sequence, ready_for_snapshot, orphans_heard, held };
+        }
     }
 }
 
@@ -57,4 +66,33 @@ fn unheld_orphans(names: &Names, heard: &HashMap<SessionId, LastHeard>) -> Vec<u
         .filter(|(_, inode)| !names.is_held_by_a_checkpoint(*inode))
         .map(|(number, _)| number)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::storage::InodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_late_heartbeat_gives_up_no_hold_at_the_same_leader_or_the_next() {
+        let heartbeat = |sequence, term_heard, held: &[InodeId]| SessionHeartbeat {
+            session: SessionId(1),
+            sequence,
+            term_heard,
+            orphans_heard: 1,
+            held: Held::new(held.into()),
+            abandoned: Vec::new(),
+            map_version: 0,
+            ready_for_snapshot: None,
+        };
+        let (mut same, mut next) = (LastHeard::default(), LastHeard::default());
+        same.hear(heartbeat(8, 1, &[InodeId(9)]), 1);
+        same.hear(heartbeat(7, 1, &[]), 1);
+        assert_eq!(same.held.listed, [InodeId(9)]);
+        next.hear(heartbeat(7, 1, &[]), 2);
+        assert_eq!(next.orphans_heard, 0);
+        next.hear(heartbeat(9, 2, &[]), 2);
+        assert_eq!(next.orphans_heard, 1);
+    }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use sk_protocol::storage::FileTime;
 
 use super::Replica;
-use crate::names::Command;
+use crate::names::{Command, Names};
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_PER_SCHEDULING: u32 = 50;
@@ -16,7 +16,9 @@ pub async fn run(replica: &Replica) {
         for _ in 0..TICKS_PER_SCHEDULING {
             tokio::time::sleep(TICK).await;
             while let Some(command) = group.read_local(|names| match () {
-                () if names.can_take_snapshots() => Some(Command::TakeSnapshots(now())),
+                () if names.can_take_snapshots() && sessions_are_ready(replica, names) => {
+                    Some(Command::TakeSnapshots(now()))
+                }
                 () => names.tree().needs_pruning().then_some(Command::PruneSnapshots),
             }) && group.propose(&command).await.is_ok()
             {}
@@ -27,4 +29,11 @@ pub async fn run(replica: &Replica) {
             }
         }
     }
+}
+
+fn sessions_are_ready(replica: &Replica, names: &Names) -> bool {
+    let heard = replica.leadership.heard.lock();
+    let is_ready =
+        |session| heard.get(&session).is_some_and(|last| last.ready_for_snapshot == names.awaited_snapshot());
+    !names.has_version_14() || names.sessions().all(|(session, _)| is_ready(session))
 }

@@ -329,10 +329,14 @@ impl Catalog {
         life
     }
 
-    pub(super) fn set_room(&mut self, disk: Disk, Room { capacity_bytes, names_bytes, replica_waits }: Room) {
+    pub(super) fn set_room(
+        &mut self,
+        disk: Disk,
+        Room { capacity_bytes, names_bytes, replica_waits, is_spare }: Room,
+    ) {
         let Some((info, record)) = self.disk_mut(disk) else { return };
         (record.capacity_bytes, record.names_limit) = (capacity_bytes, Some(names_bytes));
-        record.replica_waits = replica_waits;
+        (record.replica_waits, record.is_spare) = (replica_waits, is_spare);
         if capacity_bytes / 2 > info.capacity_bytes {
             info.capacity_bytes = capacity_bytes;
             self.map.version += 1;

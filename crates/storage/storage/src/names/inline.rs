@@ -29,6 +29,10 @@ impl InlineChunks {
         self.chunks.iter().map(|(&id, blocks)| (id, blocks.clone()))
     }
 
+    pub(super) fn weight(&self) -> u64 {
+        self.weight
+    }
+
     /// What is beyond the usual bound, as only chunks that came on credit can be.
     pub(super) fn excess(&self) -> u64 {
         self.weight.saturating_sub(TOTAL_BYTES_MAX)

@@ -74,6 +74,19 @@ impl Locks {
         self.replace(inode, locks);
     }
 
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Whether setting this would leave more locks. An unlock does if it splits a range.
+    pub fn would_grow(&self, inode: InodeId, session: SessionId, new: Lock) -> bool {
+        self.with(inode, session, new).is_ok_and(|locks| locks.len() > self.count_on(inode))
+    }
+
+    pub fn count_on(&self, inode: InodeId) -> usize {
+        self.held.get(&inode).map_or(0, Vec::len)
+    }
+
     pub fn any_held_by(&self, session: SessionId) -> bool {
         self.locked_by(session).next().is_some()
     }
@@ -125,7 +138,7 @@ impl Locks {
     pub fn set(&mut self, inode: InodeId, session: SessionId, new: Lock) -> Outcome<()> {
         let locks = self.with(inode, session, new)?;
         // An unlock too adds one, if it splits a range.
-        let has_grown = locks.len() > self.held.get(&inode).map_or(0, Vec::len);
+        let has_grown = locks.len() > self.count_on(inode);
         // The file client's own are few, and whoever may only read a file must not keep others from writing it.
         if new.family.is_for_programs() && has_grown && !self.has_room_for(locks.len()) {
             return Err(FileError::NoSpace);

@@ -292,6 +292,11 @@ impl Names {
         self.high_water.version
     }
 
+    /// The version rises by an entry of the log, and only when no older build is left. So rules may depend on it.
+    pub fn has_version_14(&self) -> bool {
+        self.rack_version() >= sk_protocol::version::Version(14)
+    }
+
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }
@@ -323,9 +328,9 @@ impl Names {
         self.once(id, |names| {
             names.check_change(id.session, &change)?;
             user.map_or(Ok(()), |user| names.tree.check_permission(&change, &user))?;
-            if names.check_room(&change).is_err() {
+            if names.check_room(id.session, &change).is_err() {
                 names.forget_checkpoints(names.standby_checkpoints());
-                names.check_room(&change)?;
+                names.check_room(id.session, &change)?;
             }
             names.change_beside_checkpoints(id.session, change, |names, change| {
                 names.check_quota(&change)?;

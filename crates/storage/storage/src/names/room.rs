@@ -1,16 +1,21 @@
 //! Keeps the names within what the members' memory and disks can hold.
 //!
 //! As the limit nears, first delegations end, since their steps cannot be refused. Then new names are refused, and last
-//! new extents and the logs of new jobs. Whatever frees room is always allowed.
+//! new extents and the logs of new jobs. Whatever frees room is always allowed, but changing what a snapshot shows frees none.
 
 use sk_file_tree::EXTENT_BYTES;
-use sk_protocol::storage::{COPIES, Change, DiskState, FileError, InodeId};
+use sk_protocol::storage::{COPIES, Change, DiskState, FileError, InodeId, SessionId};
 
 use super::{Names, Outcome};
 
 /// What each takes in memory, roughly. Its encoding takes less.
 const CHUNK_BYTES: u64 = 128;
 const LEASE_BYTES: u64 = 96;
+const LOCK_BYTES: u64 = 128;
+const SESSION_ITEM_BYTES: u64 = 384;
+
+/// Without room for new names, a file still gets this many locks, so that databases and lock files go on working.
+const FEW_LOCKS: usize = 8;
 
 const INODES_MAX: usize = 10_000_000;
 /// Well above what a few holders can have unsaved.
@@ -21,12 +26,18 @@ const FREE_INODES_MIN: usize = 100_000;
 const KEPT_BYTES: u64 = 1 << 20;
 
 impl Names {
+    /// All that a replica's snapshot holds, as far as it can grow.
     pub fn bytes(&self) -> u64 {
+        let inline = self.catalog.inline();
+        let since_version_14 = self.locks.count() as u64 * LOCK_BYTES
+            + self.sessions.item_count() as u64 * SESSION_ITEM_BYTES
+            + (inline.weight() - inline.excess());
         self.tree.bytes()
             + self.extents * EXTENT_BYTES
             + self.catalog.chunk_count() as u64 * CHUNK_BYTES
             + self.leases.count() as u64 * LEASE_BYTES
             + self.checkpoints.bytes()
+            + if self.has_version_14() { since_version_14 } else { 0 }
     }
 
     /// Whether clients may show changes to programs before they are saved.
@@ -53,7 +64,7 @@ impl Names {
             && self.tree.is_within(folder, InodeId::LOGS)
     }
 
-    pub(super) fn check_room(&self, change: &Change) -> Outcome<()> {
+    pub(super) fn check_room(&self, session: SessionId, change: &Change) -> Outcome<()> {
         let fits = match change {
             Change::Create { parent, .. } | Change::Link { parent, .. } => {
                 self.takes_new_names() || (self.free_bytes() > 0 && self.is_among_logs(*parent))
@@ -62,16 +73,34 @@ impl Names {
             Change::SetXattr { change, .. } => change.value.is_none() || self.takes_new_names(),
             Change::Rename { name, new_name, .. } if new_name.len() <= name.len() => true,
             Change::Rename { .. } | Change::Commit(_) | Change::Punch { .. } => self.free_bytes() > 0,
+            Change::SetLock { inode, lock } if self.has_version_14() && lock.family.is_for_programs() => {
+                let (hoard, free) = (self.locks.count() as u64 * LOCK_BYTES, self.free_bytes());
+                let is_assured =
+                    self.locks.count_on(*inode) < FEW_LOCKS && (free > 0 || hoard < KEPT_BYTES / 2);
+                // Locks leave names as much room as they take.
+                free > KEPT_BYTES + hoard || is_assured || !self.locks.would_grow(*inode, session, *lock)
+            }
             _ => true,
         };
-        if fits { Ok(()) } else { Err(FileError::NoSpace) }
+        if fits && (!self.has_version_14() || self.has_room_to_keep(change)) {
+            Ok(())
+        } else {
+            Err(FileError::NoSpace)
+        }
+    }
+
+    /// A snapshot keeps each inode whole at its first change.
+    fn has_room_to_keep(&self, change: &Change) -> bool {
+        let kept: u64 = self.touched_by(change).into_iter().map(|id| self.tree.bytes_to_keep(id)).sum();
+        kept == 0 || kept + KEPT_BYTES / 2 <= self.free_bytes() || matches!(change, Change::SetLock { .. })
     }
 
     /// One disk that is full of something else must not stop the rack, so the smallest does not count if it can be done without.
     fn free_bytes(&self) -> u64 {
         let disks = self.catalog.map().disks.iter().filter(|(_, info)| info.state != DiskState::Down);
-        let mut limits: Vec<_> =
-            disks.filter_map(|(&disk, _)| self.catalog.record(disk)?.names_limit).collect();
+        let mut limits: Vec<_> = disks
+            .filter_map(|(&disk, _)| self.catalog.record(disk).filter(|record| !record.is_spare)?.names_limit)
+            .collect();
         limits.sort_unstable();
         let limit = limits.get(usize::from(limits.len() >= COPIES)).copied().unwrap_or(u64::MAX);
         limit.saturating_sub(self.bytes() + self.credit_bytes())

@@ -46,6 +46,11 @@ impl Sessions {
         self.live.iter().map(|(id, session)| (*id, session))
     }
 
+    /// How many answers and runs of chunks they remember.
+    pub fn item_count(&self) -> usize {
+        self.live.values().map(|session| 1 + session.answers.len() + session.settled_chunks.len()).sum()
+    }
+
     /// Once false, false for ever.
     pub fn may_commit(&self, chunk: ChunkId) -> bool {
         self.get(chunk.session)

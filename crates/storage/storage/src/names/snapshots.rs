@@ -33,7 +33,9 @@ impl Names {
             AdminChange::LimitFiles { uid, files } => self.quotas.entry(uid).or_default().files = files,
         }
         self.quotas.retain(|_, quota| *quota != Default::default());
-        self.take_snapshots(now);
+        if !self.has_version_14() {
+            self.take_snapshots(now);
+        }
         Ok(())
     }
 
@@ -99,7 +101,12 @@ impl Names {
 
     /// They are taken in the order in which they were asked for.
     pub(super) fn awaits_a_snapshot(&self) -> bool {
-        self.snapshots.list.last().is_some_and(|it| it.taken.is_none())
+        self.awaited_snapshot().is_some()
+    }
+
+    /// The token of the oldest that is awaited.
+    pub fn awaited_snapshot(&self) -> Option<u64> {
+        self.snapshots.list.iter().rev().take_while(|it| it.taken.is_none()).last().map(|it| it.token)
     }
 
     pub fn can_take_snapshots(&self) -> bool {

@@ -159,4 +159,6 @@ pub struct DiskRecord {
     pub capacity_bytes: u64,
     pub names_limit: Option<u64>,
     pub replica_waits: bool,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub is_spare: bool,
 }

@@ -2,6 +2,7 @@ mod checkpoints;
 mod copies;
 mod grants;
 mod inline;
+mod room;
 mod rules;
 mod snapshots;
 

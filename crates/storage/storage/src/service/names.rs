@@ -8,8 +8,8 @@ use std::time::{Instant, SystemTime};
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    CheckpointQuery, Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall,
-    NamesReply, NamesRequest, NamesResponse, PAGE_ITEMS_MAX, Receipt, SessionHeartbeat, SessionHolder,
+    Change, CheckpointQuery, Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall,
+    NamesReply, NamesRequest, NamesResponse, PAGE_ITEMS_MAX, Receipt, Room, SessionHeartbeat, SessionHolder,
     SessionId,
 };
 use sk_protocol::version::Version;
@@ -82,13 +82,14 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
     }
 }
 
-async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> Answer {
+async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall) -> Answer {
     let now = SystemTime::now().into();
     request.session().inspect(|&session| replica.leadership.note_request(session));
     for mark in seen {
         replica.group.confirm(mark).await?;
     }
-    let era = replica.group.status().era();
+    let status = replica.group.status();
+    let era = status.era();
     if era > 0 && replica.group.read_local(Names::era) < era {
         _ = replica.group.propose(&Command::BeginEra(era, now)).await?;
     }
@@ -105,6 +106,12 @@ async fn lead(replica: &Replica, NamesCall { request, seen, .. }: NamesCall) -> 
     ) {
         replica.leadership.log_entries.fetch_add(1, Ordering::Relaxed);
     }
+    replica.group.read_local(|names| {
+        replica.leadership.looks.lock().see(names, &mut request, status.term, now);
+        if !names.has_version_14() {
+            request.changes_mut().into_iter().for_each(Change::drop_fields_of_version_14);
+        }
+    });
     let command = match request {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),
@@ -206,7 +213,8 @@ async fn hear(replica: &Replica, mut heartbeat: SessionHeartbeat) -> Answer {
         return Ok(Err(FileError::SessionEnded));
     }
     let (abandoned, map_version) = (std::mem::take(&mut heartbeat.abandoned), heartbeat.map_version);
-    replica.leadership.hear(heartbeat);
+    let term = group.status().term;
+    replica.leadership.hear(heartbeat, term);
     if !abandoned.is_empty() {
         _ = group.propose(&Command::Abandon(session, abandoned)).await?;
     }
@@ -217,6 +225,8 @@ async fn hear(replica: &Replica, mut heartbeat: SessionHeartbeat) -> Answer {
             map,
             has_room: names.has_room(),
             users_near_quota: names.users_near_quota(),
+            term: Some(term),
+            awaited_snapshot: names.awaited_snapshot(),
         }
     })))
 }
@@ -330,7 +340,11 @@ async fn take_report(replica: &Replica, disk: Disk, report: DiskReport) -> Answe
             };
             return Ok(Ok(NamesReply::Started(id, life)));
         }
-        DiskReport::Measured(room) => Command::DiskMeasured(disk, room),
+        DiskReport::Measured(room) => {
+            let is_spare =
+                group.read_local(Names::has_version_14) && !group.status().voters.contains(&disk.name());
+            Command::DiskMeasured(disk, Room { is_spare, ..room })
+        }
         DiskReport::Failed => Command::DiskFailed(disk),
         DiskReport::Lost(chunks) => Command::LoseCopies(disk, chunks),
         DiskReport::Checked(life) => Command::DiskChecked(disk, life),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use sk_protocol::storage::{CHUNK_BYTES_MAX, COPIES, Room};
@@ -12,6 +12,9 @@ use sk_protocol::storage::{CHUNK_BYTES_MAX, COPIES, Room};
 /// Chunks leave this much free, or a quarter of a small disk. Names may grow into one half. The other is for the log's
 /// latest entries, and for what was accepted before the group heard that room was short.
 const RESERVED_BYTES: u64 = 256 << 20;
+/// Chunks leave this many inodes free, or a quarter of all. A replica needs a new file for each snapshot and each start.
+const RESERVED_INODES: u64 = 1024;
+
 /// Compaction needs room to free room. It has one part in this many to itself, in whole chunks, up to the limit.
 const COMPACTION_PARTS: u64 = 32;
 const COMPACTION_CHUNKS_MAX: u64 = 64;
@@ -35,12 +38,21 @@ pub struct Space {
     names_file_bytes: AtomicU64,
     /// How many members may have their files on this file system.
     sharers: AtomicU64,
+    /// What the replicas of managers take on this file system.
+    managers_file_bytes: AtomicU64,
 }
 
 impl Space {
     pub(super) fn new(folder: File, capacity_bytes: Option<u64>) -> Self {
         let capacity_bytes = capacity_bytes.unwrap_or(u64::MAX);
-        Self { folder, capacity_bytes, names_bytes: 0.into(), names_file_bytes: 0.into(), sharers: 1.into() }
+        Self {
+            folder,
+            capacity_bytes,
+            names_bytes: 0.into(),
+            names_file_bytes: 0.into(),
+            sharers: 1.into(),
+            managers_file_bytes: 0.into(),
+        }
     }
 
     /// On one machine, several nodes would each count on the same free space and memory.
@@ -66,6 +78,20 @@ impl Space {
         self.names_file_bytes.store(bytes, Ordering::Relaxed);
     }
 
+    /// Managers that share the file system stop if they find it full, so chunks must leave them room too.
+    pub fn measure_managers<'a>(&self, folders: impl Iterator<Item = &'a Path>) {
+        let device = self.folder.metadata().map(|ours| ours.dev()).ok();
+        let here =
+            folders.filter(|folder| fs::metadata(folder).is_ok_and(|theirs| Some(theirs.dev()) == device));
+        let bytes = BTreeSet::from_iter(here).into_iter().map(bytes_below).sum();
+        self.managers_file_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Their files hold at least one copy of their state.
+    fn owed_to_managers(&self) -> u64 {
+        self.managers_file_bytes.load(Ordering::Relaxed) * (DISK_BYTES_PER_NAMES_BYTE - 1)
+    }
+
     /// With chunks of `used_bytes` on the disk.
     pub(super) fn measure(&self, used_bytes: u64) -> io::Result<Room> {
         let disk = rustix::fs::fstatvfs(&self.folder)?;
@@ -81,12 +107,26 @@ impl Space {
             system.totalram * u64::from(system.mem_unit) / sharers / MEMORY_BYTES_PER_NAMES_BYTE,
             self.capacity_bytes,
         ];
+        let spare_inodes = disk.f_favail.saturating_sub(RESERVED_INODES.min(disk.f_files / 4));
+        // A file system that makes inodes as it needs them, such as Btrfs, says that it has none.
+        let in_new_files =
+            if disk.f_files == 0 { u64::MAX } else { spare_inodes.saturating_mul(CHUNK_BYTES_MAX as u64) };
+        let for_chunks =
+            free.saturating_sub(reserved + owed_to_names + self.owed_to_managers()).min(in_new_files);
         Ok(Room {
-            capacity_bytes: self
-                .capacity_bytes
-                .min(used_bytes + free.saturating_sub(reserved + owed_to_names)),
+            capacity_bytes: self.capacity_bytes.min(used_bytes + for_chunks),
             names_bytes: names_limits.into_iter().fold(NAMES_BYTES_MAX, u64::min),
-            replica_waits: false,
+            ..Room::default()
         })
     }
+}
+
+fn bytes_below(folder: &Path) -> u64 {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let bytes = |entry: fs::DirEntry| {
+        entry
+            .metadata()
+            .map_or(0, |found| if found.is_dir() { bytes_below(&entry.path()) } else { found.len() })
+    };
+    entries.map(bytes).sum()
 }

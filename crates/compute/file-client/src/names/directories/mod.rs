@@ -24,6 +24,7 @@ pub struct Directories {
 }
 
 pub struct OpenDirectory {
+    id: InodeId,
     cursor: Arc<Mutex<Cursor>>,
     pub opener: Option<Owner>,
     listing_user: Option<ListingUser>,
@@ -53,6 +54,7 @@ impl Directories {
         let (cursor, listing_user) = self.listings.open(id).await.unzip();
         let cursor = Arc::new(cursor.unwrap_or_else(|| Cursor::new(id)).into());
         Ok(self.handles.insert(|_| OpenDirectory {
+            id,
             cursor,
             opener,
             listing_user,
@@ -65,7 +67,8 @@ impl Directories {
         let opened = self.handles.get(handle);
         let mut cursor = opened.cursor.clone().lock_owned().await;
         match cursor.seek(&self.session, position).await {
-            Err(FileError::InodeGone) => return Err(FileError::NotFound),
+            // `readdir` takes this for the end. That is right for a removed folder, which was empty, but not for a snapshot's.
+            Err(FileError::InodeGone) if !opened.id.is_read_only() => return Err(FileError::NotFound),
             outcome => outcome?,
         }
         if let Some(user) = &opened.listing_user {

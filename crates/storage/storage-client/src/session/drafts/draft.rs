@@ -1,7 +1,11 @@
 //! One scratch folder's names, and the steps that the names group has yet to hear of.
 
+use std::collections::HashMap;
+
 use sk_file_tree::{Body, Inode, Tree, xattr_bytes};
 use sk_protocol::storage::{Attributes, Change, Changed, FileError, InodeId, Name, Step};
+
+use crate::ledger::Hold;
 
 /// What an inode, a name and a step take in memory, roughly, besides their text.
 const INODE_BYTES: usize = 320;
@@ -25,6 +29,8 @@ pub struct Draft {
     pub is_refused: bool,
     /// Chunks stay on disk until the names group hears that their file is gone.
     orphaned_bytes: u64,
+    /// The files from `O_TMPFILE` that the metadata service may take for orphans, although they have or may get a name here.
+    pub unnamed: HashMap<InodeId, Hold>,
 }
 
 impl Draft {

@@ -124,6 +124,7 @@ impl Session {
         let orphan = draft.tree.orphans().find(|&(_, orphan)| orphan == inode);
         if let Some((number, _)) = orphan {
             draft.tree.remove_orphan(number);
+            draft.unnamed.remove(&inode);
             self.drafts().by_inode.lock().remove(&inode);
         }
         orphan.is_some()
@@ -222,7 +223,9 @@ impl Session {
         );
         let number = if makes_inode { Some(self.next_number().await?) } else { None };
         self.drafts().edit(folder, |draft| {
+            let unnamed = number.filter(|_| matches!(change, Change::CreateUnnamed { .. }));
             let changed = draft.change(change, number)?;
+            draft.unnamed.extend(unnamed.map(|file| (file, self.hold(file))));
             self.drafts().by_inode.lock().extend(number.map(|number| (number, folder.clone())));
             Ok(changed)
         })
@@ -245,6 +248,11 @@ impl Session {
         let _turn = folder.sending.lock().await;
         let entries = folder.draft.lock().take_unsent();
         for steps in entries {
+            let named = steps.iter().filter_map(|step| match step.change {
+                Change::LinkUnnamed { inode, .. } => folder.draft.lock().unnamed.remove(&inode),
+                _ => None,
+            });
+            let _held_until_sent: Vec<_> = named.collect();
             if self.check_usable(&folder).is_ok()
                 && let Err(error) = self.replay(steps).await
                 && error != FileError::SessionEnded

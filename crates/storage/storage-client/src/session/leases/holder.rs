@@ -64,6 +64,7 @@ struct Released {
 }
 
 /// Where the answer to a query comes from.
+#[expect(clippy::large_enum_variant, reason = "it is only returned, never kept")]
 pub enum Route {
     Local(Result<NamesReply>),
     /// The names group will be right about this inode once it no longer [blocks queries](Holder::blocks_queries).
@@ -72,6 +73,7 @@ pub enum Route {
     Remote(Option<Query>),
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is only returned, never kept")]
 pub enum Attempt {
     Made(Result<Changed>),
     /// These would have to be delegated.

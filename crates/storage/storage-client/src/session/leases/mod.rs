@@ -15,7 +15,7 @@ mod term;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -91,7 +91,8 @@ impl Leases {
         user: Option<&Identity>,
     ) -> Attempt {
         let was_hurried = state.holder.is_hurried();
-        let attempt = state.holder.attempt(Step { change, number, at: SystemTime::now().into() }, user);
+        let attempt =
+            state.holder.attempt(Step { change, number, at: sk_sys::clock::file_time().into() }, user);
         // From then on the task that sends updates comes back by itself, until every step is saved.
         if matches!(attempt, Attempt::Made(Ok(_))) && state.unsaved_since.is_none() {
             state.unsaved_since = Some(Instant::now());
@@ -140,11 +141,7 @@ impl Session {
     pub async fn flush(&self) -> Result<()> {
         let Some(leases) = self.leases() else { return Ok(()) };
         let (losses, _) = *leases.progress.borrow();
-        let position = {
-            let holder = &mut leases.state.lock().holder;
-            holder.cache.note_sync();
-            holder.hurry()
-        };
+        let position = leases.state.lock().holder.hurry();
         self.wait_for(leases, |holder| holder.has_settled(position)).await?;
         leases.check_no_loss(losses)
     }
@@ -231,11 +228,6 @@ impl Session {
         self.store_granted_locks(inode, locks).await
     }
 
-    /// Whether the inode was made here since the last [`Session::flush`], and no other node has seen it.
-    pub fn is_never_synced(&self, inode: InodeId) -> bool {
-        self.leases().is_some_and(|leases| leases.state.lock().holder.cache.is_never_synced(inode))
-    }
-
     /// A chunk that stays in memory until it is committed, for [`Session::commit_later`].
     pub fn keep(&self, data: Bytes) -> StoredChunk {
         StoredChunk::inline(self.new_chunk(ChunkKind::Ordinary), data)
@@ -257,9 +249,14 @@ impl Session {
         let Some(leases) = self.leases() else { return Err(chunk.into()) };
         let commit =
             Commit { inode, mode, extents: extents.into(), chunks: vec![chunk.describe()], written_at };
-        let step = Step { change: Change::Commit(commit), number: None, at: SystemTime::now().into() };
+        let step =
+            Step { change: Change::Commit(commit), number: None, at: sk_sys::clock::file_time().into() };
         let mut state = leases.state.lock();
-        if state.holder.cache.attributes(inode).is_some_and(|file| self.is_near_quota(file.uid)) {
+        // Only the metadata service knows whether somebody has looked at the file since an earlier write.
+        let is_before_delegation = written_at < state.holder.cache.delegated_at(inode);
+        if is_before_delegation
+            || state.holder.cache.attributes(inode).is_some_and(|file| self.is_near_quota(file.uid))
+        {
             return Err(chunk.into());
         }
         let attributes = if may_join && let Some((_, attributes)) = state.holder.join_append(&step) {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use sk_protocol::storage::{
-    Change, ChunkId, FileError, Grants, INLINE_BYTES_MAX, InodeId, LeaseUpdate, NamesReply, NamesRequest,
-    NewChunk,
+    Change, ChunkId, FileError, Grants, INLINE_BYTES_MAX, InodeId, LeaseMode, LeaseUpdate, NamesReply,
+    NamesRequest, NewChunk,
 };
 use sk_protocol::version::Version;
 
@@ -115,7 +115,13 @@ async fn send_updates(session: &Session, leases: &Arc<Leases>) -> Result<()> {
         session.check_alive()?;
         report_loss(leases, |leases| {
             let mut state = leases.state.lock();
+            let granted =
+                outcome.iter().flat_map(|all| &all.grants).filter(|grant| grant.mode == LeaseMode::Exclusive);
+            let mut delegated: Vec<_> = granted.map(|grant| grant.attributes.inode).collect();
+            delegated.retain(|&inode| !state.holder.cache.is_delegated(inode));
             let loss = state.holder.finish_update(&update, outcome);
+            let now = sk_sys::clock::file_time().into();
+            delegated.into_iter().for_each(|inode| state.holder.cache.set_delegated_at(inode, now));
             if loss.is_none() && state.holder.has_settled(steps_ever) {
                 state.unsaved_since = (state.holder.steps_ever() > steps_ever).then_some(chosen_at);
             }

@@ -95,7 +95,7 @@ fn a_disks_failure_takes_no_time_for_each_of_its_chunks() {
 #[test]
 fn capacities_that_overflow_their_sum_stop_no_replica() {
     let (mut rack, session, file) = Rack::with_file(4);
-    let room = Room { capacity_bytes: u64::MAX, names_bytes: u64::MAX, replica_waits: false };
+    let room = Room { capacity_bytes: u64::MAX, names_bytes: u64::MAX, ..Room::default() };
     (0..4).for_each(|disk| _ = rack.apply(Command::DiskMeasured(Disk(disk), room)));
     assert_eq!(rack.lease(session, file, LeaseMode::Exclusive), Some(LeaseMode::Exclusive));
 }

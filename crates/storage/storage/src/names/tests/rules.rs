@@ -11,7 +11,7 @@ impl Rack {
     }
 
     pub(super) fn set_names_limit(&mut self, names_bytes: u64) {
-        let room = Room { capacity_bytes: 1 << 30, names_bytes, replica_waits: false };
+        let room = Room { capacity_bytes: 1 << 30, names_bytes, ..Room::default() };
         (0..3).for_each(|disk| _ = self.apply(Command::DiskMeasured(Disk(disk), room)));
     }
 

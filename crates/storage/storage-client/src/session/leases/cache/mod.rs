@@ -22,7 +22,6 @@ pub struct Cache {
     /// One name of each leased inode, by directory. It stays true whatever else happens in that directory.
     names: BTreeMap<InodeId, BTreeMap<Name, InodeId>>,
     uses: u64,
-    syncs: u64,
     /// What the entries of the directories with contents take in memory, roughly.
     entry_bytes: usize,
 }
@@ -35,8 +34,8 @@ struct Lease {
     last_use: u64,
     /// Its data has been read or written here, or fetched ahead. A directory has been listed.
     is_visited: bool,
-    /// The count of syncs when it was made here, if it has been delegated ever since.
-    made_after_syncs: Option<u64>,
+    /// Since when no other node can have looked at a delegated file. It is zero for one that was made here.
+    delegated_at: FileTime,
     locks: RecordLocks,
     /// The inodes from which the last removal or rename in this directory took a name.
     departed: Vec<InodeId>,
@@ -71,14 +70,12 @@ impl Cache {
         self.leases.get(&id).is_some_and(|lease| lease.has_contents)
     }
 
-    /// A program is about to be told that all steps so far are durable.
-    pub fn note_sync(&mut self) {
-        self.syncs += 1;
+    pub fn set_delegated_at(&mut self, id: InodeId, time: FileTime) {
+        self.leases.entry(id).and_modify(|lease| lease.delegated_at = time);
     }
 
-    /// Whether no program on any node can have been told that the inode is durable.
-    pub fn is_never_synced(&self, id: InodeId) -> bool {
-        self.leases.get(&id).is_some_and(|lease| lease.made_after_syncs == Some(self.syncs))
+    pub fn delegated_at(&self, id: InodeId) -> FileTime {
+        self.leases.get(&id).map(|lease| lease.delegated_at).unwrap_or_default()
     }
 
     /// Says whether the file is delegated, and no other node has a record lock on it.
@@ -295,9 +292,7 @@ impl Cache {
     }
 
     pub fn downgrade(&mut self, id: InodeId) {
-        self.leases
-            .entry(id)
-            .and_modify(|lease| (lease.mode, lease.made_after_syncs) = (LeaseMode::Shared, None));
+        self.leases.entry(id).and_modify(|lease| lease.mode = LeaseMode::Shared);
     }
 
     /// Counts uses. It orders [`Cache::by_last_use`].
@@ -321,7 +316,7 @@ impl Lease {
             chunks: Vec::new(),
             last_use,
             is_visited: false,
-            made_after_syncs: None,
+            delegated_at: FileTime::default(),
             locks: RecordLocks::None,
             departed: Vec::new(),
         }

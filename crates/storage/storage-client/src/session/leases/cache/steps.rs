@@ -48,7 +48,6 @@ impl Cache {
                     Lease {
                         has_contents: true,
                         is_visited: changed.attributes.kind != FileKind::Directory,
-                        made_after_syncs: Some(self.syncs),
                         ..lease
                     },
                 );

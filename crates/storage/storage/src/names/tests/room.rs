@@ -1,0 +1,66 @@
+//! Whatever makes a replica's snapshot grow needs room.
+
+use sk_protocol::storage::{AttributeChanges, XattrChange, XattrMode};
+use sk_protocol::version::Version;
+
+use super::*;
+
+const LIMIT_BYTES: u64 = 3 << 20;
+
+impl Rack {
+    pub(super) fn of_version_14() -> (Self, SessionId, InodeId) {
+        let mut all = Self::with_file(3);
+        all.0.names.high_water.version = Version(14);
+        all
+    }
+
+    pub(super) fn annotate(&mut self, session: SessionId, inode: InodeId, bytes: usize) -> Outcome {
+        let change = XattrChange {
+            name: "user.a".into(),
+            value: Some(vec![0; bytes]),
+            mode: XattrMode::CreateOrReplace,
+            clears_set_group_id: false,
+        };
+        self.change(session, Change::SetXattr { inode, change })
+    }
+}
+
+#[test]
+fn what_a_snapshot_would_keep_needs_room() {
+    let (mut rack, session, _) = Rack::of_version_14();
+    rack.set_names_limit(LIMIT_BYTES);
+    let files: Vec<_> = (0..30)
+        .map(|name| rack.create(session, InodeId::FILES, &name.to_string(), FileKind::Regular))
+        .collect();
+    files.iter().for_each(|&file| _ = rack.annotate(session, file, 60_000).unwrap());
+    rack.names.tree.take_snapshot();
+    let changes = AttributeChanges { mode: Some(0), ..Default::default() };
+    let refusal = files
+        .into_iter()
+        .find_map(|inode| rack.change(session, Change::SetAttributes { inode, changes }).err());
+    assert_eq!(refusal, Some(FileError::NoSpace));
+    assert!(rack.names.snapshot().len() as u64 <= LIMIT_BYTES);
+}
+
+#[test]
+fn locks_need_room_and_leave_some_for_names_and_other_files_locks() {
+    let (mut rack, session, other) = Rack::of_version_14();
+    rack.set_names_limit(LIMIT_BYTES);
+    let refusal = (0..400).find_map(|name| {
+        let file = rack.create(session, InodeId::FILES, &name.to_string(), FileKind::Regular);
+        (0..100).find_map(|at| rack.change(session, lock(file, LockMode::Shared, 2 * at, 2 * at)).err())
+    });
+    assert_eq!(refusal, Some(FileError::NoSpace));
+    assert!(rack.names.snapshot().len() as u64 <= rack.names.bytes() && rack.names.takes_new_names());
+    rack.change(session, lock(other, LockMode::Exclusive, 0, 0)).unwrap();
+}
+
+#[test]
+fn the_disks_of_spares_do_not_limit_names() {
+    let mut rack = Rack::new(5);
+    rack.set_names_limit(LIMIT_BYTES);
+    (3..5).for_each(|disk| {
+        _ = rack.apply(Command::DiskMeasured(Disk(disk), Room { is_spare: true, ..Room::default() }))
+    });
+    assert!(rack.names.takes_new_names());
+}
