@@ -163,6 +163,11 @@ mod tests {
     }
 
     #[test]
+    fn a_job_that_resumes_as_a_repair_ends_outlives_the_loss_of_the_other_holder() {
+        run_seeds(Subject::Memory, 180_760_810..180_760_811).unwrap();
+    }
+
+    #[test]
     fn no_sampled_fault_schedule_gives_a_stale_answer_or_saves_steps_out_of_order() {
         run_seeds(Subject::Files, 0..1000).unwrap();
     }

@@ -123,6 +123,15 @@ impl<F: Page> Node<F> {
             if has_died(&self.view, job) {
                 shard.drop_live_spaces();
             }
+            // A resumed or moved job's first change names its pages without carrying them. This node may have reported
+            // the group as filled already, so it must take them from the job's earlier stay, and not wait for a pull.
+            let digest_key = shard.digest_key;
+            shards
+                .iter()
+                .filter(|&(&other, stay)| {
+                    other != job && other.attempt.job == job.attempt.job && stay.digest_key == digest_key
+                })
+                .for_each(|(_, stay)| shard.fill_from(stay));
             let _freed = shards.insert(job, shard);
             drop(shards);
         } else {

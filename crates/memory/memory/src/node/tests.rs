@@ -186,3 +186,14 @@ fn a_node_may_blame_its_disk_only_for_a_write_that_it_still_refuses_while_the_ot
         assert!(!node.alone_starves_a_write(Duration::from_secs(25)));
     }
 }
+
+#[test]
+fn a_filled_node_stays_filled_when_it_is_sent_the_tables_of_a_jobs_next_stay() {
+    let (mut node, own) = (lone_holder(), link(Some(job(1))));
+    assert!(node.greet(own));
+    send(&mut node, own, job(1), write());
+    let heir = node.store.shards(GroupId(0))[&job(1)].heir(None).unwrap();
+    let next_stay = JobKey { attempt: AttemptId { job: JobId(1), attempt: 1 << 16 }, owner: COMPUTE };
+    node.install_tables(GroupId(0), next_stay, heir.image_part(&mut heir.begin_image(), usize::MAX));
+    assert_eq!((node.store.frame_count(next_stay), node.store.wanted_count(GroupId(0))), (1, 0));
+}

@@ -74,6 +74,17 @@ impl<F: Page> Shard<F> {
         self.change(page, |version| version.contents = contents);
     }
 
+    /// Shares the contents that it wants and `other` has.
+    pub fn fill_from(&mut self, other: &Self) {
+        for region in Vec::from_iter(self.wanting_regions()) {
+            for page in Vec::from_iter(self.wanted(region)) {
+                if let Some(contents) = other.contents(page).filter(|contents| contents.is_here()) {
+                    self.set_contents(page, contents.clone());
+                }
+            }
+        }
+    }
+
     pub(super) fn change(&mut self, page: PageVersion, change: impl FnOnce(&mut Version<F>)) {
         if let Some(region) = self.regions.get_mut(&page.number.region()) {
             region.change(page, change);
