@@ -42,12 +42,34 @@ pub fn stop() -> Stop {
 
 /// Returns once the deadline, which may move, has passed.
 pub async fn expiry(deadline: impl Fn() -> Instant) {
-    let (mut now, mut earliest) = (Instant::now(), Instant::now());
-    while now < deadline().max(earliest) {
+    let mut countdown = Countdown::new(Instant::now());
+    while !countdown.has_expired(Instant::now(), deadline()) {
         tokio::time::sleep(TICK).await;
-        if std::mem::replace(&mut now, Instant::now()).elapsed() > PAUSE {
-            earliest = now + TIME_TO_HEAR;
+    }
+}
+
+/// Gives a process that was paused time to hear from the rack, but only once for each deadline. Otherwise a machine
+/// that keeps stalling would never kill its jobs.
+struct Countdown {
+    last_tick: Instant,
+    extended_deadline: Option<Instant>,
+    /// Only the time in which the process runs is taken from this.
+    time_to_hear: Duration,
+}
+
+impl Countdown {
+    fn new(now: Instant) -> Self {
+        Self { last_tick: now, extended_deadline: None, time_to_hear: Duration::ZERO }
+    }
+
+    fn has_expired(&mut self, now: Instant, deadline: Instant) -> bool {
+        let elapsed = now - std::mem::replace(&mut self.last_tick, now);
+        let was_paused = elapsed > PAUSE;
+        self.time_to_hear = self.time_to_hear.saturating_sub(if was_paused { TICK } else { elapsed });
+        if was_paused && self.extended_deadline != Some(deadline) && now + TIME_TO_HEAR > deadline {
+            (self.extended_deadline, self.time_to_hear) = (Some(deadline), TIME_TO_HEAR);
         }
+        now >= deadline && self.time_to_hear.is_zero()
     }
 }
 
@@ -73,4 +95,29 @@ pub async fn guard<F: Future>(
         () = keep_renewing => {}
     }
     stop()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The milliseconds after which a deadline of 7 s expires, if ticks come at these intervals over and over.
+    fn expiry_with(intervals: &[u64]) -> Option<u64> {
+        let (start, mut at) = (Instant::now(), 0);
+        let mut countdown = Countdown::new(start);
+        intervals.iter().cycle().take(1000).find_map(|interval| {
+            at += interval;
+            countdown
+                .has_expired(start + Duration::from_millis(at), start + Duration::from_secs(7))
+                .then_some(at)
+        })
+    }
+
+    #[test]
+    fn a_machine_that_keeps_stalling_gets_time_to_hear_only_once() {
+        assert_eq!(expiry_with(&[250]), Some(7000));
+        assert_eq!(expiry_with(&[&[60_000][..], &[250; 99]].concat()), Some(63_000));
+        assert!(expiry_with(&[&[1200][..], &[250; 8]].concat()).is_some_and(|at| at < 13_000));
+        assert!(expiry_with(&[1200]).is_some());
+    }
 }
