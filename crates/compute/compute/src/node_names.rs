@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sk_membership::Membership;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::view::RackView;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 /// The configuration may give a node by a host name, whose address can change.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
@@ -21,14 +24,20 @@ pub type NodeAddresses = BTreeMap<NodeName, IpAddr>;
 pub struct NodeNames(Arc<Mutex<NodeAddresses>>);
 
 impl NodeNames {
-    pub async fn start(config: Arc<RackConfig>) -> Self {
-        let names = Self::default();
-        _ = tokio::time::timeout(FIRST_LOOKUP_TIMEOUT, names.refresh(&config)).await;
+    pub async fn start(config: Arc<RackConfig>, membership: &Membership) -> Self {
+        let (names, mut views) = (Self::default(), membership.watch());
+        let mut nodes = listed_nodes(&config, &views.borrow());
+        _ = timeout(FIRST_LOOKUP_TIMEOUT, names.refresh(&nodes)).await;
         let kept_fresh = names.clone();
         tokio::spawn(async move {
             loop {
-                kept_fresh.refresh(&config).await;
-                tokio::time::sleep(REFRESH_INTERVAL).await;
+                kept_fresh.refresh(&nodes).await;
+                let change =
+                    async { views.wait_for(|view| listed_nodes(&config, view) != nodes).await.is_ok() };
+                if timeout(REFRESH_INTERVAL, change).await == Ok(false) {
+                    return;
+                }
+                nodes = listed_nodes(&config, &views.borrow());
             }
         });
         names
@@ -39,10 +48,10 @@ impl NodeNames {
     }
 
     /// A node that cannot be looked up keeps its last address.
-    async fn refresh(&self, config: &RackConfig) {
+    async fn refresh(&self, nodes: &BTreeMap<NodeName, String>) {
         let mut lookups = JoinSet::new();
-        for (&name, node) in &config.nodes {
-            let (known, address) = (self.0.clone(), node.address.clone());
+        for (&name, address) in nodes {
+            let (known, address) = (self.0.clone(), address.clone());
             lookups.spawn(async move {
                 match tokio::net::lookup_host(&address).await {
                     Ok(found) => known.lock().extend(found.take(1).map(|found| (name, found.ip()))),
@@ -52,6 +61,12 @@ impl NodeNames {
         }
         lookups.join_all().await;
     }
+}
+
+/// The view has the nodes that were added or moved since this node read the rack's file.
+fn listed_nodes(config: &RackConfig, view: &RackView) -> BTreeMap<NodeName, String> {
+    let configured = config.nodes.iter().map(|(&name, node)| (name, node.address.clone()));
+    configured.chain(view.members.iter().map(|(&name, member)| (name, member.address.clone()))).collect()
 }
 
 /// The machine's own `hosts` file with the rack's nodes added. For a name or an address, the first line that has it counts.

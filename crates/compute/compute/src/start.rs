@@ -29,6 +29,7 @@ use crate::jobs::{Arrival, Job, Jobs, Wanted};
 use crate::machine_files::MachineFiles;
 use crate::monitor::Monitor;
 use crate::node_names::NodeNames;
+use crate::sandbox::image::Image;
 use crate::sandbox::{MACHINE_FILES_DIR, PID_TABLE, STORAGE_DIR, Sandbox, image, mounts};
 use crate::shim::Spares;
 use crate::stop::Stop;
@@ -107,22 +108,21 @@ impl Monitor {
             let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
             let machine_files = MachineFiles::mount(Path::new(MACHINE_FILES_DIR), runtime)?;
             PidTable::create(Path::new(PID_TABLE)).context("cannot make the table of pids")?;
-            let relay =
-                image::build(&config, &secrets, binary).context("cannot build the jobs' system image")?;
+            let (image, relay) = Image::new(config, secrets, binary)?;
             relay.set_nonblocking(true)?;
             let logs = mounts::copy_of(&mounts.logs()).context("cannot open the folder of logs")?;
-            anyhow::Ok((mounts, logs, machine_files, relay))
+            anyhow::Ok((mounts, logs, machine_files, image, relay))
         };
-        let (mounts, logs, machine_files, relay) = sandbox.inside(build).await?;
+        let (mounts, logs, machine_files, image, relay) = sandbox.inside(build).await?;
 
         let monitor = Arc::new(Self {
             jobs_started: context.metrics.counter("jobs_started", "Jobs that this node has started"),
             jobs_ended: context.metrics.counter("jobs_ended", "Jobs that have ended on this node"),
-            node_names: NodeNames::start(context.config.clone()).await,
+            node_names: NodeNames::start(context.config.clone(), &membership).await,
             cpus: Mutex::new(cpus),
             cache: Mutex::new(NodeCache::new(cache_bytes)),
             bounds: Bounds::of_node(cache_bytes),
-            spares: start_spares(&context, sandbox, cgroups)?,
+            spares: start_spares(&context, sandbox, image, cgroups)?,
             context,
             membership,
             memory,
@@ -197,11 +197,16 @@ impl Monitor {
     }
 }
 
-fn start_spares(context: &NodeContext, sandbox: Sandbox, cgroups: Option<Cgroups>) -> anyhow::Result<Spares> {
+fn start_spares(
+    context: &NodeContext,
+    sandbox: Sandbox,
+    image: Image,
+    cgroups: Option<Cgroups>,
+) -> anyhow::Result<Spares> {
     let config = toml::to_string(&RackConfig { nodes: Default::default(), ..(*context.config).clone() })?;
     let cpu_time =
         context.metrics.counter("shim_cpu_nanoseconds", "Spent by the shims of jobs that have ended");
-    Ok(Spares::new(sandbox, config, &context.credential, cgroups, cpu_time)?)
+    Ok(Spares::new(sandbox, image, config, &context.credential, cgroups, cpu_time)?)
 }
 
 /// The folders on this machine that hold credentials or other users' data.
@@ -209,6 +214,6 @@ fn secret_folders(context: &NodeContext) -> Vec<PathBuf> {
     let data_dirs = context.config.nodes.values().map(|node| &node.data_dir);
     std::iter::once(&context.rack_dir)
         .chain(data_dirs)
-        .filter_map(|folder| folder.canonicalize().ok())
+        .map(|folder| folder.canonicalize().unwrap_or(folder.clone()))
         .collect()
 }

@@ -150,3 +150,46 @@ fn memory_cannot_be_opened_for_writes_that_an_eviction_could_lose() {
     let expected = "refused\n".repeat(5) + "0\n1\n2\n4\nordinary\n";
     assert_eq!(Rack::up("").run("", &["sh", "-c", script]).succeeded(), expected);
 }
+
+/// Gives this thread, and the racks that it starts, a `/mnt` of their own, whose mounts propagate as under systemd.
+fn enter_own_mounts() {
+    nix::sched::unshare(nix::sched::CloneFlags::CLONE_FS | nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
+    on_host(
+        "mount --make-rprivate / && mount -t tmpfs -o size=1M,mode=755 own /mnt && mount --make-shared /mnt",
+    );
+}
+
+fn on_host(script: &str) {
+    finish(Command::new("sh").args(["-c", script])).succeeded();
+}
+
+#[test]
+fn a_job_sees_the_disks_that_its_node_has_when_it_starts() {
+    enter_own_mounts();
+    let rack = Rack::up("");
+    on_host("mkdir /mnt/data && mount -t tmpfs -o size=1M disk /mnt/data && touch /mnt/data/input");
+    let mut job = rack.spawn("", &["sh", "-c", "ls /mnt/data; read _; ls /mnt/data; ! touch /mnt/data/new"]);
+    assert_eq!(job.read_line(), "input");
+    on_host("umount /mnt/data");
+    assert_eq!(rack.shell("", "ls /mnt/data; /run/splitkernel-bin/squeue > /dev/null"), "");
+    assert_eq!(job.finish().succeeded(), "input\n");
+}
+
+#[test]
+fn a_folder_above_a_configured_mount_keeps_its_group_and_acl() {
+    enter_own_mounts();
+    on_host(&format!("cd /mnt; mkdir exams; mkdir -m 750 lab; chgrp {ALICE} lab"));
+    let entries: [(u16, u16, u32); 5] = [(1, 7, !0), (2, 0, MALLORY), (4, 5, !0), (16, 5, !0), (32, 5, !0)];
+    let mut acl = 2u32.to_le_bytes().to_vec();
+    for (tag, rights, id) in entries {
+        acl.extend([&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
+    }
+    rustix::fs::setxattr("/mnt/exams", "system.posix_acl_access", &acl, rustix::fs::XattrFlags::empty())
+        .unwrap();
+    let rack = shared_rack();
+    rack.reconfigure(|config| {
+        config.mounts.extend(["exams", "lab"].map(|name| (format!("/mnt/{name}/shared").into(), name.into())))
+    });
+    let lists = |uid, folder| finish(as_user(&rack, uid, "run -- ls").arg(folder)).status.success();
+    assert!(lists(ALICE, "/mnt/lab") && lists(ALICE, "/mnt/exams") && !lists(MALLORY, "/mnt/exams"));
+}

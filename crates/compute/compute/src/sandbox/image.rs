@@ -1,18 +1,22 @@
-//! The read-only root that all of a node's jobs start from. It is built once.
+//! The read-only root that all of a node's jobs start from. It is built again when the host's mounts change.
 //!
 //! It is a small tmpfs with the host's folders bound into it, so that `/rack` and the configured mount
 //! points exist without anything being written to the host.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::os::unix::net::UnixListener;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use rustix::fs::{CWD, FileType, Mode};
-use rustix::mount::MountFlags;
+use rustix::fs::{CWD, FileType, Mode, XattrFlags};
+use rustix::io::Errno;
+use rustix::mount::{MountFlags, UnmountFlags};
 use sk_protocol::compute::{JOB_COMMANDS_DIR, JOB_RACK_DIR, RELAY_SOCKET, SCRIPT_PATH, SLURM_COMMANDS};
 use sk_protocol::config::RackConfig;
 
@@ -32,13 +36,76 @@ const DEVICE_LINKS: [(&str, &str); 5] = [
     ("ptmx", "pts/ptmx"),
 ];
 
-/// Returns the socket on which jobs will ask for the rack.
-pub fn build(
-    config: &RackConfig,
-    secrets: &[PathBuf],
-    binary: Option<OwnedFd>,
-) -> anyhow::Result<UnixListener> {
-    fs::create_dir(IMAGE_DIR)?;
+const RESOLVER: &str = "/etc/resolv.conf";
+/// Outside the image, since what they hold must outlast each build.
+const OWN_RACK_DIR: &str = "/tmp/job-rack";
+const OWN_COMMANDS_DIR: &str = "/tmp/job-commands";
+
+/// Use it only inside the sandbox.
+pub struct Image {
+    config: Arc<RackConfig>,
+    /// The folders that jobs must not see into.
+    secrets: Vec<PathBuf>,
+    /// Absent if the last build failed.
+    built_from: Option<Host>,
+    builds: u64,
+}
+
+/// The parts of the host that an image does not follow by itself.
+#[derive(PartialEq)]
+struct Host {
+    mounts: Vec<Vec<u8>>,
+    top_level: BTreeSet<PathBuf>,
+    resolver: Vec<u8>,
+}
+
+impl Image {
+    /// Also returns the socket on which jobs will ask for the rack.
+    pub fn new(
+        config: Arc<RackConfig>,
+        secrets: Vec<PathBuf>,
+        binary: Option<OwnedFd>,
+    ) -> anyhow::Result<(Self, UnixListener)> {
+        fs::create_dir(IMAGE_DIR)?;
+        let relay = make_rack_dir(&config)?;
+        add_commands(binary).context("cannot give jobs this binary")?;
+        let mut image = Self { config, secrets, built_from: None, builds: 0 };
+        image.refresh()?;
+        Ok((image, relay))
+    }
+
+    /// Builds it again if the host has changed, and returns the number of the build. Running jobs keep the image that
+    /// they have. The host's mounts cannot simply propagate, since they would be writable.
+    pub fn refresh(&mut self) -> anyhow::Result<u64> {
+        let host = Host::read()?;
+        if self.built_from.as_ref() != Some(&host) {
+            self.built_from = None;
+            _ = rustix::mount::unmount(IMAGE_DIR, UnmountFlags::DETACH);
+            super::unmount_racks(|point| !point.starts_with(super::STAGE_DIR))?;
+            build(&self.config, &self.secrets).context("cannot build the jobs' system image")?;
+            (self.built_from, self.builds) = (Some(host), self.builds + 1);
+        }
+        Ok(self.builds)
+    }
+}
+
+impl Host {
+    fn read() -> std::io::Result<Self> {
+        let table = fs::read("/proc/thread-self/mountinfo")?;
+        // The fifth field is the mount point: proc_pid_mountinfo(5).
+        let is_shown = |line: &&[u8]| {
+            let point = line.split(|&byte| byte == b' ').nth(4).map(OsStr::from_bytes);
+            point.is_some_and(|point| !NOT_FROM_HOST.iter().any(|own| Path::new(point).starts_with(own)))
+        };
+        Ok(Self {
+            mounts: table.split(|&byte| byte == b'\n').filter(is_shown).map(Vec::from).collect(),
+            top_level: fs::read_dir("/")?.flatten().map(|entry| entry.path()).collect(),
+            resolver: fs::read(RESOLVER).unwrap_or_default(),
+        })
+    }
+}
+
+fn build(config: &RackConfig, secrets: &[PathBuf]) -> anyhow::Result<()> {
     rustix::mount::mount("image", IMAGE_DIR, "tmpfs", MountFlags::NOSUID, c"mode=0755")?;
     let mut empty: BTreeSet<PathBuf> = NOT_FROM_HOST.iter().map(PathBuf::from).collect();
     for path in config.mounts.keys() {
@@ -52,23 +119,25 @@ pub fn build(
     make_devices()?;
     bind("/sys", in_image("/sys"), Access::ReadOnly)?;
     keep_resolver()?;
-    for secret in secrets.iter().map(in_image).filter(|path| path.is_dir()) {
+    let secrets = secrets.iter().filter_map(|folder| folder.canonicalize().ok());
+    for secret in secrets.map(in_image).filter(|path| path.is_dir()) {
         rustix::mount::mount("hidden", &secret, "tmpfs", MountFlags::RDONLY, c"mode=0")?;
     }
-    let relay = make_rack_dir(config)?;
-    add_commands(binary).context("cannot give jobs this binary")?;
-    make_read_only(Path::new(IMAGE_DIR))?;
-    Ok(relay)
+    for (own, place) in [(OWN_RACK_DIR, JOB_RACK_DIR), (OWN_COMMANDS_DIR, JOB_COMMANDS_DIR)] {
+        fs::create_dir(in_image(place))?;
+        bind(own, in_image(place), Access::ReadOnlyTree)?;
+    }
+    Ok(make_read_only(Path::new(IMAGE_DIR))?)
 }
 
-/// For [`build`]. It must be taken outside the sandbox's namespace, where the binary's folder may be covered.
+/// For [`Image::new`]. It must be taken outside the sandbox's namespace, where the binary's folder may be covered.
 pub fn own_binary() -> Option<OwnedFd> {
     copy_of(Path::new(OWN_BINARY)).ok()
 }
 
 fn add_commands(binary: Option<OwnedFd>) -> anyhow::Result<()> {
-    let folder = in_image(JOB_COMMANDS_DIR);
-    fs::create_dir(&folder)?;
+    let folder = Path::new(OWN_COMMANDS_DIR);
+    fs::create_dir(folder)?;
     let path = folder.join("splitkernel");
     File::create(&path)?;
     // A binary that an upgrade has deleted cannot be mounted.
@@ -101,9 +170,9 @@ fn mirror(folder: &Path, empty: &BTreeSet<PathBuf>) -> anyhow::Result<()> {
         if empty.contains(&source) {
             continue;
         } else if empty.iter().any(|path| path.starts_with(&source)) {
-            let host = fs::metadata(&source)?;
             fs::create_dir(&target)?;
-            fs::set_permissions(&target, host.permissions())?;
+            copy_rights(&source, &target)
+                .with_context(|| format!("cannot copy the rights of {}", source.display()))?;
             mirror(&source, empty)?;
         } else if kind.is_symlink() {
             symlink(fs::read_link(&source)?, target)?;
@@ -116,6 +185,18 @@ fn mirror(folder: &Path, empty: &BTreeSet<PathBuf>) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn copy_rights(source: &Path, target: &Path) -> std::io::Result<()> {
+    const ACL: &str = "system.posix_acl_access";
+    let host = fs::metadata(source)?;
+    chown(target, Some(host.uid()), Some(host.gid()))?;
+    fs::set_permissions(target, host.permissions())?;
+    let mut acl = vec![0; 64 << 10];
+    match rustix::fs::getxattr(source, ACL, &mut acl) {
+        Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(()),
+        length => Ok(rustix::fs::setxattr(target, ACL, &acl[..length?], XattrFlags::empty())?),
+    }
 }
 
 fn make_devices() -> anyhow::Result<()> {
@@ -131,7 +212,7 @@ fn make_devices() -> anyhow::Result<()> {
 
 /// Jobs use the node's network, and on many hosts the name servers are listed under `/run`.
 fn keep_resolver() -> anyhow::Result<()> {
-    let listed = fs::canonicalize("/etc/resolv.conf").unwrap_or_default();
+    let listed = fs::canonicalize(RESOLVER).unwrap_or_default();
     if let Some(folder) = listed.parent().filter(|folder| folder.starts_with("/run")) {
         fs::create_dir_all(in_image(folder))?;
         fs::copy(&listed, in_image(&listed))?;
@@ -140,9 +221,8 @@ fn keep_resolver() -> anyhow::Result<()> {
 }
 
 fn make_rack_dir(config: &RackConfig) -> anyhow::Result<UnixListener> {
-    let dir = in_image(JOB_RACK_DIR);
-    fs::create_dir(&dir)?;
-    fs::create_dir(in_image(SCRIPT_PATH).with_file_name(""))?;
+    let dir = Path::new(OWN_RACK_DIR);
+    fs::create_dir_all(dir.join(Path::new(SCRIPT_PATH).strip_prefix(JOB_RACK_DIR)?).with_file_name(""))?;
     fs::write(dir.join("rack.toml"), toml::to_string(config)?)?;
     let relay = UnixListener::bind(dir.join(RELAY_SOCKET))?;
     fs::set_permissions(dir.join(RELAY_SOCKET), PermissionsExt::from_mode(0o666))?;

@@ -6,6 +6,7 @@
 //! ```text
 //! /tmp                       a tmpfs of our own; the host's is never shown to jobs anyway
 //!   image/                   the root of every job, read-only
+//!   job-rack/, job-commands/   what each image shows under /run
 //!   storage/                 the file client's mounts
 //!   shared-memory/           empty here; each shim mounts its job's in its own copy of the namespace
 //!   machine-files/           a folder a job, with meminfo, cpuinfo and their kin
@@ -86,10 +87,7 @@ fn enter_namespace() -> anyhow::Result<()> {
     rustix::process::chdir("/")?;
     rustix::process::umask(rustix::fs::Mode::from_bits_truncate(0o022));
     rustix::mount::mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-    // Our copies of these would show jobs other racks' files, and keep those mounts alive.
-    for mount_point in rack_mounts(&fs::read("/proc/thread-self/mounts")?).into_iter().rev() {
-        _ = rustix::mount::unmount(&mount_point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
-    }
+    unmount_racks(|_| true)?;
     rustix::mount::mount("stage", STAGE_DIR, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"mode=0700")?;
     fs::write(BOOT_ID, fs::read("/proc/sys/kernel/random/uuid")?)?;
     Ok([
@@ -102,6 +100,15 @@ fn enter_namespace() -> anyhow::Result<()> {
     ]
     .iter()
     .try_for_each(fs::create_dir)?)
+}
+
+/// Our copies of these would show jobs other racks' files, and keep those mounts alive.
+fn unmount_racks(is_chosen: impl Fn(&PathBuf) -> bool) -> std::io::Result<()> {
+    for mount_point in rack_mounts(&fs::read("/proc/thread-self/mounts")?).into_iter().rev().filter(is_chosen)
+    {
+        _ = rustix::mount::unmount(&mount_point, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
+    }
+    Ok(())
 }
 
 fn rack_mounts(table: &[u8]) -> Vec<PathBuf> {

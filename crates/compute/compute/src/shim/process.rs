@@ -29,6 +29,7 @@ use super::zygote::Zygote;
 use crate::bounds::cgroup::{Cgroups, JobGroup};
 use crate::control;
 use crate::sandbox::Sandbox;
+use crate::sandbox::image::Image;
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const STARTS_MAX: usize = 3;
@@ -52,6 +53,7 @@ pub struct Spares {
 
 struct Spawner {
     sandbox: Sandbox,
+    image: Mutex<Image>,
     zygote: Mutex<Zygote>,
     credential: Vec<u8>,
     connections: Connections,
@@ -63,6 +65,7 @@ impl Spares {
     /// `cpu_nanoseconds` counts the CPU time of each shim as it ends, without that of its job.
     pub fn new(
         sandbox: Sandbox,
+        image: Image,
         config: String,
         credential: &Credential,
         cgroups: Option<Cgroups>,
@@ -70,20 +73,31 @@ impl Spares {
     ) -> io::Result<Self> {
         let (zygote, credential) = (Zygote::new(config).into(), control::encode(credential));
         let connections = Connections::open()?;
-        let spawner =
-            Arc::new(Spawner { sandbox, zygote, credential, connections, cgroups, cpu_nanoseconds });
+        let spawner = Arc::new(Spawner {
+            sandbox,
+            image: image.into(),
+            zygote,
+            credential,
+            connections,
+            cgroups,
+            cpu_nanoseconds,
+        });
         Ok(Self { next: Mutex::new(tokio::spawn(spawner.clone().start())), spawner })
     }
 
     /// The caller must end the process.
     pub async fn take(&self) -> anyhow::Result<Spare> {
         let mut failure = anyhow!("they died while they waited");
+        let image_build = self.spawner.refresh_image().await?;
         for _ in 0..STARTS_MAX {
             let next = std::mem::replace(&mut *self.next.lock(), tokio::spawn(self.spawner.clone().start()));
             match next.await? {
                 Ok(spare) if spare.process.has_exited() => {
                     let status = spare.process.kill_and_reap().await;
                     tracing::error!(?status, "a spare shim died");
+                }
+                Ok(spare) if spare.process.image_build < image_build => {
+                    _ = spare.process.kill_and_reap().await
                 }
                 Ok(spare) => return Ok(spare),
                 Err(error) => failure = error,
@@ -101,10 +115,16 @@ impl Spawner {
         its_socket.set_nonblocking(false)?;
         let group = self.cgroups.as_ref().map(Cgroups::create).transpose().context("cannot make a cgroup")?;
         let group_path = group.as_ref().map(|group| group.path().to_owned());
+        let spawner = self.clone();
+        // In one task, so that no shim gets an image whose build has failed before its secrets were covered.
         let fork = move |zygote: &mut Zygote| {
-            zygote.fork_shim([its_socket.as_fd(), inits_socket.as_fd()], group_path)
+            let image_build = spawner.image.lock().refresh()?;
+            anyhow::Ok((
+                zygote.fork_shim([its_socket.as_fd(), inits_socket.as_fd()], group_path)?,
+                image_build,
+            ))
         };
-        let pid = self.with_zygote(fork).await?;
+        let (pid, image_build) = self.with_zygote(fork).await?;
         let pidfd = pidfd_open(pid, PidfdFlags::NONBLOCK).inspect_err(|_| bury(pid))?;
         // The deprecation is about types that can swap their descriptor while registered.
         #[allow(deprecated)]
@@ -112,6 +132,7 @@ impl Spawner {
         let mut process = ShimProcess {
             pid,
             pidfd,
+            image_build,
             proc: None,
             abort: None,
             lifeline: None,
@@ -142,6 +163,11 @@ impl Spawner {
         }
     }
 
+    async fn refresh_image(self: &Arc<Self>) -> anyhow::Result<u64> {
+        let spawner = self.clone();
+        self.sandbox.inside(move || spawner.image.lock().refresh()).await
+    }
+
     async fn with_zygote<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&mut Zygote) -> T + Send + 'static,
@@ -161,6 +187,8 @@ fn bury(child: Pid) {
 pub struct ShimProcess {
     pid: Pid,
     pidfd: AsyncFd<OwnedFd>,
+    /// Which build of the system image its mount namespace has.
+    image_build: u64,
     /// Its own `/proc`, which lists it, its job, and nobody else.
     proc: Option<Arc<OwnedFd>>,
     /// Writing to it fails every request to its `/dev/shm`.
