@@ -55,6 +55,9 @@ impl PlacementMap {
 struct Rack<'a> {
     shares: BTreeMap<NodeId, Share>,
     domains: &'a Domains,
+    /// Nodes of several domains are late at once, and too few are left to replace them. No one failure explains that, so
+    /// writes wait for those nodes, and are not confirmed with one copy.
+    is_overloaded: bool,
 }
 
 struct Share {
@@ -66,6 +69,13 @@ struct Share {
 }
 
 impl Share {
+    /// It is suspected, but neither a failed disk nor a cut link shows that it cannot take writes.
+    fn is_only_late(&self) -> bool {
+        self.state == MemberState::Suspected
+            && self.room.pressure != Pressure::Failed
+            && self.cut_from.is_empty()
+    }
+
     /// Groups per byte of space, scaled up, if the node had `more` groups.
     fn load(&self, more: u64) -> u128 {
         (u128::from(self.groups + more) << 64) / u128::from(self.room.space_bytes.max(1))
@@ -88,7 +98,11 @@ impl<'a> Rack<'a> {
                 };
                 (NodeId { name, incarnation: member.incarnation }, share)
             });
-        Self { shares: shares.collect(), domains }
+        let mut rack = Self { shares: shares.collect(), domains, is_overloaded: false };
+        let late = rack.shares.iter().filter(|(_, share)| share.is_only_late()).map(|(node, _)| node.name);
+        rack.is_overloaded =
+            domains.count(late) > 1 && rack.shares.keys().filter(|&&node| rack.serves(node)).count() < COPIES;
+        rack
     }
 
     fn state(&self, node: NodeId) -> MemberState {
@@ -97,6 +111,11 @@ impl<'a> Rack<'a> {
 
     fn serves(&self, node: NodeId) -> bool {
         matches!(self.state(node), MemberState::Up | MemberState::Draining)
+    }
+
+    /// Whether a node that is in a chain keeps its place there.
+    fn may_stay(&self, node: NodeId) -> bool {
+        self.serves(node) || (self.is_overloaded && self.shares.get(&node).is_some_and(Share::is_only_late))
     }
 
     /// Whether the group's holders can send it to this node.
@@ -150,7 +169,7 @@ impl<'a> Rack<'a> {
         let has_survivor = group.holders.iter().any(|&node| self.serves(node));
         let had_holders = !group.holders.is_empty();
         let failed = |node: &mut NodeId| {
-            self.state(*node) == MemberState::Fenced || (has_survivor && !self.serves(*node))
+            self.state(*node) == MemberState::Fenced || (has_survivor && !self.may_stay(*node))
         };
         for node in group.holders.extract_if(.., failed) {
             group.failed.push(node.name);
@@ -166,7 +185,17 @@ impl<'a> Rack<'a> {
             group.holders.extend(heir.or(group.former.last().copied()));
             group.former.retain(|node| !group.holders.contains(node));
         }
-        group.incoming = group.incoming.filter(|&node| self.serves(node) && self.is_in_reach(group, node));
+        let dropped = group.incoming.filter(|&node| !self.may_stay(node) || !self.is_in_reach(group, node));
+        if let Some(node) = dropped {
+            group.incoming = None;
+            // It has the second copies of all that was written while it came in.
+            if group.holders.len() < COPIES
+                && self.state(node) != MemberState::Fenced
+                && !group.former.contains(&node)
+            {
+                group.former.push(node);
+            }
+        }
         if group.incoming.is_none() || group.holders.len() < COPIES {
             group.leaving = None;
         }

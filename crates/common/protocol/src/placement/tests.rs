@@ -244,3 +244,28 @@ fn a_node_that_tells_its_domain_late_is_given_no_group_of_its_neighbours() {
     rack.set(4, MemberState::Up);
     assert!(rack.map.groups.iter().all(|group| group.will_be_apart(&rack.domains)));
 }
+
+#[test]
+fn nodes_that_are_late_one_after_another_leave_no_chain_with_one_node() {
+    for is_repaired_between in [false, true] {
+        let mut rack = Rack::of(4);
+        for late in 1..4 {
+            rack.set(late, MemberState::Suspected);
+            if is_repaired_between && late < 3 {
+                rack.settle();
+            }
+        }
+        assert!(rack.map.protects_writes());
+        rack.set(0, MemberState::Fenced);
+        assert!(rack.map.groups.iter().all(|group| !group.holders.is_empty()));
+    }
+}
+
+#[test]
+fn a_late_incoming_node_keeps_the_second_copies_that_it_has() {
+    let mut rack = Rack::of(4);
+    rack.set(1, MemberState::Fenced);
+    let group = rack.map.groups.iter().position(|group| group.incoming == Some(node(2))).unwrap();
+    rack.set(2, MemberState::Suspected);
+    assert_eq!(rack.map.groups[group].former, [node(2)]);
+}

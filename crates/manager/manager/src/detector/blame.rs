@@ -7,11 +7,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use sk_protocol::domains::Domains;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::placement::COPIES;
 use sk_protocol::view::{MemberState, RackView};
 
-/// If it takes more nodes of one role to explain the bad links, the network is at fault, and none is blamed.
+/// If it takes more failure domains of one role to explain the bad links, the network is at fault, and none is blamed.
 const BLAMED_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,7 +37,7 @@ pub type Blame = BTreeMap<NodeName, Vec<BadLink>>;
 
 /// `silent` are the members that are not heard, and so have no links to judge.
 pub fn assign(links: &[BadLink], view: &RackView, silent: &BTreeSet<NodeName>) -> Blame {
-    let mut blame = compute_nodes_at_fault(links);
+    let mut blame = compute_nodes_at_fault(links, view);
     for role in [Role::Memory, Role::Storage] {
         let left =
             links.iter().filter(|link| link.accused.role == role && !blame.contains_key(&link.reporter));
@@ -45,7 +46,8 @@ pub fn assign(links: &[BadLink], view: &RackView, silent: &BTreeSet<NodeName>) -
         let members = members.filter(|(_, member)| member.state != MemberState::Fenced);
         let (heard, silent): (Vec<_>, Vec<_>) =
             members.map(|(&name, _)| name).partition(|name| !silent.contains(name));
-        let count = heard.len() + silent.len();
+        let domains = domains_of(role, view);
+        let count = domains.count(heard.iter().chain(&silent).copied());
         let mut at_fault = cover(left.clone(), role, view);
         if at_fault.len() + silent.len() > 1 && heard.len() < at_fault.len() + COPIES {
             let is_ambiguous = role == Role::Memory && at_fault.len() > 1;
@@ -57,11 +59,19 @@ pub fn assign(links: &[BadLink], view: &RackView, silent: &BTreeSet<NodeName>) -
             left.retain(|link| link.is_cut);
             at_fault = cover(left, role, view);
         }
-        if at_fault.len() <= count.div_ceil(2).min(BLAMED_MAX) && at_fault.len() < count {
+        let blamed = domains.count(at_fault.keys().copied());
+        if blamed <= count.div_ceil(2).min(BLAMED_MAX) && blamed < count {
             blame.extend(at_fault);
         }
     }
     blame
+}
+
+/// The units in which a role's nodes fail. If all share one domain, nothing outlives that, so each node counts by itself.
+pub fn domains_of(role: Role, view: &RackView) -> &Domains {
+    static APART: Domains = Domains(BTreeMap::new());
+    let nodes = view.members.keys().copied().filter(|name| name.role == role);
+    if view.domains.count(nodes) > 1 { &view.domains } else { &APART }
 }
 
 /// The compute nodes' links to memory nodes that are left over when one of the latter has been taken out.
@@ -75,8 +85,8 @@ pub fn detours<'a>(links: &'a [BadLink], blame: &'a Blame) -> impl Iterator<Item
     })
 }
 
-/// Those that miss two nodes of one role which no other compute node misses. One sick peer cannot cause that.
-fn compute_nodes_at_fault(links: &[BadLink]) -> Blame {
+/// Those that miss nodes of one role in two domains, which no other compute node misses. One sick peer cannot cause that.
+fn compute_nodes_at_fault(links: &[BadLink], view: &RackView) -> Blame {
     let mut by_accused = BTreeMap::<NodeName, Vec<BadLink>>::new();
     let is_telling =
         |link: &&BadLink| link.reporter.role == Role::Compute && link.accused.role != Role::Compute;
@@ -90,8 +100,10 @@ fn compute_nodes_at_fault(links: &[BadLink]) -> Blame {
         }
     }
     let mut blame = Blame::new();
-    for ((node, _), links) in lone.into_iter().filter(|(_, links)| links.len() >= 2) {
-        blame.entry(node).or_default().extend(links);
+    for ((node, role), links) in lone {
+        if domains_of(role, view).count(links.iter().map(|link| link.accused)) >= 2 {
+            blame.entry(node).or_default().extend(links);
+        }
     }
     blame
 }
@@ -117,8 +129,8 @@ fn one_machine_at_fault(links: &[BadLink], heard: &[NodeName], view: &RackView) 
 fn cover(mut links: Vec<BadLink>, role: Role, view: &RackView) -> Blame {
     // Pages pass along fixed chains, which one bad link stops. Files go round it.
     let peers_min = if role == Role::Memory { 1 } else { 2 };
-    let mut blame = Blame::new();
-    while blame.len() <= BLAMED_MAX {
+    let (mut blame, domains) = (Blame::new(), domains_of(role, view));
+    while domains.count(blame.keys().copied()) <= BLAMED_MAX {
         let mut peers = BTreeMap::<NodeName, (BTreeSet<NodeName>, usize)>::new();
         for link in &links {
             let (of_accused, accusations) = peers.entry(link.accused).or_default();
@@ -128,10 +140,18 @@ fn cover(mut links: Vec<BadLink>, role: Role, view: &RackView) -> Blame {
         }
         let is_out =
             |name| view.members.get(&name).is_some_and(|member| member.state == MemberState::Suspected);
-        let suspects =
-            peers.into_iter().filter(|(name, (peers, _))| name.role == role && peers.len() >= peers_min);
+        // How many domains have bad links with each node's own domain.
+        let mut reach = BTreeMap::new();
+        for domain in domains.group(peers.keys().map(|&name| (name, name))) {
+            let count = domains.count(domain.iter().flat_map(|name| peers[name].0.iter().copied()));
+            reach.extend(domain.into_iter().map(|name| (name, count)));
+        }
+        let suspects = peers.into_iter().filter(|(name, (peers, _))| {
+            name.role == role && domains.count(peers.iter().copied()) >= peers_min
+        });
         let worst = suspects.max_by_key(|(name, (peers, accusations))| {
-            (peers.len(), is_out(*name), *accusations, Reverse(*name))
+            let is_beside_a_culprit = blame.keys().any(|&culprit| domains.fail_together(culprit, *name));
+            (is_beside_a_culprit, reach[name], is_out(*name), peers.len(), *accusations, Reverse(*name))
         });
         let Some((node, _)) = worst else { break };
         blame.insert(node, links.extract_if(.., |link| link.other_end(node).is_some()).collect());

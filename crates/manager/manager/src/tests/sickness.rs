@@ -297,3 +297,32 @@ fn slow_links_never_leave_too_few_nodes_for_new_jobs() {
     watched.run(4000);
     assert_eq!(watched.out(), only("memory-2", Suspected));
 }
+
+/// Three machines, each with that many memory nodes.
+fn with_shared_machines(each: usize) -> Watched {
+    let mut rack = Rack::new(2, &vec![4; 3 * each]);
+    for index in 0..3 * each {
+        let node = rack.id(&format!("memory-{index}"));
+        rack.change(MemberChange::Domain { node, domain: format!("machine-{}", index / each) });
+    }
+    rack.finish_copying();
+    Watched::of(rack, 3)
+}
+
+#[test]
+fn a_compute_node_is_not_blamed_for_missing_all_the_memory_nodes_of_one_machine() {
+    let mut watched = with_shared_machines(2);
+    ["memory-2", "memory-3"].iter().for_each(|node| watched.cut("compute-0", node));
+    watched.run(10_000);
+    assert_eq!(watched.out(), ["memory-2", "memory-3"].map(|node| (node.into(), Suspected)));
+}
+
+#[test]
+fn all_the_memory_nodes_of_a_machine_that_is_cut_off_leave_service() {
+    let mut watched = with_shared_machines(4);
+    for (own, other) in (4..8).flat_map(|own| (0..4).chain(8..12).map(move |other| (own, other))) {
+        watched.cut(&format!("memory-{own}"), &format!("memory-{other}"));
+    }
+    watched.run(1500);
+    assert_eq!(watched.out(), [4, 5, 6, 7].map(|index| (format!("memory-{index}"), Suspected)));
+}

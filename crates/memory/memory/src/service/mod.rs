@@ -2,6 +2,7 @@
 
 pub mod changes;
 pub mod pollers;
+mod pull_size;
 pub mod queries;
 pub mod reads;
 pub mod repair;

@@ -16,6 +16,7 @@ use sk_sys::frames::Frame;
 use sk_transport::Client;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::pull_size::PullSize;
 use crate::frames::SharedFrame;
 use crate::monitor::Monitor;
 use crate::node::Pull;
@@ -47,11 +48,17 @@ struct Repair {
     /// When the bytes asked for so far will have been paid for.
     paid_until: Mutex<Instant>,
     clients: Mutex<BTreeMap<NodeName, Client<MemoryRpc>>>,
+    sizes: Mutex<BTreeMap<NodeName, PullSize>>,
 }
 
 pub async fn pull_pages(monitor: Arc<Monitor>, rate: ByteSize) {
-    let repair =
-        Arc::new(Repair { monitor, rate, paid_until: Mutex::new(Instant::now()), clients: Mutex::default() });
+    let repair = Arc::new(Repair {
+        monitor,
+        rate,
+        paid_until: Mutex::new(Instant::now()),
+        clients: Mutex::default(),
+        sizes: Mutex::default(),
+    });
     let monitor = &repair.monitor;
     loop {
         let of_group = |group| monitor.act(|node| node.wanting_regions(group)).into_iter().enumerate();
@@ -82,7 +89,11 @@ struct NoRoom;
 impl Repair {
     async fn fill(self: Arc<Self>, job: JobKey, region: u64) -> Result<(), NoRoom> {
         let Some(pull) = self.monitor.act(|node| node.plan_pull(job, region)) else { return Ok(()) };
-        for mut pull in pull.split(self.monitor.pool.budget.pull_pages) {
+        let pages = match pull.source() {
+            Some(source) => self.size_for(source, |size| size.pages),
+            None => self.monitor.pool.budget.pull_pages,
+        };
+        for mut pull in pull.split(pages) {
             while let Some(source) = pull.source() {
                 let free_disk_bytes = self.monitor.store.slots.free() * PAGE_BYTES as u64;
                 let frames = self
@@ -115,7 +126,10 @@ impl Repair {
         let client = self.client(source, pull.group)?;
         sleep_until(self.pay_for(pull.pages.len() * PAGE_BYTES)).await;
         let query = Query::Pull { job: pull.job, pages: pull.pages.clone() };
-        let (found, contents) = match client.call(query, PULL_TIMEOUT).await {
+        let began = Instant::now();
+        let answer = client.call(query, PULL_TIMEOUT).await;
+        self.size_for(source, |size| size.note(pull.pages.len(), began.elapsed()));
+        let (found, contents) = match answer {
             Ok(Ok(Answer::Pages { found, contents })) => (found, contents),
             Ok(_) => return None,
             Err(error) => {
@@ -131,6 +145,15 @@ impl Repair {
         self.monitor.repaired_bytes.inc_by(contents.len() as u64);
         let entry = |found| if found == Found::Intact { frames.next().map(Ok) } else { Some(Err(found)) };
         found.into_iter().map(entry).collect()
+    }
+
+    fn size_for<T>(&self, source: NodeId, with: impl FnOnce(&mut PullSize) -> T) -> T {
+        with(
+            self.sizes
+                .lock()
+                .entry(source.name)
+                .or_insert(PullSize::new(self.monitor.pool.budget.pull_pages)),
+        )
     }
 
     /// A suspected node is asked only if it has the last copy: waiting for it would hold up the pages that others have.
