@@ -147,6 +147,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [backup-kept-old-bytes](bugs/backup-kept-old-bytes.md): the manual's backup kept old contents and links
+- [originals-disk-in-a-copy](bugs/originals-disk-in-a-copy.md): a copy of a rack and its original could destroy each other's files
+- [resumed-during-a-repair](bugs/resumed-during-a-repair.md): a job that resumed as a repair ended lost pages with the next failure
 - [move-changed-unread-bytes](bugs/move-changed-unread-bytes.md): a move lost spliced or received bytes and joined packets, and a suspension doubled those in a FIFO
 - [recover-ignored-the-archive](bugs/recover-ignored-the-archive.md): `recover` lost the ends of jobs, and ran completed and cancelled jobs again
 - [open-mode-of-a-step](bugs/open-mode-of-a-step.md): `srun -o` emptied a file that it was to append to, and appended to one that it was to empty
@@ -223,6 +226,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
+- [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
 - [shared-file-had-no-blocks](bugs/shared-file-had-no-blocks.md): a file in `/dev/shm` that was filled through a mapping had no blocks, so `tar` archived zeros
 - [array-limit-and-after](bugs/array-limit-and-after.md): an array's limit and `after` went by jobs that did not run
 - [accounts-were-wrong](bugs/accounts-were-wrong.md): `sacct`, `sinfo`, `status` and `logs` gave wrong figures and states
@@ -325,6 +330,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Security holes
 
+- [drain-showed-private-names](bugs/drain-showed-private-names.md): a drain's note showed a user's file names to everybody, unescaped
+- [revoked-users-got-back-in](bugs/revoked-users-got-back-in.md): a revoked user got in by a cancelled job or a restart
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
@@ -358,6 +365,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [operators-commands-did-harm](bugs/operators-commands-did-harm.md): settings that cannot work, and commands that undid or killed something unasked
+- [drain-took-the-spare-room](bugs/drain-took-the-spare-room.md): one crash after a drain killed an admitted job
+- [slow-repair-never-ended](bugs/slow-repair-never-ended.md): repair over a slow link never ended
+- [busy-nodes-lost-their-copies](bugs/busy-nodes-lost-their-copies.md): overload left pages with one copy, and one crash then killed jobs
+- [machine-counted-as-many-nodes](bugs/machine-counted-as-many-nodes.md): one sick machine with several memory nodes killed or hung others' jobs
 - [checkpoint-drops-tmp-over-quota](bugs/checkpoint-drops-tmp-over-quota.md): small files were sent early, refused, and dropped
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -29,6 +30,10 @@ const TRUSTED_PARTS: [&str; 8] = [
     "logs",
     "disks",
 ];
+/// With less, one late heartbeat would get a healthy node suspected.
+const SILENCE_MS_MIN: u64 = 3 * sk_protocol::manager::HEARTBEAT_INTERVAL.as_millis() as u64;
+/// One node's failure can stall a job for this long, and must not end it.
+const GRACE_SECONDS_MIN: u64 = 3;
 /// Any replica answers at once, so a longer silence means that none is there.
 const OBSERVER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -98,23 +103,35 @@ impl Rack {
         parse_config(&text).with_context(|| format!("fix {}", path.display()))
     }
 
-    /// Gives the rack a new random id. All else in its file stays as the operator wrote it.
-    pub fn draw_id(&self, copy_of: Option<&RackId>) -> Result<()> {
-        let rewrite = || -> Result<()> {
-            let path = self.config_path().canonicalize()?;
-            let mut settings: DocumentMut = fs::read_to_string(&path)?.parse()?;
-            settings["id"] = value(format!("{:032x}", rand::random::<u128>()));
-            settings["copy_of"] = copy_of.map_or(Item::None, |original| value(&original.0));
-            let (draft, old) = (path.with_extension("toml.new"), path.metadata()?);
-            let mut file = File::create(&draft)?;
-            file.write_all(settings.to_string().as_bytes())?;
-            file.set_permissions(old.permissions())?;
-            file.sync_all()?;
-            fs::rename(draft, &path)?;
-            // Disks get the id next, and would be refused if a power cut brought an earlier one back.
-            Ok(File::open(path.parent().unwrap_or(&self.dir))?.sync_all()?)
-        };
-        rewrite().with_context(|| format!("cannot write the rack's id to {}", self.config_path().display()))
+    /// Gives the rack the id that its disks on this machine have, or else a new one.
+    pub fn give_id(&self, mut on_disks: Vec<RackId>) -> Result<()> {
+        if let [one, other, ..] = &on_disks[..] {
+            bail!(
+                "the disks have the ids of several racks, such as {one} and {other}; put the right `id` in rack.toml"
+            );
+        }
+        self.write_id(&self.config_path().canonicalize()?, on_disks.pop().unwrap_or_else(new_id), None)
+    }
+
+    /// Gives a copy of a rack a new id. A link to the original's file is replaced, and not followed.
+    pub fn give_id_to_copy(&self, on_disks: Vec<RackId>) -> Result<()> {
+        let config = self.config()?;
+        // The disks still have the original's id if the copy has not run since it was last given one.
+        let original = config.copy_of.filter(|original| on_disks == [original.clone()]).or(config.id);
+        self.write_id(&self.config_path(), new_id(), original.or(on_disks.into_iter().next()))
+    }
+
+    /// All else in the file stays as the operator wrote it.
+    fn write_id(&self, path: &Path, id: RackId, copy_of: Option<RackId>) -> Result<()> {
+        let mut settings: DocumentMut = fs::read_to_string(path)?.parse()?;
+        settings["id"] = value(id.0);
+        settings["copy_of"] = copy_of.map_or(Item::None, |original| value(original.0));
+        replace_file(path, &settings.to_string())
+    }
+
+    pub fn write_config(&self, config: &RackConfig) -> Result<()> {
+        let path = self.config_path();
+        replace_file(&path.canonicalize().unwrap_or(path), &toml::to_string(config)?)
     }
 
     /// What every command that is not itself a node needs to talk to the rack.
@@ -143,6 +160,28 @@ impl Rack {
     }
 }
 
+fn new_id() -> RackId {
+    RackId(format!("{:032x}", rand::random::<u128>()))
+}
+
+/// Keeps the file's owner and mode. It syncs, since disks get the rack's id next, and would be refused if a power cut
+/// brought an earlier one back.
+fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let replace = || {
+        let draft = path.with_extension("toml.new");
+        let mut file = File::create(&draft)?;
+        if let Ok(old) = path.metadata() {
+            fchown(&file, Some(old.uid()), Some(old.gid()))?;
+            file.set_permissions(old.permissions())?;
+        }
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(path.with_file_name("."))?.sync_all()
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
 fn is_root() -> bool {
     rustix::process::geteuid().is_root()
 }
@@ -158,7 +197,15 @@ fn parse_config(text: &str) -> Result<RackConfig> {
         anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
     })?;
     ensure!(config.nodes_of(Role::Manager).next().is_some(), "it names no manager; add [nodes.manager-0]");
-    ensure!(config.silence_ms > 0, "silence_ms must be above 0");
+    ensure!(
+        config.nodes_of(Role::Manager).count() <= sk_consensus::FOUNDERS,
+        "a rack has at most {} managers, and others would never join; take those out",
+        sk_consensus::FOUNDERS
+    );
+    ensure!(config.silence_ms >= SILENCE_MS_MIN, "silence_ms must be {SILENCE_MS_MIN} or more");
+    ensure!(config.grace_seconds >= GRACE_SECONDS_MIN, "grace_seconds must be {GRACE_SECONDS_MIN} or more");
+    ensure!(config.repair_rate.0 > 0, "repair_rate must be above 0");
+    ensure!(config.log_limit.is_none_or(|limit| limit.0 > 0), "log_limit must be above 0");
     // The others are for commands, and for the new one that is taken before the oldest goes.
     let most = sk_protocol::storage::SNAPSHOTS_MAX / 10 * 9;
     let scheduled = usize::from(config.snapshots.hourly) + usize::from(config.snapshots.daily);

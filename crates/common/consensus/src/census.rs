@@ -26,6 +26,12 @@ pub struct Answer {
     pub group: Option<GroupId>,
     /// Its disk has the rack's id, or has been in use under the rack's present credentials.
     pub is_native: bool,
+    /// The rack is a copy of another, whose id this disk still has.
+    #[serde(default)]
+    pub has_originals_id: bool,
+    /// See [`Identity::copied_at`](crate::identity::Identity::copied_at).
+    #[serde(default)]
+    pub copied_at: Option<(u64, u64)>,
     #[serde(with = "live")]
     pub vote: Option<Vote>,
     #[serde(with = "live")]
@@ -34,6 +40,12 @@ pub struct Answer {
     pub voters: Addresses,
     /// It leads, and a quorum has confirmed that since it was asked.
     pub confirmed_leader: bool,
+}
+
+impl Answer {
+    fn end_of_originals_log(&self) -> Option<(u64, u64)> {
+        self.last_log.filter(|_| self.has_originals_id).map(|last| (last.leader_id.term, last.index))
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -109,6 +121,26 @@ impl Census {
 
     pub fn record(&mut self, member: MemberId, answer: Answer) {
         self.answers.insert(member, answer);
+        let diverged =
+            self.answers.iter().filter(|&(&other, answer)| other != self.me && self.has_diverged(answer));
+        for other in Vec::from_iter(diverged.map(|(&other, _)| other)) {
+            self.answers.insert(other, Answer::default());
+        }
+    }
+
+    /// Where this rack's log parts from that of the rack of which it is a copy. The copy's first census settles that.
+    pub fn copied_at(&self) -> Option<(u64, u64)> {
+        let mut own =
+            self.answers.values().filter(|answer| answer.is_native && !answer.has_originals_id).peekable();
+        match own.peek() {
+            Some(_) => own.filter_map(|answer| answer.copied_at).max(),
+            None => self.answers.values().filter_map(Answer::end_of_originals_log).max(),
+        }
+    }
+
+    /// Whether it is a disk on which the original went on after it was copied. Its group's id does not tell.
+    fn has_diverged(&self, answer: &Answer) -> bool {
+        answer.end_of_originals_log() > self.copied_at()
     }
 
     pub fn set_roster(&mut self, roster: Option<Addresses>) {
@@ -123,7 +155,8 @@ impl Census {
     pub fn verdict(&self, overrides: &Overrides, unix_seconds: u64) -> Result<Verdict, Obstacle> {
         let excused = &overrides.excused;
         let Some(group) = self.true_group(excused)? else { return self.found(overrides) };
-        if self.answers[&self.me].group.is_some_and(|mine| mine != group) {
+        let mine = &self.answers[&self.me];
+        if mine.group.is_some_and(|mine| mine != group) || self.has_diverged(mine) {
             return Ok(Verdict::Foreign);
         }
         // Another rack's disk is as good as an empty one.

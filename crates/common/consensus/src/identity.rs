@@ -4,7 +4,7 @@
 //! A disk also holds the other nodes' addresses, so a copy that is started elsewhere could reach its original.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{NodeName, RackId};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, Folder};
 use crate::log_file;
 
 const IDENTITY_FILE: &str = "identity";
@@ -28,6 +28,14 @@ pub struct Identity {
     pub address: String,
     /// The inode number and path of the replica's folder. A copy on the same machine differs in at least one.
     pub folder: String,
+    /// In a copy of a rack, the term and index of the last entry that it shares with the original.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub copied_at: Option<(u64, u64)>,
+}
+
+/// The id of the rack that last used a replica's folder. This changes nothing on the disk.
+pub fn rack_of(folder: &Path) -> io::Result<Option<RackId>> {
+    Ok(if folder.try_exists()? { Identity::read(&Folder::open(folder)?)?.rack } else { None })
 }
 
 impl Identity {
@@ -62,8 +70,26 @@ impl Identity {
                 "it is from another rack, whose id is {its}, and rack.toml has the id {ours}; give the node its own \
                  disk back or an empty folder, or correct the id if rack.toml is wrong"
             ),
+            _ if self.is_copy_of(stored) && stored.address != self.address && self.is_in_place_of(stored) => {
+                bail!(
+                    "it is the original rack's own disk, last used at {}, and not a copy; give each node of the copy a \
+                 `data_dir` of its own",
+                    stored.address
+                )
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Whether a disk that [`Self::check_rack`] accepts still has the original rack's id.
+    pub fn is_copy_of(&self, stored: &Self) -> bool {
+        self.rack.is_some() && stored.rack.is_some() && self.rack != stored.rack
+    }
+
+    /// Whether it is the very same folder. A clone of a whole machine has an equal one, but not the original's address.
+    fn is_in_place_of(&self, stored: &Self) -> bool {
+        let is_this_machine = |(host, _)| UdpSocket::bind(format!("{host}:0")).is_ok();
+        stored.folder == self.folder && stored.address.rsplit_once(':').is_some_and(is_this_machine)
     }
 
     /// Fails if the disk, which was last used at another address, may be a copy that could reach its original.

@@ -30,9 +30,11 @@ mod witnesses;
 
 pub use disk::{Disk, Folder};
 pub use group::{Group, GroupError};
+pub use identity::rack_of;
 pub use log_file::{FORMAT as FILE_FORMAT, file_of, intact_records};
 pub use machine::{Predecessor, StateMachine};
 pub use operator::{accept_loss, keep_storage_position, proceed_without};
+pub use replica::FOUNDERS;
 pub use status::GroupStatus;
 pub use succession::{Fitness, Succession};
 

@@ -90,11 +90,13 @@ pub struct Replica<S: StateMachine> {
     disk: Arc<dyn Disk>,
     /// What the disk is given once the census has accepted it.
     identity: Identity,
-    /// The disk had the rack's id when it was opened.
-    has_racks_id: bool,
+    /// What the disk has now.
+    stored_identity: Mutex<Identity>,
     /// The key that signed this node's credential.
     authority: Vec<u8>,
     overrides: Mutex<Overrides>,
+    /// The members that answered the latest question of a census.
+    answering: Mutex<BTreeSet<MemberId>>,
     incoming_snapshot: Mutex<Option<(Vote, SnapshotMeta, Vec<u8>)>>,
 }
 
@@ -141,11 +143,12 @@ impl<S: StateMachine> Replica<S> {
             censuses: watch::Sender::new(0),
             obstacle: Mutex::default(),
             storage_position,
-            has_racks_id: identity.rack.is_some() && Identity::read(&*disk)?.rack == identity.rack,
+            stored_identity: Identity::read(&*disk)?.into(),
             identity,
             disk,
             authority,
             overrides: Mutex::default(),
+            answering: Mutex::default(),
             incoming_snapshot: Mutex::default(),
         })
     }
@@ -163,7 +166,7 @@ impl<S: StateMachine> Replica<S> {
         let mut log = self.log.clone();
         let founders: Addresses = configured.clone().into_iter().take(FOUNDERS).collect();
         let census = async { Ok(self.take_census(&*network, configured.clone()).await) };
-        let (verdict, ()) = tokio::try_join!(census, log.flush())?;
+        let ((verdict, copied_at), ()) = tokio::try_join!(census, log.flush())?;
         let is_voter = matches!(verdict, Verdict::Join { is_voter: true, .. });
         let (group, newest_log) = match verdict {
             Verdict::Join { group, vote, newest_log, .. } => {
@@ -185,8 +188,9 @@ impl<S: StateMachine> Replica<S> {
                 anyhow::bail!("its disk is from another rack; give it its own disk back, or an empty folder");
             }
         };
-        let (identity, disk) = (self.identity.clone(), self.disk.clone());
-        tokio::task::spawn_blocking(move || identity.write(&*disk)).await??;
+        let (identity, disk) = (Identity { copied_at, ..self.identity.clone() }, self.disk.clone());
+        let write = move || identity.write(&*disk).map(|()| identity);
+        *self.stored_identity.lock() = tokio::task::spawn_blocking(write).await??;
         log.serve_under(&self.authority).await?;
         self.machine.group.get_or_init(|| group);
         *self.owed_log.lock() = newest_log;
@@ -222,7 +226,7 @@ impl<S: StateMachine> Replica<S> {
         while self.owed_log.lock().is_some() {
             let census = async {
                 sleep(CENSUS_AGAIN_AFTER).await;
-                self.take_census(network, configured.clone()).await
+                self.take_census(network, configured.clone()).await.0
             };
             let verdict = tokio::select! {
                 verdict = census => Some(verdict),
@@ -265,7 +269,12 @@ impl<S: StateMachine> Replica<S> {
         *self.overrides.lock() = Overrides::default();
     }
 
-    async fn take_census(&self, network: &dyn Network, configured: Addresses) -> Verdict {
+    /// Also returns [`Census::copied_at`].
+    async fn take_census(
+        &self,
+        network: &dyn Network,
+        configured: Addresses,
+    ) -> (Verdict, Option<(u64, u64)>) {
         let mut census = Census::new(configured, self.me, self.answer(false));
         let mut asked = BTreeSet::new();
         let mut calls = FuturesUnordered::new();
@@ -290,7 +299,7 @@ impl<S: StateMachine> Replica<S> {
             census.set_roster(self.roster.lock().clone());
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             match census.verdict(&self.overrides.lock(), now.as_secs()) {
-                Ok(verdict) => return verdict,
+                Ok(verdict) => return (verdict, census.copied_at()),
                 Err(Obstacle::Doubt) => {
                     census.repeat();
                     asked.clear();
@@ -307,6 +316,9 @@ impl<S: StateMachine> Replica<S> {
                 Some((member, connection, response)) = calls.next() => {
                     if let Some(Response::Census(answer)) = response {
                         census.record(member, answer);
+                        self.answering.lock().insert(member);
+                    } else {
+                        self.answering.lock().remove(&member);
                     }
                     calls.push(ask(member, connection, CENSUS_PAUSE));
                 }
@@ -335,8 +347,18 @@ impl<S: StateMachine> Replica<S> {
         let voters = members.voter_ids().filter_map(address).collect();
         // The log is read before the vote, so that the vote is at least as new.
         let last_log = self.log.last().max(applied);
-        let is_native = self.has_racks_id || self.log.has_served_under(&self.authority);
-        Answer { group: Some(group), is_native, vote: self.log.vote(), last_log, voters, confirmed_leader }
+        let stored = self.stored_identity.lock();
+        let has_racks_id = stored.rack.is_some() && stored.rack == self.identity.rack;
+        Answer {
+            group: Some(group),
+            is_native: has_racks_id || self.log.has_served_under(&self.authority),
+            has_originals_id: self.identity.is_copy_of(&stored),
+            copied_at: stored.copied_at,
+            vote: self.log.vote(),
+            last_log,
+            voters,
+            confirmed_leader,
+        }
     }
 
     pub async fn receive(&self, Call { group, request }: Call) -> Response {
@@ -366,6 +388,11 @@ impl<S: StateMachine> Replica<S> {
                 let confirmation =
                     timeout(CONFIRMATION_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex));
                 Some(Response::Census(self.answer(matches!(confirmation.await, Ok(Ok(_))))))
+            }
+            (Request::ProceedWithout(member), _)
+                if member == self.me || self.answering.lock().contains(&member) =>
+            {
+                None
             }
             (Request::ProceedWithout(member), raft) if raft.is_none() || self.obstacle.lock().is_some() => {
                 tracing::warn!("the operator says to proceed without {}", self.name_of(member));

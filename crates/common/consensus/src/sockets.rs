@@ -191,12 +191,13 @@ async fn open<S: StateMachine>(
     state: S,
 ) -> anyhow::Result<Replica<S>> {
     let (name, node, authority) = (context.name, context.node(), context.credential.authority_key()?);
+    let stored = Identity::read(&*disk)?;
     let identity = Identity {
         rack: context.config.id.clone(),
         address: node.address.clone(),
         folder: Identity::describe_folder(folder)?,
+        copied_at: None,
     };
-    let stored = Identity::read(&*disk)?;
     identity.check_rack(&stored, context.config.copy_of.as_ref())?;
     let replica = Replica::open(name, identity.clone(), authority.clone(), disk, state)?;
     // With other credentials, a copy can reach nothing of its original's.

@@ -169,6 +169,9 @@ impl Handshaker {
     async fn admit(&self, socket: TcpStream) -> Result<(), CallError> {
         let caller =
             Caller::authenticate(self.endpoint.tls()?, self.endpoint.versions(), socket.into_std()?).await?;
+        if !self.endpoint.can_judge(&caller.peer, caller.issued) {
+            return Ok(caller.reject("serves no user until it has heard from the managers")?);
+        }
         if self.endpoint.is_revoked(&caller.peer, caller.issued) {
             return Ok(caller.reject(crate::error::REVOKED)?);
         }

@@ -15,7 +15,7 @@ use crate::{Finished, Running, finish, procfs, start, wait_until};
 const LOG_LINES_SHOWN: usize = 15;
 
 /// Waits for the end of its input, which comes however the test ends, and then cleans up.
-const JANITOR: &str = r#"read -r _; "$BINARY" down && rm -rf --one-file-system "$SPLITKERNEL_RACK""#;
+const JANITOR: &str = r#"read -r _; { "$BINARY" down 2>/dev/null || "$BINARY" down --force; } && rm -rf --one-file-system "$SPLITKERNEL_RACK""#;
 
 /// `SPLITKERNEL_BINARY`, or else the `splitkernel` that was built along with this test.
 pub fn binary() -> PathBuf {
@@ -32,6 +32,7 @@ pub struct Node {
     pub name: String,
     pub role: String,
     pub state: String,
+    pub note: Option<String>,
     pub pid: Option<u32>,
     pub address: String,
     pub data_dir: PathBuf,

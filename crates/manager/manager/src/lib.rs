@@ -37,3 +37,6 @@ pub use start::run;
 ///    Nodes have isolation limits of their own, and may return by themselves. Jobs claim their steps' nodes.
 /// 8. Fields have names, and can be added with no new format.
 pub const DISK_FORMAT: u32 = 8;
+
+/// The folder of the replica's log and snapshot, within the node's disk.
+pub const REPLICA_DIR: &str = "raft";

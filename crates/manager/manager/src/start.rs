@@ -19,11 +19,12 @@ use crate::metrics;
 use crate::monitor::{Monitor, replica_id};
 use crate::proposer::Proposer;
 use crate::replicated::{News, Replicated};
+use crate::status::shown_to;
 
 /// Runs one replica, for ever.
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let news = Arc::new(News::default());
-    let folder = context.data_dir().join("raft");
+    let folder = context.data_dir().join(crate::REPLICA_DIR);
     let replicas = || context.config.nodes_of(Role::Manager);
     let group = Group::start(&context, &folder, Replicated::new(news.clone())).await?;
     let monitor = Arc::new(Monitor {
@@ -49,13 +50,13 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     metrics::register(&monitor, &context.metrics);
     monitor.hear_heartbeats(&context)?;
     let served = monitor.clone();
-    context
-        .listener
-        .serve_with_job::<ManagerRpc, _>(move |peer, by, request| served.clone().answer(peer, by, request));
+    context.listener.serve_with_job::<ManagerRpc, _>(move |peer, by, request| {
+        shown_to(peer.clone(), served.clone().answer(peer, by, request))
+    });
     let served = monitor.clone();
-    context
-        .listener
-        .serve_with_job::<ManagerRelayRpc, _>(move |peer, by, call| served.clone().relay(peer, by, call));
+    context.listener.serve_with_job::<ManagerRelayRpc, _>(move |peer, by, call| {
+        shown_to(peer.clone(), served.clone().relay(peer, by, call))
+    });
     tokio::spawn(crate::storage_position::keep(monitor.clone()));
     tokio::spawn(monitor.clone().follow_storage_nodes());
     tokio::select! {

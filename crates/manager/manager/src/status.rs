@@ -6,16 +6,17 @@ use std::time::Duration;
 use sk_consensus::GroupStatus;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
-use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus};
+use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus, Response};
 use sk_protocol::placement::COPIES;
 use sk_protocol::storage::NamesRequest;
 use sk_protocol::view::MemberState;
+use sk_transport::Peer;
 use tokio::time::timeout;
 
 use crate::detector::{Detector, Sickness};
 use crate::leader::moving::why_not_moved;
 use crate::monitor::{Monitor, replica_id};
-use crate::state::RackState;
+use crate::state::{ROOT, RackState};
 
 /// A draining node names this many of the jobs that it waits for.
 const NAMED_JOBS_MAX: usize = 4;
@@ -72,6 +73,9 @@ impl Survey<'_> {
         problems.extend(self.copies_to_separate(&nodes));
         let fully_replicated = problems.is_empty() && self.group.leader.is_some();
         problems.extend(self.weak_layout(&nodes));
+        if fully_replicated && queue.reserved_bytes() > members.reservable_bytes() {
+            problems.push("the jobs' memory would not fit if another memory node failed; start one".into());
+        }
         problems.extend(nodes.iter().filter_map(|node| self.sickness(node)));
         problems.extend(self.bad_links(&nodes));
         let missed =
@@ -265,6 +269,26 @@ impl Survey<'_> {
             }
             _ => None,
         }
+    }
+}
+
+/// Takes out of an answer what only root may see: which jobs keep a node from draining, and why.
+pub async fn shown_to(peer: Peer, answer: impl Future<Output = Response>) -> Response {
+    let mut response = answer.await;
+    if let (Response::Status(status), Peer::User(user)) = (&mut response, peer)
+        && user.uid != ROOT
+    {
+        hide_jobs(status);
+    }
+    response
+}
+
+fn hide_jobs(status: &mut RackStatus) {
+    let draining = status.nodes.iter_mut().filter(|node| node.name.role == Role::Compute && node.jobs > 0);
+    for note in
+        draining.filter(|node| node.state == NodeState::Draining).filter_map(|node| node.note.as_mut())
+    {
+        note.truncate(note.find("; ").unwrap_or(note.len()));
     }
 }
 

@@ -11,6 +11,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::job::{Timestamp, User};
 use sk_transport::{Authority, Credential, Peer};
 
+use crate::host::Disk;
 use crate::job::Queue;
 use crate::rack::Rack;
 use crate::{output, users};
@@ -42,20 +43,22 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     }
     let config = rack.config()?;
     rack.check_trust()?;
+    let users: Vec<_> = arguments.user.iter().map(|user| look_up(user)).collect::<Result<_>>()?;
     if arguments.copy {
         remove_all(rack)?;
     }
     let mut written = issue_missing(rack, &config)?;
     // A machine without the authority has only a copy of the rack's file.
     if arguments.copy || (config.id.is_none() && Authority::path(rack.dir()).exists()) {
-        rack.draw_id(config.id.as_ref())?;
+        let on_disks = Disk::rack_ids(&config)?;
+        if arguments.copy { rack.give_id_to_copy(on_disks) } else { rack.give_id(on_disks) }?;
         output::notice(format_args!(
             "wrote the rack's id to {}; give every node this file",
             rack.config_path().display()
         ));
     }
-    for user in &arguments.user {
-        written.push(issue_to_user(rack, look_up(user)?)?);
+    for user in users {
+        written.push(issue_to_user(rack, user)?);
     }
     if written.is_empty() {
         output::notice("every node has its credential already");

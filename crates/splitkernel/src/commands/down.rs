@@ -2,22 +2,40 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use sk_membership::ManagerClient;
 use sk_protocol::ids::Role;
+use sk_protocol::job::JobState;
+use sk_protocol::manager::JobFilter;
 use sk_storage_client::StorageClient;
 
 use crate::host::Host;
-use crate::rack::Rack;
+use crate::rack::{Rack, observer};
 
 /// The storage nodes may have no leader, and the rack must stop all the same.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub async fn execute(rack: &Rack) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Stop even if jobs are suspended, which lose all that they have in memory
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     if !Host::was_used(rack) {
         return Ok(());
     }
     let host = Host::lock(rack)?;
-    if let Ok((config, endpoint)) = rack.connect()
+    let connection = rack.connect();
+    if let Ok((config, endpoint)) = &connection
+        && !arguments.force
+        && host.runs_any(config, Role::Memory)
+        && host.runs_any(config, Role::Manager)
+    {
+        refuse_if_jobs_are_suspended(&observer(config, endpoint)).await?;
+    }
+    if let Ok((config, endpoint)) = connection
         && host.runs_any(&config, Role::Storage)
         && host.runs_any(&config, Role::Manager)
     {
@@ -31,4 +49,21 @@ pub async fn execute(rack: &Rack) -> Result<()> {
         _ = tokio::time::timeout(POSITION_TIMEOUT, keep).await;
     }
     host.stop_all()
+}
+
+/// A rack whose managers do not answer must be able to stop too.
+async fn refuse_if_jobs_are_suspended(manager: &ManagerClient) -> Result<()> {
+    let jobs =
+        manager.jobs(JobFilter { active_only: true, ..JobFilter::default() }).await.unwrap_or_default();
+    let mut suspended = jobs.iter().filter(|job| job.state == JobState::Suspended && job.step_of.is_none());
+    let Some(first) = suspended.next() else { return Ok(()) };
+    let others = match suspended.count() {
+        0 => "is".into(),
+        more => format!("and {more} more are"),
+    };
+    bail!(
+        "job {} {others} suspended, and memory nodes keep nothing when they stop; resume or cancel such jobs, or run \
+         `splitkernel down --force`",
+        first.attempt.job
+    )
 }

@@ -56,5 +56,5 @@ pub async fn execute(rack: &Rack, Arguments { node, no_wait, undo }: Arguments) 
 
 fn progress(node: &NodeInfo) -> String {
     let left = node.note.clone().unwrap_or_else(|| format!("{} left", ByteSize(node.used_bytes)));
-    format!("draining {}: {left}", node.name)
+    format!("draining {}: {}", node.name, output::harmless(&left))
 }

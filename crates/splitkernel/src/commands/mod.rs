@@ -48,7 +48,7 @@ pub enum Command {
     /// Start one stopped node of the rack on this host again
     Start(start::Arguments),
     /// Stop every process of the rack on this host; files are kept
-    Down,
+    Down(down::Arguments),
 
     // Jobs.
     /// Run a command on the rack, attached to this terminal or pipeline
@@ -121,7 +121,7 @@ impl Command {
             Self::Demo(arguments) => return block_on(demo::execute(arguments)),
             Self::Up(arguments) => block_on(up::execute(rack, arguments))?,
             Self::Start(arguments) => block_on(start::execute(rack, arguments))?,
-            Self::Down => block_on(down::execute(rack))?,
+            Self::Down(arguments) => block_on(down::execute(rack, arguments))?,
 
             // Jobs.
             Self::Run(arguments) => return block_on(run::execute(rack, *arguments)),

@@ -1,6 +1,5 @@
 //! `splitkernel up`
 
-use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -83,12 +82,10 @@ fn configure(rack: &Rack, host: &Host, shape: &Shape) -> Result<RackConfig> {
         }
     }
     if before.as_ref() != Some(&after) {
-        let draft = rack.config_path().with_extension("toml.new");
-        fs::write(&draft, toml::to_string(&after)?)?;
-        fs::rename(draft, rack.config_path())?;
+        rack.write_config(&after)?;
     }
     if after.id.is_none() || is_to_be_founded(host, &rack.config()?) {
-        rack.draw_id(None)?;
+        rack.give_id(Disk::rack_ids(&rack.config()?)?)?;
     }
     rack.config()
 }

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use sk_format7::Conversion;
-use sk_protocol::ids::{NodeName, Role};
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::{NodeName, RackId, Role};
 
 use crate::trust;
 
@@ -31,6 +32,20 @@ impl Disk {
             Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|entry| !is_label(entry))),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         }
+    }
+
+    /// The ids on those managers' and storage nodes' disks that are on this machine.
+    pub fn rack_ids(config: &RackConfig) -> Result<Vec<RackId>> {
+        let mut ids = Vec::new();
+        for (role, folder) in
+            [(Role::Manager, sk_manager::REPLICA_DIR), (Role::Storage, sk_storage::REPLICA_DIR)]
+        {
+            for (name, node) in config.nodes_of(role) {
+                let id = sk_consensus::rack_of(&node.data_dir.join(folder));
+                ids.extend(id.with_context(|| refusal(&node.data_dir, name))?.filter(|id| !ids.contains(id)));
+            }
+        }
+        Ok(ids)
     }
 
     pub fn claim(dir: &Path, node: NodeName) -> Result<Self> {

@@ -21,7 +21,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::net::TcpListener;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -68,7 +68,11 @@ impl<'a> Host<'a> {
     }
 
     pub fn process_of(rack: &Rack, name: &str) -> Option<Process> {
-        Process::recall(&rack.dir().join(format!("run/{name}.pid")))
+        Self::recall(rack, &rack.dir().join(format!("run/{name}.pid")))
+    }
+
+    fn recall(rack: &Rack, record: &Path) -> Option<Process> {
+        Process::recall(record).filter(|process| !process.serves_another_rack(rack.dir()))
     }
 
     pub fn lock(rack: &'a Rack) -> Result<Self> {
@@ -172,7 +176,7 @@ impl<'a> Host<'a> {
         self.stop_mount()?;
         let records: Vec<_> =
             fs::read_dir(self.rack.dir().join("run"))?.flatten().map(|entry| entry.path()).collect();
-        kill_all(records.iter().filter_map(|record| Process::recall(record)).collect())?;
+        kill_all(records.iter().filter_map(|record| Self::recall(self.rack, record)).collect())?;
         for record in records {
             fs::remove_file(record)?;
         }

@@ -1,7 +1,10 @@
 //! Processes that outlive the command that started them.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -54,6 +57,16 @@ impl Process {
     pub fn is_dying(&self) -> bool {
         let status = procfs::read(self.pid, "status").unwrap_or_default();
         procfs::has_kill(&status, "ShdPnd:") || procfs::field(&status, "VmSize:").is_none()
+    }
+
+    /// Whether it was started for another rack's folder, which is still there. A copy of a folder has the records of the
+    /// original's processes.
+    pub fn serves_another_rack(&self, folder: &Path) -> bool {
+        let line = fs::read(format!("/proc/{}/cmdline", self.pid)).unwrap_or_default();
+        let its = line.split(|&byte| byte == 0).skip_while(|&word| word != b"--rack").nth(1);
+        let inode = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
+        its.and_then(|its| inode(OsStr::from_bytes(its).as_ref()))
+            .is_some_and(|its| Some(its) != inode(folder))
     }
 
     pub fn is_named(&self, name: &str) -> bool {

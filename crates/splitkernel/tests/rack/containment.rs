@@ -418,7 +418,7 @@ fn a_job_that_keeps_a_folder_locked_is_killed_once_another_waits_for_it() {
 #[test]
 fn a_job_that_keeps_a_folder_locked_is_killed_in_the_end_whoever_waits() {
     let rack = with_attacks(Rack::up(""));
-    rack.reconfigure(|config| config.grace_seconds = 1);
+    rack.reconfigure(|config| config.grace_seconds = 3);
     restart_compute_node(&rack, Command::new("sh").arg("-c"), "");
     rack.shell("", "mkdir -m 777 /rack/common");
     let holder = rack.account(MALLORY).cli("run --mem 2G --cache 16M -- /rack/hostile stall_a_listing");

@@ -57,3 +57,83 @@ fn a_revoked_credential_is_refused_at_once_and_other_users_jobs_and_new_credenti
         });
     }
 }
+
+#[test]
+fn a_revoked_user_gets_in_neither_by_a_cancelled_job_nor_by_a_restart_nor_by_recover() {
+    let rack = Rack::up("--compute 2 --memory 2");
+    let alice = rack.account(1001);
+    let script =
+        "trap 'sbatch --wrap true; echo $? > /rack/ended; exit' TERM; touch /rack/begun; sleep 1000 & wait";
+    finish(alice.command("sbatch --mem 64M -o /dev/null --wrap").arg(script)).succeeded();
+    wait_until("it has begun", || rack.files().join("begun").exists());
+    let idle = rack
+        .nodes()
+        .into_iter()
+        .find(|node| node.role == "compute" && rack.json("jobs")[0]["node"] != *node.name);
+    let idle = idle.unwrap().name;
+    rack.cli(&format!("drain {idle}")).succeeded();
+    rack.wait_until_replicated();
+    rack.kill("manager-2");
+    rack.cli("credentials --revoke 1001").succeeded();
+    rack.cli("scancel --user 1001").succeeded();
+    let status = || std::fs::read_to_string(rack.files().join("ended")).ok().filter(|it| !it.is_empty());
+    assert_ne!(sk_testkit::wait_for("it has tried to submit", status), "0\n");
+
+    ["manager-0", "manager-1", "storage-0"].iter().for_each(|node| rack.kill(node));
+    rack.start("storage-0");
+    let (runtime, address) = (
+        tokio::runtime::Runtime::new().unwrap(),
+        rack.config().nodes[&"storage-0".parse().unwrap()].address.clone(),
+    );
+    let _inside = runtime.enter();
+    wait_until("the storage node says that it cannot judge users", || {
+        let (endpoint, service) = (alice.endpoint(), sk_protocol::compute::ATTACH_SERVICE);
+        let link = runtime.block_on(endpoint.connect("storage-0".parse().unwrap(), &address, service));
+        link.is_err_and(|refusal| refusal.to_string().contains("serves no user"))
+    });
+
+    rack.wipe("manager-1");
+    ["manager-1", "manager-2"].iter().for_each(|node| rack.start(node));
+    wait_until("the managers go on", || {
+        rack.cli("recover --without manager-0");
+        rack.json("status")["admitting"] == true
+    });
+    rack.shell("", "true");
+    rack.wait_for_state(&idle, "drained");
+}
+
+#[test]
+fn only_the_administrator_sees_what_keeps_a_node_from_draining_and_only_as_text() {
+    let rack = Rack::up("--compute 2 --memory 2");
+    let (alice, bob) = (rack.account(1001), rack.account(1002));
+    let script = "cd /rack; mkfifo 'secret\x1b[2J'; exec 3<>'secret\x1b[2J'; touch begun; sleep 1000";
+    finish(alice.command("submit --mem 64M --wrap").arg(script)).succeeded();
+    wait_until("it has begun", || rack.files().join("begun").exists());
+    rack.cli(&format!("drain --no-wait {}", rack.json("jobs")[0]["node"].as_str().unwrap())).succeeded();
+    let shown = || Some(rack.cli("nodes").succeeded()).filter(|nodes| nodes.contains("secret"));
+    assert!(!sk_testkit::wait_for("the move is refused", shown).contains('\x1b'));
+    let seen = bob.cli("status --json").succeeded();
+    assert!(seen.contains("1 jobs left") && !seen.contains("secret"), "{seen}");
+}
+
+#[test]
+fn the_manuals_backup_is_exact_the_second_time_too() {
+    let (rack, backups) = (Rack::up(""), tempfile::tempdir().unwrap());
+    let manual = include_str!("../../../../docs/snapshots.md");
+    let recipe = manual.split("## Backups").nth(1).unwrap().split("```").nth(1).unwrap();
+    let recipe = recipe
+        .trim_start_matches("sh")
+        .replace(" /backup/", " ./")
+        .replace("/mnt/rack", rack.files().to_str().unwrap())
+        .replace(
+            "splitkernel ",
+            &format!("{} --rack {} ", sk_testkit::binary().display(), rack.dir().display()),
+        );
+    for change in ["echo 1 > one; ln one other", "rm other; echo 2 > one; echo 3 > other"] {
+        rack.shell("-D /rack", &format!("{change}; touch -d 2020-01-01 one other"));
+        finish(std::process::Command::new("sh").args(["-ec", &recipe]).current_dir(&backups)).succeeded();
+    }
+    let saved =
+        ["one", "other"].map(|name| std::fs::read_to_string(backups.path().join("rack").join(name)).unwrap());
+    assert_eq!(saved, ["2\n", "3\n"]);
+}

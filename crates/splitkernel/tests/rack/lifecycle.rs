@@ -238,3 +238,36 @@ fn up_refuses_a_new_size_of_spill_for_memory_nodes_that_are_running() {
     let rack = Rack::up("--node-spill 64M");
     assert!(rack.cli("up --node-spill 128M").refusal().contains("other settings"));
 }
+
+#[test]
+fn a_rack_that_grows_keeps_the_owner_and_mode_of_its_file_and_jobs_resolve_the_new_node() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
+    let rack = Rack::up("");
+    let path = rack.dir().join("rack.toml");
+    chown(&path, None, Some(4001)).unwrap();
+    fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+    rack.cli("up --compute 2").succeeded();
+    assert_eq!(path.metadata().map(|file| (file.gid(), file.mode() & 0o777)).unwrap(), (4001, 0o640));
+    sk_testkit::wait_until("the name resolves", || {
+        rack.cli("run -w compute-0 -- grep -q compute-1 /etc/hosts").status.success()
+    });
+}
+
+#[test]
+fn a_setting_that_cannot_work_is_refused_by_name() {
+    let rack = Rack::empty();
+    let manager = |index| {
+        format!("nodes.manager-{index} = {{ address = '127.0.0.1:1{index}', data_dir = 'm{index}' }}\n")
+    };
+    for (setting, complaint) in [
+        ("grace_seconds = 2".into(), "grace_seconds must be 3 or more"),
+        ("silence_ms = 599".into(), "silence_ms must be 600 or more"),
+        ("log_limit = '0'".into(), "log_limit must be above 0"),
+        ("repair_rate = '0'".into(), "repair_rate must be above 0"),
+        (String::from_iter((1..4).map(manager)), "at most 3 managers"),
+    ] {
+        fs::write(rack.dir().join("rack.toml"), manager(0) + &setting).unwrap();
+        assert!(rack.cli("credentials").refusal().contains(complaint), "{setting}");
+    }
+}

@@ -262,7 +262,7 @@ fn a_job_waits_for_copies_that_may_be_alive_but_only_for_the_grace_time() {
     nodes.into_iter().for_each(|node| rack.resume(node));
     assert_eq!(job.finish().succeeded(), "right\n");
 
-    rack.reconfigure(|config| config.grace_seconds = 2);
+    rack.reconfigure(|config| config.grace_seconds = 3);
     let job = start_keeper(&rack);
     nodes.into_iter().for_each(|node| rack.freeze(node));
     assert_killed_for(job, &nodes);

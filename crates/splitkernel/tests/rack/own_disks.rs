@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use sk_protocol::config::RackConfig;
+use sk_protocol::ids::RackId;
 use sk_testkit::{Rack, finish, wait_until};
 
 use crate::archive::{archive_a_job, assert_accounts_admit_a_gap};
@@ -67,6 +68,8 @@ fn a_rack_without_an_id_runs_and_is_given_one_that_its_disks_then_have() {
     rack.cli("down").succeeded();
     write_config(&rack, &RackConfig { id: None, ..config.clone() });
     rack.cli("credentials").succeeded();
+    assert_eq!(rack.config(), config, "the id was not taken from the disks");
+    write_config(&rack, &RackConfig { id: Some(RackId("another".into())), ..config.clone() });
     assert_is_refused(&rack, "storage-0", &format!("whose id is {}", config.id.unwrap()));
 }
 
@@ -132,6 +135,57 @@ fn a_rack_starts_at_other_addresses_once_the_operator_has_said_that_it_moved() {
     new.cli("up").succeeded();
     new.reconfigure(|said| *said = config);
     verify(&new, 0..9);
+}
+
+#[test]
+fn a_copy_refuses_the_originals_own_disks_and_those_that_it_has_used_since() {
+    let (original, copy) = original_and_copy();
+    (0..2).for_each(|_| drop(copy.cli("credentials --copy").succeeded()));
+    let (config, mut mistaken) = (copy.config(), copy.config());
+    mistaken.nodes.iter_mut().for_each(|(name, node)| node.data_dir = original.disk(&name.to_string()));
+    write_config(&copy, &mistaken);
+    ["storage-0", "manager-0"].iter().for_each(|node| assert_is_refused(&copy, node, "and not a copy"));
+    write_config(&copy, &config);
+
+    for (rack, name) in [(&copy, "copy"), (&original, "original"), (&original, "original")] {
+        rack.cli("up").succeeded();
+        rack.shell("", &format!("echo {name} > /rack/whose"));
+        rack.wait_until_replicated();
+        rack.cli("down").succeeded();
+    }
+    for node in ["storage-2", "manager-2"] {
+        copy.wipe(node);
+        fs::rename(original.disk(node), copy.disk(node)).unwrap();
+        let refusal = copy.cli("up");
+        assert!(!refusal.status.success() && copy.log(node).contains("from another rack"), "{refusal:?}");
+        copy.wipe(node);
+    }
+    copy.cli("up").succeeded();
+    assert_eq!(copy.shell("", "cat /rack/whose"), "copy\n");
+}
+
+#[test]
+fn down_in_a_copy_of_a_racks_folder_leaves_the_original_running() {
+    let (original, copy) = (Rack::up(""), Rack::empty());
+    finish(Command::new("cp").arg("-a").arg(original.dir().join("run")).arg(copy.dir())).succeeded();
+    copy.cli("down").succeeded();
+    assert!(original.nodes().iter().all(|node| node.pid.is_some()));
+    original.shell("", "true");
+}
+
+#[test]
+fn recover_refuses_to_go_on_without_a_node_that_answers() {
+    let rack = storage_rack(3);
+    FOUNDERS.iter().for_each(|node| rack.kill(node));
+    FOUNDERS[1..].iter().for_each(|node| rack.start(node));
+    let waits_for_one = |node: &&str| {
+        rack.node(node)
+            .note
+            .is_some_and(|note| note.contains("--without storage-0") && !note.contains("storage-0,"))
+    };
+    wait_until("both wait for storage-0 alone", || FOUNDERS[1..].iter().all(waits_for_one));
+    assert!(rack.cli("recover --without storage-1").refusal().contains("no node is waiting"));
+    rack.cli("recover --without storage-0").succeeded();
 }
 
 fn start_and_accept_the_loss(rack: &Rack) {

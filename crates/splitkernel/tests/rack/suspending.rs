@@ -89,7 +89,7 @@ fn a_suspended_job_whose_checkpoint_is_lost_fails_when_it_is_resumed() {
     wait_until("it has begun", || !log(&rack, &id).is_empty());
     rack.cli(&format!("suspend {id}")).succeeded();
     // A power loss of the whole rack can do this, since large scratch chunks are not synced.
-    rack.cli("down").succeeded();
+    rack.cli("down --force").succeeded();
     let folders = (0..3).map(|index| rack.disk(&format!("storage-{index}")).join("chunks"));
     folders
         .flat_map(|folder| fs::read_dir(folder).unwrap())
@@ -128,7 +128,9 @@ fn a_suspended_job_fails_with_the_reason_after_the_whole_rack_has_restarted() {
     let rack = Rack::up("--compute 1");
     let id = start_holder(&rack, "");
     rack.cli(&format!("suspend {id}")).succeeded();
-    rack.cli("down").succeeded();
+    assert!(rack.cli("down").refusal().contains(&format!("job {id} is suspended")));
+    assert_eq!(field(&rack, &id, "state"), "SUSPENDED");
+    rack.cli("down --force").succeeded();
     rack.cli("up").succeeded();
     rack.cli(&format!("resume {id}"));
     wait_until("it has ended", || field(&rack, &id, "state") == "NODE_FAIL");

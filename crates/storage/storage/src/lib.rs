@@ -25,3 +25,6 @@ pub use start::run;
 /// 6: and the managers' highest job id and epoch. 7: and the end of their log, and commands name their leader.
 /// 8: fields have names, and can be added with no new format.
 pub const DISK_FORMAT: u32 = 8;
+
+/// The folder of the metadata service's log and snapshot, within the node's disk.
+pub const REPLICA_DIR: &str = "names";

@@ -13,14 +13,7 @@ fn disk(group: GroupId, term: u64, voters: Range<MemberId>) -> Answer {
     let vote = Vote::new(term, voters.start);
     let last_log = Some(LogId::new(vote.leader_id, 9));
     let is_native = group == OURS;
-    Answer {
-        group: Some(group),
-        is_native,
-        vote: Some(vote),
-        last_log,
-        voters: nodes(voters),
-        confirmed_leader: false,
-    }
+    Answer { group: Some(group), is_native, vote: Some(vote), last_log, voters: nodes(voters), ..empty() }
 }
 
 fn empty() -> Answer {
@@ -185,4 +178,17 @@ fn an_answer_from_before_a_testimony_does_not_show_a_group_to_be_behind() {
     let mut census = witnessed(&[0, 1, 2].map(|_| disk(OURS, 5, 0..3)), &[None, None]);
     census.record_testimony(2, position(OURS, 5, 10));
     assert_eq!(verdict(&census), Err(Obstacle::Doubt));
+}
+
+#[test]
+fn a_copy_takes_the_originals_disks_only_as_they_were_when_it_was_made() {
+    let originals = |term| Answer { is_native: false, has_originals_id: true, ..disk(OURS, term, 0..3) };
+    let copied_at = census_at(0, 3, &[originals(4), originals(5), originals(5)]).copied_at();
+    let own = || Answer { copied_at, ..disk(OURS, 7, 0..3) };
+    assert_eq!(joined(&census_at(2, 3, &[own(), own(), originals(5)]), &[]), (OURS, 7));
+    for term in [6, 7, 8] {
+        let answers = [originals(term), own(), own()];
+        assert_eq!(verdict(&census_at(0, 3, &answers)), Ok(Verdict::Foreign));
+        assert_eq!(joined(&census_at(1, 3, &answers), &[]), (OURS, 7));
+    }
 }

@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -35,6 +37,7 @@ pub struct Endpoint {
     spoken: Versions,
     /// The rack's version, as far as this process has heard.
     rack_version: Arc<AtomicU32>,
+    awaits_revocations: Arc<AtomicBool>,
     /// As [`RackView::revoked`].
     revoked: Arc<RwLock<BTreeMap<u32, Timestamp>>>,
     trouble_observer: Arc<OnceLock<Observer>>,
@@ -58,6 +61,7 @@ impl Endpoint {
             trusted_network,
             spoken: Versions::of_this_build(),
             rack_version: Arc::default(),
+            awaits_revocations: Arc::default(),
             revoked: Arc::default(),
             trouble_observer: Arc::default(),
         })
@@ -76,6 +80,7 @@ impl Endpoint {
             trusted_network: false,
             spoken: Versions::of_this_build(),
             rack_version: Arc::default(),
+            awaits_revocations: Arc::default(),
             revoked: Arc::default(),
             trouble_observer: Arc::default(),
         }
@@ -129,6 +134,17 @@ impl Endpoint {
             // Views may arrive out of order.
             revoked.entry(uid).and_modify(|known| *known = issued_until.max(*known)).or_insert(issued_until);
         }
+        self.awaits_revocations.store(false, SeqCst);
+    }
+
+    /// For a node that serves before it has joined the rack, and so cannot know yet which credentials are revoked.
+    pub fn refuse_users_until_first_view(&self) {
+        self.awaits_revocations.store(true, SeqCst);
+    }
+
+    /// Ask this before [`Self::is_revoked`].
+    pub(crate) fn can_judge(&self, peer: &Peer, issued: Option<Timestamp>) -> bool {
+        !matches!((peer, issued), (Peer::User(_), Some(_))) || !self.awaits_revocations.load(SeqCst)
     }
 
     /// `issued` is when the peer's own credential was made. A job has none, since its compute node speaks for it.

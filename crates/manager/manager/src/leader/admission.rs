@@ -3,7 +3,7 @@
 use sk_protocol::checkpoints::{self, Schedule};
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, Resources};
+use sk_protocol::job::{JobSpec, JobState, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::{self, DURABLE_COPIES};
@@ -11,7 +11,7 @@ use sk_protocol::version::Version;
 use sk_protocol::view::{Member, MemberState};
 
 use super::Submit;
-use super::capacity::{reservable_bytes, suits, suits_steps, two_copy_bytes};
+use super::capacity::{reservable_bytes, suits, suits_steps};
 use crate::state::queue::{Priority, Queue, Usage};
 use crate::state::sizes::{charged_bytes, environment_bytes, summary};
 use crate::state::stored::Kind;
@@ -46,6 +46,13 @@ pub fn admit(
     spec.batch.iter_mut().for_each(|batch| batch.forbids_requeue &= queue.is_strict());
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
+    }
+    // Otherwise a script that submits itself again on SIGTERM would outlive every `scancel --user`.
+    let stop = spec.parent.and_then(|parent| queue.jobs.get(&parent)?.stop.as_ref());
+    if stop.is_some_and(|stop| stop.state == JobState::Cancelled)
+        && members.view.revoked.contains_key(&spec.user.uid)
+    {
+        return Err("a cancelled job of a user whose credentials were revoked can submit no other".into());
     }
     // A user's groups need not fit in the greeting of a relayed link, so they come from the calling job.
     let caller = spec.parent.and_then(|parent| queue.jobs.get(&parent)).map(|job| &queue.spec_of(job).user);
@@ -137,19 +144,18 @@ pub fn check_can_forget(RackState { members, .. }: &RackState, name: NodeName) -
 
 pub fn check_can_spare(RackState { members, queue, .. }: &RackState, name: NodeName) -> Result<(), String> {
     let role = name.role;
-    let others = members.usable(role).filter(|(node, _)| node.name != name);
-    let capacities: Vec<_> = others.map(|(node, member)| members.room(node, member).space_bytes).collect();
+    let others = || members.usable(role).filter(|(node, _)| node.name != name);
     let copies = match role {
         Role::Memory => COPIES,
         Role::Storage => storage::COPIES,
         Role::Compute | Role::Manager => 0,
     };
-    if capacities.len() < copies {
+    if others().count() < copies {
         return Err(format!("{name}'s data needs {copies} other {role} nodes that are up; add one first"));
     }
-    if role == Role::Memory && two_copy_bytes(&capacities) < queue.reserved_bytes {
+    if role == Role::Memory && reservable_bytes(members, others()) < queue.reserved_bytes {
         return Err(format!(
-            "the running jobs do not fit without {name}; wait for some, or add a memory node"
+            "the running jobs would not fit without {name} if another node then failed; wait for some, or add a memory node"
         ));
     }
     Ok(())

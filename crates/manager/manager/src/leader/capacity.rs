@@ -12,7 +12,7 @@ use crate::state::stored::Share;
 const CACHE_FLOOR_BYTES: u64 = 16 * MIB;
 
 /// The most that these memory nodes can hold twice.
-pub fn two_copy_bytes(capacities: &[u64]) -> u64 {
+fn two_copy_bytes(capacities: &[u64]) -> u64 {
     let total: u64 = capacities.iter().sum();
     let largest = capacities.iter().copied().max().unwrap_or(0);
     let even = (total / 2).min(total - largest);

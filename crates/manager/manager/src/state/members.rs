@@ -254,8 +254,10 @@ impl Members {
                 self.lingering.insert(node.name, last);
             }
         }
-        // The lost part may have ended these drains.
-        self.draining.clear();
+        // The lost part may have ended a drain. But if it has not, the node may be switched off at any moment.
+        if self.view.version < Version(14) {
+            self.draining.clear();
+        }
         let view = Arc::make_mut(&mut self.view);
         view.retired.clear();
         (view.epoch.0, view.first_incarnation.0) = (leap(view.epoch.0, began), last.0 + 1);

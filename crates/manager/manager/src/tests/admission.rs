@@ -177,3 +177,13 @@ fn a_job_on_a_draining_node_can_still_run_its_children() {
     let child = rack.submit(JobSpec { parent: Some(parent), ..attached(1, 1) });
     assert_eq!(rack.state_of(child), Running);
 }
+
+#[test]
+fn a_memory_node_is_drained_only_if_the_jobs_still_fit_after_a_loss() {
+    let mut rack = Rack::new(1, &[4, 4, 4, 4]);
+    let job = rack.submit(attached(1, 5));
+    let drain = || Command::Drain { node: name("memory-3"), draining: true };
+    assert!(matches!(rack.apply(drain()), Reply::Refused(_)));
+    rack.end(job, Completed);
+    assert!(!matches!(rack.apply(drain()), Reply::Refused(_)));
+}

@@ -62,7 +62,8 @@ impl Replica {
         Ok(Self {
             disk: Disk(context.name.index),
             config: context.config.clone(),
-            group: Group::start(context, &context.data_dir().join("names"), Names::default()).await?,
+            group: Group::start(context, &context.data_dir().join(crate::REPLICA_DIR), Names::default())
+                .await?,
             client,
             view: watch::Sender::new(None),
             leadership: Leadership::default(),
