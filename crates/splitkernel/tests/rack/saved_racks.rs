@@ -55,7 +55,9 @@ fn assert_has_all(rack: &Rack) -> Vec<Value> {
         let ending =
             ["state", "reason", "node", "attempt", "exit_code", "signal", "started", "ended", "report"];
         for field in lasting.iter().chain(ending.iter().filter(|_| has_ended)) {
-            assert!(includes(&new[field], &old[field]), "{field} of {new} was that of {old}");
+            // The old release gave a signal even for a job that had never had a process.
+            let was = if *field == "signal" && old["started"].is_null() { &Value::Null } else { &old[field] };
+            assert!(includes(&new[field], was), "{field} of {new} was that of {old}");
         }
     }
     assert!(new.iter().all(|job| job["name"] != "never-confirmed"));
