@@ -226,8 +226,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
+- [limits-and-namesakes](bugs/limits-and-namesakes.md): a singleton ran beside its namesake, and limits counted the wrong jobs
+- [figures-of-a-stored-job](bugs/figures-of-a-stored-job.md): a resumed job was told of time that it did not have, and a suspended one had no figures
 - [shared-file-had-no-blocks](bugs/shared-file-had-no-blocks.md): a file in `/dev/shm` that was filled through a mapping had no blocks, so `tar` archived zeros
 - [array-limit-and-after](bugs/array-limit-and-after.md): an array's limit and `after` went by jobs that did not run
 - [accounts-were-wrong](bugs/accounts-were-wrong.md): `sacct`, `sinfo`, `status` and `logs` gave wrong figures and states
@@ -371,6 +374,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [busy-nodes-lost-their-copies](bugs/busy-nodes-lost-their-copies.md): overload left pages with one copy, and one crash then killed jobs
 - [machine-counted-as-many-nodes](bugs/machine-counted-as-many-nodes.md): one sick machine with several memory nodes killed or hung others' jobs
 - [checkpoint-drops-tmp-over-quota](bugs/checkpoint-drops-tmp-over-quota.md): small files were sent early, refused, and dropped
+- [slurms-commands-gave-up](bugs/slurms-commands-gave-up.md): ctrl-Z cancelled a queued `srun`, and requests that Slurm takes were refused
+- [no-cache-on-a-jobs-other-node](bugs/no-cache-on-a-jobs-other-node.md): a job timed out while its task waited for cache on the job's own second node
+- [killed-at-the-old-limit](bugs/killed-at-the-old-limit.md): a job was killed at its old time limit after an extension had been confirmed
+- [urgent-job-never-started](bugs/urgent-job-never-started.md): an urgent job never started, or kept others suspended for nothing
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced
 - [stored-jobs-stayed](bugs/stored-jobs-stayed.md): a suspended job stayed stopped, or suspended, for ever

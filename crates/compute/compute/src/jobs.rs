@@ -27,6 +27,8 @@ use crate::stop::Stop;
 /// The first link to a job's `run` command, and each that is to take its place.
 pub type Links = mpsc::Receiver<AsyncLink>;
 
+/// A job that has reached its time limit runs on for at most this long while the manager does not answer.
+const OVERDUE_TIMEOUT: Duration = Duration::from_secs(1);
 const WAITING_MESSAGES_MAX: usize = 64;
 
 pub struct Job {
@@ -220,11 +222,11 @@ impl Job {
     }
 
     /// Goes by this machine's monotonic clock, so it needs no manager, and no clock that is set can cut it short.
-    /// `tell_manager` runs once the limit is reached.
-    pub fn limit_time(
+    /// `is_limit_current` tells the manager once the limit is reached, since an order to extend it may be on its way.
+    pub fn limit_time<Answer: Future<Output = bool> + Send + 'static>(
         self: &Arc<Self>,
         kill_wait: Duration,
-        tell_manager: impl Future<Output = ()> + Send + 'static,
+        is_limit_current: impl Fn(Duration) -> Answer + Send + 'static,
     ) {
         let (job, mut fate, clock) = (Arc::downgrade(self), self.fate.subscribe(), self.clock.clone());
         let limit = self.time_limit.clone();
@@ -238,10 +240,19 @@ impl Job {
             };
             let has_exited = || job.upgrade().is_some_and(|job| job.fate.borrow().has_exited);
             // A job whose first process has exited in time is only ending. But it can make even that hang.
-            let is_overdue = outlasts(Duration::ZERO).await && (!has_exited() || outlasts(kill_wait).await);
-            if let Some(job) = job.upgrade().filter(|_| is_overdue) {
-                job.terminate(Stop { state: JobState::Timeout, reason: OVER_ITS_TIME.into() }, kill_wait);
-                tokio::spawn(tell_manager);
+            while outlasts(Duration::ZERO).await && (!has_exited() || outlasts(kill_wait).await) {
+                let Some(reached) = *limit.borrow() else { continue };
+                let answer =
+                    tokio::time::timeout(OVERDUE_TIMEOUT, tokio::spawn(is_limit_current(reached))).await;
+                if !matches!(answer, Ok(Ok(false))) {
+                    let stop = Stop { state: JobState::Timeout, reason: OVER_ITS_TIME.into() };
+                    return job.upgrade().into_iter().for_each(|job| job.terminate(stop.clone(), kill_wait));
+                }
+                _ = tokio::time::timeout(
+                    OVERDUE_TIMEOUT,
+                    limit.subscribe().wait_for(|&it| it != Some(reached)),
+                )
+                .await;
             }
         });
     }
@@ -421,7 +432,7 @@ pub mod tests {
         let spec = JobSpec::new(String::new(), virtual_node().user, Resources::default());
         let job = Arc::new(Job::new(virtual_node(), spec.into(), Arrival::Start));
         job.time_limit.send_replace(Some(Duration::from_millis(1)));
-        job.limit_time(Duration::from_millis(1), async {});
+        job.limit_time(Duration::from_millis(1), |_| async { true });
         job.note_exit();
         job.clock.set_running(true);
         let stop = tokio::time::timeout(Duration::from_secs(60), job.stopped()).await;

@@ -44,6 +44,11 @@ pub struct Monitor {
 }
 
 impl Monitor {
+    /// See [`sk_protocol::manager::Request::NoteProgress`].
+    pub async fn note_progress(&self, job: &crate::jobs::Job, report: sk_protocol::job::JobReport) {
+        self.membership.manager().note_progress(&job.node, report, self.membership.view().version).await
+    }
+
     /// Tells the manager how an order went, in the background.
     pub fn report(&self, report: Request) {
         let manager = self.membership.manager().clone();

@@ -2,16 +2,15 @@
 //! reads back the ends that its own log has lost.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use sk_protocol::archive::{ArchiveError, FILTER_JOBS_MAX, ManagersPast, Record, RecordFilter};
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobState, Timestamp};
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::monitor::Monitor;
+use crate::monitor::{Appends, Monitor};
 use crate::state::{Command, RackState};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,15 +25,6 @@ const APPEND_DELAY_WHILE_A_REPLICA_LAGS: Duration = Duration::from_secs(1);
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This keeps an entry of the log small.
 const ENDS_PER_ENTRY: usize = 256;
-
-/// How the archiver and the requests that wait for it tell each other.
-#[derive(Default)]
-pub struct Appends {
-    is_awaited: AtomicBool,
-    /// The latest append has failed, or is overdue.
-    is_stalled: AtomicBool,
-    finished: Notify,
-}
 
 impl Appends {
     fn finish(&self, has_succeeded: bool) {

@@ -177,7 +177,10 @@ impl Queue {
     }
 
     pub fn queued_attached_jobs(&self) -> impl Iterator<Item = JobId> {
-        self.runnable_attached.iter().copied().filter(|id| !self.has_frozen_parent(&self.jobs[id]))
+        // A command that is stopped by Ctrl-Z holds its job first.
+        let may_be_silent =
+            |job| self.has_frozen_parent(job) || self.terms_of(job).queueing.held_by.is_some();
+        self.runnable_attached.iter().copied().filter(move |id| !may_be_silent(&self.jobs[id]))
     }
 }
 

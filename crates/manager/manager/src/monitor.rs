@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -16,7 +16,6 @@ use sk_storage_client::StorageClient;
 use sk_transport::Client;
 use tokio::sync::{Notify, watch};
 
-use crate::archiver::Appends;
 use crate::detector::Detector;
 use crate::leader::Ask;
 use crate::proposer::Proposer;
@@ -48,6 +47,15 @@ pub struct Monitor {
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,
     pub announcements: Announcements,
+}
+
+/// How the archiver and the requests that wait for it tell each other.
+#[derive(Default)]
+pub struct Appends {
+    pub is_awaited: AtomicBool,
+    /// The latest append has failed, or is overdue.
+    pub is_stalled: AtomicBool,
+    pub finished: Notify,
 }
 
 /// What a leader needs in order to tell the storage nodes of job ids.

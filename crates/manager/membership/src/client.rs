@@ -328,9 +328,10 @@ impl ManagerClient {
         if let Ok(Response::Job(job)) = response { Some(*job) } else { None }
     }
 
-    /// Tries for as long as it takes.
-    pub async fn overdue(&self, node: NodeId, attempt: AttemptId) {
-        self.report(Request::Overdue { node, attempt }).await;
+    /// Tries for as long as it takes, and says whether the job's limit is still no longer than this.
+    pub async fn overdue(&self, node: NodeId, attempt: AttemptId, limit: Duration) -> bool {
+        let request = Request::Overdue { node, attempt, limit_seconds: Some(limit.as_secs()) };
+        Self { timeout: None, ..self.clone() }.ask(request).await.is_ok()
     }
 
     /// Waits until the move to this stay is over, and says whether the job is still where it was.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Exit, JobInfo, JobSpec, JobState, Outcome, Program, kill_message};
+use sk_protocol::sharing::{HeldBy, JobChange};
 use sk_sys::launch::die_of;
 
 use crate::job::attached::Reached;
@@ -136,6 +137,22 @@ async fn cancel_and_die(queue: &Queue, job: JobId, signal: i32) -> ! {
     die_of(signal)
 }
 
+/// The manager cancels a queued job whose command is silent, unless it is held.
+async fn hold_during(queue: &Queue, job: &JobInfo, stop: impl FnOnce()) {
+    if job.queueing.held_by.is_some() {
+        return stop();
+    }
+    let hold = |by| queue.manager.update(job.attempt.job, true, vec![JobChange::Hold(by)]);
+    let mut held = std::pin::pin!(hold(Some(HeldBy::Owner)));
+    let is_answered = tokio::time::timeout(EXIT_TIMEOUT, &mut held).await.is_ok();
+    stop();
+    // The release must not overtake the hold.
+    if !is_answered {
+        _ = queue.while_rack_is_up(held).await;
+    }
+    _ = queue.while_rack_is_up(hold(None)).await;
+}
+
 async fn wait_for_node(queue: &Queue, mut job: JobInfo, signals: &mut Signals) -> Result<JobInfo> {
     let quiet = tokio::time::sleep(QUIET_WAIT);
     tokio::pin!(quiet);
@@ -147,7 +164,11 @@ async fn wait_for_node(queue: &Queue, mut job: JobInfo, signals: &mut Signals) -
                 output::notice(format_args!("job {} is {}", job.attempt.job, summary::verdict(&job)));
                 has_explained = true;
             }
-            signal = signals.next_fatal() => cancel_and_die(queue, job.attempt.job, signal).await,
+            signal = signals.next() => match signal {
+                _ if signals.is_fatal(signal) => cancel_and_die(queue, job.attempt.job, signal).await,
+                _ if signals.is_a_stop(signal) => hold_during(queue, &job, || signals.follow(signal)).await,
+                _ => {}
+            },
         }
     }
     Ok(job)

@@ -1,14 +1,19 @@
 //! Jobs that the managers have forgotten, and that the archive on the storage nodes still has.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use sk_archive::ArchiveClient;
 use sk_membership::ManagerError;
 use sk_protocol::archive::RecordFilter;
-use sk_protocol::job::JobInfo;
+use sk_protocol::ids::JobId;
+use sk_protocol::job::{JobInfo, Timestamp};
 
 use super::Queue;
 use super::syntax::JobName;
 use crate::users::caller;
+
+const RECENT_JOBS_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The error that neither the managers nor the archive know of a job.
 #[derive(Debug)]
@@ -33,6 +38,16 @@ impl Queue {
             }
             found => found,
         }
+    }
+
+    /// When very many jobs end, the managers forget some sooner than `squeue` must. An archive that is slow has none.
+    pub async fn recall_ended_after(&self, job: JobId, moment: Timestamp) -> Vec<JobInfo> {
+        let filter = RecordFilter { jobs: vec![job], since: Some(moment), until: None };
+        let found = tokio::time::timeout(RECENT_JOBS_TIMEOUT, async {
+            self.archive().ok()?.find(&filter).await.ok()
+        });
+        let attempts = found.await.ok().flatten().unwrap_or_default().attempts;
+        attempts.into_iter().map(|archived| archived.job).filter(|job| !job.was_requeued).collect()
     }
 
     /// The managers forget a job only after it is archived, so they must be asked first.

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Error, Result, bail, ensure};
-use sk_protocol::job::{Condition, Dependency, Milestone};
+use sk_protocol::job::{Condition, Dependency, JobState, Milestone};
 
 use super::Queue;
 use super::syntax::JobName;
@@ -56,14 +56,39 @@ impl FromStr for Dependencies {
 
 impl Dependencies {
     pub async fn resolve(&self, queue: &Queue) -> Result<Dependency> {
-        let mut conditions = Vec::new();
+        let mut dependency = Dependency { refuse_if_hopeless: true, ..self.rest.clone() };
+        let (mut is_any_met, mut unmet) = (false, None);
         for &(must, name) in &self.conditions {
             let task_only = name.array_index.is_some();
-            let job = if task_only { queue.find(name).await?[0].attempt.job } else { name.id };
-            conditions.push(Condition { job, task_only, must });
+            let Some(has_failed) = has_failed_if_forgotten(queue, name).await? else {
+                let job = if task_only { queue.find(name).await?[0].attempt.job } else { name.id };
+                dependency.conditions.push(Condition { job, task_only, must });
+                continue;
+            };
+            match (must, has_failed) {
+                (Milestone::Succeed, true) | (Milestone::Fail, false) => unmet = Some((name, must)),
+                _ => is_any_met = true,
+            }
         }
-        Ok(Dependency { conditions, refuse_if_hopeless: true, ..self.rest.clone() })
+        if dependency.any && is_any_met {
+            dependency.conditions.clear();
+        } else if let Some((name, must)) =
+            unmet.filter(|_| !dependency.any || dependency.conditions.is_empty())
+        {
+            bail!("job {name} did not {must}, so this job could never start");
+        }
+        Ok(dependency)
     }
+}
+
+/// `None` if the managers remember the job, and so can judge it themselves.
+async fn has_failed_if_forgotten(queue: &Queue, name: JobName) -> Result<Option<bool>> {
+    if queue.while_rack_is_up(queue.manager.job(name.id)).await?.is_ok() {
+        return Ok(None);
+    }
+    let tasks = queue.find_or_recall(name).await?;
+    let have_ended = tasks.iter().all(|task| task.state.has_ended());
+    Ok(have_ended.then(|| tasks.iter().any(|task| task.state != JobState::Completed)))
 }
 
 #[cfg(test)]

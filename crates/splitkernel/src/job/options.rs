@@ -9,13 +9,13 @@ use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::job::{
     DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Resources, Tasks, Timestamp, Warning,
 };
-use sk_protocol::manager::NodeInfo;
+use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::sharing::{HeldBy, Qos, Queueing};
 use sk_protocol::size::{ByteSize, GIB};
 
 use super::dependency::Dependencies;
 use super::paths::{FILES_VARIABLE, Paths};
-use super::syntax::{self, NodeList};
+use super::syntax::{self, NodeCounts, NodeList};
 use super::{Queue, moments};
 use crate::output;
 
@@ -92,8 +92,8 @@ pub struct TaskOptions {
     #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub ntasks: Option<u32>,
     /// Spread them over this many compute nodes [default: as few as hold them]
-    #[arg(short = 'N', long, value_name = "N", value_parser = syntax::least_nodes)]
-    pub nodes: Option<u32>,
+    #[arg(short = 'N', long, value_name = "N", value_parser = syntax::node_counts)]
+    pub nodes: Option<NodeCounts>,
     /// Put this many on each
     #[arg(long, alias = "tasks-per-node", value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub ntasks_per_node: Option<u32>,
@@ -105,15 +105,17 @@ pub struct TaskOptions {
 impl TaskOptions {
     /// `listed` is the number of nodes that were named, and `fit` the most tasks that one node holds.
     pub fn lay_out(&self, cpus_each: u32, listed: Option<u32>, fit: u32) -> Tasks {
-        let nodes = self.nodes.or(listed);
+        let needed_for = |count: u32| count.div_ceil(self.ntasks_per_node.unwrap_or(fit).max(1));
+        let needed = self.ntasks.map_or(1, needed_for).max(listed.unwrap_or(1));
+        let nodes = self.nodes.as_ref().map(|counts| counts.nearest_to(needed)).or(listed);
         let count =
             self.ntasks.unwrap_or(nodes.unwrap_or(1).saturating_mul(self.ntasks_per_node.unwrap_or(1)));
-        let nodes = nodes.unwrap_or(count.div_ceil(self.ntasks_per_node.unwrap_or(fit).max(1)));
+        let nodes = nodes.unwrap_or(needed_for(count));
         Tasks { count, nodes: nodes.clamp(1, count), cpus_each }
     }
 
     /// Beside `--ntasks`, `--ntasks-per-node` is the most that a node may get.
-    fn check_per_node(&self, Tasks { count, nodes, .. }: Tasks) -> Result<()> {
+    pub fn check_per_node(&self, Tasks { count, nodes, .. }: Tasks) -> Result<()> {
         let most = self.ntasks_per_node.unwrap_or(u32::MAX);
         ensure!(
             count.div_ceil(nodes) <= most,
@@ -189,9 +191,6 @@ impl JobOptions {
         // Most jobs are one task, and need not ask what the rack is like.
         if tasks.count > 1 || options.exclusive.is_some() {
             let mut nodes = queue.compute_nodes().await?;
-            if listed.len() > 1 {
-                excluded.extend(nodes.iter().map(|node| node.name).filter(|name| !listed.contains(name)));
-            }
             nodes.retain(|node| !excluded.contains(&node.name));
             let may_be_first = |node: &&NodeInfo| listed.first().is_none_or(|first| *first == node.name);
             let largest = nodes.iter().filter(may_be_first).map(|node| node.cpus).max();
@@ -202,6 +201,21 @@ impl JobOptions {
             let largest = largest.unwrap_or(0);
             tasks = lay_out(largest / cpus_each);
             options.check_per_node(tasks)?;
+            // The manager can be told of only one node that a job must have. So all are excluded but those that are listed,
+            // and as many of the emptiest others as the job lacks.
+            if listed.len() > 1 {
+                let mut others: Vec<_> = nodes.iter().filter(|node| !listed.contains(&node.name)).collect();
+                others.sort_by_key(|node| {
+                    (node.state != NodeState::Up, i64::from(node.allocated_cpus) - i64::from(node.cpus))
+                });
+                excluded.extend(
+                    others
+                        .iter()
+                        .skip((tasks.nodes as usize).saturating_sub(listed.len()))
+                        .map(|node| node.name),
+                );
+                nodes.retain(|node| !excluded.contains(&node.name));
+            }
             ensure!(
                 tasks.nodes as usize <= nodes.len().max(1),
                 "{} tasks on {} nodes can never fit: the job may use {} compute nodes; ask for fewer",

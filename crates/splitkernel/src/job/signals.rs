@@ -82,9 +82,13 @@ impl Signals {
         !HARMLESS.contains(&number) && !self.is_ignored(number)
     }
 
+    pub fn is_a_stop(&self, number: i32) -> bool {
+        number == SIGTSTP && !self.is_ignored(number)
+    }
+
     /// Stops along with the job, so that a shell gets its terminal back after Ctrl-Z.
     pub fn follow(&self, number: i32) {
-        if number == SIGTSTP && !self.is_ignored(number) {
+        if self.is_a_stop(number) {
             _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::STOP);
         }
     }

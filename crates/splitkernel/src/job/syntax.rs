@@ -98,10 +98,21 @@ pub fn warning(text: &str) -> Result<Warning> {
     })
 }
 
-/// Of a range such as `2-4`, a job gets the least.
-pub fn least_nodes(text: &str) -> Result<u32> {
-    let counts = array(text).ok().filter(|counts| counts.running_max.is_none());
-    counts.map(|it| it.indexes[0]).filter(|&nodes| nodes > 0).context("write a number of nodes, or a range")
+/// A number, or a range such as `2-4`.
+pub fn node_counts(text: &str) -> Result<NodeCounts> {
+    let counts = array(text).ok().filter(|counts| counts.running_max.is_none() && counts.indexes[0] > 0);
+    counts.map(|it| NodeCounts(it.indexes)).context("write a number of nodes, or a range")
+}
+
+/// The numbers of nodes that a job would accept, from the least. There is at least one.
+#[derive(Clone, Debug, PartialEq)]
+pub struct NodeCounts(pub Vec<u32>);
+
+impl NodeCounts {
+    /// The least that is no less than `needed`, or else the largest.
+    pub fn nearest_to(&self, needed: u32) -> u32 {
+        self.0.iter().copied().find(|&count| count >= needed).unwrap_or(self.0[self.0.len() - 1])
+    }
 }
 
 /// Such as `compute-1,compute-[4-7,9]`. A node that is named twice counts once.

@@ -281,6 +281,16 @@ async fn the_archive_is_found_on_storage_nodes_that_only_the_view_names() {
 }
 
 #[test]
+fn a_log_that_is_removed_before_its_record_is_stored_leaves_nothing_of_its_users() {
+    let rack = Rack::up("");
+    let user = rack.account(1001);
+    let array = finished_job(&user, "-a 1-8", "true");
+    user.cli(&format!("logs --remove {array}")).succeeded();
+    rack.cli("quota set --user 1001 --files 8").succeeded();
+    user.shell("touch /rack/new; sync /rack/new").succeeded();
+}
+
+#[test]
 fn the_removed_log_of_a_job_that_died_with_its_node_does_not_pass_for_an_empty_one() {
     let rack = Rack::up("--compute 2");
     let job = submit(&rack, "--mem 32M -w compute-0", "echo began; sleep 1000");

@@ -84,9 +84,10 @@ impl Folder {
         if_present(self.session.lookup(self.inode, name.as_bytes()).await)
     }
 
-    /// It is no error if the file is gone. A full rack never refuses this.
+    /// Also gives the file to root, so that it counts against no user's quota. It is no error if the file is gone. A full
+    /// rack never refuses this.
     pub async fn empty(&self, file: InodeId) -> Result<()> {
-        let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
+        let changes = AttributeChanges { size: Some(0), uid: Some(0), ..AttributeChanges::default() };
         if_present(self.session.change(Change::SetAttributes { inode: file, changes }).await).map(drop)
     }
 

@@ -120,10 +120,13 @@ pub enum Request {
         stay: u16,
         report: Box<JobReport>,
     },
-    /// The job has reached its time limit, and is being ended. Should its node fail first, it is not requeued.
+    /// The job has reached its time limit, and is to be ended. Should its node fail first, it is not requeued.
     Overdue {
         node: NodeId,
         attempt: AttemptId,
+        /// The limit that the node knows. The request is refused if the job has been given more since.
+        #[serde(default)]
+        limit_seconds: Option<u64>,
     },
     /// The manager remembers tokens only as long as their jobs. `since` shows whether it may have forgotten this one.
     /// Builds of version 11 go by `age`, which is the time since the first try.

@@ -17,7 +17,7 @@ use crate::bounds::Bounds;
 use crate::bounds::cgroup::JobGroup;
 use crate::checkpoints::{self, output, standby};
 use crate::control::Launch;
-use crate::jobs::Running;
+use crate::jobs::{Arrival, Running};
 use crate::monitor::Monitor;
 use crate::process::InitProcess;
 use crate::program::describe_job;
@@ -27,6 +27,8 @@ use crate::{arriving, sandbox, self_fence, suspension, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A job that takes longer to start may be waiting for ever, as for the other end of a FIFO that is its input.
+const SLOW_START: Duration = Duration::from_secs(5);
 
 impl Attempt {
     /// Lends the job a shim, its CPUs, memory and folders, runs it, and takes them back.
@@ -104,9 +106,14 @@ impl Attempt {
         let run = async {
             let mut init = tokio::select! {
                 init = start => init?,
+                never = self.refuse_orders_if_slow_to_start(), if matches!(self.job.arrival, Arrival::Start) => match never {},
                 stop = self.job.stopped() => anyhow::bail!(stop.reason),
             };
             if let Some(_checkpoint) = checkpoint {
+                if let (Arrival::Restore { .. }, Some(earlier)) = (&self.job.arrival, self.job.earlier.get())
+                {
+                    monitor.note_progress(&self.job, earlier.report.clone()).await;
+                }
                 arriving::take_over(monitor, &self.job, &mut init, &shim).await?;
                 self.start_clock();
             }
@@ -145,6 +152,11 @@ impl Attempt {
             }
             Ok(()) => outcome,
         }
+    }
+
+    async fn refuse_orders_if_slow_to_start(&self) -> Infallible {
+        tokio::time::sleep(SLOW_START).await;
+        suspension::refuse_orders(&self.monitor, &self.job).await
     }
 
     /// Returns once the job's first process is traced, and waits to be let go.

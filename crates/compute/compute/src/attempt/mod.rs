@@ -182,7 +182,10 @@ impl Attempt {
             (self.monitor.membership.manager().clone(), self.job.node.compute, self.job.node.attempt);
         self.job.clock.set_running(true);
         let kill_wait = Duration::from_secs(self.monitor.context.config.kill_wait_seconds);
-        self.job.limit_time(kill_wait, async move { manager.overdue(node, attempt).await });
+        self.job.limit_time(kill_wait, move |limit| {
+            let manager = manager.clone();
+            async move { manager.overdue(node, attempt, limit).await }
+        });
     }
 
     async fn warn_of_time_limit(&self) -> Infallible {

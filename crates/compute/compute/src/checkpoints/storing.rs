@@ -38,6 +38,7 @@ pub async fn store(
         if trial.state != JobState::Completed {
             bail!("it could not be rebuilt: {}", trial.reason.unwrap_or_default());
         }
+        monitor.note_progress(job, running.report()).await;
         // Should the shim die before the answer, the manager is asked whose the job is.
         presence.is_here = false;
         presence.is_here = !monitor.membership.manager().stored(&job.node, order).await;

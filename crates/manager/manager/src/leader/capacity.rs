@@ -59,6 +59,10 @@ impl Share {
         Self { cpus: resources.cpus, cache_bytes: resources.cache.map_or(floor, |cache| cache.0.max(floor)) }
     }
 
+    pub fn at_most(self, other: Self) -> Self {
+        self.minus(self.minus(other))
+    }
+
     pub fn covers(self, other: Self) -> bool {
         self.cpus >= other.cpus && self.cache_bytes >= other.cache_bytes
     }

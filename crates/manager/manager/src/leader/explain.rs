@@ -103,7 +103,7 @@ impl<'a> Outlook<'a> {
             );
         }
         let has_its_cpus =
-            rooms.iter().filter(|room| room.has_cpus_for_steps(&submission.spec, priority)).count()
+            rooms.iter().filter(|room| room.has_room_for_steps(&submission.spec, priority)).count()
                 >= submission.spec.nodes() as usize;
         let rooms: Vec<_> = rooms.iter().filter(|room| queue.suits(room, &submission.spec)).collect();
         let (reservable, expected) = (self.reservable_bytes, queue.expectation(job));
@@ -119,7 +119,10 @@ impl<'a> Outlook<'a> {
         } else if priority != Priority::Child && expected.memory_bytes > self.free_dram {
             "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
         } else if submission.spec.nodes() > 1 && !has_its_cpus {
-            format!("it waits for other jobs to free enough CPUs on {} nodes", submission.spec.nodes())
+            format!(
+                "it waits for other jobs to free enough CPUs on {} nodes, with some cache on each",
+                submission.spec.nodes()
+            )
         } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {
             BEHIND_ANOTHER.into()
         } else if fitting().next().is_some() {

@@ -29,6 +29,8 @@ pub(super) struct Standings<'a> {
     added: BTreeMap<Association, Holding>,
     /// The same for the limits, where it includes the jobs that wait for an account's.
     added_for_limits: BTreeMap<Holder, Holding>,
+    /// What the jobs want that wait for room, and meanwhile leave their limits to later jobs.
+    lent_limits: BTreeMap<Holder, Holding>,
 }
 
 impl<'a> Standings<'a> {
@@ -46,32 +48,38 @@ impl<'a> Standings<'a> {
             accounts: ledger.sums(|association| association.account.clone().map(Holder::Account)),
             added: BTreeMap::new(),
             added_for_limits: BTreeMap::new(),
+            lent_limits: BTreeMap::new(),
         }
     }
 
-    pub fn add(&mut self, association: &Association, wanted: Holding) {
+    pub fn add(&mut self, association: &Association, wanted: Holding, lends_limits: bool) {
         let added = self.added.entry(association.clone()).or_default();
         *added = added.plus(wanted);
         if association.account.is_some() {
             let held = &mut self.accounts.entry(association.top_level()).or_default().held;
             *held = held.plus(wanted);
         }
-        association.holders().for_each(|holder| self.add_for_limits(holder, wanted));
+        let sums = if lends_limits { &mut self.lent_limits } else { &mut self.added_for_limits };
+        association.holders().for_each(|holder| add_to(sums, holder, wanted));
     }
 
-    fn add_for_limits(&mut self, holder: Holder, wanted: Holding) {
-        let added = self.added_for_limits.entry(holder).or_default();
-        *added = added.plus(wanted);
+    fn counted_for_limits(&self, holder: &Holder) -> Holding {
+        self.ledger.held_by(holder).plus(self.added_for_limits.get(holder).copied().unwrap_or_default())
+    }
+
+    /// Whether the job is within its limits only while earlier ones wait for room.
+    pub fn needs_lent_limits(&self, association: &Association, wanted: Holding) -> bool {
+        let lent = |holder: &Holder| self.lent_limits.get(holder).copied().unwrap_or_default();
+        self.allowances
+            .excess(association, |holder| self.counted_for_limits(holder).plus(lent(holder)).plus(wanted))
+            .is_some()
     }
 
     /// If it is not, the job counts against that limit from here on, so that smaller ones cannot keep it out for ever.
     pub fn is_within_limits(&mut self, association: &Association, wanted: Holding) -> bool {
-        let held = |holder: &Holder| {
-            let added = self.added_for_limits.get(holder).copied().unwrap_or_default();
-            self.ledger.held_by(holder).plus(added).plus(wanted)
-        };
+        let held = |holder: &Holder| self.counted_for_limits(holder).plus(wanted);
         let Some(Excess { holder, .. }) = self.allowances.excess(association, held) else { return true };
-        self.add_for_limits(holder, wanted);
+        add_to(&mut self.added_for_limits, holder, wanted);
         false
     }
 
@@ -94,6 +102,11 @@ impl<'a> Standings<'a> {
             (held.memory_bytes as f64 + WEIGHT_OF_THE_PAST * mean_memory_bytes) / self.rack_memory_bytes;
         Rank((cpus.max(memory) / f64::from(self.allowances.of(holder).shares.max(1))).to_bits())
     }
+}
+
+fn add_to(sums: &mut BTreeMap<Holder, Holding>, holder: Holder, wanted: Holding) {
+    let sum = sums.entry(holder).or_default();
+    *sum = sum.plus(wanted);
 }
 
 /// Use for each share. The bits of floats that are not negative sort as their values do.

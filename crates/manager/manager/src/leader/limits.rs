@@ -2,12 +2,9 @@
 
 use std::fmt;
 
-use sk_protocol::codec::encoded_bytes;
-use sk_protocol::ids::JobId;
-use sk_protocol::job::{Hold, JobSpec, JobState};
-use sk_protocol::manager::JOBS_AT_ONCE_MAX;
+use sk_protocol::job::{Hold, JobSpec};
 use sk_protocol::sharing::{
-    self, Allowance, Association, HeldBy, Holder, JobChange, Limited, Queueing, Setting, TaskUpdate,
+    self, Allowance, Association, HeldBy, Holder, JobChange, Limited, Queueing, Setting,
 };
 use sk_protocol::size::ByteSize;
 
@@ -16,12 +13,6 @@ use crate::state::stored::{Allowances, Terms};
 use crate::state::{ROOT, RackState};
 
 const ACCOUNT_NAME_BYTES_MAX: usize = 64;
-const CHANGES_MAX: usize = 16;
-const CHANGES_BYTES_MAX: usize = 16 << 10;
-const UPDATES_MAX: usize = 1000;
-const REQUEST_BYTES_MAX: usize = 1 << 20;
-/// Each job gets a copy of its changes.
-const APPLIED_BYTES_MAX: usize = 16 << 20;
 
 /// A limit that some jobs would exceed together.
 pub(crate) struct Excess {
@@ -88,7 +79,7 @@ impl Allowances {
     }
 
     /// `before` is what the job has had so far.
-    fn check_right(&self, uid: u32, before: Terms, change: &JobChange) -> Result<(), String> {
+    pub(super) fn check_right(&self, uid: u32, before: Terms, change: &JobChange) -> Result<(), String> {
         let deed = match *change {
             _ if uid == ROOT => return Ok(()),
             JobChange::Hold(by) if [by, before.queueing.held_by].contains(&Some(HeldBy::Root)) => {
@@ -112,7 +103,7 @@ impl Allowances {
 
 /// Also gives the job the account that it is charged to, if there is one.
 pub(super) fn check_submission(
-    RackState { members, allowances, .. }: &RackState,
+    RackState { members, allowances, queue, .. }: &RackState,
     spec: &mut JobSpec,
 ) -> Result<(), String> {
     let (uid, queueing) = (spec.user.uid, spec.queueing);
@@ -131,79 +122,15 @@ pub(super) fn check_submission(
     if let Some(account) = &association.account {
         spec.labels.account = Some(account.to_string());
     }
-    match allowances.excess(&association, |_| Holding::wanted(spec)) {
-        Some(excess) if spec.parent.is_none() => Err(format!("this job could never start: {excess}")),
+    // A limit that is lowered must not end a running job, so a child may always be as large as its parent.
+    let (wanted, parent) =
+        (Holding::wanted(spec), spec.parent.map(|id| Holding::wanted(queue.spec_of(&queue.jobs[&id]))));
+    let fits_parent =
+        parent.is_some_and(|held| wanted.cpus <= held.cpus && wanted.memory_bytes <= held.memory_bytes);
+    match allowances.excess(&association, |_| wanted) {
+        Some(excess) if !fits_parent => Err(format!("this job could never start: {excess}")),
         _ => Ok(()),
     }
-}
-
-pub(super) fn check_updates(state: &RackState, updates: &mut [TaskUpdate], uid: u32) -> Result<(), String> {
-    let jobs: usize = updates.iter().map(|it| it.jobs.len()).sum();
-    let bytes: usize = updates.iter().map(|it| it.jobs.len() * encoded_bytes(&it.changes)).sum();
-    if updates.len() > UPDATES_MAX
-        || jobs > JOBS_AT_ONCE_MAX
-        || bytes > APPLIED_BYTES_MAX
-        || encoded_bytes(&updates) > REQUEST_BYTES_MAX
-    {
-        return Err("these are too many jobs or changes for one command; name fewer at a time".into());
-    }
-    let mut outcome = Err("all these jobs have ended".into());
-    for TaskUpdate { jobs, changes } in updates {
-        jobs.sort_unstable();
-        for tasks in state.queue.by_submission(jobs, uid) {
-            check_update(state, (tasks[0], true), &tasks, changes, uid)?;
-            outcome = Ok(());
-        }
-    }
-    outcome
-}
-
-/// The tasks are those of one submission that the id stands for.
-pub(super) fn check_update(
-    RackState { members, queue, allowances, .. }: &RackState,
-    (id, task_only): (JobId, bool),
-    tasks: &[JobId],
-    changes: &[JobChange],
-    uid: u32,
-) -> Result<(), String> {
-    members.view.version.require(sharing::SINCE, "changing a job")?;
-    if changes.len() > CHANGES_MAX || encoded_bytes(&changes) > CHANGES_BYTES_MAX {
-        return Err("these changes are too many or too long for one request".into());
-    }
-    let tasks: Vec<_> = tasks.iter().map(|task| &queue.jobs[task]).collect();
-    let (array, mut spec) = (tasks[0].submission, JobSpec::clone(queue.spec_of(tasks[0])));
-    for change in changes {
-        tasks.iter().try_for_each(|task| allowances.check_right(uid, queue.terms_of(task), change))?;
-        let indexes = spec.batch.as_mut().and_then(|batch| batch.array.as_mut());
-        match change {
-            JobChange::Name(_) | JobChange::Comment(_) if indexes.is_some() && (task_only || id != array) => {
-                return Err(format!(
-                    "the tasks of an array have one name and one comment; change those of array {array}"
-                ));
-            }
-            JobChange::Begin(_) | JobChange::Top
-                if tasks.iter().all(|task| task.state != JobState::Pending) =>
-            {
-                return Err(format!("job {id} is no longer pending"));
-            }
-            JobChange::TimeLimitSeconds(_) if tasks.iter().all(|task| task.state == JobState::Completing) => {
-                return Err(format!("job {id} is being ended already"));
-            }
-            // The node that it moves to may have been told the old limit already.
-            JobChange::TimeLimitSeconds(_)
-                if tasks.iter().any(|task| task.start.iter().any(|it| it.move_under_way().is_some())) =>
-            {
-                return Err(format!("job {id} is being moved; try again in a moment"));
-            }
-            JobChange::ArrayLimit(most) => {
-                indexes.ok_or_else(|| format!("job {id} is no array"))?.running_max = *most
-            }
-            JobChange::Name(name) => spec.name.clone_from(name),
-            JobChange::Comment(comment) => spec.labels.comment.clone_from(comment),
-            _ => {}
-        }
-    }
-    super::admission::check_spec(&spec)
 }
 
 pub(super) fn check_settings(

@@ -25,6 +25,7 @@ mod retries;
 mod rooms;
 mod schedule;
 mod stuck;
+mod updates;
 mod waiting;
 
 use std::time::Duration;
@@ -56,6 +57,12 @@ const STATES_MAX: usize = 16;
 pub enum Ask {
     Submit(Submit, JobIds),
     Move(MoveRequest),
+    /// See [`sk_protocol::manager::Request::Overdue`].
+    Overdue {
+        node: NodeId,
+        attempt: AttemptId,
+        limit_seconds: u64,
+    },
     Command(Command),
     /// Takes effect at most once.
     Once(Ticket, Box<Ask>),
@@ -145,6 +152,10 @@ impl Leader {
             Ask::Move(request) => {
                 may_ask.and_then(|()| moving::begin(&mut self.draft, &self.upgraded, by, request))
             }
+            Ask::Overdue { node, attempt, limit_seconds } => {
+                updates::check_not_extended(self.draft.state(), attempt.job, limit_seconds)
+                    .and_then(|()| self.command(by, Command::Overdue { node, attempt }))
+            }
             Ask::Command(command) => may_ask.and_then(|()| self.command(by, command)),
         };
         self.place_pages();
@@ -168,7 +179,7 @@ impl Leader {
 
     /// When there must be an entry even if nobody asks for anything.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.scheduler.next_begin()
+        self.scheduler.next_pass()
     }
 
     /// While this is set, no job is given a node.
@@ -240,10 +251,10 @@ impl Leader {
             }
             Command::Update { job, task_only, changes, uid } => {
                 let tasks = self.draft.state().queue.to_update(*job, *task_only, *uid)?;
-                limits::check_update(self.draft.state(), (*job, *task_only), &tasks, changes, *uid)?;
+                updates::check_update(self.draft.state(), (*job, *task_only), &tasks, changes, *uid)?;
             }
             Command::UpdateTasks { updates, uid } => {
-                limits::check_updates(self.draft.state(), updates, *uid)?
+                updates::check_updates(self.draft.state(), updates, *uid)?
             }
             Command::CancelTasks { jobs, states, .. }
                 if jobs.len() > JOBS_AT_ONCE_MAX || states.len() > STATES_MAX =>

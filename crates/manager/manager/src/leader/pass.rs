@@ -8,7 +8,7 @@ use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{JobSpec, Timestamp};
 
 use super::backfill::{Deadlines, deadline};
-use super::preemption::Victims;
+use super::preemption::{Refusals, Victims};
 use super::rooms::{Room, has_enough_nodes};
 use super::waiting::{Class, Obstacle, Shape};
 use crate::state::queue::{Job, Priority};
@@ -26,6 +26,7 @@ pub(super) struct Pass<'a> {
     pub free_memory: u64,
     now: Timestamp,
     deadlines: &'a Deadlines,
+    refusals: &'a Refusals,
     /// Only an urgent job that does not fit needs these.
     victims: OnceCell<Victims>,
     free_dram: u64,
@@ -33,6 +34,7 @@ pub(super) struct Pass<'a> {
     claims: usize,
     /// What each parent has lent to the steps that this pass starts.
     lent: BTreeMap<Option<JobId>, u64>,
+    lent_caches: Vec<(Option<JobId>, NodeName)>,
 }
 
 pub(super) enum Verdict {
@@ -54,7 +56,12 @@ pub(super) struct Patience {
 }
 
 impl<'a> Pass<'a> {
-    pub fn new(state: &'a RackState, deadlines: &'a Deadlines, now: Timestamp) -> Self {
+    pub fn new(
+        state: &'a RackState,
+        deadlines: &'a Deadlines,
+        refusals: &'a Refusals,
+        now: Timestamp,
+    ) -> Self {
         let RackState { members, queue, .. } = state;
         let reservable_bytes = members.reservable_bytes();
         Self {
@@ -64,11 +71,13 @@ impl<'a> Pass<'a> {
             free_memory: reservable_bytes.saturating_sub(queue.reserved_bytes),
             now,
             deadlines,
+            refusals,
             victims: OnceCell::new(),
             free_dram: queue.unexpected_dram(members),
             is_idle: queue.started_jobs() == 0,
             claims: 0,
             lent: BTreeMap::new(),
+            lent_caches: Vec::new(),
         }
     }
 
@@ -120,6 +129,7 @@ impl<'a> Pass<'a> {
         let end = deadline(self.now, queue.terms_of(job).time_limit_seconds).filter(|_| spec.nodes() == 1);
         let fits = |room: &Room| {
             room.fits(resources, priority)
+                || self.may_borrow_cache(job, room)
                 || room.free_until(end).covers(Share::needed(resources, room.member))
         };
         let suitable = || self.rooms.iter().enumerate().filter(|(_, room)| queue.suits(room, spec));
@@ -148,7 +158,7 @@ impl<'a> Pass<'a> {
         let has_memory = memory <= self.free_memory;
         let has_room = fits(room)
             && has_memory
-            && others.iter().all(|&other| self.rooms[other].has_cpus_for_steps(spec, priority));
+            && others.iter().all(|&other| self.rooms[other].has_room_for_steps(spec, priority));
         let has_dram = self.is_idle || priority == Priority::Child || expected.memory_bytes <= self.free_dram;
         let starts = has_room
             && (class.is_urgent() || (has_dram && room.has_cache_for(resources, expected, priority)));
@@ -165,9 +175,13 @@ impl<'a> Pass<'a> {
             // A step uses the CPUs that its job holds there.
             share.cpus = 0;
         }
+        if starts && self.may_borrow_cache(job, room) {
+            share.cache_bytes = 0;
+            self.lent_caches.push((spec.parent, room.node.name));
+        }
         let held = |&other: &usize| OtherNode {
             name: self.rooms[other].node.name,
-            share: Share { cpus: self.rooms[other].cpus_for_steps(spec), cache_bytes: 0 },
+            share: self.rooms[other].share_for_steps(spec),
         };
         let grant = Grant {
             attempt: AttemptId { job: id, attempt: job.attempt },
@@ -195,23 +209,43 @@ impl<'a> Pass<'a> {
         Verdict::Starts(grant)
     }
 
+    /// Whether it is a step, and no other step uses the cache that its job holds on this node.
+    fn may_borrow_cache(&self, step: &Job, room: &Room) -> bool {
+        let (queue, name) = (&self.state.queue, room.node.name);
+        let spec = queue.spec_of(step);
+        let Some(parent) = spec.parent.filter(|_| spec.is_step).map(|parent| &queue.jobs[&parent]) else {
+            return false;
+        };
+        let needed_bytes = Share::needed(&spec.resources, room.member).cache_bytes;
+        let mut held = parent.start.iter().flat_map(|start| &start.other_nodes);
+        let mut steps = parent.children.iter().filter_map(|child| queue.jobs[child].start.as_ref());
+        held.any(|other| other.name == name && other.share.cache_bytes >= needed_bytes)
+            && !steps.any(|start| start.node.name == name && start.share.cache_bytes == 0)
+            && !self.lent_caches.contains(&(spec.parent, name))
+    }
+
     fn claim(&mut self, shares: &[(usize, Share)], class: Class, has_memory: bool) -> Verdict {
         // Suspended jobs may hold the memory that it waits for, and need these CPUs in order to end.
         if !has_memory && !self.state.queue.resuming.is_empty() {
             return Verdict::PASSED_OVER;
         }
         self.claims += 1;
-        let mut victims = Vec::new();
+        let (mut victims, mut has_no_plan) = (Vec::new(), false);
         // Nobody is suspended for a job that could not start even then.
         if let Some(candidates) = self.victims.get_mut().filter(|_| class.is_urgent() && has_memory) {
             let plans: Option<Vec<_>> =
                 shares.iter().map(|&(place, share)| candidates.plan(&self.rooms[place], share)).collect();
+            has_no_plan = plans.is_none();
             victims.extend(plans.into_iter().flatten().flat_map(|plan| candidates.carry_out(plan)));
         }
         let gathers = shares.iter().any(|&(place, _)| self.rooms[place].free.cpus > 0) || !has_memory;
         for &(place, share) in shares {
             let needed_at = self.deadlines.when_free(&self.rooms[place], share.cpus);
-            self.rooms[place].keep(share, needed_at.filter(|_| !class.is_urgent()));
+            let room = &mut self.rooms[place];
+            if has_no_plan {
+                room.kept.lent_to_suspended = room.kept.lent_to_suspended.plus(share.at_most(room.free));
+            }
+            room.keep(share, needed_at.filter(|_| !class.is_urgent()));
         }
         Verdict::Waits { victims, gathers }
     }
@@ -219,7 +253,9 @@ impl<'a> Pass<'a> {
     /// How good a node is to wait for. The one that must be free first stays the best while short jobs borrow its CPUs,
     /// which the one with the most free CPUs would not.
     fn prospect(&self, room: &Room, need: Share, class: Class) -> impl Ord + use<> {
-        let victims = class.is_urgent().then(|| self.victims.get_or_init(|| Victims::new(&self.state.queue)));
+        let victims = class
+            .is_urgent()
+            .then(|| self.victims.get_or_init(|| Victims::new(&self.state.queue, self.refusals)));
         let plan = victims.and_then(|victims| victims.plan(room, need));
         let free_at = (self.claims < CLAIMS_BY_DEADLINE).then(|| self.deadlines.when_free(room, need.cpus));
         (plan.map(Reverse), free_at.flatten().map(Reverse))
@@ -235,7 +271,7 @@ impl<'a> Pass<'a> {
         let mut places: Vec<_> = (0..self.rooms.len()).filter(suits).collect();
         places.sort_by_cached_key(|&place| {
             let room = &self.rooms[place];
-            let need = Share { cpus: room.cpus_for_steps(spec), cache_bytes: 0 };
+            let need = room.share_for_steps(spec);
             (Reverse((self.prospect(room, need, class), room.free.cpus)), room.jobs)
         });
         places.truncate(wanted);

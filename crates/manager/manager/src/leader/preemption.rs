@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{JobState, Timestamp};
+use sk_protocol::manager::OrderNumber;
 use sk_protocol::sharing::Qos;
 
 use super::rooms::Room;
@@ -16,11 +17,54 @@ use crate::state::stored::{Phase, Share};
 /// The lowest class goes first, and in it the job that started last, whose cache is likely to be the smallest.
 type Candidate = Reverse<(Qos, Timestamp, JobId)>;
 
+/// A job that has refused to make way is asked again after this long, and after twice as long with each further refusal,
+/// up to 256 times this.
+const FIRST_RETRY_MS: u64 = 2000;
+
+/// The running jobs that have refused to be suspended. Many of their reasons pass, such as a lock or a step that is ending.
+#[derive(Default)]
+pub(super) struct Refusals {
+    pub now: Timestamp,
+    latest: BTreeMap<JobId, Refusal>,
+}
+
+struct Refusal {
+    order: OrderNumber,
+    earlier: u32,
+    lapses: Timestamp,
+}
+
+impl Refusals {
+    /// Call it whenever the job may have changed.
+    pub fn follow(&mut self, queue: &Queue, id: JobId) {
+        let job = queue.jobs.get(&id).filter(|job| !job.state.has_ended());
+        let start = job.and_then(|job| job.start.as_ref()).filter(|start| !start.is_suspended());
+        let Some(suspension) = start.and_then(|start| start.suspension.as_ref()) else {
+            self.latest.remove(&id);
+            return;
+        };
+        let last = self.latest.get(&id);
+        if suspension.refusal.is_some() && last.is_none_or(|last| last.order != suspension.order) {
+            let earlier = last.map_or(0, |last| last.earlier + 1);
+            let lapses = Timestamp(self.now.0.saturating_add(FIRST_RETRY_MS << earlier.min(8)));
+            self.latest.insert(id, Refusal { order: suspension.order, earlier, lapses });
+        }
+    }
+
+    pub fn next_lapse(&self) -> Option<Timestamp> {
+        self.latest.values().map(|refusal| refusal.lapses).filter(|&at| at > self.now).min()
+    }
+
+    fn has_lapsed(&self, id: JobId) -> bool {
+        self.latest.get(&id).is_none_or(|refusal| refusal.lapses <= self.now)
+    }
+}
+
 /// The jobs that may be suspended, during one pass.
 pub(super) struct Victims {
     /// For each node, with what each of them holds there together with its steps and children.
     candidates: BTreeMap<NodeName, BTreeMap<Candidate, Share>>,
-    /// Those among them that are being suspended already.
+    /// Those among them that are being suspended already, or are ending.
     leaving: BTreeSet<JobId>,
 }
 
@@ -33,15 +77,17 @@ pub(super) struct Plan {
 }
 
 impl Victims {
-    pub fn new(queue: &Queue) -> Self {
+    pub fn new(queue: &Queue, refusals: &Refusals) -> Self {
         let mut victims = Self { candidates: BTreeMap::new(), leaving: BTreeSet::new() };
         for (_, id) in queue.running() {
             let head = queue.head_of(id);
             let (job, qos) = (&queue.jobs[&head], queue.terms_of(&queue.jobs[&head]).queueing.qos);
             let Some((start, own)) = job.start.as_ref().zip(queue.jobs[&id].start.as_ref()) else { continue };
-            let has_refused = start.suspension.as_ref().is_some_and(|it| it.refusal.is_some());
+            let has_refused = start.suspension.as_ref().is_some_and(|it| it.refusal.is_some())
+                && !refusals.has_lapsed(head);
             match start.phase() {
                 Phase::Suspending | Phase::Frozen => drop(victims.leaving.insert(head)),
+                Phase::Resumed if job.state == JobState::Completing => drop(victims.leaving.insert(head)),
                 Phase::Resumed
                     if job.state == JobState::Running
                         && qos != Qos::Urgent

@@ -28,6 +28,9 @@ pub(super) struct Room<'a> {
 pub(super) struct Kept {
     /// What running jobs have yet to free for them.
     pub owed: Share,
+    /// What is kept for an urgent job that no suspension can make room for. Suspended jobs may resume in it, since the jobs
+    /// that cannot make way may be waiting for them.
+    pub lent_to_suspended: Share,
     idle_cpus: u32,
     /// The idle CPUs may be lent until then. It is zero if nobody knows when they will be needed.
     needed_at: Option<Timestamp>,
@@ -96,12 +99,14 @@ impl Room<'_> {
     }
 
     /// What a job holds here if this is one of its other nodes.
-    pub fn cpus_for_steps(&self, spec: &JobSpec) -> u32 {
-        spec.resources.cpus.min(self.member.cpus)
+    pub fn share_for_steps(&self, spec: &JobSpec) -> Share {
+        let step = Resources { cpus: spec.resources.cpus.min(self.member.cpus), ..Resources::default() };
+        Share::needed(&step, self.member)
     }
 
-    pub fn has_cpus_for_steps(&self, spec: &JobSpec, priority: Priority) -> bool {
-        self.suits_steps(spec) && (priority == Priority::Child || self.free.cpus >= self.cpus_for_steps(spec))
+    pub fn has_room_for_steps(&self, spec: &JobSpec, priority: Priority) -> bool {
+        self.suits_steps(spec)
+            && (priority == Priority::Child || self.free.covers(self.share_for_steps(spec)))
     }
 }
 

@@ -4,7 +4,7 @@
 //! need, and later jobs get only what is left, or borrow it for a time. So small jobs fill gaps, but cannot keep a large
 //! one waiting for ever.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::Timestamp;
@@ -16,8 +16,10 @@ use super::draft::Draft;
 use super::fair_share::{FairOrder, Standings};
 use super::ledger::{Holding, Ledger};
 use super::pass::{Pass, Patience, Verdict};
+use super::preemption::Refusals;
 use super::waiting::{Class, Line, Obstacle, Waiting};
 use super::{resuming, stuck};
+use crate::state::queue::{Job, Queue};
 use crate::state::stored::Cause;
 use crate::state::{Command, RackState};
 
@@ -41,10 +43,13 @@ pub(super) struct Scheduler {
     waiting: Waiting,
     ledger: Ledger,
     deadlines: Deadlines,
+    refusals: Refusals,
     /// The rack as it was when the parked jobs were last judged.
     offer: Offer,
     /// How many later jobs have started while a job waited only to run better. A new leader counts from 0.
     overtaken: BTreeMap<JobId, usize>,
+    /// The jobs that have lost room to others while a limit kept them out. They no longer leave their limits to later jobs.
+    keep_their_limits: BTreeSet<JobId>,
     /// For each line, a job that has gathered room at the front of the queue, and since when. A new leader knows none.
     fronts: BTreeMap<(Class, Association), (Timestamp, JobId)>,
 }
@@ -71,8 +76,13 @@ impl Scheduler {
         state.queue.runnable.iter().for_each(|&(_, id)| self.enter(state, id));
     }
 
+    /// When there must be a pass even if nothing changes.
+    pub fn next_pass(&self) -> Option<Timestamp> {
+        self.next_begin().into_iter().chain(self.refusals.next_lapse()).min()
+    }
+
     /// When a job's `--begin` next calls for a pass.
-    pub fn next_begin(&self) -> Option<Timestamp> {
+    fn next_begin(&self) -> Option<Timestamp> {
         match self.waiting.obstacles().next()? {
             (&Obstacle::Begin(at), _) => Some(at),
             _ => None,
@@ -82,6 +92,7 @@ impl Scheduler {
     /// Call it before an entry changes anything.
     pub fn advance(&mut self, now: Timestamp) {
         self.ledger.advance(now);
+        self.refusals.now = now;
     }
 
     pub fn schedule(&mut self, draft: &mut Draft) {
@@ -134,7 +145,7 @@ impl Scheduler {
     pub fn follow(&mut self, draft: &mut Draft) -> bool {
         let (touched, mut has_new) = (draft.take_touched(), false);
         let state = draft.state();
-        touched.jobs.into_iter().for_each(|id| self.follow_job(state, id));
+        touched.jobs.iter().for_each(|&id| self.follow_job(state, id));
         self.fronts.retain(|_, (_, id)| !touched.runnable.contains(id));
         for id in touched.runnable {
             if state.queue.is_runnable(id) {
@@ -143,10 +154,12 @@ impl Scheduler {
             } else {
                 self.waiting.remove(id);
                 self.overtaken.remove(&id);
+                self.keep_their_limits.remove(&id);
             }
         }
-        for parent in touched.parents {
-            for id in self.waiting.parked_at(&Obstacle::Parent(parent)) {
+        let namesakes = touched.jobs.into_iter().map(Obstacle::Namesake);
+        for obstacle in touched.parents.into_iter().map(Obstacle::Parent).chain(namesakes) {
+            for id in self.waiting.parked_at(&obstacle) {
                 self.waiting.enter(state, id);
                 has_new = true;
             }
@@ -157,6 +170,7 @@ impl Scheduler {
     fn follow_job(&mut self, state: &RackState, id: JobId) {
         self.ledger.follow(state, id);
         self.deadlines.follow(&state.queue, id);
+        self.refusals.follow(&state.queue, id);
     }
 
     fn enter(&mut self, state @ RackState { queue, allowances, .. }: &RackState, id: JobId) {
@@ -174,7 +188,7 @@ impl Scheduler {
 
     /// The result may be thrown away, since this changes no job's place in the order.
     fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool) -> Outcome {
-        let pass = Pass::new(state, &self.deadlines, now);
+        let pass = Pass::new(state, &self.deadlines, &self.refusals, now);
         unpark(&mut self.waiting, &mut self.offer, &pass);
         let cpus = pass.rooms.iter().map(|room| u64::from(room.member.cpus)).sum();
         let standings =
@@ -192,7 +206,18 @@ impl Scheduler {
     }
 
     /// Notes who was overtaken in a pass that is carried out, and who was at its front.
-    fn adopt(&mut self, Outcome { decisions, deferred, front, .. }: Outcome, now: Timestamp) -> Vec<Command> {
+    fn adopt(
+        &mut self,
+        Outcome { decisions, deferred, limited, front, .. }: Outcome,
+        now: Timestamp,
+    ) -> Vec<Command> {
+        for (id, node) in limited {
+            if decisions.iter().any(
+                |it| matches!(it, Command::Start(grant) if node.is_none_or(|node| node == grant.node.name)),
+            ) {
+                self.keep_their_limits.insert(id);
+            }
+        }
         for (id, earlier_decisions) in deferred {
             *self.overtaken.entry(id).or_default() += decisions.len() - earlier_decisions;
         }
@@ -215,7 +240,7 @@ fn unpark(waiting: &mut Waiting, last: &mut Offer, pass: &Pass) {
         return;
     }
     let may_be_gone = |&(obstacle, sample): &(&Obstacle, JobId)| match obstacle {
-        Obstacle::Begin(_) | Obstacle::Rule => false,
+        Obstacle::Begin(_) | Obstacle::Rule | Obstacle::Namesake(_) => false,
         Obstacle::Parent(_) => true,
         Obstacle::Fence => offer.lingering != last.lingering,
         Obstacle::Node(name) => pass.takes_jobs(*name),
@@ -245,6 +270,8 @@ struct Outcome {
     /// Each with the number of decisions before it.
     deferred: Vec<(JobId, usize)>,
     blocked: Vec<(JobId, Obstacle)>,
+    /// Those that a limit has kept out, each with the node that it names.
+    limited: Vec<(JobId, Option<NodeName>)>,
     /// Set by the first job that has had to wait in its fair turn: to that job and its line, if it gathers room.
     front: Option<Option<((Class, Association), JobId)>>,
 }
@@ -314,10 +341,10 @@ impl Walk<'_> {
     }
 
     fn serve_job(&mut self, id: JobId, class: Class, association: &Association) -> Served {
-        let (queue, Outcome { decisions, deferred, blocked, .. }) =
+        let (queue, Outcome { decisions, deferred, blocked, limited, .. }) =
             (&self.pass.state.queue, &mut self.outcome);
         let job = &queue.jobs[&id];
-        if let Some(obstacle) = self.pass.obstacle(job) {
+        if let Some(obstacle) = self.pass.obstacle(job).or_else(|| started_namesake(queue, job, decisions)) {
             blocked.push((id, obstacle));
             return Served::GoOn;
         }
@@ -325,13 +352,18 @@ impl Walk<'_> {
         let wanted = Holding::wanted(spec);
         // A parent would never end if its child had to wait for it to.
         if class != Class::Child && !self.standings.is_within_limits(association, wanted) {
+            limited.push((id, spec.resources.node));
             return Served::IsLimited;
         }
+        // Nobody may claim more room than their limits would let them use.
+        let must_start_now = class != Class::Child && self.standings.needs_lent_limits(association, wanted);
         let is_patient = |&overtaken: &usize| overtaken < queue.started_jobs().max(4) * OVERTAKING_ROUNDS;
         let patience = Patience {
-            may_defer: self.scheduler.overtaken.get(&id).is_none_or(is_patient)
+            may_defer: !must_start_now
+                && self.scheduler.overtaken.get(&id).is_none_or(is_patient)
                 && deferred.len() < CLAIMS_MAX,
-            may_claim: self.waits < CLAIMS_MAX || spec.resources.node.is_some() || !needs_free_cpus(class),
+            may_claim: !must_start_now
+                && (self.waits < CLAIMS_MAX || spec.resources.node.is_some() || !needs_free_cpus(class)),
         };
         let served = match self.pass.consider(id, class, patience) {
             Verdict::Deferred => {
@@ -346,12 +378,15 @@ impl Walk<'_> {
                 decisions.extend(
                     victims.into_iter().map(|job| Command::Suspend { job, cause: Cause::Preemption(id) }),
                 );
-                self.waits += usize::from(spec.resources.node.is_none());
+                self.waits += usize::from(spec.resources.node.is_none() && !must_start_now);
                 Served::Waits { gathers }
             }
         };
-        if (patience.may_claim || matches!(served, Served::GoOn)) && !spec.is_step {
-            self.standings.add(association, wanted);
+        let starts = matches!(served, Served::GoOn);
+        if (patience.may_claim || starts) && !spec.is_step {
+            let lends_limits =
+                !starts && needs_free_cpus(class) && !self.scheduler.keep_their_limits.contains(&id);
+            self.standings.add(association, wanted, lends_limits);
         }
         served
     }
@@ -359,9 +394,30 @@ impl Walk<'_> {
     /// Suspended jobs hold memory, so they go before all but urgent jobs.
     fn resume_those_that_fit(&mut self) {
         let queue = &self.pass.state.queue;
-        let decide = |&id| resuming::decide(&mut self.pass.rooms, queue, id, self.now);
+        let rooms = &mut self.pass.rooms;
+        let unclaimed: Vec<_> = rooms.iter().map(|room| room.free).collect();
+        rooms.iter_mut().for_each(|room| room.free = room.free.plus(room.kept.lent_to_suspended));
+        let decide = |&id| resuming::decide(rooms, queue, id, self.now);
         self.outcome.decisions.extend(queue.resuming.iter().filter_map(decide));
+        rooms
+            .iter_mut()
+            .zip(unclaimed)
+            .for_each(|(room, unclaimed)| room.free = room.free.at_most(unclaimed));
     }
+}
+
+/// A singleton's dependency covers only the jobs that had its name when it was submitted.
+fn started_namesake(queue: &Queue, job: &Job, decisions: &[Command]) -> Option<Obstacle> {
+    let own = Some(queue.spec_of(job)).filter(|spec| spec.dependency.singleton)?;
+    let starting = decisions
+        .iter()
+        .filter_map(|it| if let Command::Start(grant) = it { Some(grant.attempt.job) } else { None });
+    let is_namesake = |id: &JobId| {
+        let (other, spec) = (&queue.jobs[id], queue.spec_of(&queue.jobs[id]));
+        other.submission != job.submission && (spec.user.uid, &spec.name) == (own.user.uid, &own.name)
+    };
+    let mut started = queue.running().map(|(_, id)| id).chain(queue.stored.iter().copied()).chain(starting);
+    started.find(is_namesake).map(Obstacle::Namesake)
 }
 
 /// A child may overfill a node, and an urgent job has others suspended.

@@ -63,6 +63,8 @@ pub(super) enum Obstacle {
     Rule,
     /// It is a child, so the cause may also be what its parent has to lend, or the draining nodes that it may use.
     Parent(JobId),
+    /// It is a singleton, and this job of the same name runs or is suspended.
+    Namesake(JobId),
     /// A fenced node may still run what must end first.
     Fence,
     /// The node that it names takes no jobs.

@@ -156,7 +156,14 @@ impl Monitor {
                 }
                 command(Command::Ended { node, attempt, outcome }, ROOT).await
             }
-            Request::Overdue { node, attempt } => command(Command::Overdue { node, attempt }, ROOT).await,
+            Request::Overdue { node, attempt, limit_seconds } => {
+                self.command(
+                    by,
+                    Ask::Overdue { node, attempt, limit_seconds: limit_seconds.unwrap_or(u64::MAX) },
+                    ROOT,
+                )
+                .await
+            }
             Request::Submit { since: Since::NotYet, .. } => {
                 self.group.read(|it| Response::Position(it.state.queue.position())).await
             }

@@ -97,8 +97,10 @@ fn what_must_follow_a_job_waits_for_its_fenced_node() {
     rack.apply(Command::Cancel { job: early, uid: UID });
 
     let singleton = Dependency { singleton: true, ..Dependency::default() };
-    let late = [singleton, after(Milestone::Fail, [last]), Dependency::default()]
-        .map(|dependency| rack.submit(JobSpec { dependency, ..batch(|_| ()) }));
+    let late = [singleton, after(Milestone::Fail, [last]), Dependency::default()].map(|dependency| {
+        let name = if dependency.singleton { "job" } else { "other" }.into();
+        rack.submit(JobSpec { dependency, name, ..batch(|_| ()) })
+    });
     assert_eq!(late.map(|job| rack.state_of(job)), [Pending, Pending, Running]);
     rack.apply(Command::JobsGone(node));
     assert_eq!(late.map(|job| rack.state_of(job)), [Running; 3]);

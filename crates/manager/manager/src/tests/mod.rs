@@ -11,6 +11,7 @@ mod expectations;
 mod failures;
 mod histories;
 mod long_queues;
+mod making_way;
 mod moving;
 mod queue;
 mod recovery;

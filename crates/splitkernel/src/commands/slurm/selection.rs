@@ -57,6 +57,12 @@ impl Selection {
         let ask = async |job, active_only| {
             let filter = JobFilter { job, active_only, after: JobId(0) };
             let mut jobs = match queue.while_rack_is_up(queue.manager.jobs(filter)).await? {
+                Err(ManagerError::Refused(_))
+                    if let Some(job) = job
+                        && moment > Timestamp(0) =>
+                {
+                    queue.recall_ended_after(job, moment).await
+                }
                 Err(ManagerError::Refused(_)) if job.is_some() => Vec::new(),
                 jobs => jobs?,
             };

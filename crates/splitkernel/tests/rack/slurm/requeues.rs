@@ -3,7 +3,10 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use sk_testkit::wait_until;
+
 use super::Login;
+use crate::archive::{cancel_arrays, wait_until_forgotten};
 use crate::manager_loss::MANAGERS;
 
 #[test]
@@ -66,4 +69,46 @@ fn a_job_is_not_charged_for_an_outage_of_the_managers_and_no_long_id_is_cut_shor
         let line = login.rack.cli(&format!("{list} -j {array}")).succeeded();
         assert_eq!(line.split_whitespace().next(), Some(&*format!("{array}_12")));
     }
+}
+
+#[test]
+fn a_job_that_has_just_ended_is_known_however_many_others_end() {
+    let login = Login::up("");
+    let job = login.sbatch("--wait", "true");
+    cancel_arrays(&login.rack, 3, 10_000);
+    wait_until_forgotten(&login.rack, &job);
+    assert!(login.shell(&format!("scontrol show job {job}")).contains("COMPLETED"));
+    login.output_of(&format!("-d afterok:{job}"), "true");
+    assert!(login.try_shell(&format!("sbatch -d afternotok:{job} job.sh")).stderr.contains("never start"));
+}
+
+#[test]
+fn the_job_of_a_queued_srun_is_held_while_that_is_stopped() {
+    let login = Login::up("");
+    let blocker = login.sbatch("--exclusive", "sleep 1000");
+    let srun = sk_testkit::start(&mut login.command("echo $$ > pid; exec srun echo ran"));
+    for (reason, signal) in [("Resources", "TSTP"), ("JobHeldUser", "CONT")] {
+        wait_until("the job waits for that reason", || login.shell("squeue -h -t PD -o %r") == reason);
+        let is_stopped = || login.shell("cut -d ' ' -f 3 /proc/$(cat pid)/stat") == "T";
+        wait_until("the command is ready for the signal", || is_stopped() == (signal == "CONT"));
+        login.shell(&format!("kill -{signal} $(cat pid)"));
+    }
+    login.shell(&format!("scancel {blocker}"));
+    assert_eq!(srun.finish().succeeded(), "ran\n");
+}
+
+#[test]
+fn a_job_that_is_cancelled_while_suspended_keeps_its_figures_and_one_that_cannot_start_refuses() {
+    let login = Login::up("");
+    let job = login.sbatch("", "touch began; sleep 1000");
+    login.wait_for_file("began");
+    login.shell(&format!("scontrol suspend {job}; scancel {job}"));
+    assert_eq!(login.end_of(&job), "CANCELLED");
+    assert_ne!(login.shell(&format!("sacct -nP -j {job} -o TotalCPU")), "");
+
+    login.shell("mkfifo fifo");
+    let stuck = login.sbatch("-i fifo", "cat");
+    assert!(
+        login.try_shell(&format!("timeout 30 scontrol suspend {stuck}")).stderr.contains("still starting")
+    );
 }

@@ -66,3 +66,16 @@ fn a_step_of_a_job_that_has_moved_runs_where_the_job_is_now() {
     login.shell(&format!("scontrol suspend {job}; scontrol resume {job}; touch go"));
     wait_until("it has gone on", || login.read(&format!("slurm-{job}.out")) == "data\ncompute-1\n");
 }
+
+#[test]
+fn a_range_or_a_part_of_the_nodes_may_be_named_and_steps_take_turns_on_each() {
+    let login = Login::up("--compute 3");
+    for (options, nodes) in
+        [("-N 1-3 -n 2 --ntasks-per-node=1", "2\n"), ("-N 3 -w compute-0,compute-1", "3\n")]
+    {
+        assert_eq!(login.output_of(&format!("--mem 64M {options}"), "echo $SLURM_NNODES"), nodes);
+    }
+    let script =
+        "for step in 1 2 3; do srun -n 1 -w compute-1 sh -c 'mkdir turn; sleep 1; rmdir turn' & done; wait";
+    assert_eq!(login.output_of("--mem 64M -w compute-0,compute-1", script), "");
+}

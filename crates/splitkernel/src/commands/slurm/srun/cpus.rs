@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use sk_protocol::ids::NodeName;
 
 const LOCKS_DIR: &str = "/tmp/.srun";
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -20,16 +21,29 @@ impl Claim {
     /// Waits for `count` CPUs, or all if there are fewer. One step at a time collects them, so none waits for ever.
     pub fn take(count: usize, may_overlap: bool) -> io::Result<Self> {
         let allowed = sched_getaffinity(None)?;
-        let mut others: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect();
+        Self::take_among(
+            "",
+            (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect(),
+            count,
+            may_overlap,
+        )
+    }
+
+    /// The same for another of the job's nodes, where it holds so many CPUs. That node chooses which they are.
+    pub fn take_on(node: NodeName, held: usize, count: usize, may_overlap: bool) -> io::Result<Self> {
+        Self::take_among(&format!("{node}-"), (0..held).collect(), count, may_overlap)
+    }
+
+    fn take_among(prefix: &str, mut others: Vec<usize>, count: usize, may_overlap: bool) -> io::Result<Self> {
         if may_overlap || count == 0 {
             return Ok(Self { cpus: others, _locks: Vec::new() });
         }
-        let turn = open("turn")?;
+        let turn = open(&format!("{prefix}turn"))?;
         turn.lock()?;
         let (count, mut cpus, mut locks) = (count.min(others.len()), Vec::new(), Vec::new());
         loop {
             for &cpu in &others {
-                let lock = open(&format!("cpu-{cpu}"))?;
+                let lock = open(&format!("{prefix}cpu-{cpu}"))?;
                 match lock.try_lock() {
                     Err(fs::TryLockError::WouldBlock) => continue,
                     locked => locked?,

@@ -22,7 +22,7 @@ use self::step::{OWN_ERRORS, Step, ThisJob};
 use crate::commands::run;
 use crate::job::environment::{self, StreamOptions};
 use crate::job::paths::{self, Paths};
-use crate::job::syntax::JobName;
+use crate::job::syntax::{JobName, NodeCounts};
 use crate::job::unsupported::{Srun, Unsupported};
 use crate::job::{JobOptions, Queue, TaskOptions, attached, terminal};
 use crate::rack::Rack;
@@ -222,14 +222,21 @@ impl Arguments {
     fn step_within(&self, job: &ThisJob) -> Result<Step> {
         let cpus_each = self.options.cpus.unwrap_or(job.tasks.cpus_each);
         ensure!(cpus_each <= job.cpus, "a task cannot have {cpus_each} CPUs in a job that has {}", job.cpus);
-        let TaskOptions { ntasks, nodes, ntasks_per_node, .. } = self.tasks;
+        let TaskOptions { ntasks, ntasks_per_node, .. } = self.tasks;
+        let nodes = self.tasks.nodes.as_ref().map(|counts| counts.nearest_to(job.tasks.nodes));
         let listed = Some(self.options.listed_nodes().len() as u32).filter(|&listed| listed > 0);
         let as_in_job = nodes.or(listed).is_none_or(|nodes| nodes == job.tasks.nodes);
         let ntasks = ntasks.or((as_in_job && ntasks_per_node.is_none()).then_some(job.tasks.count));
         let fills_job = as_in_job && ntasks.is_none_or(|count| count == job.tasks.count);
         let nodes = nodes.or(fills_job.then_some(job.tasks.nodes));
-        let options = TaskOptions { ntasks, nodes, ntasks_per_node, exclusive: None };
+        let options = TaskOptions {
+            ntasks,
+            nodes: nodes.map(|count| NodeCounts(vec![count])),
+            ntasks_per_node,
+            exclusive: None,
+        };
         let mut step = self.step(options.lay_out(cpus_each, listed, job.cpus / cpus_each))?;
+        options.check_per_node(step.tasks)?;
         job.follow_move(&mut step.listed_nodes);
         step.may_crowd = nodes.or(listed).or(ntasks_per_node).is_none();
         // As under Slurm, the tasks spread over all the job's nodes.

@@ -150,6 +150,17 @@ impl Step {
         let own = part.nodes.iter().position(|&node| node == job.node).map(|number| number as u32);
         let ranks = own.map_or(0..0, |number| ranks_on(self.tasks, number));
         let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;
+        // Every step takes its job's nodes in the same order, so that no two wait for each other.
+        let claim_on = |&node: &NodeName| {
+            let tasks = ranks_on(self.tasks, part.nodes.iter().position(|&used| used == node)? as u32).len();
+            Some(Claim::take_on(
+                node,
+                job.cpus as usize,
+                tasks * self.tasks.cpus_each as usize,
+                self.overlaps,
+            ))
+        };
+        let _claims = job.nodes[1..].iter().filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
 
         let mut naming = naming_of(&program, job, part.number);
         let streams = Streams::open(&self, &naming, !is_first)?;
