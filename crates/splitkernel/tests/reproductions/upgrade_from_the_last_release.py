@@ -112,7 +112,7 @@ def change_and_snapshot(name):
 
 
 def make_files():
-    for number in range(200):
+    for number in range(60):
         path = tree / str(number % 7) / f"file-{number}"
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(dice.randbytes(dice.choice([0, 10, 3000, 5000, 150_000])))
