@@ -6,7 +6,7 @@
 
 **Cause.** A step on another node is a job of its own to the manager, with its own state and default labels. The rest were loose matches.
 
-**Fix.** Filters on state, QOS and partition never match a step. `scancel` takes a step or an attached child only by its id, name or node. A job without an account matches no account. Another cluster is refused, by `squeue`, `sacct` and `scontrol` too. No usual format cuts an id.
+**Fix.** Filters on state, QOS and partition never match a step. `scancel` spares an attached child that matches only by a default, or by being queued. A job without an account matches no account. Another cluster is refused, by `squeue`, `sacct` and `scontrol` too. No usual format cuts an id.
 
 **Test.** `scancel_spares_the_jobs_that_it_does_not_name_and_their_steps` and `a_job_is_not_charged_for_an_outage_of_the_managers_and_no_long_id_is_cut_short`. Each failed before, at its first case.
 

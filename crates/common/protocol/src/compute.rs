@@ -132,6 +132,9 @@ pub enum FromJob {
     Ended(Outcome),
 }
 
+/// The refusal of a signal for a job that is frozen for a move or a checkpoint. The caller is to ask again.
+pub const BEING_SAVED: &str = "the job is being moved or saved; try again";
+
 pub struct ComputeRpc;
 
 impl Rpc for ComputeRpc {

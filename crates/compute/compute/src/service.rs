@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sk_protocol::archive::log_path;
-use sk_protocol::compute::{LiveJob, Request, Response};
+use sk_protocol::compute::{BEING_SAVED, LiveJob, Request, Response};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_transport::Peer;
 use tokio::task::JoinSet;
@@ -14,6 +14,8 @@ use crate::jobs::{Job, may_see};
 use crate::monitor::Monitor;
 use crate::shim::{FreezerOrder, Shim, Status};
 
+/// Well within the time for which a command waits for this node.
+const SIGNAL_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 const LOG_PIECE_BYTES: u32 = 1 << 20;
 
 pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Result<Response, String> {
@@ -97,6 +99,7 @@ async fn set_frozen(job: &Job, shim: Shim, is_frozen: bool) -> anyhow::Result<()
 }
 
 async fn send(job: &Job, signal: ToInit) -> Result<Response, String> {
+    tokio::time::timeout(SIGNAL_PATIENCE, job.presence.lock()).await.map(drop).map_err(|_| BEING_SAVED)?;
     let presence = job.void_checkpoint("it was sent a signal").await;
     if !presence.is_here {
         return Err(format!("job {} has moved to another node", job.node.attempt.job));
@@ -132,5 +135,24 @@ async fn read_log(
         }
         Ok(piece) => Ok(piece.map_or(Response::NoLog, |(_, bytes)| Response::Log(bytes.into()))),
         Err(error) => Ok(Response::LogUnreadable(error.to_string())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::job::{JobSpec, Resources};
+
+    use super::*;
+    use crate::jobs::Arrival;
+    use crate::jobs::tests::virtual_node;
+
+    #[tokio::test]
+    async fn the_sender_of_a_signal_is_told_to_ask_again_while_a_move_lasts() {
+        let spec = JobSpec::new(String::new(), virtual_node().user, Resources::default());
+        let job = Job::new(virtual_node(), spec.into(), Arrival::Start);
+        let _moving = job.presence.lock().await;
+        let answer =
+            tokio::time::timeout(4 * SIGNAL_PATIENCE, send(&job, ToInit::Signal(libc::SIGUSR1))).await;
+        assert_eq!(answer, Ok(Err(BEING_SAVED.into())));
     }
 }

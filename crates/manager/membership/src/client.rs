@@ -121,13 +121,6 @@ impl ManagerClient {
 
     /// See [`Request::CancelTasks`]. Where one request cannot take them all, they go in the given order.
     pub async fn cancel_tasks(&self, jobs: &[JobId], states: &[JobState]) -> Result<(), ManagerError> {
-        if self.view().await?.version < STRICT_QUEUE_SINCE {
-            let mut result = Ok(());
-            for &job in jobs {
-                result = result.and(self.cancel_task(job).await);
-            }
-            return result;
-        }
         for jobs in jobs.chunks(JOBS_AT_ONCE_MAX) {
             let request = Request::CancelTasks {
                 jobs: jobs.into(),

@@ -72,7 +72,7 @@ pub async fn attach(
     let report = report.map(ReportFile::create).transpose()?;
     let is_step = spec.is_step;
     let jobs_memory_mib = std::env::var("SPLITKERNEL_MEM_PER_NODE").ok().and_then(|mib| mib.parse().ok());
-    let has_jobs_memory = jobs_memory_mib <= Some(spec.resources.memory.0 >> 20);
+    let has_jobs_memory = jobs_memory_mib == Some(spec.resources.memory.0 >> 20);
     let mut job = tokio::select! {
         job = queue.submit(spec) => job?,
         signal = signals.next_fatal() => die_of(signal),

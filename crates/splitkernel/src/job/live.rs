@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use sk_protocol::compute::{ComputeRpc, LiveJob, LiveStep, Request, Response};
+use sk_protocol::compute::{BEING_SAVED, ComputeRpc, LiveJob, LiveStep, Request, Response};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::version::Version;
@@ -36,8 +36,13 @@ impl Queue {
     ) -> Result<Result<Response, String>> {
         let running = job.compute.clone().filter(|_| job.state != JobState::Pending);
         let (node, address) = running.with_context(|| format!("job {} has not started", JobName::of(job)))?;
-        let answer = self.endpoint.client::<ComputeRpc>(node.name, address).call(request, timeout).await;
-        answer.with_context(|| format!("{} does not answer", node.name))
+        let client = self.endpoint.client::<ComputeRpc>(node.name, address);
+        loop {
+            match client.call(request.clone(), timeout).await {
+                Ok(Err(refusal)) if refusal == BEING_SAVED => {}
+                answer => return answer.with_context(|| format!("{} does not answer", node.name)),
+            }
+        }
     }
 
     /// The figures so far of those jobs that run. It warns of each node that does not answer.

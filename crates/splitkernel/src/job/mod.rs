@@ -18,6 +18,7 @@ pub mod syntax;
 pub mod terminal;
 pub mod unsupported;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -26,7 +27,7 @@ pub use options::{JobOptions, TaskOptions};
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobInfo, JobSpec, JobState};
-use sk_protocol::manager::{JobFilter, PROBES};
+use sk_protocol::manager::{JobFilter, PROBES, STRICT_QUEUE_SINCE};
 use sk_protocol::version::Version;
 use sk_transport::{CallError, Endpoint};
 
@@ -129,7 +130,24 @@ impl Queue {
     pub async fn cancel(&self, mut jobs: Vec<JobInfo>, states: &[JobState]) -> Result<()> {
         jobs.sort_by_cached_key(turn_to_be_cancelled);
         let ids: Vec<_> = jobs.iter().map(|job| job.attempt.job).collect();
-        Ok(self.while_rack_is_up(self.manager.cancel_tasks(&ids, states)).await??)
+        if self.while_rack_is_up(self.manager.view()).await??.version >= STRICT_QUEUE_SINCE {
+            return Ok(self.while_rack_is_up(self.manager.cancel_tasks(&ids, states)).await??);
+        }
+        // Until the rack has been upgraded, a request cancels one job or one whole array.
+        let (mut left, mut arrays, mut result) = (BTreeSet::from_iter(ids), BTreeSet::new(), Ok(()));
+        for job in jobs {
+            if let Some(id) = job.array_task.map(|task| task.array).filter(|&id| arrays.insert(id)) {
+                let tasks = self.find(JobName { id, array_index: None }).await?;
+                if tasks.iter().all(|task| task.state.has_ended() || left.contains(&task.attempt.job)) {
+                    result = result.and(self.manager.cancel(id).await);
+                    tasks.iter().for_each(|task| _ = left.remove(&task.attempt.job));
+                }
+            }
+            if left.remove(&job.attempt.job) {
+                result = result.and(self.manager.cancel_task(job.attempt.job).await);
+            }
+        }
+        Ok(result?)
     }
 
     pub async fn until_ended(&self, mut job: JobInfo, mut on_news: impl FnMut(&JobInfo)) -> Result<JobInfo> {

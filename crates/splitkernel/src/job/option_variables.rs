@@ -69,6 +69,10 @@ impl OptionVariables {
             let (variable, option) = pair.split_once(':').expect("the table has only pairs");
             let (mut word, value) = (OsString::from(format!("--{option}")), value_of(variable)?);
             if option.ends_with('=') {
+                // Scripts switch such a variable off by emptying it.
+                if value.is_empty() && variable.starts_with("SLURM_") {
+                    return None;
+                }
                 word.push(&value);
             } else if !turns_on(&value.to_string_lossy()) {
                 return None;

@@ -115,13 +115,12 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
         _ => Recipients::Steps,
     };
 
-    // A job that another has started ends with that one. By itself it is chosen only by its id, its name or its node.
+    // A job that another has started ends with that one.
     let chosen: BTreeSet<_> = found.jobs.iter().map(|job| job.attempt.job).collect();
-    let may_choose_parts =
-        (!selection.names.is_empty() || selection.nodes.is_some()) && !selection.asks_about_whole_jobs();
     found.jobs.retain(|job| {
         let parent = job.parent.or(job.step_of);
-        !ids.is_empty() || parent.is_none_or(|parent| may_choose_parts && !chosen.contains(&parent))
+        !ids.is_empty()
+            || parent.is_none_or(|parent| !chosen.contains(&parent) && singles_out(&selection, job))
     });
     found.jobs.sort_by_cached_key(is_callers);
     match arguments.signal {
@@ -143,6 +142,15 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
     }
     ensure!(found.unknown.is_empty() || arguments.quiet, "you have no job {}", found.unknown.join(" or "));
     result
+}
+
+/// Whether the filters mean a step or child that they match, though they do not match the job that has started it. They
+/// do not if it matches only by a default, or by waiting for a moment while that job runs.
+fn singles_out(selection: &Selection, part: &JobInfo) -> bool {
+    let matches_by_chance = (!selection.states.is_empty() && part.state == JobState::Pending)
+        || (!selection.qos.is_empty() && part.queueing.qos == Qos::default())
+        || (!selection.partitions.is_empty() && part.labels.partition.is_none());
+    !matches_by_chance || !selection.names.is_empty()
 }
 
 /// Follows a job that moves, or is suspended or resumed, meanwhile.

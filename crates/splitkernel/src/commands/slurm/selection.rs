@@ -92,7 +92,7 @@ impl Selection {
     }
 
     /// A step on another node is listed as a job, but its state, QOS and partition are not those of the job that it is part of.
-    pub fn asks_about_whole_jobs(&self) -> bool {
+    fn asks_about_whole_jobs(&self) -> bool {
         let names_states = self.states.iter().any(|name| !name.eq_ignore_ascii_case("all"));
         names_states || !self.qos.is_empty() || !self.partitions.is_empty()
     }

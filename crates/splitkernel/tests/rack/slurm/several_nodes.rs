@@ -79,3 +79,14 @@ fn a_range_or_a_part_of_the_nodes_may_be_named_and_steps_take_turns_on_each() {
         "for step in 1 2 3; do srun -n 1 -w compute-1 sh -c 'mkdir turn; sleep 1; rmdir turn' & done; wait";
     assert_eq!(login.output_of("--mem 64M -w compute-0,compute-1", script), "");
 }
+
+#[test]
+fn a_script_outlives_a_step_that_outgrows_its_own_memory_and_a_child_that_is_cancelled_by_its_account() {
+    let login = Login::up("--compute 2");
+    let script = "SLURM_OPEN_MODE= srun -w compute-1 --mem 100M sh -c 'touch grew; tail /dev/zero'
+        splitkernel run -A other --mem 64M -- sh -c 'touch began; sleep 1000'; test -e grew";
+    let job = login.sbatch("-w compute-0 --mem 64M", script);
+    login.wait_for_file("began");
+    login.shell("scancel -A other -t RUNNING");
+    assert_eq!(login.end_of(&job), "COMPLETED");
+}
