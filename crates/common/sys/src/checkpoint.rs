@@ -134,6 +134,23 @@ pub fn set_segment(id: i32, [user, group]: [u32; 2], mode: u32, is_removed: bool
     }
 }
 
+/// Uses up so many ids for each kind of System V object in the calling thread's namespace.
+pub fn skip_ipc_ids(count: u64) -> io::Result<()> {
+    /// In an empty namespace the kernel goes round 64 places, each with 65,536 ids.
+    const CYCLE: u64 = 64 << 16;
+    use libc::{IPC_PRIVATE, IPC_RMID};
+    let id = |result: i32| check(result.into()).map(|_| result);
+    for _ in 0..count % CYCLE {
+        // SAFETY: with these commands, none of the calls uses any memory.
+        unsafe {
+            id(libc::shmctl(id(libc::shmget(IPC_PRIVATE, 1, 0))?, IPC_RMID, std::ptr::null_mut()))?;
+            id(libc::msgctl(id(libc::msgget(IPC_PRIVATE, 0))?, IPC_RMID, std::ptr::null_mut()))?;
+            id(libc::semctl(id(libc::semget(IPC_PRIVATE, 1, 0))?, 0, IPC_RMID))?;
+        }
+    }
+    Ok(())
+}
+
 /// The words of `cpuid` by which programs choose their instructions, and the layout of `xsave`.
 ///
 /// Bits for mitigations, virtual machines and power are left out, since a microcode update may change them.

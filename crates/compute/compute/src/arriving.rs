@@ -19,11 +19,12 @@ pub async fn open_checkpoint(
     monitor: &Monitor,
     job: &Job,
 ) -> anyhow::Result<Option<(Source, Option<CheckpointFolder>)>> {
+    let has_private_network = job.spec.batch.as_ref().is_some_and(|batch| batch.private_network);
     let folder = match job.arrival {
         Arrival::Start => return Ok(None),
         Arrival::Trial { folder } => {
             let (path, generation) = (checkpoint_path(monitor, folder), Some(Generation::PINNED));
-            return Ok(Some((Source { path, generation, is_trial: true }, None)));
+            return Ok(Some((Source { path, generation, is_trial: true, has_private_network }, None)));
         }
         Arrival::Move => {
             monitor.files.share_scratch(job.node.memory_id()).await.context("its checkpoint is gone")?;
@@ -32,7 +33,7 @@ pub async fn open_checkpoint(
         Arrival::Restore { from, .. } => restoring::claim(monitor, job, from).await?,
     };
     let (path, generation) = (folder.path(monitor), job.earlier.get().and_then(|it| it.generation));
-    Ok(Some((Source { path, generation, is_trial: false }, Some(folder))))
+    Ok(Some((Source { path, generation, is_trial: false, has_private_network }, Some(folder))))
 }
 
 /// A trial always fails here, and is stopped as completed if the job could be rebuilt.

@@ -166,6 +166,8 @@ pub mod tests {
             times: Default::default(),
             uncredited: Default::default(),
             counters: None,
+            peak_bytes: 0,
+            credentials: None,
         };
         Manifest {
             processes: vec![first.clone(), Process { pid: FIRST + 1, parent: Some(FIRST), state, ..first }],

@@ -4,6 +4,7 @@ use std::ffi::{CString, OsString};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::codec::is_default;
 
 /// A place in [`Manifest::inodes`](crate::Manifest::inodes).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,7 +63,15 @@ pub enum Inode {
     /// The pipe that pid 1 gives the job under this descriptor.
     Stream(u8),
     /// `name` is that of a FIFO.
-    Pipe { name: Option<InodeIndex>, owner: [u32; 2], capacity: u64, contents: Vec<u8> },
+    Pipe {
+        name: Option<InodeIndex>,
+        owner: [u32; 2],
+        capacity: u64,
+        contents: Vec<u8>,
+        /// The permissions of one that has no name, if they have been changed.
+        #[serde(default, skip_serializing_if = "is_default")]
+        mode: Option<u32>,
+    },
     /// A small shared anonymous mapping, which the kernel holds.
     Memory { contents: Vec<u8> },
 }
@@ -172,7 +181,7 @@ pub enum SocketState {
         unread: Vec<u8>,
         may_send: bool,
         /// How many bytes at the end of `unread` were still in a TCP peer's send queue.
-        #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+        #[serde(default, skip_serializing_if = "is_default")]
         undelivered: u64,
     },
 }

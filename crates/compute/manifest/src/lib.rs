@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::codec::is_default;
 
 pub use self::check::Invalid;
 pub use self::files::*;
@@ -45,6 +46,9 @@ pub struct Manifest {
     /// The inode number of the folder that has its container image. The shim fills this in.
     #[serde(default)]
     pub container_image: Option<u64>,
+    /// How many System V objects it has made at most. The ids of those that are gone must not be given again.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ipc_objects_made: u64,
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.
@@ -126,6 +130,15 @@ impl Manifest {
             }) => Some((FileIndex(index), backlog, peer_credentials?)),
             _ => None,
         })
+    }
+
+    /// The processes that could have added this entry to the set `epoll`. There are none unless it is for a signalfd.
+    pub fn signal_listeners(&self, epoll: FileIndex, watch: &Watch) -> impl Iterator<Item = &Live> {
+        let is_for_signals = matches!(self.files[watch.file.0].kind, FileKind::Signals { .. });
+        let has_both = move |live: &&Live| {
+            [epoll, watch.file].iter().all(|&file| live.descriptors.iter().any(|it| it.file == file))
+        };
+        is_for_signals.then(|| self.live_processes().filter(has_both)).into_iter().flatten()
     }
 
     /// Such a socket can send to anybody, with no call that the supervisor sees.

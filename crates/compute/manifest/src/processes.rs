@@ -5,6 +5,7 @@ use std::ops::{Add, Range};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::codec::is_default;
 
 use crate::files::{Descriptor, InodeIndex};
 use crate::memory::AddressSpace;
@@ -21,6 +22,12 @@ pub const INIT_GROUP: Pid = 1;
 pub type Registers = [u64; 27];
 /// `siginfo_t`.
 pub type SignalInformation = [u64; 16];
+
+/// The id of the POSIX timer that has queued a signal.
+pub fn timer_of(signal: &SignalInformation) -> Option<i32> {
+    const SI_TIMER: i32 = -2;
+    (signal[1] as i32 == SI_TIMER).then_some(signal[2] as i32)
+}
 
 /// Those for faults, CPU time and the start, by their numbers in proc_pid_stat(5).
 pub const COUNTED_FIELDS: [usize; 9] = [10, 11, 12, 13, 14, 15, 16, 17, 22];
@@ -58,6 +65,10 @@ pub enum State {
         uncredited: CpuTimes,
         #[serde(default)]
         counters: Option<Counters>,
+        #[serde(default, skip_serializing_if = "is_default")]
+        peak_bytes: u64,
+        #[serde(default, skip_serializing_if = "is_default")]
+        credentials: Option<Box<Credentials>>,
     },
 }
 
@@ -96,6 +107,12 @@ pub struct Live {
     /// The children that a wait with `WCONTINUED` has yet to report.
     #[serde(default)]
     pub continued_children: Vec<Pid>,
+    /// It has executed no program since its fork, so its parent may still change its group.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_only_forked: bool,
+    /// Unless it is what the job began with.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub oom_score_adjustment: Option<i32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -128,6 +145,30 @@ pub struct Thread {
     /// As in its own `stat`, below `/proc/PID/task`.
     #[serde(default)]
     pub counters: Option<Counters>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub settings: Vec<Setting>,
+}
+
+/// Something that few threads change. Each is left out while it has its default.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Setting {
+    /// Those of `PR_SET_SECUREBITS` that take no privilege.
+    SecureBits(u64),
+    /// `PR_MCE_KILL`.
+    MemoryErrorPolicy(u64),
+    /// `PR_SET_SPECULATION_CTRL`.
+    Speculation {
+        feature: u64,
+        control: u64,
+    },
+    /// `ARCH_SET_CPUID`.
+    CpuidFaults,
+    IoPriority(u64),
+    /// For `set_mempolicy`, with a bit for each NUMA node.
+    MemoryPolicy {
+        mode: u64,
+        nodes: u64,
+    },
 }
 
 /// What the supervisor knew of the call that a thread was in, beyond its registers.

@@ -2,13 +2,28 @@
 
 use sk_protocol::version::Version;
 
-use crate::{FileKind, Manifest, Refusal, Socket, SocketState};
+use crate::{FileKind, Inode, Manifest, Refusal, Setting, Socket, SocketState, State};
 
 impl Manifest {
     /// Leaves out the fields that a rack of this `version` may not know, or refuses if the job cannot do without one.
     pub fn reduce_for_rack(&mut self, version: Version) -> Result<(), Refusal> {
-        if version >= Version(14) {
+        let Err(refusal) =
+            version.require(Version(14), "saving a restriction that one of its processes has set")
+        else {
             return Ok(());
+        };
+        let mut is_restricted = self.inodes.iter().any(|it| matches!(it, Inode::Pipe { mode: Some(_), .. }));
+        self.ipc_objects_made = 0;
+        for process in &mut self.processes {
+            match &mut process.state {
+                State::Zombie { peak_bytes, credentials, .. } => (*peak_bytes, *credentials) = (0, None),
+                State::Live(live) => {
+                    (live.is_only_forked, live.oom_score_adjustment) = (false, None);
+                    for setting in live.threads.iter_mut().flat_map(|thread| thread.settings.drain(..)) {
+                        is_restricted |= matches!(setting, Setting::SecureBits(_) | Setting::CpuidFaults);
+                    }
+                }
+            }
         }
         for file in &mut self.files {
             if let FileKind::Socket(Socket { state: SocketState::Connected { undelivered, .. }, .. }) =
@@ -17,6 +32,6 @@ impl Manifest {
                 *undelivered = 0;
             }
         }
-        Ok(())
+        if is_restricted { Err(Refusal::Lasting(refusal)) } else { Ok(()) }
     }
 }

@@ -1,7 +1,7 @@
 //! What all of a job's address spaces have in common.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
@@ -33,6 +33,12 @@ pub struct Job {
     pub has_added_filters: Cell<bool>,
     /// The first feature that it has used whose state no checkpoint can hold, and that leaves no trace to look for.
     pub unsaved_feature: Cell<Option<&'static str>>,
+    /// The same for options of single sockets, by their inode numbers.
+    pub unsaved_options: RefCell<HashMap<u64, [i32; 2]>>,
+    /// How many System V objects it has made at most.
+    pub ipc_objects_made: Cell<u64>,
+    /// For each process with POSIX timers, the signals that were pending already when the latest freeze began.
+    pub pending_before_freeze: RefCell<HashMap<Tracee, u64>>,
     /// It has set a POSIX timer to an absolute time. The kernel does not show which.
     pub has_dated_timers: Cell<bool>,
     /// It has used `F_OFD_SETLK` in `/rack`.
@@ -76,6 +82,9 @@ impl Job {
             unpaged_shared_bytes,
             has_added_filters: Cell::new(false),
             unsaved_feature: Cell::new(None),
+            unsaved_options: RefCell::default(),
+            ipc_objects_made: Cell::new(0),
+            pending_before_freeze: RefCell::default(),
             has_dated_timers: Cell::new(false),
             has_locked_open_files: Cell::new(false),
             resumed: RefCell::default(),
@@ -124,6 +133,10 @@ impl Job {
     /// more than `--mem` is told so when it uses it, instead of failing in its own way.
     pub fn largest_commitment(&self) -> u64 {
         self.machine.memory_bytes.max(1 << 40)
+    }
+
+    pub fn note_unsaved(&self, feature: &'static str) {
+        self.unsaved_feature.update(|first| first.or(Some(feature)));
     }
 
     pub fn cpu_set(&self) -> CpuSet {

@@ -38,6 +38,7 @@ mod resumed;
 mod segments;
 mod shared_futex;
 mod sizes;
+mod socket_options;
 mod standby;
 mod stops;
 mod subreapers;

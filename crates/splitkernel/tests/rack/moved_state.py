@@ -1,12 +1,51 @@
 """The cases of moved_state.rs. The arguments are a case's name, and a file to wait for once it has yielded."""
 
+import ctypes
+import mmap
 import os
+import select
 import shutil
+import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+
+LIBC = ctypes.CDLL(None)
+TICK = signal.SIGRTMIN + 2
+CALLS = dict(capset=126, ioprio_set=251, ioprio_get=252, keyctl=250, prctl=157, signalfd4=289, clock_nanosleep=230)
+CALLS.update(timer_create=222, timer_settime=223, timer_getoverrun=225, timer_delete=226)
+
+
+def call(name, *arguments):
+    words = [ctypes.c_long(it) if isinstance(it, int) else it for it in (*arguments, 0, 0, 0, 0)]
+    result = LIBC.syscall(CALLS[name], *words)
+    assert result >= 0, name
+    return result
+
+
+def in_thread(work):
+    thread = threading.Thread(target=work, daemon=True)
+    thread.start()
+    return thread
+
+
+def in_child(work):
+    if (child := os.fork()) == 0:
+        work()
+        os._exit(0)
+    return child
+
+
+def start_timer(clock, first_ms, every_ms=0):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [TICK])
+    timer = ctypes.c_int()
+    call("timer_create", clock, struct.pack("qii48x", 0, TICK, 0), ctypes.byref(timer))
+    call("timer_settime", timer.value, 0, struct.pack("4q", 0, every_ms * 10**6, 0, first_ms * 10**6))
+    return timer.value
 
 
 def wait_until(condition):
@@ -69,6 +108,191 @@ def linked_fifo():
     yield
     os.write(os.open("queue", os.O_WRONLY | os.O_NONBLOCK), b"hello")
     assert os.read(fifo, 9) == b"hello"
+
+
+def overruns():
+    timer, began = start_timer(time.CLOCK_MONOTONIC, 10, 10), time.monotonic()
+    wait_until(signal.sigpending)
+    yield
+    due = int((time.monotonic() - began) * 100)
+    assert signal.sigwait([TICK]) and 1 + call("timer_getoverrun", timer) >= due
+
+
+def zero_copy():
+    sender, _receiver = connection()
+    sender.setsockopt(socket.SOL_SOCKET, 60, 1)
+    yield
+
+
+def socket_filter():
+    (sender, receiver), drop_all = socket.socketpair(type=socket.SOCK_DGRAM), ctypes.c_long(6)
+    receiver.setsockopt(socket.SOL_SOCKET, 26, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+    yield
+    assert sender.send(b"x") and not select.select([receiver], [], [], 0)[0]
+
+
+def keyring():
+    call("keyctl", 1, 0)
+    yield
+
+
+def unlisted_prctl():
+    call("prctl", 77, 1)
+    yield
+
+
+def sleep_on_cpu_time():
+    in_thread(lambda: call("clock_nanosleep", time.CLOCK_PROCESS_CPUTIME_ID, 1, struct.pack("2q", 1000, 0)))
+    time.sleep(0.2)
+    yield
+
+
+def timers():
+    deleted, go, fired = start_timer(time.CLOCK_MONOTONIC, 1), threading.Event(), []
+    wait_until(signal.sigpending)
+    call("timer_delete", deleted)
+
+    def compute():
+        start_timer(time.CLOCK_THREAD_CPUTIME_ID, 200)
+        go.wait()
+        while time.thread_time() < 2 and not fired:
+            fired.extend(filter(None, [signal.sigtimedwait([TICK], 0)]))
+
+    worker = in_thread(compute)
+    sleeper = in_thread(lambda: call("clock_nanosleep", time.CLOCK_TAI, 0, struct.pack("2q", 3, 0)))
+    time.sleep(0.1)
+    yield
+    assert not signal.sigtimedwait([TICK], 0)
+    go.set()
+    worker.join()
+    sleeper.join(10)
+    assert fired and not sleeper.is_alive()
+
+
+def awaited_ticks():
+    """A tick is pending in every freeze, and must neither prevent the move nor count twice."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [TICK])
+    began, ticks = time.monotonic(), [0]
+    timer = start_timer(time.CLOCK_MONOTONIC, 5, 5)
+
+    def count():
+        while signal.sigwait([TICK]):
+            ticks[0] += 1 + call("timer_getoverrun", timer)
+
+    in_thread(count)
+    yield
+    before = ticks[0]
+    wait_until(lambda: ticks[0] > before + 5)
+    assert ticks[0] <= (time.monotonic() - began) * 200
+
+
+def awaited_alarm():
+    """Each alarm comes while the job is suspended, and would kill any of the threads that do not await it."""
+
+    def wait_for_alarm():
+        for _ in range(8):
+            in_thread(signal.pause)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+        signal.alarm(2)
+        signal.sigwait([signal.SIGALRM])
+
+    LIBC.inotify_init()
+    children = [in_child(wait_for_alarm) for _ in range(4)]
+    time.sleep(0.3)
+    yield
+    assert [os.waitpid(child, 0)[1] for child in children] == [0] * 4
+
+
+def uptime():
+    yield
+    answer, before = ctypes.create_string_buffer(128), time.clock_gettime(time.CLOCK_BOOTTIME)
+    LIBC.sysinfo(answer)
+    assert before <= struct.unpack_from("q", answer)[0] <= time.clock_gettime(time.CLOCK_BOOTTIME) + 1
+
+
+def shortened_file():
+    with open(sys.argv[-1] + ".input", "w+b") as file:
+        file.truncate(100_000)
+        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+    mapping[4000:90_000] = b"x" * 86_000
+    yield
+    assert mapping[4000] == ord("x")
+
+
+def socket_options():
+    first = socket.create_server(("127.0.0.1", 0), reuse_port=True)
+    second = socket.create_server(first.getsockname(), reuse_port=True)
+    (connected, _peer), (local, _other), new = connection(), socket.socketpair(), socket.socket()
+    with socket.socket(type=socket.SOCK_DGRAM) as lookup:
+        lookup.setsockopt(socket.SOL_IP, socket.IP_MULTICAST_TTL, 2)
+    free_bind, no_port, unread_count = 15, 24, 36
+    options = [
+        (new, socket.SOL_IP, free_bind, 1),
+        (new, socket.SOL_IP, no_port, 1),
+        (new, socket.SOL_TCP, socket.TCP_MAXSEG, 1000),
+        (connected, socket.SOL_IP, socket.IP_TTL, 7),
+        (connected, socket.SOL_TCP, unread_count, 1),
+        (connected, socket.SOL_SOCKET, socket.SO_SNDBUF, 50_000),
+        (local, socket.SOL_SOCKET, socket.SO_RCVBUF, 9000),
+        (second, socket.SOL_IP, socket.IP_TOS, 16),
+    ]
+    for it, *setting in options:
+        it.setsockopt(*setting)
+    new.bind(("127.0.0.2", 0))
+    before = [it.getsockopt(level, name) for it, level, name, _ in options]
+    yield
+    assert [it.getsockopt(level, name) for it, level, name, _ in options] == before
+    assert new.getsockname() == ("127.0.0.2", 0) and socket.create_connection(first.getsockname())
+
+
+def settings_and_rights():
+    reader, _writer = os.pipe()
+    os.fchmod(reader, 0)
+    with open("/proc/self/oom_score_adj", "w") as file:
+        file.write("999")
+    for option in [(8, 1), (33, 1, 1)]:
+        call("prctl", *option)
+    call("prctl", 28, call("prctl", 27) | 0x300)
+    call("ioprio_set", 1, 0, 3 << 13)
+    os.setpriority(os.PRIO_PROCESS, 0, 19)
+    os.chown(".", 7, 7)
+    os.setresuid(1, 1, 1)
+    call("capset", ctypes.create_string_buffer(struct.pack("II", 0x20080522, 0)), struct.pack("2I16x", 0x80, 0x80))
+    LIBC.setfsuid(7)
+    yield
+    assert (LIBC.setfsuid(-1), call("prctl", 27), call("prctl", 34)) == (7, 0x310, 1)
+    assert (call("ioprio_get", 1), os.nice(0), os.fstat(reader).st_mode & 0o777) == (3 << 13, 19, 0)
+    with open("/proc/self/oom_score_adj") as file:
+        assert file.read() == "999\n"
+
+
+def children():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    epoll = select.epoll()
+
+    def listen():
+        epoll.register(call("signalfd4", -1, struct.pack("Q", 1 << signal.SIGUSR1 - 1), 8), select.EPOLLIN)
+        epoll.poll()
+
+    listener, zombie = in_child(listen), in_child(lambda: os.setuid(1000) or os.urandom(20 << 20))
+    os.waitid(os.P_PID, zombie, os.WEXITED | os.WNOWAIT)
+    yield
+    assert os.waitid(os.P_PID, zombie, os.WEXITED | os.WNOWAIT).si_uid == 1000
+    assert os.wait4(zombie, 0)[2].ru_maxrss >= 20 << 10
+    os.setpgid(listener, listener)
+    os.kill(listener, signal.SIGUSR1)
+    assert os.wait() == (listener, 0)
+
+
+def removed_ipc_objects():
+    def make_and_remove():
+        ids = LIBC.shmget(0, 4096, 0o600), LIBC.semget(0, 1, 0o600), LIBC.msgget(0, 0o600)
+        assert (LIBC.shmctl(ids[0], 0, None), LIBC.semctl(ids[1], 0, 0), LIBC.msgctl(ids[2], 0, None)) == (0, 0, 0)
+        return set(enumerate(ids))
+
+    old = make_and_remove()
+    yield
+    assert not make_and_remove() & old
 
 
 with tempfile.TemporaryDirectory(dir="/tmp") as folder:

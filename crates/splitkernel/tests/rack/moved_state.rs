@@ -4,10 +4,12 @@
 
 use std::fs;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use sk_testkit::{Rack, finish, wait_until};
 
-use crate::batch::{field, submit};
+use crate::batch::submit;
 use crate::suspending::log;
 
 /// Runs the case as a job, and calls `meanwhile` with its id once it has yielded.
@@ -40,12 +42,65 @@ fn bytes_that_a_connection_had_received_outlast_a_move_and_a_reset() {
 }
 
 #[test]
-fn a_suspension_that_ends_in_place_adds_nothing_to_a_fifo() {
+fn timers_keep_their_clocks_over_a_move_and_a_deleted_one_sends_nothing() {
+    is_kept("timers");
+}
+
+#[test]
+fn a_job_whose_timer_keeps_ticking_can_be_moved() {
+    is_kept("awaited_ticks");
+}
+
+#[test]
+fn a_move_keeps_socket_options_and_listeners_that_share_a_port() {
+    is_kept("socket_options");
+}
+
+#[test]
+fn a_move_keeps_rare_settings_and_the_user_for_files() {
+    is_kept("settings_and_rights");
+}
+
+#[test]
+fn moved_children_keep_their_users_peaks_and_signalfds_and_can_still_be_given_a_group() {
+    is_kept("children");
+}
+
+#[test]
+fn the_id_of_a_removed_ipc_object_names_no_other_after_a_move() {
+    is_kept("removed_ipc_objects");
+}
+
+fn outlasts_a_suspension(case: &str, meanwhile: impl FnOnce(&Rack)) {
     let rack = Rack::up("--compute 1");
-    holds_across(&rack, "fifo_beside_a_lost_program", |id| {
+    holds_across(&rack, case, |id| {
         rack.cli(&format!("suspend {id}")).succeeded();
-        assert_eq!(field(&rack, id, "node"), "compute-0");
+        meanwhile(&rack);
         rack.cli(&format!("resume {id}")).succeeded();
+    });
+}
+
+#[test]
+fn a_signal_that_comes_in_a_freeze_goes_to_the_thread_that_awaits_it() {
+    outlasts_a_suspension("awaited_alarm", |_| sleep(Duration::from_secs(2)));
+}
+
+#[test]
+fn a_resumed_jobs_uptime_follows_its_own_clock() {
+    outlasts_a_suspension("uptime", |_| sleep(Duration::from_secs(2)));
+}
+
+#[test]
+fn a_job_resumes_though_a_file_that_it_has_mapped_is_shorter() {
+    outlasts_a_suspension("shortened_file", |rack| {
+        fs::write(rack.files().join("shortened_file.input"), [0; 5000]).unwrap()
+    });
+}
+
+#[test]
+fn a_suspension_that_ends_in_place_adds_nothing_to_a_fifo() {
+    outlasts_a_suspension("fifo_beside_a_lost_program", |rack| {
+        assert_eq!(rack.cli("squeue -h -o %N").succeeded(), "compute-0\n")
     });
 }
 
@@ -62,4 +117,16 @@ fn are_refused(cases: &[(&str, &str)]) {
 #[test]
 fn a_pipe_that_would_not_be_the_same_refuses_the_move() {
     are_refused(&[("spliced_bytes", "spliced"), ("packets", "packets"), ("linked_fifo", "another name")]);
+}
+
+#[test]
+fn state_that_the_kernel_does_not_show_refuses_the_move() {
+    are_refused(&[
+        ("overruns", "POSIX timer"),
+        ("zero_copy", "SO_ZEROCOPY"),
+        ("socket_filter", "socket option"),
+        ("keyring", "keyrings"),
+        ("unlisted_prctl", "prctl"),
+        ("sleep_on_cpu_time", "CPU time"),
+    ]);
 }

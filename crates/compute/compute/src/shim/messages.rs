@@ -108,6 +108,7 @@ pub struct Source {
     pub generation: Option<Generation>,
     /// The original is on this node, and the copy will never run.
     pub is_trial: bool,
+    pub has_private_network: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -224,8 +224,8 @@ impl Tenant {
             checkpoint.restore_shared_tree(&shared_memory.files())?;
             // Pid 1 reads this only once it is launched, which waits for our answer.
             let (init, mut seed) = (prepared.pid_requests.try_clone()?, checkpoint.manifest.seed());
-            if source.is_some_and(|it| it.is_trial) {
-                checkpoint.manifest.reduce_for_trial();
+            if let Some(trial) = source.filter(|it| it.is_trial) {
+                checkpoint.manifest.reduce_for_trial(trial.has_private_network);
                 // The original holds them in the node's table.
                 seed.pids.clear();
             }

@@ -8,8 +8,10 @@ use super::{
     Attach, CHANGING_FIRST_FUTEX, CHANGING_SECOND_FUTEX, COPYING_ADVICE, Call, LayoutCall, Map, Remap,
 };
 use crate::addresses::{ADDRESS_LIMIT, PAGE, pages, pages_touched};
+use crate::filter::unsaved::UNKNOWN_CALLS;
 use crate::registers::arguments;
 
+const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 const FIRST_FUTEX2_CALL: i64 = __NR_futex_wake as i64;
 const LAST_FUTEX2_CALL: i64 = __NR_futex_requeue as i64;
 
@@ -102,14 +104,23 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_clock_gettime | libc::SYS_times => Call::Continued,
         libc::SYS_getsockopt => Call::AskOfSocket,
         libc::SYS_timer_settime => Call::SetDatedTimer,
+        libc::SYS_timer_create => Call::CreateOwnTimer(c),
+        libc::SYS_semget | libc::SYS_msgget => Call::CreateIpcObject,
+        libc::SYS_setsockopt => Call::SetUnsavedOption { descriptor: a as i32, option: [b as i32, c as i32] },
         libc::SYS_mq_open => Call::Unsaved("POSIX message queues"),
-        libc::SYS_add_key => Call::Unsaved("the kernel's keyrings"),
+        libc::SYS_add_key | libc::SYS_keyctl => Call::Unsaved("the kernel's keyrings"),
         libc::SYS_landlock_restrict_self => Call::Unsaved("Landlock"),
         libc::SYS_fcntl if b as i32 == F_NOTIFY => Call::Unsaved("F_NOTIFY"),
-        libc::SYS_prctl if a as i32 != PR_SET_CHILD_SUBREAPER => {
-            Call::Unsaved("prctl to trap its own instructions")
+        libc::SYS_prctl => match a as i32 {
+            PR_SET_CHILD_SUBREAPER => Call::SetSubreaper,
+            PR_SET_TSC | PR_SET_SYSCALL_USER_DISPATCH => Call::Unsaved("prctl to trap its own instructions"),
+            PR_SET_PTRACER => Call::Unsaved("PR_SET_PTRACER"),
+            _ => Call::Unsaved("an option of prctl that cannot be saved"),
+        },
+        libc::SYS_arch_prctl => {
+            Call::Unsaved("an option of arch_prctl that cannot be saved, such as a shadow stack")
         }
-        libc::SYS_prctl => Call::SetSubreaper,
+        _ if UNKNOWN_CALLS.contains(&number) => Call::Unsaved("a system call that is newer than Linux 6.19"),
         libc::SYS_getrusage => Call::Usage,
         libc::SYS_wait4 => Call::Wait { is_for_any_child: a as i32 == -1 },
         libc::SYS_waitid => Call::Wait { is_for_any_child: a as u32 == P_ALL },

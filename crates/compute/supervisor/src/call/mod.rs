@@ -95,6 +95,15 @@ pub enum Call {
     AskOfSocket,
     /// `timer_settime` with `TIMER_ABSTIME`.
     SetDatedTimer,
+    /// `timer_create` for the calling thread's CPU time. The timer's id will be at this address.
+    CreateOwnTimer(u64),
+    /// `semget` or `msgget`.
+    CreateIpcObject,
+    /// `setsockopt` with an option that no description holds, by its level and name.
+    SetUnsavedOption {
+        descriptor: i32,
+        option: [i32; 2],
+    },
     /// A call that begins to use this feature, which keeps a job from being saved.
     Unsaved(&'static str),
     /// `wait4` or `waitid`.

@@ -3,6 +3,7 @@
 mod bpf;
 pub mod later;
 pub mod own;
+pub mod unsaved;
 
 use libc::*;
 use linux_raw_sys::general::{__NR_futex_requeue, __NR_futex_wait, __NR_futex_wake, MADV_GUARD_INSTALL};
@@ -20,7 +21,6 @@ pub const LARGE_FILE_MAPPING: u64 = 2 << 20;
 pub const SHORTEST_TIMED_EPOLL_MS: u32 = 20;
 
 const USERFAULTFD_IOC_NEW: i32 = 0xAA00;
-const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 
 /// The advice that changes what memory holds, here or in a forked child.
 const TRACKED_ADVICE: [i32; 7] = [
@@ -54,10 +54,10 @@ pub fn program(Extras { is_resumed, has_standbys }: Extras) -> Vec<Instruction> 
     rules.push((SYS_recvmsg, receiving_clauses()));
     rules.extend(pinning_rules());
     rules.extend(file_rules());
-    rules.extend(unsaved_rules());
     rules.extend(if is_resumed { continuity_rules() } else { Vec::new() });
     rules.extend(if has_standbys { peer_rules() } else { vec![(SYS_socket, refused_families())] });
     rules.extend(refusals());
+    rules.extend(unsaved::rules());
     bpf::compile(&rules, Allow)
 }
 
@@ -107,12 +107,7 @@ fn layout_rules() -> Rules {
     let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
     let clone =
         vec![(vec![argument(0).has_any(CLONE_UNTRACED)], Trap), (vec![!argument(0).has_any(CLONE_VM)], Trap)];
-    let mut prctl = any_of(
-        [PR_SET_SECCOMP, PR_SET_CHILD_SUBREAPER, PR_SET_TSC, PR_SET_SYSCALL_USER_DISPATCH]
-            .map(|it| argument(0).is(it)),
-        Trap,
-    );
-    prctl.push((vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)));
+    let prctl = vec![(vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)), unsaved::prctl_clause()];
     vec![
         (SYS_mmap, mmap),
         (SYS_munmap, always(Trap)),
@@ -265,12 +260,6 @@ fn file_rules() -> Rules {
     ]
 }
 
-/// Rare calls that leave state in the kernel which a description of the job could not find.
-fn unsaved_rules() -> Rules {
-    let rules = [SYS_mq_open, SYS_add_key, SYS_landlock_restrict_self].map(|call| (call, always(Trap)));
-    [&rules[..], &[(SYS_timer_settime, any_of([argument(1).has_any(TIMER_ABSTIME)], Trap))]].concat()
-}
-
 /// The calls that would show a resumed job its new mounts, sockets and threads. See [`crate::resumed`].
 fn continuity_rules() -> Rules {
     let clock = argument(0);
@@ -328,8 +317,6 @@ fn refusals() -> Rules {
         (SYS_io_uring_setup, always(Refuse(EPERM))),
         (SYS_io_uring_register, always(Refuse(EPERM))),
         (SYS_userfaultfd, always(Refuse(EPERM))),
-        // The kernel's TLS can write to pinned pages as it decrypts. Libraries then do that themselves.
-        (SYS_setsockopt, vec![(vec![argument(1).is(SOL_TLS), argument(2).is(TLS_RX)], Refuse(ENOPROTOOPT))]),
         (SYS_mseal, always(Refuse(ENOSYS))),
         (SYS_memfd_secret, always(Refuse(ENOSYS))),
     ]

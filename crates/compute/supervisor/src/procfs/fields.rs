@@ -1,8 +1,10 @@
 //! Files of `/proc` with a labelled value on each line, such as `status` and `fdinfo`.
 
 use std::io;
+use std::time::Duration;
 
-use sk_manifest::Credentials;
+use rustix::time::{ClockId, clock_gettime};
+use sk_manifest::{Clocks, Credentials};
 
 use super::{malformed, read};
 
@@ -68,6 +70,26 @@ fn parse_stat(text: &str) -> io::Result<[u64; 53]> {
         *value = number(fields.next().ok_or_else(malformed)?, 10)?;
     }
     Ok(all)
+}
+
+/// As the task sees them. A job that has been resumed before has a time namespace, and we do not.
+pub fn clocks(pid: i32) -> io::Result<Clocks> {
+    let offsets = Fields::of(pid, "timens_offsets")?;
+    let read = |clock, label| {
+        let (now, offset) = (clock_gettime(clock), offsets.numbers(label, 10)?);
+        let [seconds, nanoseconds] = offset[..] else {
+            return Err(io::Error::from(io::ErrorKind::InvalidData));
+        };
+        Ok(Duration::new((now.tv_sec as u64).wrapping_add(seconds), now.tv_nsec as u32 + nanoseconds as u32))
+    };
+    Ok(Clocks {
+        monotonic: read(ClockId::Monotonic, "monotonic")?,
+        boot: read(ClockId::Boottime, "boottime")?,
+    })
+}
+
+pub fn oom_score_adjustment(pid: i32) -> Option<i32> {
+    read(pid, "oom_score_adj").ok()?.trim().parse().ok()
 }
 
 /// Those of one thread, oldest first.

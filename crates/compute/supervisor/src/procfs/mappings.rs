@@ -139,7 +139,11 @@ pub struct Details {
 impl Details {
     /// `flag` is one of the `VmFlags` of proc_pid_smaps(5).
     pub fn has(&self, flag: &str) -> bool {
-        self.flags.split_ascii_whitespace().any(|it| it == flag)
+        self.flags().any(|it| it == flag)
+    }
+
+    pub fn flags(&self) -> impl Iterator<Item = &str> {
+        self.flags.split_ascii_whitespace()
     }
 
     /// By `MADV_DONTDUMP`, or as a device's memory.

@@ -27,7 +27,13 @@ pub enum Finding {
     Nothing,
 }
 
-pub fn find(caller: &mut Caller) -> io::Result<Finding> {
+pub fn find(caller: &mut Caller, clock: Option<i32>) -> io::Result<Finding> {
+    // The kernel counts every other relative timeout by the monotonic clock.
+    let clock = match clock {
+        Some(libc::CLOCK_TAI) => ClockId::Tai,
+        Some(libc::CLOCK_BOOTTIME) => ClockId::Boottime,
+        _ => ClockId::Monotonic,
+    };
     let mut search = Search::default();
     for _ in 0..NAPS_MAX {
         let (result, while_asleep) = nap(caller)?;
@@ -35,7 +41,7 @@ pub fn find(caller: &mut Caller) -> io::Result<Finding> {
             return Ok(Finding::Over(result as i64));
         }
         if let Some(expiry) = search.note_nap(while_asleep?, sleepers_timers()?) {
-            let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+            let now = Duration::try_from(clock_gettime(clock)).unwrap_or_default();
             return Ok(Finding::Deadline(Instant::now() + Duration::from_nanos(expiry).saturating_sub(now)));
         }
     }

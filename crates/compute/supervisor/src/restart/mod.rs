@@ -21,6 +21,7 @@ pub use self::deadlines::{Finding, find as find_deadline};
 use self::messages::Overwritten;
 use self::readiness::Lent;
 use self::saved::Sleep;
+pub use self::saved::clock_of_sleep;
 pub use self::shield::Shield;
 use crate::filter::SHORTEST_TIMED_EPOLL_MS;
 use crate::procfs;
@@ -273,6 +274,11 @@ pub fn end_replaced_wait(tracee: Tracee, entry: &Registers, result: u64) -> io::
     tracee.set_registers(&Registers { rax: ERESTARTSYS, ..*entry })?;
     // The kernel looks at that only on its way to a signal, which another thread may have taken.
     tracee.interrupt()
+}
+
+/// Whether a pause has taken the thread out of `sigwait`.
+pub fn has_left_signal_wait(registers: &Registers) -> bool {
+    (registers.orig_rax as i64, registers.rax) == (libc::SYS_rt_sigtimedwait, EINTR)
 }
 
 fn is_restartable_wait(registers: &Registers) -> bool {

@@ -65,6 +65,12 @@ impl Sleep {
     }
 }
 
+/// The clock of the `clock_nanosleep` that has been interrupted with these registers, if any has.
+pub fn clock_of_sleep(registers: &Registers) -> Option<i32> {
+    let is_interrupted = [ERESTART_RESTARTBLOCK, ERESTARTNOHAND].contains(&registers.rax);
+    (registers.orig_rax as i64 == SYS_clock_nanosleep && is_interrupted).then_some(registers.rdi as i32)
+}
+
 impl Restart {
     /// For every interruption.
     pub(super) fn note_sleep(&mut self, thread: &ThreadMemory, registers: &Registers, now: Instant) {

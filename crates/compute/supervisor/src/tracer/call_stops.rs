@@ -8,7 +8,7 @@ use super::tracees::ExitAction;
 use super::traps::{self, Trap};
 use super::{Tracer, effects, layout_calls, usage};
 use crate::registers::{arguments, postponed};
-use crate::{opens, output_files};
+use crate::{opens, output_files, procfs};
 
 impl Tracer {
     pub(super) fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
@@ -90,6 +90,14 @@ impl Tracer {
             ExitAction::EndWait(wait) => {
                 let next = self.job.subreapers.borrow_mut().end_wait(&thread, *wait, exit.rax as i64)?;
                 self.tracees.task_mut(tracee).exit_action = next.map(ExitAction::InjectedCall);
+            }
+            ExitAction::NoteUnsaved(_) | ExitAction::NoteOwnTimer(_) if (exit.rax as i64) < 0 => {}
+            ExitAction::NoteUnsaved(feature) => self.job.note_unsaved(feature),
+            ExitAction::NoteOwnTimer(place) => {
+                let mut id = [0; 4];
+                if procfs::peek(tracee.0, place, &mut id).is_ok() {
+                    task.note_own_timer(i32::from_ne_bytes(id));
+                }
             }
             ExitAction::EndShield(shield) => shield.lower(tracee)?,
             ExitAction::EndResize => self.remote_writes.forget(tracee),

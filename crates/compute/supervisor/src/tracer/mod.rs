@@ -38,7 +38,9 @@ mod remote_writes;
 mod rewiring;
 mod scan;
 mod seals;
+mod signal_waits;
 mod signals;
+mod thread_settings;
 mod thread_stops;
 mod tracees;
 mod traps;
@@ -167,8 +169,12 @@ impl Tracer {
                 handled = 0;
                 self.handle_overlooked()?;
             }
+            let was_frozen = self.freeze.is_on();
             self.take_requests()?;
             self.freeze.advance(&mut self.tracees, !self.kills.is_idle());
+            if was_frozen && !self.freeze.is_on() {
+                self.restart_signal_waits()?;
+            }
             self.advance_kills()?;
             for tracee in self.errands.take_ended() {
                 self.unpark(tracee)?;
@@ -200,7 +206,10 @@ impl Tracer {
                     _ = granted.send(());
                 }
                 Purpose::Freeze if matches!(self.freeze, Freeze::Rebuilt) => {}
-                Purpose::Freeze => self.freeze = Freeze::Freezing(claim, granted),
+                Purpose::Freeze => {
+                    describe::note_pending_signals(&self.job, &self.tracees);
+                    self.freeze = Freeze::Freezing(claim, granted);
+                }
                 Purpose::Describe(reply) => {
                     _ = reply.send(self.describe()?);
                     _ = granted.send(());

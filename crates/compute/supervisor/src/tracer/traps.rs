@@ -31,6 +31,7 @@ use crate::punch::Punch;
 use crate::registers::{answered, failure, postponed, replaced};
 use crate::remote_write::RemoteWrite;
 use crate::restart::Shield;
+use crate::socket_options;
 use crate::stops::Stops;
 
 /// One thread's call, and the parts that it may concern.
@@ -231,8 +232,14 @@ impl Trap<'_> {
                 None
             }
             Call::Continued => self.run_then(ExitAction::CorrectUsage),
-            Call::Unsaved(feature) => {
-                job.unsaved_feature.update(|first| first.or(Some(feature)));
+            Call::Unsaved(feature) => self.run_then(ExitAction::NoteUnsaved(feature)),
+            Call::SetUnsavedOption { descriptor, option } => {
+                socket_options::note_unsaved(job, tracee, descriptor, option);
+                None
+            }
+            Call::CreateOwnTimer(place) => self.run_then(ExitAction::NoteOwnTimer(place)),
+            Call::CreateIpcObject => {
+                job.ipc_objects_made.update(|count| count + 1);
                 None
             }
             Call::Usage => self.follow_usage(),
@@ -346,6 +353,7 @@ impl Trap<'_> {
             return Ok(Some(failure(libc::ENOMEM)));
         }
         self.job.segments.borrow_mut().refresh(self.tracee)?;
+        self.job.ipc_objects_made.update(|count| count + 1);
         // Reserving would ask this node for RAM.
         self.run_instead(&Registers { rdx: self.entry.rdx | libc::SHM_NORESERVE as u64, ..self.entry })
     }

@@ -15,11 +15,13 @@ use crate::thread_memory::ThreadMemory;
 /// Answers sysinfo(2) with the virtual node's memory.
 pub fn describe(job: &Job, tracees: &Tracees, tracee: Tracee, address: u64) -> i64 {
     let host = rustix::system::sysinfo();
+    let uptime =
+        procfs::clocks(tracee.0).map_or(host.uptime as u64, |it| it.boot.as_secs_f64().ceil() as u64);
     let total = job.machine.memory_bytes;
     let free = total.saturating_sub(job.memory.used_bytes());
     let ([load_1, load_5, load_15], threads) = (host.loads, tracees.count().min(0xffff) as u64);
     // `struct sysinfo`, with no shared memory, buffers, swap or high memory, in units of one byte.
-    let words = [host.uptime as u64, load_1, load_5, load_15, total, free, 0, 0, 0, 0, threads, 0, 0, 1];
+    let words = [uptime, load_1, load_5, load_15, total, free, 0, 0, 0, 0, threads, 0, 0, 1];
     store(job, tracees, tracee, address, words.map(u64::to_ne_bytes).as_flattened())
         .map_or(failure(libc::EFAULT), |()| 0)
 }

@@ -4,10 +4,10 @@ use std::io;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime, timerfd_gettime};
-use sk_manifest::FileKind;
+use sk_manifest::{FileIndex, FileKind, Manifest};
 use sk_sys::ptrace::Tracee;
 
-use super::{Result, lasting};
+use super::{Result, lasting, not_now};
 use crate::procfs::Fields;
 
 /// A timer shows no time left a moment before it shows its tick.
@@ -25,6 +25,18 @@ pub fn describe(process: Tracee, number: i32, kind: &str, details: &Fields) -> R
         "eventpoll" => FileKind::Epoll { watches: Vec::new() },
         other => return lasting(format!("has a descriptor of the kind {other}")),
     })
+}
+
+/// An epoll entry for a signalfd hears only of the signals of the process that has added it, and nothing shows which that was.
+pub fn refuse_shared_signal_watches(manifest: &Manifest) -> Result<()> {
+    for (index, file) in manifest.files.iter().enumerate() {
+        if let FileKind::Epoll { watches } = &file.kind
+            && watches.iter().any(|watch| manifest.signal_listeners(FileIndex(index), watch).count() > 1)
+        {
+            return not_now("several of its processes share a signalfd and an epoll set that watches it");
+        }
+    }
+    Ok(())
 }
 
 fn timer(process: Tracee, number: i32) -> io::Result<FileKind> {

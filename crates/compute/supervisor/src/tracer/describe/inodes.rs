@@ -22,7 +22,7 @@ use crate::procfs::own_path;
 const MEMORY_DEVICES: u32 = 1;
 
 pub struct Inodes<'a> {
-    job: &'a Job,
+    pub job: &'a Job,
     /// The job's root, as our links name it.
     root: PathBuf,
     pub mounts: Mounts,
@@ -131,11 +131,14 @@ impl<'a> Inodes<'a> {
 fn describe_pipe(link: &Path, found: Identity, name: Option<InodeIndex>) -> Result<Inode> {
     let pipe = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(link)?;
     let capacity = fcntl_getpipe_size(&pipe).map_err(io::Error::from)?;
+    let mode = Some(found.mode).filter(|&mode| name.is_none() && mode != 0o600);
     match peek(&pipe, capacity)? {
         None => not_now("has a pipe with unread packets (O_DIRECT)"),
         // A buffer that `splice` has put there can be larger than a page.
         Some(contents) if contents.len() > capacity => not_now("has spliced more into a pipe than its size"),
-        Some(contents) => Ok(Inode::Pipe { name, owner: found.owner, capacity: capacity as u64, contents }),
+        Some(contents) => {
+            Ok(Inode::Pipe { name, owner: found.owner, capacity: capacity as u64, contents, mode })
+        }
     }
 }
 

@@ -30,6 +30,10 @@ const ADVICE: [(&str, i32); 7] = [
     ("rr", MADV_RANDOM),
 ];
 
+/// Those that follow from what else we save of a mapping, or from its file.
+const IMPLIED: [&str; 16] =
+    ["rd", "wr", "ex", "sh", "mr", "mw", "me", "ms", "lo", "lf", "ac", "sd", "um", "uw", "de", "mm"];
+
 pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<AddressSpace> {
     let (mut mappings, mut unpaged, mut locked) = (Vec::new(), RangeSet::new(), Vec::new());
     for (mapping, details) in procfs::mappings_in_detail(process.0)? {
@@ -45,6 +49,13 @@ pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<Add
             locked.extend(Pagemap::open(process.0)?.populated(mapping.range.clone())?);
         }
         let backing = backing(files, process, &mapping, &details)?;
+        let is_known =
+            |flag: &str| IMPLIED.contains(&flag) || FLAGS.iter().chain(&ADVICE).any(|it| it.0 == flag);
+        if let Some(flag) = details.flags().find(|flag| !is_known(flag))
+            && !matches!(backing, Backing::Kernel { .. })
+        {
+            return lasting(format!("has a mapping with `{flag}` among its VmFlags"));
+        }
         let chosen =
             |all: &[(&str, i32)]| Vec::from_iter(all.iter().filter(|it| details.has(it.0)).map(|it| it.1));
         mappings.push(Mapping {

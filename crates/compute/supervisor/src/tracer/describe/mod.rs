@@ -13,18 +13,19 @@ mod process;
 mod sockets;
 mod tcp;
 mod thread;
+mod timers;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::CString;
 use std::io;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-use sk_manifest::{Clocks, CpuTimes, Manifest, Pid, Process, Refusal, State};
+use sk_manifest::{CpuTimes, Manifest, Pid, Process, Refusal, State};
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::Tracee;
 
 use self::files::Files;
+pub use self::timers::note_pending_signals;
 use super::tracees::Tracees;
 use crate::description::Description;
 use crate::filter::later;
@@ -54,33 +55,40 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
     let segments = memory::segments(job, first)?;
 
     let (mut files, mut processes, mut spaces) = (Files::new(job, first)?, Vec::new(), Vec::new());
+    let mut zombies_peaks = HashMap::new();
+    let usual_oom_score = procfs::parent(first.0).and_then(procfs::oom_score_adjustment);
     for (process, parent) in family {
         let status = Fields::of(process.0, "status")?;
         let id = |label| status.number(label, 10).map(|id| id as Pid);
         let (pid, name) = (id("NSpid:")?, name_of(process)?);
         let blame = |reason| format!("process {pid} ({}) {reason}", name.to_string_lossy().escape_debug());
         let state = if tracees.contains(process) {
-            let live =
-                process::describe(job, stops, tracees, &mut files, process).map_err(
-                    |refusal| match refusal {
-                        Refusal::NotNow(reason) => Refusal::NotNow(blame(reason)),
-                        Refusal::Lasting(reason) => Refusal::Lasting(blame(reason)),
-                    },
-                )?;
+            let mut live = process::describe(job, stops, tracees, &mut files, process, &mut zombies_peaks)
+                .map_err(|refusal| match refusal {
+                    Refusal::NotNow(reason) => Refusal::NotNow(blame(reason)),
+                    Refusal::Lasting(reason) => Refusal::Lasting(blame(reason)),
+                })?;
+            live.oom_score_adjustment =
+                procfs::oom_score_adjustment(process.0).filter(|&it| Some(it) != usual_oom_score);
             let paged = tracees.space_of(process).paged().expect("it has been described");
             spaces.push((paged.agent().clone(), paged.space().clone()));
             State::Live(live.into())
         } else {
+            let credentials = Some(status.credentials()?.into());
             match procfs::stat(process.0)?[52] as i32 {
                 status if libc::WCOREDUMP(status) => return not_now(blame("has just dumped core".into())),
                 status => {
                     let (earlier, uncredited) =
                         (job.resumed.borrow().of_process(pid), times_of_zombie(process)?);
+                    let peaks = &job.sizes.borrow().peaks;
+                    let our_peak = parent.map(|thread| peaks.of_child(tracees.task(thread).process, pid));
                     State::Zombie {
                         status,
                         name,
                         times: earlier.own + earlier.children + uncredited,
                         uncredited,
+                        peak_bytes: zombies_peaks.remove(&pid).max(our_peak).unwrap_or(0),
+                        credentials,
                         counters: Some(job.sizes.borrow().counters.shown(Subject::whole(process))?),
                     }
                 }
@@ -101,7 +109,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
     let manifest = Manifest {
         class: identity::node_class()?,
         generation: resumed.generation,
-        clocks: clocks(first)?,
+        clocks: procfs::clocks(first.0)?,
         devices: Mounts::of(first)?.0.map(|device| resumed.shown_device(device)),
         processes,
         inodes,
@@ -109,8 +117,10 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         segments,
         vdso: crate::vdso::contents()?,
         container_image: None,
+        ipc_objects_made: job.ipc_objects_made.get(),
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
+    events::refuse_shared_signal_watches(&manifest)?;
     if job.standby.is_scheduled {
         later::require_trapping_all_opens();
         leaders.iter().try_for_each(|&leader| process::add_filters(stops, tracees, leader))?;
@@ -191,20 +201,4 @@ fn name_of(thread: Tracee) -> io::Result<CString> {
     let mut name = std::fs::read(format!("/proc/{}/comm", thread.0))?;
     name.pop();
     Ok(CString::new(name)?)
-}
-
-/// A job that has been resumed before has a time namespace, and we do not.
-fn clocks(process: Tracee) -> io::Result<Clocks> {
-    let offsets = Fields::of(process.0, "timens_offsets")?;
-    let read = |clock, label| {
-        let (now, offset) = (clock_gettime(clock), offsets.numbers(label, 10)?);
-        let [seconds, nanoseconds] = offset[..] else {
-            return Err(io::Error::from(io::ErrorKind::InvalidData));
-        };
-        Ok(Duration::new((now.tv_sec as u64).wrapping_add(seconds), now.tv_nsec as u32 + nanoseconds as u32))
-    };
-    Ok(Clocks {
-        monotonic: read(ClockId::Monotonic, "monotonic")?,
-        boot: read(ClockId::Boottime, "boottime")?,
-    })
 }

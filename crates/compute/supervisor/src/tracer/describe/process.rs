@@ -1,16 +1,17 @@
 //! One live process, with what its threads have in common.
 
 use std::cmp::Ordering::Equal;
+use std::collections::HashMap;
 use std::io;
 
 use libc::*;
 use linux_raw_sys::general::F_GETSIG;
-use sk_manifest::{Live, Pid, SignalInformation, Timer, Usage};
+use sk_manifest::{Live, Pid, SignalInformation, Usage};
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::{Stop, Tracee};
 
 use super::files::Files;
-use super::{Result, lasting, memory, not_now, thread};
+use super::{Result, lasting, memory, not_now, thread, timers};
 use crate::addresses::PAGE;
 use crate::batch::{Caller, Workspace};
 use crate::filter::later;
@@ -25,12 +26,14 @@ const MEMBARRIER_CMD_GET_REGISTRATIONS: u64 = 1 << 9;
 const PR_GET_MDWE: i32 = 66;
 const PROTECTION_KEYS: std::ops::Range<u64> = 1..16;
 
+/// `zombies_peaks` gets what the kernel has for its dead children, which only it can ask for.
 pub fn describe(
     job: &Job,
     stops: &mut Stops,
     tracees: &mut Tracees,
     files: &mut Files,
     process: Tracee,
+    zombies_peaks: &mut HashMap<Pid, u64>,
 ) -> Result<Live> {
     let mut threads: Vec<_> = tracees.threads_of(process).collect();
     threads.sort_by_key(|&thread| thread != process);
@@ -43,9 +46,10 @@ pub fn describe(
         program: files.inodes.describe(format!("/proc/{}/exe", process.0).as_ref())?,
         directory: files.inodes.describe(format!("/proc/{}/cwd", process.0).as_ref())?,
         umask: Fields::of(process.0, "status")?.number("Umask:", 8)? as u32,
-        timers: timers(process)?,
+        timers: timers::list(process)?,
         counters: Some(job.sizes.borrow().counters.shown(Subject::whole(process))?),
         used_shared_memory: job.shared_files.touches().save(process.0 as u32),
+        is_only_forked: procfs::stat(process.0)?[9] & PF_FORKNOEXEC as u64 != 0,
         ..Live::default()
     };
 
@@ -56,7 +60,7 @@ pub fn describe(
         let before = all_pending(process, &threads)?;
         thread::borrow(stops, tracees, process, workspace, |caller| {
             files.ask_for_peers(caller)?;
-            live.continued_children = continued_children(job, tracees, caller)?;
+            live.continued_children = ask_for_children(tracees, caller, zombies_peaks)?;
             ask_leader(job, caller, &mut live)
         })??;
         for &thread in &threads {
@@ -73,6 +77,7 @@ pub fn describe(
 
     let queues = live.threads.iter_mut().map(|thread| &mut thread.pending).chain([&mut live.pending]);
     queues.zip(asked?).for_each(|(queue, signals)| *queue = signals);
+    timers::complete(job, tracees, &threads, &mut live)?;
     // Last, since the kernel stores to a thread's rseq area whenever the thread has run.
     Ok(Live { space: memory::describe(files, paged, process)?, ..live })
 }
@@ -170,12 +175,6 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     live.usage = usage(own, earlier.own, peaks.own(process, process));
     live.usage_of_children = usage(children, earlier.children, peaks.of_children(process));
 
-    // The wall clock goes on while the job is saved, so there an absolute time differs from a relative one.
-    let may_be_dated =
-        |timer: &Timer| [CLOCK_REALTIME, CLOCK_TAI].contains(&timer.clock) && timer.setting[2..] != [0, 0];
-    if job.has_dated_timers.get() && live.timers.iter().any(may_be_dated) {
-        return not_now("has a POSIX timer that may be set to a time of day");
-    }
     let obstacles = [
         (live.limits[RLIMIT_CPU as usize][0] != RLIM_INFINITY, "has a limit on its CPU time"),
         (keys.into_iter().any(|key| results.outcome(key).is_ok()), "has memory protection keys"),
@@ -189,24 +188,39 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     obstacles.into_iter().find(|(is_there, _)| *is_there).map_or(Ok(()), |(_, reason)| lasting(reason))
 }
 
-fn continued_children(job: &Job, tracees: &Tracees, caller: &mut Caller) -> io::Result<Vec<Pid>> {
-    let (mut batch, mut asked) = (caller.batch(), Vec::new());
+/// Gives the children that have been continued, and not yet reported.
+fn ask_for_children(
+    tracees: &Tracees,
+    caller: &mut Caller,
+    zombies_peaks: &mut HashMap<Pid, u64>,
+) -> io::Result<Vec<Pid>> {
+    let (mut batch, mut asked, mut continued) = (caller.batch(), Vec::new(), Vec::new());
     for thread in tracees.threads_of(caller.tracee) {
-        for child in procfs::children(thread.0)?.into_iter().map(Tracee).filter(|&it| tracees.contains(it)) {
-            let (pid, place) =
-                (job.pids.borrow().own_pid(child)?, batch.put_words(&SignalInformation::default()));
-            batch.try_call(
-                SYS_waitid,
-                &[P_PID.into(), pid as u64, place, (WCONTINUED | WNOHANG | WNOWAIT) as u64],
+        for child in procfs::children(thread.0)? {
+            let Some(pid) = procfs::own_pid(child) else { continue };
+            let (is_alive, report, usage) = (
+                tracees.contains(Tracee(child)),
+                batch.put_words(&SignalInformation::default()),
+                batch.reserve(18),
             );
-            asked.push((pid, place));
+            let flags = WNOHANG | WNOWAIT | if is_alive { WCONTINUED } else { WEXITED };
+            batch.try_call(SYS_waitid, &[P_PID.into(), pid as u64, report, flags as u64, usage]);
+            asked.push((pid, is_alive, report, usage));
         }
     }
     if asked.is_empty() {
-        return Ok(Vec::new());
+        return Ok(continued);
     }
     let results = caller.run(batch)?;
-    Ok(asked.into_iter().filter(|&(_, place)| results.words(place) != [0]).map(|(pid, _)| pid).collect())
+    for (pid, is_alive, report, usage) in asked {
+        let [.., peak_kib] = results.words::<5>(usage);
+        if !is_alive {
+            zombies_peaks.insert(pid, peak_kib << 10);
+        } else if results.words(report) != [0] {
+            continued.push(pid);
+        }
+    }
+    Ok(continued)
 }
 
 /// The signals that wait for each thread, and last those for the whole process.
@@ -225,29 +239,4 @@ fn pending(thread: Tracee, of_process: bool) -> Result<Vec<SignalInformation>> {
     let signals = (1..=64).filter(|signal| bare >> (signal - 1) & 1 == 1);
     queued.extend(signals.map(|signal| std::array::from_fn(|word| if word == 0 { signal } else { 0 })));
     Ok(queued)
-}
-
-/// See proc_pid_timers(5).
-fn timers(process: Tracee) -> io::Result<Vec<Timer>> {
-    let listed = Fields::of(process.0, "timers")?;
-    let parse = |(((id, signal), notify), clock): (((&str, &str), &str), &str)| {
-        let ((signal, value), (how, whom)) = (signal.split_once('/')?, notify.split_once('/')?);
-        let (kind, target) = whom.split_once('.')?;
-        Some(Timer {
-            id: id.parse().ok()?,
-            clock: clock.parse().ok()?,
-            signal: signal.parse().ok()?,
-            value: u64::from_str_radix(value, 16).ok()?,
-            notify: match (how, kind) {
-                ("none", _) => SIGEV_NONE,
-                (_, "tid") => SIGEV_THREAD_ID,
-                _ => SIGEV_SIGNAL,
-            },
-            thread: target.parse().ok()?,
-            setting: [0; 4],
-        })
-    };
-    let entries =
-        listed.all("ID:").zip(listed.all("signal:")).zip(listed.all("notify:")).zip(listed.all("ClockID:"));
-    entries.map(|entry| parse(entry).ok_or(io::ErrorKind::InvalidData.into())).collect()
 }

@@ -12,8 +12,7 @@ use libc::*;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::RecvFlags;
 use sk_manifest::{
-    FileIndex, FileKind, OpenFile, PeerCredentials, Socket, SocketName, SocketOption, SocketState,
-    is_abstract,
+    FileIndex, FileKind, OpenFile, PeerCredentials, Socket, SocketName, SocketState, is_abstract,
 };
 use sk_sys::checkpoint::{socket_address, socket_option};
 use sk_sys::ptrace::Tracee;
@@ -26,6 +25,7 @@ use crate::batch::Caller;
 use crate::identity::Identity;
 use crate::procfs::{self, Fields};
 use crate::resumed::Resumed;
+use crate::socket_options;
 
 /// A delayed acknowledgement takes up to 40 ms on loopback.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(60);
@@ -37,42 +37,6 @@ const CLOSE_WAIT: u8 = 8;
 const LISTEN: u8 = 10;
 /// In `struct tcp_info`, where a listener has its backlog.
 const BACKLOG_OFFSET: usize = 28;
-
-/// Those that a program can notice. One that does not apply to a socket cannot be read from it, and is left out.
-const OPTIONS: [(i32, &[i32]); 3] = [
-    (
-        SOL_SOCKET,
-        &[
-            SO_REUSEADDR,
-            SO_REUSEPORT,
-            SO_KEEPALIVE,
-            SO_LINGER,
-            SO_OOBINLINE,
-            SO_RCVLOWAT,
-            SO_RCVTIMEO,
-            SO_SNDTIMEO,
-            SO_PASSCRED,
-            SO_PASSPIDFD,
-            SO_TIMESTAMP,
-            SO_TIMESTAMPNS,
-            SO_ZEROCOPY,
-        ],
-    ),
-    (
-        SOL_TCP,
-        &[
-            TCP_NODELAY,
-            TCP_CORK,
-            TCP_KEEPIDLE,
-            TCP_KEEPINTVL,
-            TCP_KEEPCNT,
-            TCP_USER_TIMEOUT,
-            TCP_DEFER_ACCEPT,
-            TCP_NOTSENT_LOWAT,
-        ],
-    ),
-    (SOL_IPV6, &[IPV6_V6ONLY]),
-];
 
 /// One end of a connection, by which its peer finds it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -103,18 +67,15 @@ impl Sockets {
         index: FileIndex,
         inodes: &Inodes,
     ) -> Result<Socket> {
+        if let Some([level, name]) = inodes.job.unsaved_options.borrow().get(&inode) {
+            return lasting(format!(
+                "has set a socket option that cannot be saved, number {name} of level {level}"
+            ));
+        }
         let socket = process.descriptor(number)?;
         let integer = |name| socket_option(&socket, SOL_SOCKET, name).map(|value| word(&value, 0) as i32);
         let (family, kind, address) =
             (integer(SO_DOMAIN)?, integer(SO_TYPE)?, socket_address(&socket, false)?);
-        let read = |level, name| {
-            Some(SocketOption { level, name, value: socket_option(&socket, level, name).ok()? })
-        };
-        let options = OPTIONS
-            .iter()
-            .flat_map(|&(level, names)| names.iter().filter_map(move |&name| read(level, name)));
-        let mut options: Vec<_> =
-            options.filter(|option| option.value.iter().any(|&byte| byte != 0)).collect();
 
         // This comes first, since even a peek would take the error away.
         if is_ready(&socket, PollFlags::ERR | PollFlags::PRI)?
@@ -125,17 +86,23 @@ impl Sockets {
         if integer(SO_BINDTOIFINDEX)? != 0 {
             return lasting("has a socket that is bound to one of its node's network devices");
         }
+        // The kernel does not show how many such sends it has numbered.
+        if integer(SO_ZEROCOPY)? != 0 {
+            return lasting("has a socket with SO_ZEROCOPY");
+        }
+        if socket_option(&socket, SOL_TCP, TCP_ULP).is_ok_and(|name| !name.is_empty()) {
+            return not_now("has a connection that uses the kernel's TLS (TCP_ULP)");
+        }
         let (state, is_bound) = match (family, integer(SO_PROTOCOL)?) {
             (AF_UNIX, _) => {
-                // The kernel doubles what it is given.
-                let value = (integer(SO_SNDBUF)? / 2).to_ne_bytes().into();
-                options.push(SocketOption { level: SOL_SOCKET, name: SO_SNDBUF, value });
                 if Fields::of(process.0, &format!("fdinfo/{number}"))?.number("scm_fds:", 10)? != 0 {
                     return not_now("is being sent a descriptor");
                 }
                 (self.unix_state(&socket, kind, inode, index)?, address.len() > size_of::<sa_family_t>())
             }
-            (AF_INET | AF_INET6, IPPROTO_TCP) => (self.tcp_state(&socket, index)?, address[2..4] != [0, 0]),
+            (AF_INET | AF_INET6, IPPROTO_TCP) => {
+                (self.tcp_state(&socket, index)?, address[2..].iter().any(|&byte| byte != 0))
+            }
             (AF_INET | AF_INET6, _) => return not_now("has a UDP socket, or another that is not for TCP"),
             _ => return not_now(format!("has a socket of the address family {family}")),
         };
@@ -167,7 +134,7 @@ impl Sockets {
             kind,
             name: name.transpose()?,
             address,
-            options,
+            options: socket_options::changed(&socket, matches!(state, SocketState::Connected { .. }))?,
             state,
             peer_credentials: None,
             former_addresses,

@@ -17,9 +17,10 @@ use crate::filter::own::has_own_filter;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::procfs::{self, Fields};
-use crate::restart::find_deadline;
+use crate::restart::{clock_of_sleep, find_deadline};
 use crate::sizes::Subject;
 use crate::stops::Stops;
+use crate::tracer::thread_settings;
 use crate::tracer::tracees::Tracees;
 
 /// Has a parked thread make calls. It is left as it was, with its pause to be handled afresh.
@@ -58,6 +59,10 @@ pub fn describe(
         && procfs::mapping_at(thread.0, registers.rip)?.is_some_and(|it| it.name == "[vdso]")
     {
         return not_now("is reading the clock");
+    }
+    // A rebuilt job's CPU clocks begin at zero.
+    if clock_of_sleep(&registers).is_some_and(|clock| clock == CLOCK_PROCESS_CPUTIME_ID || clock < 0) {
+        return not_now("sleeps on a clock of CPU time");
     }
     if status.number("CapAmb:", 16)? != 0 {
         return lasting("has ambient capabilities");
@@ -99,7 +104,9 @@ fn save_call(
         // Only a small pin spares its faults the wait for room.
         let pages = (address - address % PAGE..address.saturating_add(bytes)).step_by(PAGE as usize);
         let _pins: Vec<_> = pages.map(|page| memory.pin(page, PAGE).ok()).collect();
-        let finding = borrow(stops, tracees, thread, workspace, find_deadline)??;
+        let finding = borrow(stops, tracees, thread, workspace, |caller| {
+            find_deadline(caller, clock_of_sleep(&registers))
+        })??;
         match tracees.task_mut(thread).restart.learn(finding) {
             Some(registers) => thread.set_registers(&registers)?,
             None => return not_now("is in a sleep whose end could not be found"),
@@ -130,6 +137,7 @@ fn ask(caller: &mut Caller) -> io::Result<Thread> {
         timer_slack_ns: results.value(slack),
         keeps_capabilities: results.value(keeping) != 0,
         times: times(results.words(usage)),
+        settings: thread_settings::ask(caller)?,
         ..Thread::default()
     })
 }

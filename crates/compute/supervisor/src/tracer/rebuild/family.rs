@@ -13,6 +13,7 @@ use sk_sys::agent::FINAL_CALL;
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::stash::Stash;
+use super::thread::set_credentials;
 use crate::batch::{Caller, Workspace};
 use crate::inject::syscall_instruction_in_vdso;
 use crate::job::Job;
@@ -101,12 +102,15 @@ impl Family {
         builder.fork_all(&manifest.processes, stash)?;
         builder.join_groups(&manifest.processes)?;
         builder.listen_again(manifest, stash)?;
-        while let Some((helper, parent)) = builder.helpers.pop() {
-            builder.end(helper, 0)?;
-            builder.caller(parent).call(SYS_wait4, &[helper as u64, 0, __WALL as u64])?;
+        while !builder.helpers.is_empty() {
+            builder.end_last_helper()?;
         }
         for process in &manifest.processes {
-            if let State::Zombie { status, name, .. } = &process.state {
+            if let State::Zombie { status, name, peak_bytes, credentials, .. } = &process.state {
+                job.sizes.borrow_mut().peaks.carry_over(builder.family.tracee(process.pid), *peak_bytes, 0);
+                credentials
+                    .iter()
+                    .try_for_each(|it| set_credentials(&mut builder.caller(process.pid), it))?;
                 builder.caller(process.pid).make(|batch| {
                     let name = batch.put(name.to_bytes_with_nul());
                     batch.prctl(PR_SET_NAME, &[name]);
@@ -172,7 +176,10 @@ impl Builder<'_> {
                 bail!("an orphan's session has a leader that descends from it");
             };
             let process @ &Process { pid, session, .. } = waiting.remove(place);
-            if pid != first {
+            let only_forked = process.live().filter(|live| live.is_only_forked && process.parent.is_some());
+            if let Some(live) = only_forked {
+                self.fork_with_program(parent, pid, live, stash)?;
+            } else if pid != first {
                 self.fork(parent, pid, SIGCHLD)?;
             }
             if session == pid {
@@ -181,13 +188,29 @@ impl Builder<'_> {
                     foster_parents.insert(session, self.fork_helper(pid, None)?);
                 }
             }
-            process.live().map(|live| self.begin_program(pid, live, stash)).transpose()?;
+            let Some(live) = process.live() else { continue };
+            self.continue_again(pid)?;
+            if only_forked.is_none() {
+                self.execute(pid, live, stash)
+                    .with_context(|| format!("process {pid} cannot execute its program"))?;
+            }
+            live.threads[1..].iter().try_for_each(|thread| self.fork(pid, thread.tid, AS_THREAD))?;
         }
         Ok(())
     }
 
-    /// Executing the old program names it in `/proc`, which would otherwise take a privilege, and leaves nothing of pid 1's memory.
-    fn begin_program(&mut self, pid: Pid, live: &Live, stash: &Stash) -> Result<()> {
+    /// A parent may change its child's group only until that has called `execve`. So a helper does, and then forks a sibling.
+    fn fork_with_program(&mut self, parent: Pid, pid: Pid, live: &Live, stash: &Stash) -> Result<()> {
+        // The sibling inherits the signal that announces its end.
+        let helper = self.add_helper(parent, None);
+        self.fork(parent, helper, SIGCHLD)?;
+        self.execute(helper, live, stash)
+            .with_context(|| format!("process {pid} cannot execute its program"))?;
+        self.fork_for(parent, helper, pid, CLONE_PARENT)?;
+        self.end_last_helper()
+    }
+
+    fn continue_again(&mut self, pid: Pid) -> Result<()> {
         if self.continued.contains(&pid) {
             self.caller(pid).make(|batch| {
                 batch.call(SYS_kill, &[pid as u64, SIGSTOP as u64]);
@@ -197,6 +220,11 @@ impl Builder<'_> {
                 batch.call(SYS_rt_sigaction, &[SIGCONT as u64, default, 0, 8]);
             })?;
         }
+        Ok(())
+    }
+
+    /// Executing the old program names it in `/proc`, which would otherwise take a privilege, and leaves nothing of pid 1's memory.
+    fn execute(&mut self, pid: Pid, live: &Live, stash: &Stash) -> Result<()> {
         let mut caller = self.caller(pid);
         let most = procfs::Limits::of(caller.tracee.0)?.get("Max stack size")?.maximum.unwrap_or(u64::MAX);
         let mut batch = caller.batch();
@@ -211,15 +239,13 @@ impl Builder<'_> {
             SYS_execveat,
             &[stash.inode(live.program), empty, arguments, empty, AT_EMPTY_PATH as u64],
         )?;
-        caller
-            .run_until(Resume::ToSyscall, Stop::Executed)
-            .with_context(|| format!("process {pid} cannot execute its program"))?;
+        caller.run_until(Resume::ToSyscall, Stop::Executed)?;
         caller.finish_call()?;
         caller.workspace = workspace_for(caller.tracee, Some(live))?;
         install_workspace(&mut caller)?;
         let member = (caller.tracee, caller.workspace);
         self.family.0.insert(pid, member);
-        live.threads[1..].iter().try_for_each(|thread| self.fork(pid, thread.tid, AS_THREAD))
+        Ok(())
     }
 
     fn join_groups(&mut self, processes: &[Process]) -> Result<()> {
@@ -261,18 +287,35 @@ impl Builder<'_> {
     }
 
     fn fork_helper(&mut self, parent: Pid, pid: Option<Pid>) -> Result<Pid> {
-        let pid = pid.unwrap_or(FIRST_HELPER + self.helpers.len() as Pid);
-        self.helpers.push((pid, parent));
+        let pid = self.add_helper(parent, pid);
         self.fork(parent, pid, 0).map(|()| pid)
     }
 
+    fn add_helper(&mut self, parent: Pid, pid: Option<Pid>) -> Pid {
+        let pid = pid.unwrap_or(FIRST_HELPER + self.helpers.len() as Pid);
+        self.helpers.push((pid, parent));
+        pid
+    }
+
+    fn end_last_helper(&mut self) -> Result<()> {
+        let (helper, parent) = self.helpers.pop().expect("there is one");
+        self.end(helper, 0)?;
+        Ok(self.caller(parent).call(SYS_wait4, &[helper as u64, 0, __WALL as u64]).map(drop)?)
+    }
+
     fn fork(&mut self, parent: Pid, pid: Pid, flags: i32) -> Result<()> {
+        self.fork_for(parent, parent, pid, flags)
+    }
+
+    /// The thread `forker` makes the call, whose `flags` give the child this `parent`.
+    fn fork_for(&mut self, parent: Pid, forker: Pid, pid: Pid, flags: i32) -> Result<()> {
         self.job.pids.borrow().choose_next(pid)?;
-        let mut caller = self.caller(parent);
+        let creator = self.family.tracee(parent);
+        let mut caller = self.caller(forker);
         caller.reach_trap()?;
         caller.swap_call(SYS_clone, &[flags as u64, 0])?;
         caller.run_until(Resume::ToSyscall, Stop::Cloned)?;
-        let (creator, workspace, child) = (caller.tracee, caller.workspace, caller.tracee.event_subject()?);
+        let (workspace, child) = (caller.workspace, caller.tracee.event_subject()?);
         if flags == AS_THREAD {
             self.tracees.add(child, Task::new(creator, self.tracees.task(creator).space));
         } else {
@@ -285,7 +328,7 @@ impl Builder<'_> {
             .note_thread(child.0 as u32, self.tracees.task(child).process.0 as u32);
         self.tracees.task_mut(child).creator = Some(creator);
         self.family.0.insert(pid, (child, workspace));
-        self.caller(parent).finish_call()?;
+        self.caller(forker).finish_call()?;
         self.caller(pid).wait_for(Resume::Freely, Stop::Paused { job_control: false })?;
         ensure!(self.job.pids.borrow().own_pid(child)? == pid, "pid {pid} is taken");
         Ok(())

@@ -117,7 +117,7 @@ fn find(
             let link = procfs::descriptor_path(seed.tracee.0, place as i32);
             ensure!(fingerprint(&link)? == *wanted, "this node has another version of it");
         }
-        Inode::Pipe { name, owner: [user, group], capacity, contents } => {
+        Inode::Pipe { name, owner: [user, group], capacity, contents, mode } => {
             seed.make(|batch| {
                 // A descriptor that both reads and writes lets either end be opened without waiting.
                 if let Some(name) = name {
@@ -130,6 +130,7 @@ fn find(
                     renumber(batch, THIRD_NEW, place);
                     batch.call(SYS_close_range, &[FIRST_NEW, SECOND_NEW]);
                     batch.call(SYS_fchown, &[place, u64::from(*user), u64::from(*group)]);
+                    mode.iter().for_each(|&mode| _ = batch.call(SYS_fchmod, &[place, mode.into()]));
                 }
                 batch.call(SYS_fcntl, &[place, F_SETPIPE_SZ as u64, (*capacity).max(contents.len() as u64)]);
             })?;
@@ -185,7 +186,11 @@ fn open(job: &Job, seed: &mut Caller, inode: &Inode, place: u64, flags: i32) -> 
     let Err(error) = seed.make(|batch| reopen(batch, place, flags)) else { return Ok(()) };
     // A file can be open in a way that its mode forbids, as when `cp` copies a read-only one, or after a `chmod`. Both the
     // inode and the flags are what the kernel said of the frozen job.
-    ensure!(matches!(inode, Inode::Stored { .. }) && error.kind() == io::ErrorKind::PermissionDenied, error);
+    ensure!(
+        matches!(inode, Inode::Stored { .. } | Inode::Pipe { .. })
+            && error.kind() == io::ErrorKind::PermissionDenied,
+        error
+    );
     let (link, flags) =
         (procfs::descriptor_path(seed.tracee.0, place as i32), OFlags::from_bits_retain(flags as u32));
     lend(job, seed, rustix::fs::open(link, flags | OFlags::CLOEXEC, rustix::fs::Mode::empty())?, FIRST_NEW)

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 use libc::*;
-use sk_manifest::{AddressSpace, Backing, Mapping, Reader, Segment};
+use sk_manifest::{AddressSpace, Backing, Manifest, Mapping, Reader, Segment};
 
 use super::stash::Stash;
 use crate::addresses::PAGE;
@@ -93,17 +93,50 @@ fn attach_first_page(
 }
 
 /// Their contents come next in `from`.
-pub fn write_unpaged_pages(leader: &Caller, space: &AddressSpace, from: &mut Reader) -> Result<()> {
+pub fn write_unpaged_pages(
+    leader: &Caller,
+    space: &AddressSpace,
+    stash: &Stash,
+    from: &mut Reader,
+) -> Result<()> {
     let memory = File::options().write(true).open(format!("/proc/{}/mem", leader.tracee.0))?;
     for (address, bytes) in unpaged_pieces(space) {
         let piece = from.read_bytes()?;
         ensure!(piece.len() == bytes, "its checkpoint has other pages than its manifest names");
-        memory.write_all_at(&piece, address).context("a file that it has mapped has been cut short")?;
+        if memory.write_all_at(&piece, address).is_ok() {
+            continue;
+        }
+        // A file has been shortened since, which on Linux drops even the private copies of the pages beyond its end.
+        for (page, address) in piece.chunks(PAGE as usize).zip((address..).step_by(PAGE as usize)) {
+            if !is_beyond_its_file(leader, space, stash, address)? {
+                memory.write_all_at(page, address).context("a file that it has mapped cannot be read")?;
+            }
+        }
     }
     Ok(())
 }
 
-pub fn create_segments(job: &Job, seed: &mut Caller, segments: &[Segment]) -> Result<()> {
+fn is_beyond_its_file(
+    leader: &Caller,
+    space: &AddressSpace,
+    stash: &Stash,
+    address: u64,
+) -> io::Result<bool> {
+    let Some(Mapping { range, backing: Backing::File { file, offset }, .. }) =
+        space.mappings.iter().find(|it| it.range.contains(&address))
+    else {
+        return Ok(false);
+    };
+    let link = procfs::descriptor_path(leader.tracee.0, stash.file(*file) as i32);
+    Ok(offset.saturating_add(address - range.start) >= std::fs::metadata(link)?.len())
+}
+
+pub fn create_segments(job: &Job, seed: &mut Caller, manifest: &Manifest) -> Result<()> {
+    let Manifest { segments, ipc_objects_made, .. } = manifest;
+    // This moves our thread into the job's IPC namespace.
+    job.segments.borrow_mut().refresh(seed.tracee)?;
+    sk_sys::checkpoint::skip_ipc_ids(*ipc_objects_made)?;
+    job.ipc_objects_made.set(*ipc_objects_made);
     for segment @ Segment { id, key, bytes, contents, .. } in segments {
         job.segments.borrow_mut().choose_next_id(seed.tracee, *id)?;
         let flags = IPC_CREAT | IPC_EXCL | SHM_NORESERVE | 0o700;

@@ -18,6 +18,7 @@ mod sockets;
 mod stash;
 mod tcp;
 mod thread;
+mod timers;
 
 use anyhow::{Context, Result};
 use sk_sys::ptrace::Tracee;
@@ -40,8 +41,7 @@ pub fn rebuild(
     let Checkpoint { manifest, mut rest, .. } = checkpoint;
     job.memory.restore_shared_table(&mut rest)?;
     let mut caller = family::await_seed(job, stops, seed, &manifest)?;
-    memory::create_segments(job, &mut caller, &manifest.segments)
-        .context("cannot make its System V segments")?;
+    memory::create_segments(job, &mut caller, &manifest).context("cannot make its System V segments")?;
     let stash = Stash::for_job(&manifest);
     let inodes = files::open_all(job, &mut caller, &manifest, &stash)?;
     sockets::open_all(job, &mut caller, &manifest, &stash)

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use libc::*;
-use sk_manifest::{Backing, Descriptor, FileIndex, FileKind, Live, Lock, LockKind, Manifest, Reader, Timer};
+use sk_manifest::{
+    Backing, Descriptor, FileIndex, FileKind, Live, Lock, LockKind, Manifest, Reader, Watch, timer_of,
+};
 
 use super::family::Family;
 use super::stash::Stash;
-use super::{memory, thread};
+use super::{memory, thread, timers};
 use crate::addresses::pages_touched;
 use crate::batch::{Batch, Caller};
 use crate::inject::{Borrowed, Position};
@@ -27,7 +29,6 @@ use crate::vdso;
 const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
 /// The only registers that a process must ask for: those of AMX.
 const TILE_DATA: u64 = 18;
-const PR_TIMER_CREATE_RESTORE_IDS: i32 = 77;
 
 pub struct Rebuilt<'a> {
     pub job: &'a Job,
@@ -49,7 +50,7 @@ impl Rebuilt<'_> {
         let old_vdso = self.old_vdso.map(|old| vdso::replace(space.to_mut(), old)).transpose()?.flatten();
         memory::map_all(job, &mut self.leader(), &space, stash)?;
         old_vdso.map(|(address, contents)| self.leader().tracee.patch(address, &contents)).transpose()?;
-        memory::write_unpaged_pages(&self.leader(), &live.space, from)?;
+        memory::write_unpaged_pages(&self.leader(), &live.space, stash, from)?;
         let paged_files = self.paged_files()?;
         self.leader()
             .call(SYS_fchdir, &[stash.inode(live.directory)])
@@ -85,12 +86,17 @@ impl Rebuilt<'_> {
 
     fn take_descriptors(&mut self, filled_epolls: &mut HashSet<FileIndex>) -> io::Result<()> {
         let (live, stash, mut batch) = (self.live, self.stash, self.leader().batch());
-        // Their first holder fills them, since an entry for a signalfd listens to the process that has added it.
-        for &Descriptor { file, .. } in &live.descriptors {
-            if let FileKind::Epoll { watches } = &self.manifest.files[file.0].kind
-                && filled_epolls.insert(file)
-            {
-                for watch in watches {
+        // Their first holder fills them. But an entry for a signalfd listens to the process that has added it.
+        for file in HashSet::<_>::from_iter(live.descriptors.iter().map(|it| it.file)) {
+            if let FileKind::Epoll { watches } = &self.manifest.files[file.0].kind {
+                let is_first = filled_epolls.insert(file);
+                let is_own = |watch: &&Watch| {
+                    self.manifest
+                        .signal_listeners(file, watch)
+                        .next()
+                        .map_or(is_first, |it| std::ptr::eq(it, live))
+                };
+                for watch in watches.iter().filter(is_own) {
                     let event =
                         batch.put(&[&watch.events.to_ne_bytes()[..], &watch.data.to_ne_bytes()].concat());
                     batch.call(SYS_dup3, &[stash.file(watch.file), watch.number as u64]);
@@ -152,7 +158,7 @@ impl Rebuilt<'_> {
             let action = batch.put_words(action);
             batch.call(SYS_rt_sigaction, &[signal as u64, action, 0, 8]);
         }
-        for signal in &live.pending {
+        for signal in live.pending.iter().filter(|it| timer_of(it).is_none()) {
             let information = batch.put_words(signal);
             batch.call(
                 SYS_rt_sigqueueinfo,
@@ -164,7 +170,13 @@ impl Rebuilt<'_> {
                 batch.put_words(&if which == ITIMER_REAL as u64 { kept_running(setting) } else { setting });
             batch.call(SYS_setitimer, &[which, setting]);
         }
-        live.timers.iter().for_each(|timer| create_timer(&mut batch, timer));
+        timers::create_all(&mut batch, live, self.manifest.clocks);
+        if let Some(adjustment) = live.oom_score_adjustment {
+            std::fs::write(
+                format!("/proc/{}/oom_score_adj", self.leader().tracee.0),
+                adjustment.to_string(),
+            )?;
+        }
         for (range, flags) in live.space.mappings.iter().filter_map(|it| Some((&it.range, it.lock_flags?))) {
             batch.call(SYS_mlock2, &[range.start, range.end - range.start, MLOCK_ONFAULT.into()]);
             // Where a page cannot be touched, this call locks the mapping and then fails, as the program's own did.
@@ -216,16 +228,6 @@ fn kept_running(setting: [u64; 4]) -> [u64; 4] {
         [seconds, fraction, 0, 0] => [seconds, fraction, seconds, fraction],
         running => running,
     }
-}
-
-fn create_timer(batch: &mut Batch, &Timer { id, clock, signal, value, notify, thread, setting }: &Timer) {
-    let event =
-        batch.put_words(&[value, signal as u32 as u64 | (notify as u64) << 32, thread as u64, 0, 0, 0, 0, 0]);
-    let (wanted, setting) = (batch.put_words(&[id as u64]), batch.put_words(&setting));
-    batch.prctl(PR_TIMER_CREATE_RESTORE_IDS, &[1]);
-    batch.call(SYS_timer_create, &[clock as u64, event, wanted]);
-    batch.prctl(PR_TIMER_CREATE_RESTORE_IDS, &[0]);
-    batch.call(SYS_timer_settime, &[id as u64, 0, setting]);
 }
 
 fn take_locks(batch: &mut Batch, descriptor: &Descriptor) {

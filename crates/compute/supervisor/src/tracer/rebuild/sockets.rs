@@ -10,6 +10,15 @@ use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
 use super::tcp;
 use crate::batch::{Batch, Caller};
 use crate::job::Job;
+use crate::socket_options::IP_LOCAL_PORT_RANGE;
+
+/// These decide what `bind` does, so they come before it.
+const BINDING_OPTIONS: [(i32, i32); 4] = [
+    (SOL_IPV6, IPV6_V6ONLY),
+    (SOL_IPV6, IPV6_FREEBIND),
+    (SOL_IP, IP_FREEBIND),
+    (SOL_IP, IP_BIND_ADDRESS_NO_PORT),
+];
 
 pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash) -> Result<()> {
     let socket_at = |index: FileIndex| match &manifest.files[index.0].kind {
@@ -63,7 +72,7 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
     }
     for (index, socket) in all() {
         set_option(&mut batch, stash.file(index), SOL_SOCKET, SO_REUSEADDR, &0i32.to_ne_bytes());
-        for option in socket.options.iter().filter(|it| (it.level, it.name) != (SOL_IPV6, IPV6_V6ONLY)) {
+        for option in socket.options.iter().filter(|it| !BINDING_OPTIONS.contains(&(it.level, it.name))) {
             set_option(&mut batch, stash.file(index), option.level, option.name, &option.value);
         }
         batch.call(
@@ -76,7 +85,9 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
 
 fn set_option(batch: &mut Batch, descriptor: u64, level: i32, name: i32, value: &[u8]) {
     let address = batch.put(value);
-    batch.call(SYS_setsockopt, &[descriptor, level as u64, name as u64, address, value.len() as u64]);
+    // Another machine may lack the algorithm.
+    let call = if (level, name) == (SOL_TCP, TCP_CONGESTION) { Batch::try_call } else { Batch::call };
+    call(batch, SYS_setsockopt, &[descriptor, level as u64, name as u64, address, value.len() as u64]);
 }
 
 /// `descriptor` is the number that the new socket will get.
@@ -84,8 +95,15 @@ fn make_bound(batch: &mut Batch, descriptor: u64, socket: &Socket) {
     batch.call(SYS_socket, &[socket.family as u64, socket.kind as u64]);
     set_option(batch, descriptor, SOL_SOCKET, SO_REUSEADDR, &1i32.to_ne_bytes());
     if socket.family == AF_INET6 {
-        let is_only = socket.options.iter().any(|it| (it.level, it.name) == (SOL_IPV6, IPV6_V6ONLY));
-        set_option(batch, descriptor, SOL_IPV6, IPV6_V6ONLY, &i32::from(is_only).to_ne_bytes());
+        set_option(batch, descriptor, SOL_IPV6, IPV6_V6ONLY, &0i32.to_ne_bytes());
+    }
+    // A connection listens only for its own peer, which must not reach another listener on that port.
+    let may_share_port = !matches!(socket.state, SocketState::Connected { .. });
+    for option in &socket.options {
+        let key = (option.level, option.name);
+        if BINDING_OPTIONS.contains(&key) || may_share_port && key == (SOL_SOCKET, SO_REUSEPORT) {
+            set_option(batch, descriptor, option.level, option.name, &option.value);
+        }
     }
     let Some(address) = &socket.address else { return };
     let binding = [descriptor, batch.put(address), address.len() as u64];
@@ -109,7 +127,6 @@ fn connect(seed: &mut Caller, socket: &Socket, peer: Option<&Socket>) -> Result<
 
 /// Has `connect` choose the socket's old port. Unlike `bind`, that shares a port with other connections, closed ones too.
 fn make_for_port(batch: &mut Batch, descriptor: u64, socket: &Socket) {
-    const IP_LOCAL_PORT_RANGE: i32 = 51;
     make_bound(batch, descriptor, &Socket { address: None, ..socket.clone() });
     let mut host = socket.address.clone().unwrap_or_default();
     let [_, _, high, low, ..] = &mut host[..] else { return };

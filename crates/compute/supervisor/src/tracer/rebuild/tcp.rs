@@ -9,7 +9,8 @@ use rustix::io::ioctl_fionread;
 use rustix::net::{SendFlags, sockopt};
 use sk_sys::socket::set_option;
 
-const SO_BUF_LOCK: i32 = 72;
+use crate::socket_options::SO_BUF_LOCK;
+
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns how many of the `bytes` were sent, once the receiver has the first `delivered` of them.

@@ -6,7 +6,7 @@ use libc::*;
 use linux_raw_sys::elf_uapi::NT_X86_XSTATE;
 use linux_raw_sys::general::_LINUX_CAPABILITY_VERSION_3;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use sk_manifest::{Credentials, Pid, Rseq, Thread};
+use sk_manifest::{Credentials, Pid, Rseq, Thread, timer_of};
 use sk_sys::checkpoint::registers_of;
 use zerocopy::IntoBytes;
 
@@ -15,28 +15,40 @@ use crate::inject::Borrowed;
 use crate::job::Job;
 use crate::procfs::Fields;
 use crate::restart::Restart;
+use crate::tracer::thread_settings;
 use crate::tracer::tracees::Tracees;
 
 /// Only in a job of root's can they differ from the seed's. For any other, the kernel refuses these calls.
 pub fn set_credentials(caller: &mut Caller, wanted: &Credentials) -> io::Result<()> {
-    if Fields::of(caller.tracee.0, "status")?.credentials()? == *wanted {
+    let thread = caller.tracee;
+    let read = || Fields::of(thread.0, "status")?.credentials();
+    let present = read()?;
+    if present == *wanted {
         return Ok(());
     }
     let (users, groups) = (wanted.users.map(u64::from), wanted.groups.map(u64::from));
     caller.make(|batch| {
         let others = batch.put(wanted.other_groups.as_bytes());
         let header = batch.put_words(&[_LINUX_CAPABILITY_VERSION_3.into()]);
-        let sets =
-            batch.put([0, 32].map(|shift| wanted.capabilities.map(|set| (set >> shift) as u32)).as_bytes());
+        let [_, permitted, inheritable] = present.capabilities;
+        let [all, sets] = [[permitted, permitted, inheritable], wanted.capabilities]
+            .map(|sets| batch.put([0, 32].map(|shift| sets.map(|set| (set >> shift) as u32)).as_bytes()));
         batch.prctl(PR_SET_KEEPCAPS, &[1]);
         batch.call(SYS_setgroups, &[wanted.other_groups.len() as u64, others]);
         batch.call(SYS_setresgid, &groups[..3]);
         batch.call(SYS_setfsgid, &groups[3..]);
         batch.call(SYS_setresuid, &users[..3]);
+        // That has cleared the effective capabilities, and the next call fails silently without them.
+        batch.call(SYS_capset, &[header, all]);
         batch.call(SYS_setfsuid, &users[3..]);
         batch.call(SYS_capset, &[header, sets]);
         batch.prctl(PR_SET_KEEPCAPS, &[0]);
-    })
+    })?;
+    if read()? == *wanted {
+        Ok(())
+    } else {
+        Err(io::Error::other("it could not be given its old users and rights"))
+    }
 }
 
 /// Leaves the thread paused, with that stop still to be handled. Its process must be complete.
@@ -55,13 +67,15 @@ pub fn restore(
     batch.call(SYS_set_tid_address, &[saved.tid_address]);
     batch.call(SYS_set_robust_list, &[saved.robust_list, size_of::<[u64; 3]>() as u64]);
     batch.call(SYS_personality, &[saved.personality]);
-    // It fails if this node runs its jobs at a lower priority.
+    // These fail if this node runs its jobs at a lower priority. The second ignores the nice value under `SCHED_IDLE`.
+    batch.try_call(SYS_setpriority, &[PRIO_PROCESS.into(), 0, saved.scheduling[2]]);
     batch.try_call(SYS_sched_setattr, &[0, scheduling]);
     batch.prctl(PR_SET_NAME, &[name]);
     batch.prctl(PR_SET_TIMERSLACK, &[saved.timer_slack_ns]);
     batch.prctl(PR_SET_KEEPCAPS, &[saved.keeps_capabilities.into()]);
     batch.prctl(PR_SET_PDEATHSIG, &[saved.parent_death_signal]);
-    for signal in &saved.pending {
+    saved.settings.iter().for_each(|&setting| thread_settings::restore(&mut batch, setting));
+    for signal in saved.pending.iter().filter(|it| timer_of(it).is_none()) {
         let information = batch.put_words(signal);
         batch.call(
             SYS_rt_tgsigqueueinfo,

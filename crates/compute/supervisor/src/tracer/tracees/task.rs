@@ -13,6 +13,8 @@ use crate::restart::{Restart, Shield};
 use crate::shared_futex::SharedFutex;
 use crate::subreapers::Wait;
 
+const MOST_OWN_TIMERS: usize = 64;
+
 pub struct Task {
     /// Its process's leader.
     pub process: Tracee,
@@ -23,6 +25,8 @@ pub struct Task {
     pub tid_address: u64,
     pub restart: Restart,
     pub shared_futex: SharedFutex,
+    /// The latest timers that it has made for its own CPU time. The kernel does not show whose time such a timer counts.
+    pub own_timers: Vec<i32>,
     pub exit_action: Option<ExitAction>,
     /// A `process_vm_writev` that it is making piece by piece.
     pub remote_write: Option<Box<RemoteWrite>>,
@@ -74,6 +78,10 @@ pub enum ExitAction {
     CorrectUsage,
     /// Let the threads go on that it has not killed after all.
     EndKill,
+    /// Keep the job from being saved, unless the call has failed, as one does that only probes for a feature.
+    NoteUnsaved(&'static str),
+    /// Take a new timer's id from this address.
+    NoteOwnTimer(u64),
     /// Let a futex word be evicted again, and see whether the call must be repeated.
     Futex { words: FutexWords, may_be_shared: bool },
 }
@@ -87,6 +95,7 @@ impl Task {
             tid_address: 0,
             restart: Restart::default(),
             shared_futex: SharedFutex::default(),
+            own_timers: Vec::new(),
             exit_action: None,
             remote_write: None,
             must_pause: false,
@@ -109,6 +118,11 @@ impl Task {
             Some(ExitAction::Futex { words, .. }) => Some(words),
             _ => self.exit_words.as_mut(),
         }
+    }
+
+    pub fn note_own_timer(&mut self, id: i32) {
+        self.own_timers.drain(..self.own_timers.len().saturating_sub(MOST_OWN_TIMERS - 1));
+        self.own_timers.push(id);
     }
 
     pub fn shield(&self) -> Option<&Shield> {
