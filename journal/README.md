@@ -232,6 +232,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
 - [limits-and-namesakes](bugs/limits-and-namesakes.md): a singleton ran beside its namesake, and limits counted the wrong jobs
 - [figures-of-a-stored-job](bugs/figures-of-a-stored-job.md): a resumed job was told of time that it did not have, and a suspended one had no figures
+- [paging-showed-through](bugs/paging-showed-through.md): a lock outlived its mapping, a futex gave `EFAULT`, `pagemap` hid evicted pages, and a grown buffer could not be forked
+- [shared-memory-unlike-tmpfs](bugs/shared-memory-unlike-tmpfs.md): `/dev/shm` promised room that it lacked, listed for ever, broke leases and ignored `mlock`, and a removed segment was still charged
+- [children-and-ids-across-a-move](bugs/children-and-ids-across-a-move.md): after a move a zombie had another user, a System V id was reused, a signalfd was deaf, or a shortened file stranded the job
+- [timers-across-a-move](bugs/timers-across-a-move.md): a moved job lost a timer's overruns, died of a deleted timer's signal, or slept for ever
+- [moves-failed-open](bugs/moves-failed-open.md): a move reset socket options, secure bits, keyrings and the user for files
 - [shared-file-had-no-blocks](bugs/shared-file-had-no-blocks.md): a file in `/dev/shm` that was filled through a mapping had no blocks, so `tar` archived zeros
 - [array-limit-and-after](bugs/array-limit-and-after.md): an array's limit and `after` went by jobs that did not run
 - [accounts-were-wrong](bugs/accounts-were-wrong.md): `sacct`, `sinfo`, `status` and `logs` gave wrong figures and states
@@ -336,6 +341,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 - [drain-showed-private-names](bugs/drain-showed-private-names.md): a drain's note showed a user's file names to everybody, unescaped
 - [revoked-users-got-back-in](bugs/revoked-users-got-back-in.md): a revoked user got in by a cancelled job or a restart
+- [protected-process-showed-its-memory](bugs/protected-process-showed-its-memory.md): `inspect --core` copied an execute-only program, and anybody in a job could read a paged process's `smaps`
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
@@ -380,6 +386,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [no-cache-on-a-jobs-other-node](bugs/no-cache-on-a-jobs-other-node.md): a job timed out while its task waited for cache on the job's own second node
 - [killed-at-the-old-limit](bugs/killed-at-the-old-limit.md): a job was killed at its old time limit after an extension had been confirmed
 - [urgent-job-never-started](bugs/urgent-job-never-started.md): an urgent job never started, or kept others suspended for nothing
+- [freeze-gave-away-an-awaited-signal](bugs/freeze-gave-away-an-awaited-signal.md): a signal that came during a checkpoint killed a process that awaited it with `sigwait`
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced
 - [stored-jobs-stayed](bugs/stored-jobs-stayed.md): a suspended job stayed stopped, or suspended, for ever

@@ -232,6 +232,8 @@ impl Fill {
             read += existing;
             if existing == run.len() { Ok(()) } else { Err(None) }
         });
+        // `munmap` waits only for the pages, and the program's locks last while we have its open file.
+        drop(extent);
         if let Err(Some(error)) = outcome {
             cache.host.kill(Fatal::FileNotRead(error));
             read = 0;

@@ -41,7 +41,7 @@ pub use gauge::Gauge;
 pub use kill::KillReason;
 pub use memory::{Demand, JobMemory};
 pub use process::NICENESS;
-pub use shared::{Shared, SharedPin};
+pub use shared::{Shared, SharedLock, SharedPin};
 pub use sk_cache::Usage;
 pub use sk_cache::footprint::Footprint;
 pub use sk_cache::table::{Inheritance, Origin};

@@ -4,6 +4,7 @@
 //! while it waits for us. The thread that brings a request sees it through if that is quick, and leaves the rest to one of ours.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sk_cache::Host;
-use sk_cache::shared::{Asker, PageCache, Purpose, Reply, SharedObjects};
+use sk_cache::shared::{Asker, Object, PageCache, Purpose, Reply, SharedObjects};
 use sk_sys::scheduling::is_own_thread;
 
 use crate::KillReason;
@@ -39,6 +40,13 @@ pub struct Shared {
 /// While this lives, no shared page leaves the kernel's cache.
 pub struct SharedPin {
     job: Arc<Job>,
+}
+
+/// While this lives, some pages of one object are not evicted.
+pub struct SharedLock {
+    job: Arc<Job>,
+    object: Object,
+    indexes: Range<u64>,
 }
 
 struct Server {
@@ -97,6 +105,11 @@ impl Shared {
         }
         job.signals.wait_until(Duration::MAX, || job.shared.is_pinned() || job.signals.is_closed());
         SharedPin { job: job.clone() }
+    }
+
+    pub fn lock(&self, object: Object, indexes: Range<u64>) -> SharedLock {
+        self.objects().lock(object, &indexes);
+        SharedLock { job: self.loops.job.clone(), object, indexes }
     }
 
     /// Passes every changed page of a frozen job's objects on to the write-back.
@@ -218,5 +231,11 @@ fn invalidate(job: &Job, purpose: Purpose, page_cache: &dyn PageCache) {
 impl Drop for SharedPin {
     fn drop(&mut self) {
         self.job.shared.unpin();
+    }
+}
+
+impl Drop for SharedLock {
+    fn drop(&mut self) {
+        self.job.shared.unlock(self.object, &self.indexes);
     }
 }

@@ -2,19 +2,21 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use fuser::INodeNo;
 use parking_lot::MutexGuard;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use sk_pager::SharedLock;
 
 use crate::Pinned;
 use crate::numbering::volume_of;
 use crate::seals::Seals;
 use crate::touches::{MappedPart, Touches};
 use crate::tree::Inode;
-use crate::volume::Volume;
+use crate::volume::{Asked, Volume};
 
 #[derive(Clone)]
 pub struct SharedFiles(pub(crate) Arc<Volume>);
@@ -62,6 +64,12 @@ impl SharedFiles {
         let object = self.0.with_tree(|tree| tree.inode(INodeNo(part.inode)).ok()?.object);
         let objects = self.0.shared.objects();
         object.map_or(0, |object| runs.iter().map(|run| objects.evicted_pages(object, run)).sum())
+    }
+
+    /// Keeps some pages of a file on this node, for `mlock`.
+    pub fn lock(&self, inode: u64, pages: Range<u64>) -> Option<SharedLock> {
+        let (object, ()) = self.0.with_file(Asked { thread: 0, ino: INodeNo(inode) }, |_| Ok(())).ok()?;
+        Some(self.0.shared.lock(object, pages))
     }
 
     /// For a call that writes to pages behind the page tables. Waits for eviction to catch up first.

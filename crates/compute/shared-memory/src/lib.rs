@@ -13,6 +13,7 @@ mod kernel;
 mod numbering;
 mod object_files;
 mod page_cache;
+mod room;
 mod saved;
 mod seals;
 mod throttle;

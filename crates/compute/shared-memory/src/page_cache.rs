@@ -5,9 +5,10 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use fuser::{INodeNo, Notifier};
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
 use sk_fuse::{Mount, limit_dirty_bytes};
 
 pub struct PageCache {
@@ -53,10 +54,26 @@ impl PageCache {
 
     /// Writes change it unseen. This waits for our own answers, but not for the file's lock.
     pub fn size(&self, ino: INodeNo) -> Option<u64> {
-        let status =
-            rustix::fs::statx(&self.root, ino.0.to_string(), AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+        self.status(ino).map(|status| status.stx_size)
+    }
+
+    /// The same for the times of its modification and its change.
+    pub fn times(&self, ino: INodeNo) -> Option<(SystemTime, SystemTime)> {
+        let time = |it: StatxTimestamp| {
+            UNIX_EPOCH.checked_add(Duration::new(it.tv_sec.try_into().ok()?, it.tv_nsec))
+        };
+        self.status(ino).and_then(|status| time(status.stx_mtime).zip(time(status.stx_ctime)))
+    }
+
+    fn status(&self, ino: INodeNo) -> Option<Statx> {
+        let status = rustix::fs::statx(
+            &self.root,
+            ino.0.to_string(),
+            AtFlags::STATX_DONT_SYNC,
+            StatxFlags::BASIC_STATS,
+        );
         self.forget_name(ino);
-        status.ok().map(|status| status.stx_size)
+        status.ok()
     }
 
     /// So that it asks us again. This waits for nothing.

@@ -14,8 +14,15 @@ use sk_sys::stand_in::StandIn;
 use crate::files::SharedFiles;
 
 impl SharedFiles {
-    /// The job must be frozen and flushed, since until then the kernel has newer sizes and times.
+    /// The job must be frozen and flushed, since until then the kernel has newer sizes.
     pub fn save(&self) -> SharedTree {
+        // The kernel tells us a file's times only when that is closed.
+        for ino in self.0.with_tree(|tree| tree.known_files()) {
+            let Some(times) = self.0.page_cache.times(ino) else { continue };
+            _ = self.0.with_tree(|tree| {
+                tree.inode(ino).map(|it| (it.attributes.mtime, it.attributes.ctime) = times)
+            });
+        }
         SharedTree {
             inodes: self.0.with_tree(|tree| tree.save()),
             inodes_made: self.0.inodes.load(Relaxed),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fuser::{Errno, FileAttr, INodeNo, ReplyAttr, ReplyData, ReplyEmpty, ReplyWrite};
 use parking_lot::Mutex;
 use sk_cache::shared::{Asker, Object, Reply, SharedObjects};
-use sk_cache::table::PAGE;
+use sk_cache::table::{PAGE, pages_of};
 use sk_fuse::StandIns;
 use sk_pager::{Account, JobMemory, KillReason, Shared, Usage};
 
@@ -16,6 +16,7 @@ use crate::background::in_background;
 use crate::numbering::{inode_of, root_of};
 use crate::object_files::ObjectFiles;
 use crate::page_cache::PageCache;
+use crate::room::Allocations;
 use crate::seals::{self, AGAINST_RESIZING, AGAINST_WRITES};
 use crate::throttle::Throttle;
 use crate::touches::Touches;
@@ -43,6 +44,7 @@ pub struct Volume {
     pub touches: Mutex<Touches>,
     pub stand_ins: StandIns,
     tree: Mutex<Tree>,
+    allocations: Mutex<Allocations>,
     names: Account,
     pub inodes: AtomicU64,
 }
@@ -72,6 +74,7 @@ impl Volume {
             touches,
             stand_ins: StandIns::default(),
             tree,
+            allocations: Mutex::default(),
             names,
             inodes,
         }
@@ -99,6 +102,7 @@ impl Volume {
         for (ino, object) in dead.into_iter().filter_map(|(ino, object)| Some((ino, object?))) {
             self.touches.lock().forget_file(ino.0);
             self.files.remove(object);
+            self.allocations.lock().forget(object);
             self.shared.ask(0, Box::new(|_| {}), |objects, asker| objects.remove(object, asker));
         }
         result
@@ -110,7 +114,9 @@ impl Volume {
 
     /// With the blocks among its first `pages`.
     fn attributes_within(&self, inode: &Inode, pages: u64) -> FileAttr {
-        let pages = inode.object.map_or(0, |object| self.shared.objects().written_pages(object, pages));
+        let pages = inode.object.map_or(0, |object| {
+            self.shared.objects().written_pages(object, pages).max(self.allocations.lock().pages_of(object))
+        });
         // Archivers take a file with no blocks to be all zeros.
         FileAttr { blocks: pages.max(inode.writes.may_be_unseen.into()) * PAGE / 512, ..inode.attributes }
     }
@@ -182,6 +188,7 @@ impl Volume {
                 return Err(Errno::EFBIG);
             }
             inode.modified(size);
+            inode.object.inspect(|&it| self.allocations.lock().remove(it, size.div_ceil(PAGE)..u64::MAX));
             inode.writes.may_be_unseen &= size > 0;
             Ok((old, self.attributes_within(inode, size.div_ceil(PAGE))))
         });
@@ -196,18 +203,35 @@ impl Volume {
         self.ask(asked, Box::new(|_| reply()), |objects, asker| objects.truncate(object, size, asker));
     }
 
-    pub fn allocate(&self, asked: Asked, end: u64, keeps_size: bool) -> Result<(), Errno> {
-        // The job's reservation already guarantees the room.
+    pub fn allocate(&self, asked: Asked, bytes: Range<u64>, keeps_size: bool) -> Result<(), Errno> {
+        let (object, ()) = self.with_file(asked, |_| Ok(()))?;
         self.with_tree(|tree| {
             let Inode { attributes, seals, .. } = tree.inode(asked.ino)?;
-            match attributes.size.max(end) {
-                size if seals::forbid_size(*seals, attributes.size, size) => return Err(Errno::EPERM),
-                _ if keeps_size => {}
-                size if size > Object::MOST_BYTES => return Err(Errno::EFBIG),
-                size => attributes.size = size,
+            let size = attributes.size.max(bytes.end);
+            if seals::forbid_size(*seals, attributes.size, size) {
+                return Err(Errno::EPERM);
             }
+            if size > Object::MOST_BYTES {
+                return Err(Errno::EFBIG);
+            }
+            if !self.allocations.lock().add(
+                self.shared.objects(),
+                object,
+                pages_of(&bytes),
+                self.size_bytes / PAGE,
+            ) {
+                return Err(Errno::ENOSPC);
+            }
+            attributes.size = if keeps_size { attributes.size } else { size };
             Ok(())
-        })
+        })?;
+        self.page_cache.forget_attributes(asked.ino);
+        Ok(())
+    }
+
+    /// Those that are in use, or that `fallocate` has promised.
+    pub fn taken_pages(&self) -> u64 {
+        self.allocations.lock().taken_pages(self.shared.objects())
     }
 
     pub fn punch_hole(&self, asked: Asked, offset: u64, length: u64, reply: ReplyEmpty) {
@@ -222,6 +246,7 @@ impl Volume {
             Ok((object, ())) => object,
             Err(error) => return reply.error(error),
         };
+        self.allocations.lock().remove(object, offset.div_ceil(PAGE)..(offset + length) / PAGE);
         let page_cache = self.page_cache.clone();
         let reply = Box::new(move |_: &_| {
             page_cache.forget_attributes(asked.ino);

@@ -17,6 +17,8 @@ use sk_sys::ptrace::Tracee;
 use crate::addresses::PAGE;
 use crate::procfs::{Mapping, own_path};
 
+/// In a segment's mode: it goes with its last attachment.
+pub const SHM_DEST: u32 = 0o1000;
 const INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
@@ -126,10 +128,19 @@ impl Segments {
             && self.files.get(&id).is_some_and(|(_, file)| *file == [mapping.device, mapping.inode])
     }
 
+    /// Frees the files of removed segments that have just lost their last attachment, so that the job is not charged for them.
+    pub fn note_detaching(&mut self) {
+        if self.files.keys().any(|id| self.by_id.get(id).is_some_and(|it| it.mode & SHM_DEST != 0)) {
+            _ = self.list();
+        }
+    }
+
     /// What the kernel itself holds. This also frees the files of segments that are gone.
     pub fn resident_bytes(&mut self, now: Instant) -> u64 {
         if self.listed.is_some_and(|at| now >= at + INTERVAL) {
             let _ = self.list();
+        } else {
+            self.note_detaching();
         }
         self.by_id.values().map(|segment| segment.resident_bytes).sum()
     }

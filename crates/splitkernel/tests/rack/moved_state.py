@@ -284,6 +284,15 @@ def children():
     assert os.wait() == (listener, 0)
 
 
+def times_in_shared_memory():
+    file, _enough_to_be_paged = os.open("/dev/shm", os.O_RDWR | os.O_TMPFILE), bytearray(100 << 20)
+    time.sleep(0.05)
+    os.write(file, b"x")
+    before = os.fstat(file)
+    yield
+    assert (os.fstat(file).st_mtime_ns, os.fstat(file).st_ctime_ns) == (before.st_mtime_ns, before.st_ctime_ns)
+
+
 def removed_ipc_objects():
     def make_and_remove():
         ids = LIBC.shmget(0, 4096, 0o600), LIBC.semget(0, 1, 0o600), LIBC.msgget(0, 0o600)

@@ -71,6 +71,11 @@ fn the_id_of_a_removed_ipc_object_names_no_other_after_a_move() {
     is_kept("removed_ipc_objects");
 }
 
+#[test]
+fn an_open_file_in_shared_memory_keeps_its_times_over_a_move() {
+    is_kept("times_in_shared_memory");
+}
+
 fn outlasts_a_suspension(case: &str, meanwhile: impl FnOnce(&Rack)) {
     let rack = Rack::up("--compute 1");
     holds_across(&rack, case, |id| {

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use sk_testkit::{Rack, finish, procfs};
 
-const HEADERS: [&str; 7] = ["fcntl", "stdlib", "string", "time", "unistd", "sys/mman", "sys/wait"];
+const HEADERS: [&str; 8] = ["fcntl", "stdlib", "string", "time", "unistd", "sys/mman", "sys/shm", "sys/wait"];
 
 fn succeeds(rack: &Rack, options: &str, main: &str) -> serde_json::Value {
     let (source, program) = (rack.dir().join("main.c"), rack.dir().join("program"));
@@ -101,6 +101,56 @@ fn forked_readers_of_stored_pages_stay_within_what_the_node_allows() {
         free(zeros);";
     let scans = in_workers(4, "for (long at = 0; at < 150 << 20; at += 4096) wrong += table[at] != 1");
     succeeds(&Rack::up(""), "-c 2 --mem 256M --cache 512M", &format!("{FILL} {scans}"));
+}
+
+#[test]
+fn a_removed_segment_is_charged_no_longer() {
+    const MAIN: &str = "
+        for (int round = 0; round < 10; round++) {
+            int bytes = 110 << 20, id = shmget(IPC_PRIVATE, bytes, 0600);
+            char *volatile memory = memset(shmat(id, 0, 0), 1, bytes);
+            if (round % 2 ? shmdt(memory) || shmctl(id, IPC_RMID, 0) : shmctl(id, IPC_RMID, 0) || shmdt(memory)) return 2;
+            memory = memset(malloc(bytes), 1, bytes);
+            free(memory);
+        }";
+    succeeds(&Rack::up(""), "-c 2 --mem 128M", MAIN);
+}
+
+/// The kernel refuses to reserve more than the machine has, and the job touches none of it.
+#[test]
+fn a_buffer_from_before_a_process_was_paged_can_outgrow_its_node() {
+    const MAIN: &str = "
+        char *buffer = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        enum { REMAP = 25, MAY_MOVE = 1 };
+        return syscall(REMAP, buffer, 1L << 20, 1000L << 30, MAY_MOVE) == -1 || fork() < 0;";
+    succeeds(&Rack::up(""), "", MAIN);
+}
+
+#[test]
+fn a_lock_ends_with_its_files_last_private_mapping() {
+    const MAIN: &str = r#"
+        enum { EXCLUSIVE_AT_ONCE = 6 };
+        for (int round = 0; round < 600; round++) {
+            int file = open("/dev/shm/table", O_RDWR | O_CREAT, 0600);
+            if (ftruncate(file, 16 << 20) || flock(file, EXCLUSIVE_AT_ONCE)) return 1;
+            volatile char *memory = mmap(0, 16 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
+            for (long page = 0; page <= round % 20 * 25; page++) memory[page * 4096];
+            munmap(memory, 16 << 20), close(file);
+        }"#;
+    succeeds(&Rack::up(""), "", MAIN);
+}
+
+#[test]
+fn an_evicted_futex_can_be_taken_while_another_thread_advises_on_its_page() {
+    const MAIN: &str = "
+        enum { BYTES = 64 << 20, FUTEX = 202, LOCK_PI = 134, UNLOCK_PI = 135 };
+        void *advise(void *table) { for (;;) madvise(table, BYTES, MADV_DONTFORK), madvise(table, BYTES, MADV_DOFORK); }
+        char *table = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), *adviser;
+        for (long at = 0; at < BYTES; at += 4096) table[at + 8] = 1;
+        pthread_create(&adviser, NULL, advise, table);
+        for (char *word = table; word < table + BYTES; word += 64 << 12)
+            if (syscall(FUTEX, word, LOCK_PI, 0, NULL) || syscall(FUTEX, word, UNLOCK_PI)) return 1;";
+    succeeds(&Rack::up(""), "-c 2 --cache 16M", MAIN);
 }
 
 #[test]

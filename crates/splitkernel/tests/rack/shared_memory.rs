@@ -19,6 +19,59 @@ fn python(rack: &Rack, options: &str, script: &str) -> Running {
     rack.spawn(options, &["/usr/bin/python3", "-c", &format!("{PRELUDE}{script}")])
 }
 
+#[test]
+fn fallocate_promises_no_room_twice() {
+    let script = "
+def allocated(mebibytes):
+    file = os.open('/dev/shm', os.O_RDWR | os.O_TMPFILE)
+    try: os.posix_fallocate(file, 0, mebibytes * MIB)
+    except OSError as error: assert error.strerror.startswith('No space'); return None
+    assert os.fstat(file).st_blocks * 512 == mebibytes * MIB
+    return file
+assert not allocated(129) and (first := allocated(80)) and not allocated(80)
+os.pwrite(first, bytes([1]) * 8 * MIB, 0); os.posix_fallocate(first, 0, 128 * MIB); os.ftruncate(first, 0)
+assert allocated(80)";
+    python(&Rack::up(""), "--mem 128M", script).finish().succeeded();
+}
+
+#[test]
+fn shared_memory_stays_on_its_node_while_it_is_locked() {
+    let script = "
+libc, mapping, resident = ctypes.CDLL(None), mmap.mmap(-1, 4 * MIB), ctypes.create_string_buffer(1024)
+whole = ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(4 * MIB)
+def left_after_a_scan():
+    for _ in range(3): bytes([1]) * (64 * MIB)
+    libc.mincore(*whole, resident)
+    return sum(resident.raw)
+mapping[:] = piece(0) * 4
+assert libc.mlock(*whole) == 0 and left_after_a_scan() == 1024
+assert libc.munlock(*whole) == 0
+while left_after_a_scan() == 1024: pass";
+    python(&Rack::up(""), "--cache 32M", script).finish().succeeded();
+}
+
+#[test]
+fn a_listing_has_each_name_once_while_its_files_are_replaced() {
+    let script = "
+os.chdir('/dev/shm'); names, seen = [str(it) for it in range(3000)], []
+for name in names: os.mknod(name)
+for entry in os.scandir():
+    seen.append(entry.name); assert len(seen) <= len(names)
+    for name in entry.name, random.choice(names): os.mknod('new'); os.rename('new', name)
+assert sorted(seen) == sorted(names)";
+    python(&Rack::up(""), "", script).finish().succeeded();
+}
+
+#[test]
+fn paging_sends_no_signal_for_a_lease() {
+    let script = "
+import contextlib, fcntl
+file = os.open('/dev/shm/leased', os.O_RDWR | os.O_CREAT)
+with contextlib.suppress(BlockingIOError): fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+for index in range(64): os.write(file, piece(index))";
+    python(&Rack::up(""), "--cache 32M", script).finish().succeeded();
+}
+
 /// `tar --sparse` reads no file that has no blocks.
 #[test]
 fn a_shared_file_has_blocks_as_soon_as_it_is_stored_to() {

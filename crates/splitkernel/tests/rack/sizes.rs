@@ -208,3 +208,39 @@ near(0, *brief("/proc/self")[:3])
 "#;
     check_with("--mem 600M --cache 96M", script);
 }
+
+#[test]
+fn a_process_that_is_not_dumpable_shows_nobody_its_addresses_or_its_memory() {
+    const SCRIPT: &str = "
+import ctypes, os, sys
+def may_read(path):
+    try: return bool(open(path).read())
+    except PermissionError: return False
+def shown(pid):
+    has_stack = open(f'/proc/{pid}/stat').read().split()[27] != '0'
+    return [has_stack, may_read(f'/proc/{pid}/smaps'), may_read(f'/proc/{pid}/smaps_rollup')]
+held, parent = b'x' * (100 << 20), os.getpid()
+for is_dumpable in True, False:
+    ctypes.CDLL(None).prctl(4, is_dumpable)
+    if os.fork() == 0: os._exit(shown(parent) != [is_dumpable] * 3)
+    assert os.wait()[1] == 0 and all(shown(parent))
+print(os.environ['SPLITKERNEL_JOB_ID'], '--core', parent, flush=True); sys.stdin.read()";
+    let rack = Rack::up("");
+    let user = rack.account(61_001);
+    let mut job = sk_testkit::start(user.command("run -- /usr/bin/python3 -c").arg(SCRIPT));
+    assert!(user.cli(&format!("inspect {}", job.read_line())).refusal().contains("not dumpable"));
+    job.finish().succeeded();
+}
+
+#[test]
+fn pagemap_calls_no_evicted_page_untouched() {
+    const SCRIPT: &str = "
+import array, ctypes, mmap, os
+table = mmap.mmap(-1, 128 << 20, flags=mmap.MAP_PRIVATE)
+start, pagemap = ctypes.addressof(ctypes.c_char.from_buffer(table)) >> 9, os.open('/proc/self/pagemap', 0)
+touched = lambda: [entry >> 62 > 0 for entry in array.array('Q', os.pread(pagemap, 8 << 15, start))]
+assert not any(touched()[1024:-1024])
+for page in range(1 << 14): table[page << 12] = 1
+assert all(touched()[:1 << 14]) and not any(touched()[3 << 13:-1024])";
+    Rack::up("").run("--cache 20M", &["/usr/bin/python3", "-c", SCRIPT]).succeeded();
+}

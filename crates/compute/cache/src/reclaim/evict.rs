@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sk_protocol::page::{Bank, Digest, PAGE_BYTES, PageNumber};
 
 use super::detach::{self, Detached};
-use super::victims::{Batch, Method, Victims};
+use super::victims::{Batch, Method};
 use crate::banks::Relatives;
 use crate::buffers::Buffer;
 use crate::cache::Cache;
@@ -86,13 +86,13 @@ impl Eviction {
             let fate = |page| if self.detached.is_kept(page) { Fate::Untouched } else { Fate::Unchanged };
             fates.extend(part.clean.iter().map(|&page| (page, fate(page))));
         }
-        write_back(cache, &self.batch, &mut self.fates, self.buffer);
+        write_back(cache, self.batch, &mut self.fates, self.buffer);
         self.detached.kept.is_empty()
     }
 }
 
 /// Enters the fates in the table, queues what has changed, and ends the batch's operations.
-fn write_back(cache: &Cache, batch: &Batch, fates: &mut [Vec<(Page, Fate)>], buffer: Option<Buffer>) {
+fn write_back(cache: &Cache, batch: Batch, fates: &mut [Vec<(Page, Fate)>], buffer: Option<Buffer>) {
     let (id, mut changed, mut vacated) = (batch.space.id, Vec::new(), Vec::new());
     // Busy pages' digests hold still, so what has changed is known before any page is called absent.
     for (part, fates) in batch.parts.iter().zip(&mut *fates).filter(|(part, _)| !part.suspects.is_empty()) {
@@ -165,7 +165,8 @@ fn write_back(cache: &Cache, batch: &Batch, fates: &mut [Vec<(Page, Fate)>], buf
         .into_iter()
         .for_each(|numbers| cache.store.discard(id, PageNumber(numbers.start)..PageNumber(numbers.end)));
     outgoing.into_iter().for_each(|outgoing| cache.store.write(id, outgoing));
-    for Victims { protection, .. } in &batch.parts {
+    // The extents go first, since a mapped file must be closed by the time that `munmap` has stopped waiting for us.
+    for protection in &Vec::from_iter(batch.parts.into_iter().map(|part| part.protection)) {
         cache.resume(
             cache
                 .shards

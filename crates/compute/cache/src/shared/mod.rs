@@ -301,6 +301,19 @@ impl SharedObjects {
         self.count(&[object::ALL_OBJECTS], Entry::STORED | Entry::CACHED)
     }
 
+    pub fn used_pages_of(&self, object: Object, indexes: &Range<u64>) -> u64 {
+        self.count(&Vec::from_iter(object.runs(indexes)), Entry::STORED | Entry::CACHED)
+    }
+
+    /// Keeps these pages of an object from being evicted, until they are unlocked as often.
+    pub fn lock(&self, object: Object, indexes: &Range<u64>) {
+        object.runs(indexes).for_each(|run| crate::control::pin(&self.cache, SHARED_SPACE, &run));
+    }
+
+    pub fn unlock(&self, object: Object, indexes: &Range<u64>) {
+        object.runs(indexes).for_each(|run| crate::control::unpin(&self.cache, SHARED_SPACE, &run));
+    }
+
     /// How many of the pages with these indexes only the memory nodes have.
     pub fn evicted_pages(&self, object: Object, indexes: &Range<u64>) -> u64 {
         object

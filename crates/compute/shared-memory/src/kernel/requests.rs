@@ -214,7 +214,7 @@ impl Filesystem for Kernel {
             return reply.error(Errno::EOPNOTSUPP);
         }
         self.submit(request, ino, |volume, asked| volume.with_true_size(ino, move |volume| {
-            reply_empty(reply, volume.allocate(asked, offset + length, !mode.is_empty()))
+            reply_empty(reply, volume.allocate(asked, offset..offset + length, !mode.is_empty()))
         }));
     }
 
@@ -230,7 +230,7 @@ impl Filesystem for Kernel {
     }
 
     fn statfs(&self, _: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        let sizes = |volume: Arc<Volume>| (volume.size_bytes / PAGE, volume.shared.objects().used_pages());
+        let sizes = |volume: Arc<Volume>| (volume.size_bytes / PAGE, volume.taken_pages());
         let ((pages, used), names) = (self.volume(ino).map_or((0, 0), sizes), self.with(ino, |tree| Ok(tree.size() / 2)));
         let (free, names) = (pages.saturating_sub(used), names.unwrap_or(0));
         reply.statfs(pages, free, free, NAMES_MAX, NAMES_MAX.saturating_sub(names), PAGE as u32, 255, PAGE as u32);

@@ -13,6 +13,8 @@ use sk_sys::clock::file_time;
 
 use crate::seals::Seals;
 
+/// Places 1 and 2 in a listing are for `.` and `..`.
+const FIRST_PLACE: u64 = 3;
 const NAME_BYTES_MAX: usize = 255;
 /// Like tmpfs's `nr_inodes`, this counts hard links too.
 pub const NAMES_MAX: u64 = 1 << 18;
@@ -99,8 +101,7 @@ impl Tree {
     pub fn new(root: INodeNo) -> Self {
         let mut inode = Inode::new(root, FileType::Directory, 0o1777, 0, 0);
         inode.attributes.nlink = 2;
-        // Places 1 and 2 are for `.` and `..`.
-        Self { inodes: HashMap::from([(root, inode)]), names: 0, next_place: 3, dead: Vec::new() }
+        Self { inodes: HashMap::from([(root, inode)]), names: 0, next_place: FIRST_PLACE, dead: Vec::new() }
     }
 
     /// Inodes and names together, as a measure of the memory that the tree takes.
@@ -146,7 +147,7 @@ impl Tree {
         match self.find(folder, name) {
             Ok(_) => Err(Errno::EEXIST),
             Err(Errno::ENOENT) if self.names >= NAMES_MAX => Err(Errno::ENOSPC),
-            Err(Errno::ENOENT) => self.attach(ino, folder, name),
+            Err(Errno::ENOENT) => self.attach(ino, folder, name, None),
             Err(error) => Err(error),
         }
     }
@@ -168,35 +169,44 @@ impl Tree {
         exchange: bool,
     ) -> Result<(), Errno> {
         let moved = self.find(from.0, from.1)?;
+        // A name that lasts keeps its place, so that a listing has it exactly once.
+        let [old_place, new_place] =
+            [from, to].map(|(folder, name)| Some(self.inodes.get(&folder)?.entries.get(name)?.1));
         match self.find(to.0, to.1) {
             Ok(other) if exchange => {
                 self.detach(from.0, from.1)?;
                 self.detach(to.0, to.1)?;
-                self.attach(other, from.0, from.1)?;
-                return self.attach(moved, to.0, to.1);
+                self.attach(other, from.0, from.1, old_place)?;
+                return self.attach(moved, to.0, to.1, new_place);
             }
             Ok(_) => self.unlink(to.0, to.1)?,
             Err(Errno::ENOENT) => {}
             Err(error) => return Err(error),
         }
         self.detach(from.0, from.1)?;
-        self.attach(moved, to.0, to.1)
+        self.attach(moved, to.0, to.1, new_place)
     }
 
-    /// The entries after a place, each with its own place.
+    /// The entries after a place, each with its own. The newest come first, so a listing never meets what is made during it.
     pub fn list(&self, folder: INodeNo, after: u64) -> impl Iterator<Item = (u64, &OsStr, &FileAttr)> {
         self.inodes.get(&folder).into_iter().flat_map(move |folder| {
             let dots =
                 [(1, "."), (2, "..")].map(|(place, name)| (place, OsStr::new(name), &folder.attributes));
-            let entries = folder.listing.range(after.saturating_add(1)..);
+            let entries = folder.listing.range(..if after < FIRST_PLACE { u64::MAX } else { after }).rev();
             let entries = entries
                 .map(|(place, name)| (*place, &**name, &self.inodes[&folder.entries[name].0].attributes));
             dots.into_iter().filter(move |(place, ..)| *place > after).chain(entries)
         })
     }
 
-    fn attach(&mut self, ino: INodeNo, folder: INodeNo, name: &OsStr) -> Result<(), Errno> {
-        let place = self.next_place;
+    fn attach(
+        &mut self,
+        ino: INodeNo,
+        folder: INodeNo,
+        name: &OsStr,
+        place: Option<u64>,
+    ) -> Result<(), Errno> {
+        let place = place.unwrap_or(self.next_place);
         let dots = self.inode(ino)?.dots();
         let folder = self.inode(folder)?;
         folder.attributes.nlink += dots;
@@ -255,7 +265,7 @@ mod tests {
 
     #[test]
     fn a_listing_resumes_rightly_after_removals() {
-        let mut tree = tree_with(&["a", "b", "c"]);
+        let mut tree = tree_with(&["c", "b", "a"]);
         let (place_of_b, ..) = tree.list(ROOT, 0).nth(3).unwrap();
         tree.unlink(ROOT, "a".as_ref()).unwrap();
         tree.unlink(ROOT, "b".as_ref()).unwrap();

@@ -37,6 +37,15 @@ impl Tree {
         Vec::from_iter(self.inodes.keys().copied()).into_iter().for_each(|ino| self.bury_if_unused(ino));
     }
 
+    /// The files whose times the kernel may have changed.
+    pub fn known_files(&self) -> Vec<INodeNo> {
+        self.inodes
+            .iter()
+            .filter(|(_, it)| it.lookups > 0 && it.object.is_some())
+            .map(|(&ino, _)| ino)
+            .collect()
+    }
+
     pub fn objects(&self) -> impl Iterator<Item = Object> {
         self.inodes.values().filter_map(|inode| inode.object)
     }

@@ -72,6 +72,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_madvise if c as i32 == MADV_REMOVE => Call::Punch,
         libc::SYS_fallocate => Call::Punch,
         libc::SYS_shmget => Call::CreateSegment { bytes: b },
+        libc::SYS_shmctl => Call::RemoveSegment,
         libc::SYS_set_tid_address => Call::SetTidAddress(a),
         libc::SYS_futex => Call::Futex {
             changed: match b as i32 & FUTEX_CMD_MASK {
@@ -132,6 +133,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_recvmsg => Call::ReceiveAll,
         libc::SYS_fcntl => match b as i32 {
             F_OFD_SETLK | F_OFD_SETLKW => Call::LockOpenFile(a as i32),
+            F_SETLEASE => Call::TakeWriteLease(a as i32),
             F_GET_SEALS => Call::GetSeals(a as i32),
             F_ADD_SEALS => Call::AddSeals { descriptor: a as i32, seals: c as u32 },
             _ => Call::SetDirect { descriptor: a as i32, flags: c as i32 },

@@ -56,6 +56,8 @@ pub enum Call {
     CreateSegment {
         bytes: u64,
     },
+    /// `shmctl` with `IPC_RMID`.
+    RemoveSegment,
     GetSeals(i32),
     AddSeals {
         descriptor: i32,
@@ -93,6 +95,8 @@ pub enum Call {
     Continued,
     /// In a resumed job, a call that asks for a socket's peer.
     AskOfSocket,
+    /// `F_SETLEASE` with `F_WRLCK`.
+    TakeWriteLease(i32),
     /// `timer_settime` with `TIMER_ABSTIME`.
     SetDatedTimer,
     /// `timer_create` for the calling thread's CPU time. The timer's id will be at this address.

@@ -143,6 +143,7 @@ fn process_rules() -> Rules {
             .map(|command| argument(1).is(command)),
         Trap,
     );
+    fcntl.push((vec![argument(1).is(F_SETLEASE), argument(2).is(F_WRLCK)], Trap));
     fcntl.push((vec![argument(1).is(F_SETFL), argument(2).has_any(O_DIRECT)], Trap));
     vec![
         (SYS_fcntl, fcntl),
@@ -162,6 +163,7 @@ fn process_rules() -> Rules {
                 (vec![argument(0).is(IPC_PRIVATE)], Trap),
             ],
         ),
+        (SYS_shmctl, vec![(vec![argument(1).is(IPC_RMID)], Trap)]),
         (SYS_shmat, always(Trap)),
         (SYS_shmdt, always(Trap)),
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),

@@ -81,6 +81,7 @@ impl Paged {
             attachments: Attachments::default(),
             heap: Heap::default(),
             locks: Vec::new(),
+            shared_locks: Vec::new(),
             unpaged: Unpaged::new(false),
         })
     }
@@ -139,6 +140,7 @@ impl Paged {
             attachments,
             heap,
             locks: Vec::new(),
+            shared_locks: Vec::new(),
             _arguments,
             unpaged: Unpaged::new(true),
         };

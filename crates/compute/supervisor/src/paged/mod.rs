@@ -53,6 +53,8 @@ pub struct Paged {
     heap: Heap,
     /// One for each locked range of the layout.
     locks: Vec<Pin>,
+    /// The same for locked mappings of shared memory, each with its addresses.
+    shared_locks: Vec<(Range<u64>, sk_pager::SharedLock)>,
     /// Keeps the command line and the environment cached, or `/proc` would show them as empty.
     _arguments: [Pin; 2],
     unpaged: Unpaged,

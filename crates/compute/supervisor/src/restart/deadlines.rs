@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::{Duration, Instant};
 
-use rustix::time::{ClockId, clock_gettime};
+use nix::time::ClockId;
 use sk_sys::ptrace::{Resume, Stop};
 
 use super::ERESTART_RESTARTBLOCK;
@@ -29,11 +29,7 @@ pub enum Finding {
 
 pub fn find(caller: &mut Caller, clock: Option<i32>) -> io::Result<Finding> {
     // The kernel counts every other relative timeout by the monotonic clock.
-    let clock = match clock {
-        Some(libc::CLOCK_TAI) => ClockId::Tai,
-        Some(libc::CLOCK_BOOTTIME) => ClockId::Boottime,
-        _ => ClockId::Monotonic,
-    };
+    let clock = clock.filter(|it| [libc::CLOCK_TAI, libc::CLOCK_BOOTTIME].contains(it));
     let mut search = Search::default();
     for _ in 0..NAPS_MAX {
         let (result, while_asleep) = nap(caller)?;
@@ -41,7 +37,7 @@ pub fn find(caller: &mut Caller, clock: Option<i32>) -> io::Result<Finding> {
             return Ok(Finding::Over(result as i64));
         }
         if let Some(expiry) = search.note_nap(while_asleep?, sleepers_timers()?) {
-            let now = Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+            let now = clock.map_or(ClockId::CLOCK_MONOTONIC, ClockId::from_raw).now()?.into();
             return Ok(Finding::Deadline(Instant::now() + Duration::from_nanos(expiry).saturating_sub(now)));
         }
     }

@@ -6,7 +6,9 @@
 
 mod counters;
 mod meter;
+mod pagemap;
 mod peaks;
+mod readers;
 mod server;
 mod shared;
 mod snapshot;

@@ -25,11 +25,13 @@ use sk_fuse::{Mount, MountSettings, fresh_attributes};
 use sk_manifest::Counters;
 use sk_pager::Footprint;
 use sk_sys::ptrace::Tracee;
+use zerocopy::IntoBytes;
 
-use super::ProcFolders;
 use super::meter::{Meter, Uncounted};
+use super::readers::with_rights_of;
 use super::snapshot::Snapshot;
 use super::texts::{self, Kind};
+use super::{ProcFolders, pagemap};
 use crate::procfs;
 
 const SETTINGS: MountSettings = MountSettings {
@@ -59,13 +61,22 @@ pub type Covers = Arc<Mutex<HashMap<u64, Cover>>>;
 
 const HOLD_POLL: Duration = Duration::from_micros(200);
 
-/// A request for a file's attributes. Each has a thread of the job waiting, which bounds their queue.
+/// A request that needs the kernel's own file. Each has a thread of the job waiting, which bounds their queue.
 struct Inquiry {
     inode: INodeNo,
-    /// It is there if the thread is about to read.
-    handle: Option<FileHandle>,
     thread: i32,
-    reply: ReplyAttr,
+    question: Question,
+}
+
+enum Question {
+    /// It has a handle if the thread is about to read.
+    Attributes(Option<FileHandle>, ReplyAttr),
+    Open(FileHandle, ReplyOpen),
+    PartOfPagemap {
+        offset: u64,
+        size: u32,
+        reply: ReplyData,
+    },
 }
 
 struct Server {
@@ -94,14 +105,56 @@ pub fn start(folders: ProcFolders) -> io::Result<Covers> {
         };
         _ = report.send(Ok(()));
         let kernel = mount.notifier();
-        for Inquiry { inode, handle, thread, reply } in waiting {
-            match refresh(&covers, &proc, &kernel, inode, handle.map(|handle| handle.0), thread) {
-                Ok(attributes) => reply.attr(&Duration::ZERO, &attributes),
-                Err(error) => reply.error(error.into()),
+        for Inquiry { inode, thread, question } in waiting {
+            match question {
+                Question::Attributes(handle, reply) => {
+                    match refresh(&covers, &proc, &kernel, inode, handle.map(|handle| handle.0), thread) {
+                        Ok(attributes) => reply.attr(&Duration::ZERO, &attributes),
+                        Err(error) => reply.error(error.into()),
+                    }
+                }
+                Question::PartOfPagemap { offset, size, reply } => {
+                    match read_pagemap(&covers, &proc, inode, offset, size) {
+                        Ok(entries) => reply.data(entries.as_bytes()),
+                        Err(error) => reply.error(error.into()),
+                    }
+                }
+                Question::Open(handle, reply) => match check_right_to_open(&covers, &proc, inode, thread) {
+                    Ok(()) => grant_open(&covers, inode, handle, thread, reply),
+                    Err(error) => reply.error(error.into()),
+                },
             }
         }
     })?;
     outcome.recv().map_err(io::Error::other)?.map(|()| served)
+}
+
+fn check_right_to_open(covers: &Covers, proc: &OwnedFd, inode: INodeNo, reader: i32) -> io::Result<()> {
+    let covered = covers.lock().get(&inode.0).map(|cover| (cover.path.clone(), cover.process));
+    let (path, process) = covered.ok_or(rustix::io::Errno::SRCH)?;
+    with_rights_of(reader, process, || open_original(proc, &path).map(drop))
+}
+
+fn read_pagemap(
+    covers: &Covers,
+    proc: &OwnedFd,
+    inode: INodeNo,
+    offset: u64,
+    size: u32,
+) -> io::Result<Vec<u64>> {
+    let covered =
+        covers.lock().get(&inode.0).and_then(|cover| Some((cover.path.clone(), cover.meter.clone()?)));
+    let (path, meter) = covered.ok_or(rustix::io::Errno::SRCH)?;
+    pagemap::read(&open_original(proc, &path)?, &meter, offset, size)
+}
+
+fn grant_open(covers: &Covers, inode: INodeNo, handle: FileHandle, reader: i32, reply: ReplyOpen) {
+    covers.lock().entry(inode.0).and_modify(|cover| cover.snapshot.open(handle.0, reader));
+    reply.opened(handle, FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
+}
+
+fn open_original(proc: &OwnedFd, path: &str) -> io::Result<File> {
+    Ok(rustix::fs::openat(proc, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?.into())
 }
 
 /// As in the kernel's `/proc`, a read from the start gets a new text, and any other goes on in the old one.
@@ -113,21 +166,34 @@ fn refresh(
     handle: Option<u64>,
     reader: i32,
 ) -> io::Result<FileAttr> {
+    if covers.lock().get(&inode.0).is_some_and(|cover| cover.kind == Kind::Pagemap) {
+        // It has no snapshot. A new time makes the kernel drop what it has read.
+        return Ok(FileAttr {
+            size: pagemap::FILE_BYTES,
+            mtime: SystemTime::now(),
+            ..blank_attributes(inode)
+        });
+    }
     let gone = || io::Error::from_raw_os_error(libc::ESRCH);
     let own_text = handle.and_then(|handle| outwait_other_readers(covers, inode, handle, reader));
     let work = {
         let covers = covers.lock();
-        let Cover { path, kind, thread, meter, offsets, snapshot, .. } =
+        let Cover { path, kind, process, thread, meter, offsets, snapshot, .. } =
             covers.get(&inode.0).ok_or_else(gone)?;
         let may_go_on = handle.is_some_and(|handle| snapshot.has_been_read_by(handle));
         let is_due = own_text.is_none() && snapshot.is_due(*kind, handle, Instant::now());
-        is_due.then(|| (path.clone(), *kind, thread.0 == reader, meter.clone(), *offsets, may_go_on))
+        is_due
+            .then(|| (path.clone(), *kind, *process, thread.0 == reader, meter.clone(), *offsets, may_go_on))
     };
     let text = match work {
-        Some((path, kind, is_own, meter, offsets, may_go_on))
+        Some((path, kind, process, is_own, meter, offsets, may_go_on))
             if !may_go_on || procfs::read_offset(reader).is_none_or(|offset| offset == 0) =>
         {
-            let text = texts::add_offsets(kind, render(proc, &path, kind, meter.as_deref())?, offsets);
+            let mut original = Vec::with_capacity(4096);
+            let mut read = || open_original(proc, &path)?.take(u64::MAX).read_to_end(&mut original);
+            // The kernel leaves addresses out of it for some readers.
+            if kind == Kind::Stat { with_rights_of(reader, process, read) } else { read() }?;
+            let text = texts::add_offsets(kind, render(original, kind, meter.as_deref()), offsets);
             Some(if is_own { texts::show_running(kind, text) } else { text })
         }
         _ => None,
@@ -181,12 +247,10 @@ fn outwait_other_readers(covers: &Covers, inode: INodeNo, handle: u64, reader: i
     Some(own_text)
 }
 
-fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: Option<&Meter>) -> io::Result<Vec<u8>> {
-    let mut text = Vec::with_capacity(4096);
-    let file = rustix::fs::openat(proc, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
-    File::from(file).take(u64::MAX).read_to_end(&mut text)?;
-    let Some((meter, whole)) = meter.zip(meter.and_then(Meter::whole)) else { return Ok(text) };
-    Ok(match kind {
+fn render(text: Vec<u8>, kind: Kind, meter: Option<&Meter>) -> Vec<u8> {
+    let Some((meter, whole)) = meter.zip(meter.and_then(Meter::whole)) else { return text };
+    match kind {
+        Kind::Pagemap => text,
         Kind::Statm => texts::statm(&text, whole),
         Kind::Stat => texts::stat(&text, whole),
         Kind::Status => texts::status(&text, whole, |resident| meter.note_resident(resident, whole)),
@@ -206,7 +270,7 @@ fn render(proc: &OwnedFd, path: &str, kind: Kind, meter: Option<&Meter>) -> io::
                 shared: shared.get(&addresses.start).copied().unwrap_or_default(),
             })
         }
-    })
+    }
 }
 
 fn blank_attributes(inode: INodeNo) -> FileAttr {
@@ -237,19 +301,25 @@ impl Filesystem for Server {
         if let Some(handle) = handle {
             self.covers.lock().entry(inode.0).and_modify(|cover| cover.snapshot.note_waiting(handle.0));
         }
-        _ = self.inquiries.send(Inquiry { inode, handle, thread: request.pid() as i32, reply });
+        _ = self.inquiries.send(Inquiry {
+            inode,
+            thread: request.pid() as i32,
+            question: Question::Attributes(handle, reply),
+        });
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         if flags.acc_mode() != OpenAccMode::O_RDONLY {
             return reply.error(Errno::EACCES);
         }
-        let handle = self.opened.fetch_add(1, Relaxed);
-        self.covers
-            .lock()
-            .entry(inode.0)
-            .and_modify(|cover| cover.snapshot.open(handle, request.pid() as i32));
-        reply.opened(FileHandle(handle), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH);
+        let (handle, thread) = (FileHandle(self.opened.fetch_add(1, Relaxed)), request.pid() as i32);
+        let kind = self.covers.lock().get(&inode.0).map(|cover| cover.kind);
+        match kind {
+            Some(Kind::Smaps | Kind::SmapsRollup | Kind::Pagemap) => {
+                _ = self.inquiries.send(Inquiry { inode, thread, question: Question::Open(handle, reply) })
+            }
+            _ => grant_open(&self.covers, inode, handle, thread, reply),
+        }
     }
 
     fn read(
@@ -264,6 +334,13 @@ impl Filesystem for Server {
         reply: ReplyData,
     ) {
         match self.covers.lock().get(&inode.0) {
+            Some(Cover { kind: Kind::Pagemap, .. }) => {
+                _ = self.inquiries.send(Inquiry {
+                    inode,
+                    thread: 0,
+                    question: Question::PartOfPagemap { offset, size, reply },
+                })
+            }
             Some(cover) => reply.data(sk_fuse::part_of(&cover.snapshot.text, offset, size)),
             None => reply.error(Errno::ESRCH),
         }

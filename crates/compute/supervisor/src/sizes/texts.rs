@@ -23,20 +23,22 @@ pub enum Kind {
     Status,
     SmapsRollup,
     Smaps,
+    Pagemap,
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [Self::Statm, Self::Stat, Self::Status, Self::SmapsRollup, Self::Smaps];
+    pub const ALL: [Self; 6] =
+        [Self::Statm, Self::Stat, Self::Status, Self::SmapsRollup, Self::Smaps, Self::Pagemap];
     /// Those that programs also read for single threads.
     pub const OF_THREADS: [Self; 3] = [Self::Statm, Self::Stat, Self::Status];
 
     pub fn name(self) -> &'static str {
-        ["statm", "stat", "status", "smaps_rollup", "smaps"][self as usize]
+        ["statm", "stat", "status", "smaps_rollup", "smaps", "pagemap"][self as usize]
     }
 
     /// How much longer than at first its text is likely to get, if that is bounded.
     pub fn slack_bytes(self) -> Option<usize> {
-        [Some(16), Some(40), Some(64), Some(16), None][self as usize]
+        [Some(16), Some(40), Some(64), Some(16), None, None][self as usize]
     }
 }
 

@@ -99,6 +99,7 @@ impl Tracer {
                     task.note_own_timer(i32::from_ne_bytes(id));
                 }
             }
+            ExitAction::ListSegments => self.job.segments.borrow_mut().refresh(tracee)?,
             ExitAction::EndShield(shield) => shield.lower(tracee)?,
             ExitAction::EndResize => self.remote_writes.forget(tracee),
             ExitAction::Futex { may_be_shared: true, .. } => task.shared_futex.on_exit(tracee, &exit)?,

@@ -237,7 +237,7 @@ fn lower_limit(tracee: Tracee, paged: &Paged, bytes: u64) -> io::Result<()> {
 }
 
 /// The files of a process that is not belong to root (proc(5)).
-fn is_dumpable(thread: Tracee) -> bool {
+pub fn is_dumpable(thread: Tracee) -> bool {
     let owner = std::fs::metadata(format!("/proc/{}/status", thread.0)).map(|file| file.uid());
     owner.is_ok_and(|owner| own_id(thread.0, "Uid:").is_ok_and(|uid| uid == owner))
 }

@@ -37,6 +37,10 @@ impl Tracer {
         threads.sort_by_key(|&thread| (thread != process, thread.0));
         let &first = threads.first().ok_or_else(|| io::Error::other("the job has no such process"))?;
         let paged = self.tracees.space_of(first).paged().ok_or_else(|| io::Error::other("it is ending"))?;
+        // Its memory may hold a program that its owner may run but not read.
+        if !crashes::is_dumpable(first) {
+            return Err(io::Error::other("it is not dumpable (see PR_SET_DUMPABLE in prctl(2))"));
+        }
         match stage {
             Stage::Named | Stage::Found => Ok(Stage::Found),
             Stage::Created(file) => {

@@ -16,6 +16,9 @@ use crate::paged::{self, Plan};
 use crate::registers::failure;
 use crate::thread_memory::ThreadMemory;
 
+/// C libraries give no smaller buffer a mapping of its own.
+const LEAST_GROWING_BYTES: u64 = 128 << 10;
+
 /// The pager has missed a change, which is fatal even if the thread that made it is dead.
 #[derive(Debug, thiserror::Error)]
 enum OutOfStep {
@@ -82,6 +85,11 @@ pub fn begin(
     let Memory::Paged(paged) = &mut space.memory else {
         if let LayoutCall::Map(map) = &call {
             paged::count_if_shared(job, tracee, map);
+            // Otherwise the kernel would ask this node for the RAM, however far `mremap` makes the mapping grow.
+            if map.flags == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && map.length >= LEAST_GROWING_BYTES {
+                space.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
+                tracee.set_registers(&Registers { r10: entry.r10 | libc::MAP_NORESERVE as u64, ..*entry })?;
+            }
         }
         space.follow_if_shared(tracee, entry);
         return Ok(None);
@@ -116,7 +124,10 @@ pub fn on_exit(
     tracee: Tracee,
 ) -> io::Result<()> {
     let exit = tracee.registers()?;
-    let restored = end(job, tracees, remote_writes, tracee, Some(exit.rax as i64))?.unwrap_or(exit);
+    // We may have changed a light process's flags for `mmap`.
+    let r10 = tracees.space_of(tracee).layout_call.as_ref().map_or(exit.r10, |call| call.registers.r10);
+    let restored =
+        end(job, tracees, remote_writes, tracee, Some(exit.rax as i64))?.unwrap_or(Registers { r10, ..exit });
     if restored != exit {
         tracee.set_registers(&restored)?;
     }

@@ -112,9 +112,11 @@ impl Trap<'_> {
         let may_go_on = match call {
             Call::Layout(LayoutCall::Fork) => self.tracees.admit_fork(tracee),
             // We use the caller's memory for the others, and a fault where a stack has grown waits for any change.
-            Call::Layout(_) | Call::OpenHow(_) | Call::Submit { .. } | Call::ReceiveAll => {
-                self.tracees.admit(tracee, Stop::Trapped)
-            }
+            Call::Layout(_)
+            | Call::OpenHow(_)
+            | Call::Submit { .. }
+            | Call::ReceiveAll
+            | Call::Futex { changed: Some(_), .. } => self.tracees.admit(tracee, Stop::Trapped),
             Call::SystemInformation(_) | Call::AskOfSocket => {
                 self.remote_writes.admit_store(self.tracees, tracee, Stop::Trapped)
                     && self.tracees.admit(tracee, Stop::Trapped)
@@ -153,6 +155,7 @@ impl Trap<'_> {
         let (job, tracee) = (self.job, self.tracee);
         Ok(match call {
             Call::CreateSegment { bytes } => self.create_segment(bytes)?,
+            Call::RemoveSegment => self.run_then(ExitAction::ListSegments),
             Call::GetSeals(descriptor) => {
                 seals::get(job, tracee, descriptor).map(|seals| seals.bits().into())
             }
@@ -226,6 +229,10 @@ impl Trap<'_> {
                 job.has_locked_open_files
                     .update(|had| had || self.file_calls.inode(tracee, descriptor).is_some());
                 None
+            }
+            // As if another process had the file open. We open it to page it, which would break the lease with `SIGIO`.
+            Call::TakeWriteLease(descriptor) => {
+                seals::get(job, tracee, descriptor).map(|_| failure(libc::EAGAIN))
             }
             Call::SetDatedTimer => {
                 job.has_dated_timers.set(true);

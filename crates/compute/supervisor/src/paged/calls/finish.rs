@@ -27,6 +27,10 @@ impl Paged {
             self.remap_attachment(remap, to);
             affected.push(to..to + remap.new_length);
         }
+        let may_lock_shared = matches!(&kind, Kind::Lock(range, Some(_)) if !self.covers(range));
+        if let Kind::Lock(range, _) = &kind {
+            affected.push(range.clone());
+        }
         match (kind, checked(result).ok()) {
             (Kind::Map { length, paged }, Some(start)) => {
                 let range = start..start + length;
@@ -69,6 +73,9 @@ impl Paged {
             _ => self.forget_what_is_gone(held.take())?,
         }
         self.check_attachments(job, &affected)?;
+        if may_lock_shared || affected.iter().any(|range| self.has_shared_lock_in(range)) {
+            affected.iter().try_for_each(|range| self.look_up_shared_locks(job, range))?;
+        }
         if locks_may_differ {
             self.pin_locked_ranges();
         }

@@ -7,6 +7,7 @@ use libc::*;
 
 use crate::addresses::{PAGE, overlap};
 use crate::call::Remap;
+use crate::job::Job;
 use crate::paged::Paged;
 use crate::registers::failure;
 
@@ -31,6 +32,31 @@ impl Paged {
             }
         }
         Ok(())
+    }
+
+    /// Asks the kernel which shared memory is locked within `range`.
+    pub fn look_up_shared_locks(&mut self, job: &Job, range: &Range<u64>) -> io::Result<()> {
+        // These are kept until their successors are in place.
+        let old: Vec<_> = self.shared_locks.extract_if(.., |(it, _)| overlap(it, range).is_some()).collect();
+        let range =
+            old.iter().fold(range.clone(), |all, (it, _)| all.start.min(it.start)..all.end.max(it.end));
+        for mapping in self.mappings_within(&range)? {
+            if mapping.shared
+                && mapping.device == job.shared_files.device()
+                && let Some(part) = overlap(&mapping.range, &range)
+                && self.is_locked(part.start)?
+            {
+                let [start, end] =
+                    [part.start, part.end].map(|it| (mapping.offset + it - mapping.range.start) / PAGE);
+                self.shared_locks
+                    .extend(job.shared_files.lock(mapping.inode, start..end).map(|lock| (part, lock)));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_shared_lock_in(&self, range: &Range<u64>) -> bool {
+        self.shared_locks.iter().any(|(it, _)| overlap(it, range).is_some())
     }
 
     /// That call does nothing else; see msync(2).

@@ -92,7 +92,14 @@ impl Paged {
             LayoutCall::Lock(range) => Kind::Lock(range.clone(), Some(self.space().pin(range))),
             LayoutCall::Unlock(range) => Kind::Lock(range, None),
             LayoutCall::Attach(attach) => return self.plan_attach(job, entry, attach, held),
-            LayoutCall::Detach(start) => return self.plan_detach(job, start),
+            LayoutCall::Detach(start) => {
+                let plan = self.plan_detach(job, start)?;
+                if self.has_shared_lock_in(&ALL_ADDRESSES) {
+                    self.look_up_shared_locks(job, &ALL_ADDRESSES)?;
+                }
+                job.segments.borrow_mut().note_detaching();
+                return Ok(plan);
+            }
             LayoutCall::CreateMemfd { flags, .. } => {
                 registers = self.open_memfd(tracee, entry, flags)?;
                 Kind::CreateMemfd(first_seals(flags))
@@ -106,8 +113,12 @@ impl Paged {
 
     /// Guards `ranges`, unless none of them can be paged or part of an attachment.
     fn hold(&mut self, ranges: Vec<Range<u64>>) -> io::Result<Option<Held>> {
-        let matters =
-            |it| self.layout.touches(it) || self.attachments.touches(it) || self.may_have_grown_into(it);
+        let matters = |it| {
+            self.layout.touches(it)
+                || self.attachments.touches(it)
+                || self.has_shared_lock_in(it)
+                || self.may_have_grown_into(it)
+        };
         if !ranges.iter().any(matters) {
             return Ok(None);
         }

@@ -15,12 +15,11 @@ use crate::batch::{Batch, Caller};
 use crate::description::unpaged_pieces;
 use crate::job::Job;
 use crate::procfs;
+use crate::segments::SHM_DEST;
 
 const LAST_ADDRESS: u64 = (1 << 47) - PAGE;
 /// The end of the workspace, where the kernel's own mappings wait while all else is unmapped.
 const PARKING_BYTES: u64 = 1 << 20;
-/// In a segment's mode: it goes with its last attachment.
-const SHM_DEST: u32 = 0o1000;
 
 pub fn map_all(job: &Job, leader: &mut Caller, space: &AddressSpace, stash: &Stash) -> Result<()> {
     let (workspace, mut batch) = (leader.workspace.range(), leader.batch());

@@ -62,6 +62,16 @@ impl Rebuilt<'_> {
         }
         self.adopt(from, &paged_files).context("its memory could not be paged")?;
         self.restore_settings()?;
+        let process = self.leader().tracee;
+        for mapping in
+            live.space.mappings.iter().filter(|it| it.lock_flags.is_some() && it.flags & MAP_SHARED != 0)
+        {
+            self.tracees
+                .space_of_mut(process)
+                .paged_mut()
+                .expect("it was adopted")
+                .look_up_shared_locks(job, &mapping.range)?;
+        }
         self.leader()
             .make(|batch| live.descriptors.iter().for_each(|descriptor| take_locks(batch, descriptor)))?;
         Ok(self.restore_limits()?)

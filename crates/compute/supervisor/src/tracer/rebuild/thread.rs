@@ -72,9 +72,10 @@ pub fn restore(
     batch.try_call(SYS_sched_setattr, &[0, scheduling]);
     batch.prctl(PR_SET_NAME, &[name]);
     batch.prctl(PR_SET_TIMERSLACK, &[saved.timer_slack_ns]);
+    // The secure bits come first, since the next is one of them that no job may change with the rest.
+    saved.settings.iter().for_each(|&setting| thread_settings::restore(&mut batch, setting));
     batch.prctl(PR_SET_KEEPCAPS, &[saved.keeps_capabilities.into()]);
     batch.prctl(PR_SET_PDEATHSIG, &[saved.parent_death_signal]);
-    saved.settings.iter().for_each(|&setting| thread_settings::restore(&mut batch, setting));
     for signal in saved.pending.iter().filter(|it| timer_of(it).is_none()) {
         let information = batch.put_words(signal);
         batch.call(

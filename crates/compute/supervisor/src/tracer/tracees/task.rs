@@ -82,6 +82,8 @@ pub enum ExitAction {
     NoteUnsaved(&'static str),
     /// Take a new timer's id from this address.
     NoteOwnTimer(u64),
+    /// Free the contents of the segment that it has removed.
+    ListSegments,
     /// Let a futex word be evicted again, and see whether the call must be repeated.
     Futex { words: FutexWords, may_be_shared: bool },
 }
