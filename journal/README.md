@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [read-from-an-uncached-mount](bugs/read-from-an-uncached-mount.md): a `read` from mergerfs or the like succeeded, and left zeros in the buffer
 - [backup-kept-old-bytes](bugs/backup-kept-old-bytes.md): the manual's backup kept old contents and links
 - [originals-disk-in-a-copy](bugs/originals-disk-in-a-copy.md): a copy of a rack and its original could destroy each other's files
 - [resumed-during-a-repair](bugs/resumed-during-a-repair.md): a job that resumed as a repair ended lost pages with the next failure
@@ -376,6 +377,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Crashes and hangs
 
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
+- [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
 - [operators-commands-did-harm](bugs/operators-commands-did-harm.md): settings that cannot work, and commands that undid or killed something unasked
 - [drain-took-the-spare-room](bugs/drain-took-the-spare-room.md): one crash after a drain killed an admitted job
 - [slow-repair-never-ended](bugs/slow-repair-never-ended.md): repair over a slow link never ended

@@ -22,3 +22,13 @@ pub fn spawn_apart(
         }
     })
 }
+
+/// Whether a read of this file takes hold of its buffer's pages before it knows that there are any bytes for them.
+pub fn pins_buffers(file: std::os::fd::BorrowedFd) -> bool {
+    const BEYOND_ANY_END: i64 = 1 << 60;
+    // SAFETY: nothing is mapped at address zero, so the kernel can write nowhere.
+    let result = unsafe {
+        libc::pread(std::os::fd::AsRawFd::as_raw_fd(&file), std::ptr::null_mut(), 1, BEYOND_ANY_END)
+    };
+    result < 0 && std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
+}

@@ -47,6 +47,8 @@ pub struct Job {
     pub standby: Arc<Standby>,
     /// The device and inode of each standard stream that its first process began with.
     pub streams: OnceCell<[(u64, u64); 3]>,
+    /// See [`crate::uncached_mounts`].
+    pub uncached_devices: OnceCell<Vec<u64>>,
     pub machine: Machine,
     pub userfaultfd_device: File,
     pub agent_filter: Vec<Instruction>,
@@ -90,6 +92,7 @@ impl Job {
             resumed: RefCell::default(),
             standby: standby.into(),
             streams: OnceCell::new(),
+            uncached_devices: OnceCell::new(),
             machine,
             userfaultfd_device,
             agent_filter,

@@ -44,6 +44,7 @@ mod stops;
 mod subreapers;
 mod thread_memory;
 mod tracer;
+mod uncached_mounts;
 mod vdso;
 
 use std::io;

@@ -9,6 +9,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 use crate::filter::own::has_own_filter;
 use crate::procfs;
 use crate::registers::{answered, call_site, failure, replaced};
+use crate::uncached_mounts::is_read_directly;
 
 /// A result that is to be stored here is thrown away, since no program has this address.
 const NOWHERE: u64 = u64::MAX;
@@ -22,6 +23,7 @@ pub struct InjectedCall {
 
 /// Looks at what an open has given. Returns the call that the thread is to make next, if there is one.
 pub fn end(
+    uncached_devices: &[u64],
     tracee: Tracee,
     entry: &Registers,
     result: u64,
@@ -36,10 +38,14 @@ pub fn end(
         return Ok(None);
     }
     let then = |result| tracee.registers().map(|exit| answered(&exit, result));
+    let refuse =
+        |errno| InjectedCall::begin(tracee, libc::SYS_close, &[result], then(failure(errno))?).map(Some);
     // Such a write holds its page for an instant with no call that we see, and an eviction then would lose it.
     if procfs::writes_to_memory(tracee.0, descriptor) {
-        return InjectedCall::begin(tracee, libc::SYS_close, &[result], then(failure(libc::EACCES))?)
-            .map(Some);
+        return refuse(libc::EACCES);
+    }
+    if is_read_directly(uncached_devices, tracee, descriptor) {
+        return refuse(libc::EOPNOTSUPP);
     }
     // The kernel answers an `O_PATH` open from its cache of names. A `statfs` does ask the storage nodes, and on a
     // fenced node never returns. But a program's own filter might kill it for a call that it did not make, so for those

@@ -4,17 +4,13 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use libc::*;
-use rustix::net::{AddressFamily, SocketType, sockopt};
+use rustix::net::{AddressFamily, sockopt};
 use sk_manifest::SocketOption;
 use sk_sys::checkpoint::socket_option;
-use sk_sys::ptrace::Tracee;
-
-use crate::job::Job;
 
 pub const SO_BUF_LOCK: i32 = 72;
 pub const IP_LOCAL_PORT_RANGE: i32 = 51;
 const SO_PASSRIGHTS: i32 = 83;
-const MOST_NOTED_SOCKETS: usize = 4096;
 
 /// An option that does not apply to a socket cannot be read from it, and is left out.
 pub struct Level {
@@ -97,23 +93,4 @@ pub fn changed(socket: &OwnedFd, is_connected: bool) -> io::Result<Vec<SocketOpt
         });
     }
     Ok(options)
-}
-
-/// For a thread that is about to set an option which is not in [`LEVELS`].
-pub fn note_unsaved(job: &Job, thread: Tracee, descriptor: i32, option: [i32; 2]) {
-    let Ok(socket) = thread.descriptor(descriptor) else { return };
-    let is_unix = sockopt::socket_domain(&socket) == Ok(AddressFamily::UNIX);
-    // Any other socket is refused for its kind, and only while it is open.
-    if !is_unix && sockopt::socket_type(&socket) != Ok(SocketType::STREAM) {
-        return;
-    }
-    // A TCP listener passes its options on to connections, which can outlast it.
-    let may_pass_it_on = !is_unix && rustix::net::getpeername(&socket).is_err();
-    let mut noted = job.unsaved_options.borrow_mut();
-    match rustix::fs::fstat(&socket) {
-        Ok(found) if !may_pass_it_on && noted.len() < MOST_NOTED_SOCKETS => {
-            _ = noted.insert(found.st_ino, option)
-        }
-        _ => job.note_unsaved("a socket option that cannot be saved, such as a filter"),
-    }
 }

@@ -70,6 +70,7 @@ mod storage_sessions;
 mod suspending;
 mod terminal;
 mod trust;
+mod uncached_mounts;
 mod upgrades;
 mod users_extremes;
 mod virtual_node;

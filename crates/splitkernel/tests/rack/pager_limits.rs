@@ -154,6 +154,23 @@ fn an_evicted_futex_can_be_taken_while_another_thread_advises_on_its_page() {
 }
 
 #[test]
+fn small_file_mappings_count_only_while_they_hold_written_pages() {
+    const START: &str = r#"
+        char *volatile table = malloc(60 << 20), *inputs[40];
+        int file = open("/dev/shm/input", O_RDWR | O_CREAT, 0600);
+        char *map(void) { return mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0); }
+        ftruncate(file, 1 << 20);"#;
+    const REUSE: &str = "
+        for (int index = 0; index < 40; index++) inputs[index] = memset(map(), 1, 1 << 20);
+        sleep(2);
+        for (int index = 0; index < 40; index++) munmap(inputs[index], 1 << 20);
+        memset(table, 1, 60 << 20), sleep(1);";
+    let rack = Rack::up("");
+    let reads = in_workers(30, "for (int round = 0; round < 5; round++) munmap(map(), 1 << 20)");
+    [&reads, REUSE].iter().for_each(|work| _ = succeeds(&rack, "--mem 80M", &format!("{START} {work}")));
+}
+
+#[test]
 fn a_job_with_more_file_mappings_than_its_node_has_descriptors_still_reaches_its_memory() {
     const MAIN: &str = r#"
         char *volatile memory = malloc(48 << 20);
@@ -196,6 +213,16 @@ fn an_idle_jobs_shim_adds_little_to_what_it_shares_with_the_zygote() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    fn a_static_array_can_be_larger_than_its_node() {
+        let run =
+            || _ = succeeds(&Rack::up(""), "", "static volatile char table[1000L << 30]; return table[0];");
+        match std::fs::read_to_string("/proc/sys/vm/overcommit_memory").unwrap().trim() {
+            "1" => run(),
+            _ => sk_testkit::must_fail_with("SIGSEGV", run),
+        }
+    }
 
     /// A node runs a job for each CPU, so this measures two and reckons with 64.
     #[test]

@@ -6,9 +6,9 @@ use sk_sys::ptrace::Registers;
 
 use super::{
     Attach, CHANGING_FIRST_FUTEX, CHANGING_SECOND_FUTEX, COPYING_ADVICE, Call, LayoutCall, Map, Remap,
+    UNKNOWN_CALLS,
 };
 use crate::addresses::{ADDRESS_LIMIT, PAGE, pages, pages_touched};
-use crate::filter::unsaved::UNKNOWN_CALLS;
 use crate::registers::arguments;
 
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;

@@ -6,6 +6,9 @@ use std::ops::Range;
 
 use crate::addresses::pages;
 
+/// The numbers that Linux has given to calls since 6.19, or has yet to give.
+pub const UNKNOWN_CALLS: Range<i64> = 471..512;
+
 /// The `futex` commands that store to their first word, and those that store to their second.
 pub const CHANGING_FIRST_FUTEX: [i32; 4] =
     [libc::FUTEX_LOCK_PI, libc::FUTEX_LOCK_PI2, libc::FUTEX_TRYLOCK_PI, libc::FUTEX_UNLOCK_PI];

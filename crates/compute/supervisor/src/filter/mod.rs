@@ -233,11 +233,15 @@ fn receiving_clauses() -> Vec<Clause> {
 /// Calls after which the kernel may write to pages behind the page tables or drop such pages, and opens that no file
 /// system sees.
 fn pinning_rules() -> Rules {
+    let sees_every_file = !crate::uncached_mounts::devices("self").is_empty();
     let open = |flags| {
         let unless =
             |flag| (vec![argument(flags).has_any(O_WRONLY | O_RDWR), !argument(flags).has_any(flag)], Trap);
         // A file that must be new is not `/proc/PID/mem`.
-        vec![(vec![argument(flags).has_any(O_DIRECT | O_PATH)], Trap), unless(O_CREAT), unless(O_EXCL)]
+        let mut clauses =
+            vec![(vec![argument(flags).has_any(O_DIRECT | O_PATH)], Trap), unless(O_CREAT), unless(O_EXCL)];
+        clauses.extend(sees_every_file.then(|| (vec![!argument(flags).has_any(O_DIRECTORY)], Trap)));
+        clauses
     };
     vec![
         (SYS_creat, always(Trap)),

@@ -2,17 +2,13 @@
 //!
 //! Where one call has many commands, we list those that are known to be saved or harmless. Any other keeps the job from being saved.
 
-use std::ops::Range;
-
 use libc::*;
 
 use super::bpf::Verdict::{Refuse, Trap};
 use super::bpf::{Clause, Test, Word, argument};
 use super::{Rules, always, any_of};
+use crate::call::UNKNOWN_CALLS;
 use crate::socket_options;
-
-/// The numbers that Linux has given to calls since 6.19, or has yet to give.
-pub const UNKNOWN_CALLS: Range<i64> = 471..512;
 
 const PR_GET_IO_FLUSHER: i32 = 58;
 const PR_GET_AUXV: i32 = 0x4155_5856;

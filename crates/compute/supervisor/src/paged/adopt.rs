@@ -82,7 +82,7 @@ impl Paged {
             heap: Heap::default(),
             locks: Vec::new(),
             shared_locks: Vec::new(),
-            unpaged: Unpaged::new(false),
+            unpaged: Unpaged::new(false).into(),
         })
     }
 
@@ -142,7 +142,7 @@ impl Paged {
             locks: Vec::new(),
             shared_locks: Vec::new(),
             _arguments,
-            unpaged: Unpaged::new(true),
+            unpaged: Unpaged::new(true).into(),
         };
         // The fork has left out those with `MADV_DONTFORK`.
         paged.check_attachments(job, &[ALL_ADDRESSES])?;

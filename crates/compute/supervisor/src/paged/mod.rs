@@ -57,7 +57,7 @@ pub struct Paged {
     shared_locks: Vec<(Range<u64>, sk_pager::SharedLock)>,
     /// Keeps the command line and the environment cached, or `/proc` would show them as empty.
     _arguments: [Pin; 2],
-    unpaged: Unpaged,
+    unpaged: Box<Unpaged>,
 }
 
 impl Paged {

@@ -31,6 +31,8 @@ pub struct Unpaged {
     /// A forked child is charged only for what it no longer shares.
     is_forked: bool,
     bytes: u64,
+    /// The mappings that were measured to have written bytes, and have lost no page since.
+    written: Vec<(Range<u64>, u64)>,
     /// What `bytes` may come to through new mappings. Room is made for that before they exist.
     expected_bytes: u64,
     /// The mappings that would be worth paging, each with its written bytes.
@@ -48,6 +50,7 @@ impl Unpaged {
         Self {
             is_forked,
             bytes: 0,
+            written: Vec::new(),
             expected_bytes: 0,
             candidates: Vec::new(),
             is_measured_anew: false,
@@ -74,7 +77,7 @@ impl Unpaged {
     fn measure(&mut self, pid: i32) -> io::Result<u64> {
         let (mappings, pagemap) = (procfs::mappings(pid)?, Pagemap::open(pid)?);
         let mut bytes = 0;
-        let mut candidates = Vec::new();
+        let mut all = Vec::new();
         for (index, mapping) in mappings.iter().enumerate().filter(|(_, it)| it.is_private_file()) {
             // The loader writes relocations, then makes them read-only. They precede a library's data.
             let next = mappings.get(index + 1).filter(|next| next.inode == mapping.inode);
@@ -84,11 +87,12 @@ impl Unpaged {
                 let written =
                     entries.iter().filter(|it| it.is_anonymous() && (it.is_exclusive() || !self.is_forked));
                 let written = written.count() as u64 * PAGE;
-                candidates.extend((written >= WORTH_PAGING).then(|| (mapping.range.clone(), written)));
+                all.extend((written > 0).then(|| (mapping.range.clone(), written)));
                 bytes += written;
             }
         }
-        (self.candidates, self.is_measured_anew) = (candidates, true);
+        self.candidates = all.iter().filter(|(_, written)| *written >= WORTH_PAGING).cloned().collect();
+        (self.written, self.is_measured_anew) = (all, true);
         Ok(bytes)
     }
 }
@@ -98,8 +102,19 @@ impl Paged {
         self.unpaged.charge()
     }
 
+    /// The part of that which the process surely holds.
+    pub fn sure_unpaged_bytes(&self) -> u64 {
+        self.unpaged.written.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The pages in `range` are about to be dropped. Says whether any may be unpaged ones.
+    pub fn doubt_unpaged_in(&mut self, range: &Range<u64>) -> bool {
+        self.unpaged.written.extract_if(.., |(it, _)| overlap(it, range).is_some()).count() > 0
+    }
+
     /// Stops charging for what is about to be paged, which the pager will charge for instead.
     pub fn expect_to_page(&mut self, range: &Range<u64>) {
+        self.doubt_unpaged_in(range);
         let unpaged = &mut self.unpaged;
         let parts = unpaged.candidates.extract_if(.., |(candidate, _)| overlap(candidate, range).is_some());
         let bytes: u64 = parts.map(|(_, written)| written).sum();

@@ -78,7 +78,9 @@ impl Tracer {
                 tracee.set_registers(&postponed(&entry))?
             }
             ExitAction::Open { entry, flags } => {
-                task.exit_action = opens::end(tracee, &entry, exit.rax, flags)?.map(ExitAction::InjectedCall);
+                let uncached = self.job.uncached_devices.get().map_or(&[][..], Vec::as_slice);
+                task.exit_action =
+                    opens::end(uncached, tracee, &entry, exit.rax, flags)?.map(ExitAction::InjectedCall);
             }
             ExitAction::InjectedCall(injected) => {
                 task.exit_action = injected.follow(tracee)?.map(ExitAction::InjectedCall)

@@ -7,8 +7,9 @@ use sk_pager::{Account, Usage};
 use sk_sys::ptrace::Tracee;
 
 use super::tracees::{Memory, Tracees};
+use crate::call::LayoutCall;
 use crate::job::Job;
-use crate::paged::Paged;
+use crate::paged::{Paged, WORTH_PAGING};
 use crate::procfs;
 
 /// The pager charges for page tables, and a light process pays for none. So the first few are free, or a job that fits in
@@ -47,6 +48,26 @@ impl Charges {
         }
     }
 
+    /// Stops counting against the reservation what this call may free, until that is measured again.
+    pub fn expect_shrinking(&self, tracees: &mut Tracees, tracee: Tracee, call: &LayoutCall) {
+        let range = match call {
+            LayoutCall::Unmap(range) | LayoutCall::Advise(range, _) => range,
+            LayoutCall::Remap(remap) if remap.growth_bytes() == 0 => &remap.from,
+            _ => return,
+        };
+        let may_shrink = match &mut tracees.space_of_mut(tracee).memory {
+            Memory::Light(light) => {
+                light.sure_bytes = light.sure_bytes.saturating_sub(range.end - range.start);
+                range.end - range.start >= WORTH_PAGING
+            }
+            Memory::Paged(paged) => paged.doubt_unpaged_in(range),
+            Memory::Forked(_) | Memory::Ending => false,
+        };
+        if may_shrink {
+            self.update(tracees);
+        }
+    }
+
     /// Each Python has 2 MiB of libraries' data, so a dozen of them would leave a small cache no room for anything else.
     pub fn is_crowded(&self, tracees: &Tracees) -> bool {
         unpaged_bytes(tracees) > self.job.memory.cache_bytes() / 8 && !self.job.has_cache_to_spare()
@@ -73,7 +94,11 @@ impl Charges {
         let shared_bytes = self.segment_bytes + self.job.unpaged_shared_bytes.get();
         let bytes = tracees.light_bytes() + unpaged_bytes(tracees) + shared_bytes;
         let free_bytes = tracees.paged().count() as u64 * FREE_TABLE_BYTES;
-        Usage { local_bytes: bytes, total_bytes: bytes.saturating_sub(free_bytes) }
+        // A guess makes room in the cache, but must get no job killed.
+        let light = tracees.spaces().filter_map(|space| Some(space.light()?.sure_bytes));
+        let sure_bytes =
+            light.chain(tracees.paged().map(Paged::sure_unpaged_bytes)).sum::<u64>() + shared_bytes;
+        Usage { local_bytes: bytes, total_bytes: sure_bytes.saturating_sub(free_bytes) }
     }
 }
 

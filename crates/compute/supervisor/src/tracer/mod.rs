@@ -45,6 +45,7 @@ mod thread_stops;
 mod tracees;
 mod traps;
 mod unclaimed;
+mod unsaved_options;
 mod usage;
 mod virtual_node;
 

@@ -54,13 +54,6 @@ impl Tracer {
     pub(super) fn on_exit(&mut self, tracee: Tracee) -> io::Result<()> {
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
-        // Its futex words cannot be fetched while another thread's call covers their pages.
-        if !self.job.memory.is_killed()
-            && !self.tracees.is_in_layout_call(tracee)
-            && !self.tracees.admit(tracee, Stop::Exiting)
-        {
-            return Ok(());
-        }
         if !self.job.memory.is_killed()
             && self.file_calls.delays_exit(&mut self.errands, &self.tracees, tracee)
         {

@@ -16,7 +16,7 @@ use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Memory, Reason, Tracees};
 use super::{
     adoption, direct_io, effects, file_mappings, former_sockets, ignored_signals, layout_calls, seals,
-    signals, usage, virtual_node,
+    signals, unsaved_options, usage, virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -31,7 +31,6 @@ use crate::punch::Punch;
 use crate::registers::{answered, failure, postponed, replaced};
 use crate::remote_write::RemoteWrite;
 use crate::restart::Shield;
-use crate::socket_options;
 use crate::stops::Stops;
 
 /// One thread's call, and the parts that it may concern.
@@ -60,6 +59,7 @@ pub fn entry(job: &Job, tracee: Tracee) -> io::Result<Registers> {
             Identity::of(procfs::descriptor_path(tracee.0, number))
                 .map_or((0, 0), |it| (it.device, it.number))
         };
+        job.uncached_devices.get_or_init(|| crate::uncached_mounts::devices(&tracee.0.to_string()));
         job.streams.get_or_init(|| [0, 1, 2].map(stream));
     }
     if job.unfiltered_visitors.borrow().contains(&tracee) {
@@ -241,7 +241,7 @@ impl Trap<'_> {
             Call::Continued => self.run_then(ExitAction::CorrectUsage),
             Call::Unsaved(feature) => self.run_then(ExitAction::NoteUnsaved(feature)),
             Call::SetUnsavedOption { descriptor, option } => {
-                socket_options::note_unsaved(job, tracee, descriptor, option);
+                unsaved_options::note(job, tracee, descriptor, option);
                 None
             }
             Call::CreateOwnTimer(place) => self.run_then(ExitAction::NoteOwnTimer(place)),
@@ -266,6 +266,9 @@ impl Trap<'_> {
                     tracee.set_registers(&direct_io::without_flag(&self.entry))?;
                 }
                 self.run_then(ExitAction::Open { entry: Box::new(self.entry), flags })
+            }
+            Call::OpenToRead if job.uncached_devices.get().is_some_and(|it| !it.is_empty()) => {
+                self.run_then(ExitAction::Open { entry: Box::new(self.entry), flags: 0 })
             }
             // As on a file system without direct I/O.
             Call::OpenHow(how) if direct_io::is_asked_for(&self.tracees.memory_of(tracee), how) => {
@@ -383,6 +386,7 @@ impl Trap<'_> {
         }
         let growth = self.tracees.space_of_mut(tracee).light_mut().map_or(0, |light| light.grow(&call));
         self.charges.expect_growth(self.tracees, tracee, growth);
+        self.charges.expect_shrinking(self.tracees, tracee, &call);
         if !self.remote_writes.is_under_way() {
             file_mappings::page_before(self.tracees, self.charges, tracee, &call)?;
         }

@@ -14,6 +14,8 @@ use crate::{paged, procfs};
 pub struct Light {
     /// What it is charged to the job's cache.
     pub resident_bytes: u64,
+    /// What it surely holds, which is all that counts against the reservation.
+    pub sure_bytes: u64,
     /// Never less than its private writable mappings, its heap aside.
     pub mapped_bytes: u64,
     pub heap_start: Option<u64>,
@@ -67,6 +69,7 @@ impl Light {
     }
 
     pub fn note_measurement(&mut self, resident_bytes: u64) {
+        self.sure_bytes = resident_bytes;
         let is_settling = self.expected_until.is_some_and(|until| Instant::now() < until);
         self.resident_bytes = resident_bytes.max(if is_settling { self.resident_bytes } else { 0 });
     }
@@ -77,6 +80,7 @@ impl Light {
             (LayoutCall::Map(map), _) if map.is_writable() && !map.is_shared() => map.length,
             (LayoutCall::Break(new @ 1..), Some(start)) => {
                 let heap_bytes = new.saturating_sub(start);
+                self.sure_bytes = self.sure_bytes.saturating_sub(self.heap_bytes.saturating_sub(heap_bytes));
                 heap_bytes.saturating_sub(std::mem::replace(&mut self.heap_bytes, heap_bytes))
             }
             _ => 0,
