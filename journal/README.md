@@ -238,6 +238,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [children-and-ids-across-a-move](bugs/children-and-ids-across-a-move.md): after a move a zombie had another user, a System V id was reused, a signalfd was deaf, or a shortened file stranded the job
 - [timers-across-a-move](bugs/timers-across-a-move.md): a moved job lost a timer's overruns, died of a deleted timer's signal, or slept for ever
 - [moves-failed-open](bugs/moves-failed-open.md): a move reset socket options, secure bits, keyrings and the user for files
+- [getlk-misses-a-new-files-lock](bugs/getlk-misses-a-new-files-lock.md): the question reached the metadata service before the file did
+- [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
+- [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
+- [kernel-misjudges-a-racing-rename](bugs/kernel-misjudges-a-racing-rename.md): the kernel took a folder that had only moved for removed, and a linked file for unlinked
+- [cut-reader-gets-eio](bugs/cut-reader-gets-eio.md): reads had no route through another node
+- [old-quota-command-applied-again](bugs/old-quota-command-applied-again.md): a late copy of the request was applied again
 - [shared-file-had-no-blocks](bugs/shared-file-had-no-blocks.md): a file in `/dev/shm` that was filled through a mapping had no blocks, so `tar` archived zeros
 - [array-limit-and-after](bugs/array-limit-and-after.md): an array's limit and `after` went by jobs that did not run
 - [accounts-were-wrong](bugs/accounts-were-wrong.md): `sacct`, `sinfo`, `status` and `logs` gave wrong figures and states
@@ -343,6 +349,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [drain-showed-private-names](bugs/drain-showed-private-names.md): a drain's note showed a user's file names to everybody, unescaped
 - [revoked-users-got-back-in](bugs/revoked-users-got-back-in.md): a revoked user got in by a cancelled job or a restart
 - [protected-process-showed-its-memory](bugs/protected-process-showed-its-memory.md): `inspect --core` copied an execute-only program, and anybody in a job could read a paged process's `smaps`
+- [quotas-counted-too-little](bugs/quotas-counted-too-little.md): attributes, extents and suspended jobs' `/tmp` were free, and a hard link was charged to the file's owner
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
@@ -383,6 +390,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [slow-repair-never-ended](bugs/slow-repair-never-ended.md): repair over a slow link never ended
 - [busy-nodes-lost-their-copies](bugs/busy-nodes-lost-their-copies.md): overload left pages with one copy, and one crash then killed jobs
 - [machine-counted-as-many-nodes](bugs/machine-counted-as-many-nodes.md): one sick machine with several memory nodes killed or hung others' jobs
+- [upkeep-costs-jobs](bugs/upkeep-costs-jobs.md): the rack's own upkeep was taken for a user's action
+- [replica-stops-for-lack-of-room](bugs/replica-stops-for-lack-of-room.md): a replica waited for ever for room for its snapshot
+- [repair-and-full-disks](bugs/repair-and-full-disks.md): repair took the writers' room, kept choosing a full disk, and held up an added node
+- [silent-machine-gives-edquot](bugs/silent-machine-gives-edquot.md): writers waited a fixed time for deleted files that could not be destroyed yet
 - [checkpoint-drops-tmp-over-quota](bugs/checkpoint-drops-tmp-over-quota.md): small files were sent early, refused, and dropped
 - [slurms-commands-gave-up](bugs/slurms-commands-gave-up.md): ctrl-Z cancelled a queued `srun`, and requests that Slurm takes were refused
 - [no-cache-on-a-jobs-other-node](bugs/no-cache-on-a-jobs-other-node.md): a job timed out while its task waited for cache on the job's own second node

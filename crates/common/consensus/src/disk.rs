@@ -22,9 +22,14 @@ pub trait Disk: Send + Sync + 'static {
     /// Durable on return. If power fails before then, any part of it may have been written.
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Like [`Disk::replace`], but it never waits for room.
+    fn try_replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.replace(name, contents)
+    }
+
     /// For what is only evidence.
     fn keep_if_possible(&self, name: &str, contents: &[u8]) {
-        _ = self.replace(name, contents);
+        _ = self.try_replace(name, contents);
     }
 }
 
@@ -131,7 +136,7 @@ impl Disk for Unfailing {
         self.write(|| self.disk.write_at(name, offset, bytes))
     }
 
-    fn keep_if_possible(&self, name: &str, contents: &[u8]) {
-        self.disk.keep_if_possible(name, contents);
+    fn try_replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.disk.try_replace(name, contents)
     }
 }

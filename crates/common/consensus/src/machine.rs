@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -13,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sk_protocol::codec;
 use sk_protocol::ids::{GroupId, LogMark};
+use sk_sys::shortage::is_shortage;
 use tokio::sync::watch;
 
 use crate::disk::Disk;
@@ -27,6 +29,7 @@ const SNAPSHOT_FILE: &str = "snapshot";
 const LOG_BYTES_MIN: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
 /// What an entry costs in memory, besides its command.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+const SNAPSHOT_RETRY_PAUSE: Duration = Duration::from_secs(3);
 
 /// State that every replica derives from the same commands in the same order. It lives in memory.
 pub trait StateMachine: Send + Sync + 'static {
@@ -217,12 +220,12 @@ impl<S: StateMachine> Machine<S> {
         Snapshot { meta, snapshot: trailer.append_to(finish()) }
     }
 
-    fn save(&self, snapshot: &Snapshot) -> io::Result<()> {
+    fn save(&self, snapshot: &Snapshot, write: impl FnOnce(&[u8]) -> io::Result<()>) -> io::Result<()> {
         let mut current = self.snapshot.lock();
         if current.as_ref().is_some_and(|current| current.meta.last_log_id > snapshot.meta.last_log_id) {
             return Ok(());
         }
-        self.disk.replace(SNAPSHOT_FILE, &self.to_file(snapshot))?;
+        write(&self.to_file(snapshot))?;
         self.snapshot_bytes.store(snapshot.snapshot.len(), Ordering::Relaxed);
         *current = Some(snapshot.clone());
         Ok(())
@@ -267,9 +270,19 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for Driver<S> {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        // While a snapshot does not fit, the replica goes on with its log. So the state can shrink until one does.
         self.blocking(|machine| {
-            let snapshot = machine.take_snapshot();
-            machine.save(&snapshot).map(|()| snapshot)
+            loop {
+                let snapshot = machine.take_snapshot();
+                match machine.save(&snapshot, |file| machine.disk.try_replace(SNAPSHOT_FILE, file)) {
+                    Err(error) if is_shortage(&error) => {
+                        tracing::warn!(%error, "cannot save a snapshot, so the log grows")
+                    }
+                    outcome => return outcome.map(|()| snapshot),
+                }
+                drop(snapshot);
+                std::thread::sleep(SNAPSHOT_RETRY_PAUSE);
+            }
         })
         .await
     }
@@ -308,7 +321,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for Driver<S> {
         // The only snapshot on the disk is replaced once the new one has proved readable.
         self.blocking(move |machine| {
             machine.restore(&snapshot, "the leader's snapshot")?;
-            machine.save(&snapshot)
+            machine.save(&snapshot, |file| machine.disk.replace(SNAPSHOT_FILE, file))
         })
         .await
     }

@@ -1,5 +1,7 @@
 //! The time with which the kernel stamps files.
 
+use std::os::fd::OwnedFd;
+use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::{MemfdFlags, Timespec, Timestamps, UTIME_NOW, fstat, futimens, memfd_create};
@@ -9,11 +11,16 @@ use rustix::fs::{MemfdFlags, Timespec, Timestamps, UTIME_NOW, fstat, futimens, m
 /// No clock gives that. But since Linux 6.13, a file whose times have been read gets a fine stamp at its next change, and
 /// no file is stamped earlier afterwards (`Documentation/filesystems/multigrain-ts.rst`).
 pub fn file_time() -> SystemTime {
-    let stamp = memfd_create("clock", MemfdFlags::CLOEXEC).and_then(|file| {
+    static FILE: OnceLock<OwnedFd> = OnceLock::new();
+    let open = || memfd_create("clock", MemfdFlags::CLOEXEC).map(|new| FILE.get_or_init(|| new));
+    let stamp = FILE.get().map_or_else(open, Ok).and_then(|file| {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-        fstat(&file)?;
-        futimens(&file, &Timestamps { last_access: now, last_modification: now })?;
-        fstat(&file)
+        // The first stamp is a coarse one if the coarse clock has passed the file's last.
+        for _ in 0..2 {
+            fstat(file)?;
+            futimens(file, &Timestamps { last_access: now, last_modification: now })?;
+        }
+        fstat(file)
     });
     stamp.map_or_else(
         |_| SystemTime::now(),

@@ -6,6 +6,7 @@
 mod archiver;
 mod describe;
 pub mod detector;
+mod disk_room;
 mod duties;
 mod heartbeats;
 mod layout;

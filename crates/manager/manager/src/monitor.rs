@@ -10,7 +10,7 @@ use sk_archive::ArchiveClient;
 use sk_consensus::{Group, GroupError};
 use sk_membership::Heartbeats;
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, LogMark, NodeId, NodeName};
+use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, LogMark, NodeId, NodeName, Role};
 use sk_protocol::manager::ManagerRelayRpc;
 use sk_storage_client::StorageClient;
 use sk_transport::Client;
@@ -74,7 +74,16 @@ impl Monitor {
 
     /// The command is refused if the attempt that it comes from has ended.
     pub async fn propose_for(&self, by: Option<AttemptId>, ask: Ask) -> Result<Reply, GroupError> {
-        if matches!(ask, Ask::Move(_) | Ask::Command(Command::Drain { .. })) {
+        let asked = if let Ask::Once(_, inner) = &ask { inner } else { &ask };
+        if let Ask::Command(Command::Drain { node, draining: true }) = *asked
+            && node.role == Role::Storage
+            && !self.files_fit_without(node)
+        {
+            return Ok(Reply::Refused(format!(
+                "the files do not fit without {node}; delete some, or add a storage node"
+            )));
+        }
+        if matches!(asked, Ask::Move(_) | Ask::Command(Command::Drain { .. })) {
             self.proposer.set_upgraded(self.survey(|survey| survey.upgraded_compute_nodes()));
         }
         self.proposer.propose(by, ask).await

@@ -103,5 +103,16 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 /// A bare number is in bytes here, as the option's name says.
 fn bytes(text: &str) -> Result<u64> {
-    text.parse().or_else(|_| syntax::size(text).map(|size| size.0))
+    let unit = if text.trim().parse::<f64>().is_ok() { "B" } else { "" };
+    text.parse().or_else(|_| syntax::size(&format!("{}{unit}", text.trim())).map(|size| size.0))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_number_without_a_unit_counts_bytes_however_it_is_written() {
+        for text in ["1000000000", "1e9", "1000000000.0", " 1000000000"] {
+            assert_eq!(super::bytes(text).unwrap(), 1_000_000_000, "{text}");
+        }
+    }
 }

@@ -167,6 +167,20 @@ fn a_client_that_is_cut_off_from_any_one_node_goes_round_it() {
 }
 
 #[test]
+fn a_client_that_reaches_only_one_node_still_reads_every_file() {
+    let rack = storage_rack(4);
+    let links = ["storage-0", "storage-1", "storage-2"].map(|node| {
+        rack.wait_until_replicated();
+        CuttableLink::new(&rack, "mount", node)
+    });
+    rack.shell("", "for n in $(seq 16); do yes | head -c 300K > /rack/$n; done");
+    links.iter().for_each(CuttableLink::cut);
+    (1..=16).for_each(|number| {
+        assert_eq!(fs::read(rack.files().join(number.to_string())).unwrap().len(), 300 << 10)
+    });
+}
+
+#[test]
 fn a_client_that_reaches_only_one_node_still_saves_its_files() {
     let rack = storage_rack(3);
     let links = ["storage-0", "storage-1"].map(|node| {

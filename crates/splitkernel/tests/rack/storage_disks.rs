@@ -250,3 +250,58 @@ fn managers_refuse_jobs_for_which_their_disks_lack_room() {
     rack.cli("scancel --user root").succeeded();
     rack.shell("", "true");
 }
+
+fn save_52_mebibytes(rack: &Rack) {
+    (0..52).for_each(|number| save_a_mebibyte(rack.files().join(number.to_string())).unwrap());
+}
+
+#[test]
+fn repair_leaves_writers_room_while_a_node_is_away() {
+    let rack = Rack::up("--memory 2 --storage 4 --node-disk 48M");
+    save_52_mebibytes(&rack);
+    rack.wait_until_replicated();
+    lose(&rack, "storage-3");
+    wait_until("repair has done what it can", || rack.used_bytes("storage") >= 134 << 20);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    save_a_mebibyte(rack.files().join("new")).unwrap();
+}
+
+#[test]
+fn a_chunk_that_is_lost_keeps_no_others_from_moving() {
+    let rack = storage_rack(4);
+    rack.cli("drain storage-3").succeeded();
+    save_a_mebibyte(rack.files().join("lost")).unwrap();
+    crate::storage::wait_until_stored(&rack, 3 << 20);
+    for node in ["storage-0", "storage-1", "storage-2"] {
+        fs::read_dir(rack.disk(node).join("chunks"))
+            .unwrap()
+            .for_each(|copy| fs::write(copy.unwrap().path(), "").unwrap());
+    }
+    assert!(!rack.run("", &["cat", "/rack/lost"]).status.success());
+    save_52_mebibytes(&rack);
+    rack.cli("drain --undo storage-3").succeeded();
+    wait_until("it has its share", || rack.node("storage-3").used_bytes > 20 << 20);
+}
+
+#[test]
+fn a_drain_is_refused_if_the_files_do_not_fit_elsewhere() {
+    let rack = Rack::up("--memory 2 --storage 4 --node-disk 48M");
+    save_52_mebibytes(&rack);
+    crate::storage::wait_until_stored(&rack, 3 * (52 << 20));
+    assert!(rack.cli("drain storage-3").refusal().contains("do not fit"));
+}
+
+#[test]
+fn a_member_whose_snapshot_does_not_fit_goes_on_with_its_log() {
+    let rack = Rack::empty();
+    let _disk = OwnDisk::mount(
+        rack.disk("storage-2"),
+        r#"mkdir -p "$0"; mount -t tmpfs -o size=15M,mode=700 disk "$0""#,
+    );
+    rack.cli("up --memory 2").succeeded();
+    let fill = "import os\nfor n in range(150): os.mknod(f'/rack/{n}'), os.setxattr(f'/rack/{n}', 'user.a', b'x' * 60000)";
+    rack.run("", &["python3", "-c", fill]).succeeded();
+    rack.shell("", "sleep 1; rm /rack/*");
+    lose(&rack, "storage-0");
+    rack.shell("", "mkdir /rack/new");
+}

@@ -220,6 +220,7 @@ async fn replace_file(session: &Session, parent: InodeId) -> InodeId {
         new_parent: parent,
         new_name: "file".into(),
         mode: RenameMode::Replace,
+        victim: None,
     };
     session.change(rename).await.unwrap().attributes.inode
 }

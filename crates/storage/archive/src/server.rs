@@ -122,7 +122,7 @@ impl Archive {
         if let Some(session) = &*kept {
             return Ok(session.clone());
         }
-        let holder = SessionHolder::Visitor { description: format!("{} serving the archive", self.node) };
+        let holder = SessionHolder::storage_node(self.node, "serving the archive");
         let (session, this) = (Session::open(&self.storage, holder).await?, self.clone());
         tokio::spawn(async move {
             tokio::time::sleep(SESSION_REUSE).await;

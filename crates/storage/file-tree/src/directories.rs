@@ -90,7 +90,7 @@ impl Tree {
     }
 
     /// Gives the new inode its group and mode, and returns its ACLs.
-    fn inherit(&self, parent: InodeId, new: &mut NewInode) -> Outcome<Xattrs> {
+    pub fn inherit(&self, parent: InodeId, new: &mut NewInode) -> Outcome<Xattrs> {
         let Inode { attributes: folder, xattrs, .. } = self.inode(parent)?;
         if folder.mode & SET_GROUP_ID != 0 {
             new.gid = folder.gid;

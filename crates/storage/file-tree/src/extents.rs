@@ -27,6 +27,13 @@ impl Extents {
         self.ending_after(range.start).map_while(move |extent| clip(extent, range.clone()))
     }
 
+    /// How many more extents there would be if the range were a hole.
+    pub fn growth_by_cut(&self, range: Range<u64>) -> i64 {
+        let met = self.ending_after(range.start).take_while(|extent| extent.offset < range.end);
+        met.map(|extent| i64::from(extent.offset < range.start) + i64::from(extent.end() > range.end) - 1)
+            .sum()
+    }
+
     /// Makes the range a hole, and returns what was there.
     pub fn cut(&mut self, range: Range<u64>) -> Vec<Extent> {
         let removed: Vec<_> = self.within(range.clone()).collect();

@@ -31,8 +31,8 @@ use crate::history::History;
 use crate::inode::MODE_BITS;
 pub use crate::inode::{Body, Directory, File, Inode};
 pub use crate::saved::SavedInodes;
-pub use crate::sizes::EXTENT_BYTES;
 use crate::sizes::INODE_BYTES;
+pub use crate::sizes::{Charge, EXTENT_BYTES};
 pub use crate::stored::StoredTree;
 pub use crate::xattrs::xattr_bytes;
 
@@ -74,11 +74,18 @@ impl Tree {
         }
         let number = number.unwrap_or(self.next_number());
         match change {
+            Change::RemoveDirectory { parent, name, victim: Some(victim) }
+            | Change::Rename { new_parent: parent, new_name: name, victim: Some(victim), .. }
+                if self.find(parent, &name)? != Some(victim)
+                    && !self.inode(victim).is_ok_and(|folder| folder.attributes.links == 0) =>
+            {
+                Err(FileError::InodeGone)
+            }
             Change::Create { parent, name, inode } => self.create(parent, name, inode, number, now),
             Change::Link { inode, parent, name } => self.link(inode, parent, name, now),
             Change::Unlink { parent, name } => self.remove_name(parent, &name, false, now),
-            Change::RemoveDirectory { parent, name } => self.remove_name(parent, &name, true, now),
-            Change::Rename { parent, name, new_parent, new_name, mode } => {
+            Change::RemoveDirectory { parent, name, .. } => self.remove_name(parent, &name, true, now),
+            Change::Rename { parent, name, new_parent, new_name, mode, .. } => {
                 self.rename((parent, name), (new_parent, new_name), mode, now)
             }
             Change::SetAttributes { inode, changes } => self.set_attributes(inode, changes, now),

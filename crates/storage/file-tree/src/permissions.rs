@@ -31,10 +31,10 @@ impl Tree {
             Change::Create { parent, name, .. } if self.find(*parent, name)?.is_none() => {
                 self.check_entry(user, *parent, None)
             }
-            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name } => {
+            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name, .. } => {
                 self.find(*parent, name)?.map_or(Ok(()), |child| self.check_entry(user, *parent, Some(child)))
             }
-            Change::Rename { parent, name, new_parent, new_name, mode } => {
+            Change::Rename { parent, name, new_parent, new_name, mode, .. } => {
                 let Some(moving) = self.find(*parent, name)? else { return Ok(()) };
                 let displaced = self.find(*new_parent, new_name)?;
                 if displaced == Some(moving) || (*mode == RenameMode::NoReplace && displaced.is_some()) {

@@ -1,18 +1,23 @@
 //! Copies of inodes that can be put back later, under the same numbers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{FileError, FileTime, InodeId, scratch_name};
 
-use crate::sizes::{saved_bytes, text_bytes};
+use crate::sizes::{Charge, saved_bytes, text_bytes};
 use crate::stored::{Inodes, read_rows, write_rows};
 use crate::{Body, Inode, Outcome, Tree};
 
 /// Each inode is shared with the tree until that changes it.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct SavedInodes(#[serde(serialize_with = "write_rows", deserialize_with = "read_rows")] Inodes);
+#[serde(transparent)]
+pub struct SavedInodes(
+    #[serde(serialize_with = "write_rows", deserialize_with = "read_rows")] Inodes,
+    #[serde(skip)] OnceLock<BTreeMap<u32, Charge>>,
+);
 
 impl SavedInodes {
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Inode> {
@@ -23,6 +28,18 @@ impl SavedInodes {
         self.iter().map(|inode| inode.attributes.inode)
     }
 
+    pub fn charge_to(&self, uid: u32) -> Charge {
+        let count = || {
+            let mut all = BTreeMap::<_, Charge>::new();
+            for inode in self.iter() {
+                let sum = all.entry(inode.attributes.uid).or_default();
+                *sum = sum.plus(Charge::of(inode));
+            }
+            all
+        };
+        self.1.get_or_init(count).get(&uid).copied().unwrap_or_default()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.iter().map(saved_bytes).sum()
     }
@@ -31,6 +48,7 @@ impl SavedInodes {
 impl Tree {
     /// Adds an inode and all below it. Fails with `TooLarge` once more than `inodes_max` are saved.
     pub fn save(&self, top: InodeId, saved: &mut SavedInodes, inodes_max: usize) -> Outcome<()> {
+        saved.1.take();
         let mut waiting = vec![top];
         while let Some(id) = waiting.pop() {
             let inode = self.inodes.get(&id).ok_or(FileError::InodeGone)?;

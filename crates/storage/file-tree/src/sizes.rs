@@ -27,3 +27,60 @@ pub fn text_bytes(inode: &Inode) -> u64 {
             Body::File(_) | Body::Special => 0,
         }
 }
+
+/// So much of an inode's records counts only towards the limit on files.
+const FREE_RECORD_BYTES: u64 = 1024;
+
+/// What inodes count towards their owner's quota.
+#[derive(Clone, Copy, Default, Debug, PartialEq)]
+pub struct Charge {
+    pub data_bytes: u64,
+    /// Extended attributes, the targets of links, and extents that take more than their data.
+    pub record_bytes: u64,
+    /// Each hard link counts, since its name takes the storage nodes' memory too.
+    pub files: u64,
+}
+
+impl Charge {
+    pub fn of(inode: &Inode) -> Self {
+        let (extents, target) = match &inode.body {
+            Body::File(file) => (file.extents.count(), 0),
+            Body::Symlink(target) => (0, target.len()),
+            _ => (0, 0),
+        };
+        let files = if inode.is_directory() { 1 } else { inode.attributes.links.max(1).into() };
+        Self {
+            files,
+            ..Self::of_parts(
+                inode.attributes.stored_bytes,
+                extents as u64,
+                xattr_bytes(&inode.xattrs) + target as u64,
+            )
+        }
+    }
+
+    pub fn of_parts(data_bytes: u64, extents: u64, text_bytes: u64) -> Self {
+        let records = text_bytes + (extents * EXTENT_BYTES).saturating_sub(data_bytes);
+        Self { data_bytes, record_bytes: records.saturating_sub(FREE_RECORD_BYTES), files: 1 }
+    }
+
+    pub fn bytes(self) -> u64 {
+        self.data_bytes.saturating_add(self.record_bytes)
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_add)
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
+        Self {
+            data_bytes: by(self.data_bytes, other.data_bytes),
+            record_bytes: by(self.record_bytes, other.record_bytes),
+            files: by(self.files, other.files),
+        }
+    }
+}

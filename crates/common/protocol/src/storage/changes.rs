@@ -72,6 +72,10 @@ pub enum Change {
     RemoveDirectory {
         parent: InodeId,
         name: Name,
+        /// The folder that the caller's kernel has found there, and will take for removed. If that has only moved, the change
+        /// fails with `InodeGone`.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        victim: Option<InodeId>,
     },
     /// Answered with the inode that moved.
     Rename {
@@ -80,6 +84,9 @@ pub enum Change {
         new_parent: InodeId,
         new_name: Name,
         mode: RenameMode,
+        /// As for `RemoveDirectory`, at the new name.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        victim: Option<InodeId>,
     },
     SetAttributes {
         inode: InodeId,
@@ -199,8 +206,10 @@ impl Change {
 
     /// For a log that an older build may have to read.
     pub fn drop_fields_of_version_14(&mut self) {
-        if let Self::SetAttributes { changes, .. } = self {
-            changes.shown_changed = None;
+        match self {
+            Self::SetAttributes { changes, .. } => changes.shown_changed = None,
+            Self::RemoveDirectory { victim, .. } | Self::Rename { victim, .. } => *victim = None,
+            _ => {}
         }
     }
 
@@ -216,7 +225,7 @@ impl Change {
             Self::Link { inode, parent, .. } | Self::LinkUnnamed { inode, parent, .. } => {
                 vec![*parent, *inode]
             }
-            Self::Unlink { parent, name } | Self::RemoveDirectory { parent, name } => {
+            Self::Unlink { parent, name } | Self::RemoveDirectory { parent, name, .. } => {
                 with_child(parent, name).collect()
             }
             Self::Rename { parent, name, new_parent, new_name, .. } => {

@@ -143,6 +143,8 @@ pub enum ChunkRequest {
     SweepAll,
     /// The node offers each chunk to those that rank best for it, for a short while. Answered with `SpreadAll`. Since version 13.
     SpreadAll { chunks: Vec<(ChunkId, Blocks)> },
+    /// Like `Get`, but the node asks the holders, which the reader cannot reach. Since version 14.
+    Fetch { chunk: ChunkLocation, blocks: Range<u32> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

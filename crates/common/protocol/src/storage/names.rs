@@ -85,6 +85,17 @@ pub enum NamesRequest {
     ForgetCheckpoints(Vec<CheckpointId>),
     Administer(AdminChange),
     Inventory,
+    /// Since version 14. A late copy of a plain `Administer` would undo a later change.
+    AdministerOnce {
+        id: ChangeId,
+        change: AdminChange,
+    },
+    /// Since version 14, after `OverQuota`. Answered with `Reclaiming` if one of the user's orphans up to this number is about
+    /// to be destroyed, and otherwise with `Done`.
+    WantQuota {
+        uid: u32,
+        last_orphan: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +170,7 @@ impl NamesRequest {
             Self::Change(id, ..)
             | Self::UpdateLeases(id, _)
             | Self::Replay(id, _)
+            | Self::AdministerOnce { id, .. }
             | Self::ChangeCheckpoint(id, _) => Some(id.session),
             Self::OpenSession { .. }
             | Self::CloseSession(_)
@@ -174,6 +186,7 @@ impl NamesRequest {
             | Self::AnswerInquiry(_)
             | Self::Silences
             | Self::WantRoom
+            | Self::WantQuota { .. }
             | Self::AnnounceJob { .. }
             | Self::PollFeed { .. }
             | Self::QueryCheckpoints(_)
@@ -247,6 +260,9 @@ pub enum NamesReply {
     Checkpoints(Vec<CheckpointId>),
     Locks(Vec<Lock>),
     Inventory(Inventory),
+    Reclaiming {
+        last_orphan: u64,
+    },
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.

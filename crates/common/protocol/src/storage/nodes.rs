@@ -13,6 +13,8 @@ use crate::typed_number;
 pub const COPIES: usize = 3;
 /// A commit needs this many copies on disk, if there are as many storage nodes.
 pub const DURABLE_COPIES: usize = 2;
+/// While a chunk's third copy is only out of service, its repair leaves writers one part in this many of each disk.
+pub const WRITERS_PARTS: u64 = 16;
 
 /// A storage node, in the two bytes that each copy of each chunk can afford.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

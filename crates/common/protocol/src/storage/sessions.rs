@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::InodeId;
-use crate::ids::NodeId;
+use crate::ids::{NodeId, NodeName, Role};
 use crate::typed_number;
 
 typed_number! {
@@ -18,6 +18,20 @@ pub enum SessionHolder {
     Node(NodeId),
     /// A login machine's mount, or a tool. Ends when it has been silent for the rack's grace time.
     Visitor { description: String },
+}
+
+impl SessionHolder {
+    /// For a storage node's own work, which loses nothing if the session ends.
+    pub fn storage_node(name: NodeName, purpose: &str) -> Self {
+        Self::Visitor { description: format!("{name} {purpose}") }
+    }
+
+    pub fn is_storage_node(&self) -> bool {
+        let Self::Visitor { description } = self else { return false };
+        description
+            .split_once(' ')
+            .is_some_and(|(name, _)| name.parse().is_ok_and(|it: NodeName| it.role == Role::Storage))
+    }
 }
 
 /// Keeps a session alive, and with it the unlinked files that it has open.

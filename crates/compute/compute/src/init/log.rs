@@ -32,8 +32,9 @@ pub struct PlannedLog {
 pub struct Log {
     file: File,
     length: u64,
-    /// The default depends on the rack's size, which is asked for only when a log has grown large.
     limit: Option<ByteSize>,
+    /// It depends on the rack's size, which is asked for whenever the log would pass it.
+    default_limit: u64,
 }
 
 impl Log {
@@ -47,12 +48,12 @@ impl Log {
 
     /// Keeps what fits within the limit, and fails if that is not all.
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.limit.is_none() && self.length + bytes.len() as u64 > DEFAULT_LIMIT_MIN {
+        if self.limit.is_none() && self.length + bytes.len() as u64 > self.default_limit {
             let rack = rustix::fs::fstatvfs(&self.file)?;
             let share = (rack.f_blocks * rack.f_frsize / RACK_SHARE).next_multiple_of(MIB);
-            self.limit = Some(ByteSize(share.clamp(DEFAULT_LIMIT_MIN, DEFAULT_LIMIT_MAX)));
+            self.default_limit = share.clamp(self.default_limit, DEFAULT_LIMIT_MAX);
         }
-        let limit = self.limit.unwrap_or(ByteSize(DEFAULT_LIMIT_MIN));
+        let limit = self.limit.unwrap_or(ByteSize(self.default_limit));
         let kept = (bytes.len() as u64).min(limit.0.saturating_sub(self.length));
         self.file.write_all(&bytes[..kept as usize])?;
         self.length += kept;
@@ -72,7 +73,12 @@ impl PlannedLog {
         if is_continued {
             let log = rustix::fs::openat(&logs, &path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
             let mut file = File::from(log.context("cannot open the job's log")?);
-            return Ok(Log { length: file.seek(SeekFrom::End(0))?, file, limit });
+            return Ok(Log {
+                length: file.seek(SeekFrom::End(0))?,
+                file,
+                limit,
+                default_limit: DEFAULT_LIMIT_MIN,
+            });
         }
         rustix::process::umask(Mode::from_bits_truncate(0o022));
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
@@ -95,6 +101,6 @@ impl PlannedLog {
         };
         let log = File::from(create().or_else(after_making_way).context("cannot create the job's log")?);
         log.sync_all().context("cannot save the job's log")?;
-        Ok(Log { file: log, length: 0, limit })
+        Ok(Log { file: log, length: 0, limit, default_limit: DEFAULT_LIMIT_MIN })
     }
 }

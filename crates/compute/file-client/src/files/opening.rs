@@ -202,10 +202,18 @@ impl OpenFiles {
         let folder = self.inodes.get(parent)?.state.lock().attributes();
         if found.kind != FileKind::Regular
             || is_being_written
-            || !surely_permitted(&folder, &found, caller, flags)
+            || !needs_only_permission(&folder, &found, caller)
         {
             // This has the kernel start again, with all its checks.
             return Err(FileError::InodeGone);
+        }
+        if let Some(user) = user {
+            let wanted = match flags.acc_mode() {
+                OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => Identity::READ,
+                OpenAccMode::O_WRONLY => Identity::WRITE,
+                _ => Identity::READ | Identity::WRITE,
+            };
+            sk_file_tree::check_access(user, &found, &self.namespace.xattrs(found.inode).await?, wanted)?;
         }
         if flags.0 & libc::O_TRUNC != 0 {
             self.namespace
@@ -217,22 +225,11 @@ impl OpenFiles {
     }
 }
 
-/// We do not know the caller's other groups, so outside its own, the group and all others must both be allowed.
-fn surely_permitted(folder: &Attributes, file: &Attributes, caller: &NewInode, flags: OpenFlags) -> bool {
-    let wanted = match flags.acc_mode() {
-        OpenAccMode::O_RDONLY if flags.0 & libc::O_TRUNC == 0 => 0o4,
-        OpenAccMode::O_WRONLY => 0o2,
-        _ => 0o6,
-    };
-    let wanted = match caller {
-        _ if caller.uid == file.uid => wanted << 6,
-        _ if caller.gid == file.gid => wanted << 3,
-        _ => wanted << 3 | wanted,
-    };
+fn needs_only_permission(folder: &Attributes, file: &Attributes, caller: &NewInode) -> bool {
     let is_set_id = file.mode & 0o6000 != 0;
     // The kernel refuses this if `fs.protected_regular` is set: see proc_sys_fs(5).
     let may_be_planted = folder.mode & 0o1000 != 0 && ![caller.uid, folder.uid].contains(&file.uid);
-    file.mode & wanted == wanted && !is_set_id && !may_be_planted && !file.has_xattrs
+    !is_set_id && !may_be_planted
 }
 
 #[cfg(test)]
@@ -246,7 +243,7 @@ mod tests {
             let file = Attributes { kind: FileKind::Regular, uid, ..directory(InodeId(9), 0o666) };
             let (folder, caller) =
                 (directory(InodeId(8), folder_mode), NewInode::new(file.kind, 0o600, 1, 1));
-            surely_permitted(&folder, &file, &caller, OpenFlags(libc::O_WRONLY))
+            needs_only_permission(&folder, &file, &caller)
         };
         assert_eq!([opens(0o1777, 2), opens(0o1777, 1), opens(0o777, 2)], [false, true, true]);
     }

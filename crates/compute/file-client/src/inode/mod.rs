@@ -119,7 +119,10 @@ impl Inode {
             id: attributes.inode,
             sharing,
             is_log: (attributes.inode == InodeId::LOGS).into(),
-            state: Mutex::new(State::new(attributes, asked_at)),
+            state: Mutex::new(State {
+                unsaved_times: UnsavedTimes::new(sharing != Sharing::Shared),
+                ..State::new(attributes, asked_at)
+            }),
             settled_batches: watch::Sender::new(0),
             releases: watch::Sender::new(0),
             revalidating: Default::default(),
@@ -438,7 +441,7 @@ impl State {
 
     pub fn note_write(&mut self) {
         self.written_at = Some(sk_sys::clock::file_time().into());
-        self.unsaved_times.note_write();
+        self.unsaved_times.note_write(&self.attributes);
     }
 
     pub fn is_settled(&self) -> bool {

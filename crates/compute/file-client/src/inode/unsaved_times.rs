@@ -1,6 +1,6 @@
 //! A scratch file's times, which the kernel sets at each close, and which are saved later.
 
-use sk_protocol::storage::{AttributeChanges, FileTime, SetTime};
+use sk_protocol::storage::{AttributeChanges, Attributes, FileTime, SetTime};
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Times {
@@ -23,7 +23,7 @@ impl From<Times> for AttributeChanges {
 #[derive(Default)]
 pub struct UnsavedTimes {
     times: Option<Times>,
-    saved: Option<Times>,
+    is_scratch: bool,
     is_saving: bool,
     /// A write has come since the saving began.
     is_overtaken: bool,
@@ -38,10 +38,19 @@ impl UnsavedTimes {
         self.times = Some(times);
     }
 
-    /// The kernel may send pages after their times, and committing those would stamp the file anew.
-    pub(super) fn note_write(&mut self) {
-        self.times = self.times.or(self.saved);
-        self.is_overtaken = self.is_saving;
+    pub(super) fn new(is_scratch: bool) -> Self {
+        Self { is_scratch, ..Self::default() }
+    }
+
+    /// Committing the write will stamp the file anew, and the kernel sends its own times only if they have changed.
+    pub(super) fn note_write(
+        &mut self,
+        &Attributes { accessed, modified, changed, shown_changed, .. }: &Attributes,
+    ) {
+        if self.is_scratch {
+            self.times.get_or_insert(Times { accessed, modified, changed: shown_changed.or(Some(changed)) });
+            self.is_overtaken = self.is_saving;
+        }
     }
 
     pub fn is_saving(&self) -> bool {
@@ -54,7 +63,7 @@ impl UnsavedTimes {
     }
 
     pub fn end_saving(&mut self, saved: Times) {
-        (self.is_saving, self.saved) = (false, Some(saved));
+        self.is_saving = false;
         let is_overtaken = std::mem::take(&mut self.is_overtaken);
         self.times.take_if(|times| *times == saved && !is_overtaken);
     }

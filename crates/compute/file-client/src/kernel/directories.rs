@@ -27,7 +27,11 @@ impl Volume {
         }
         let job = caller.job().cloned();
         self.serve_entry(caller, reply, async move |client| {
-            let found = match client.namespace.lookup(parent, &place.1).await {
+            let outcome = client.namespace.lookup(parent, &place.1).await;
+            if !root.is_scratch() {
+                client.moved_folders.note_outcome(thread, &place, outcome.ok().map(|found| found.inode));
+            }
+            let found = match outcome {
                 Err(FileError::InodeGone) if !parent.is_read_only() => return Err(FileError::NotFound),
                 outcome if parent == InodeId::SCRATCH => return Ok((outcome?, root.lifetimes())),
                 // Inode 0 tells the kernel that the name is absent.
@@ -117,7 +121,8 @@ impl Volume {
             }
             let (parent, moves_both) = (from.0, is_shared && mode == RenameMode::Exchange && from.0 != to.0);
             let other = if moves_both { client.moved_folders.folder_at(to.0, &to.1).await } else { None };
-            client.namespace.rename(from, to, mode, user.as_ref(), thread).await?;
+            let found = client.moved_folders.take_found(thread, [&from, &to]);
+            client.namespace.rename(from, to, mode, found, user.as_ref(), thread).await?;
             other.inspect(|&folder| client.moved_folders.note_parent(folder, parent));
             Ok(())
         });

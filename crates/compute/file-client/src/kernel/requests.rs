@@ -181,7 +181,10 @@ impl Filesystem for Volume {
         let (parent, name, user) = (self.root.inode(parent), convert::name(name), self.user(request));
         let thread = request.pid();
         self.serve_empty(self.naming(request), reply, async move |client| {
-            client.namespace.remove_directory(parent, name, user.as_ref()).await?;
+            let place = (parent, name);
+            let [found] = client.moved_folders.take_found(thread, [&place]);
+            let victim = found.map(|folder| folder.id);
+            client.namespace.remove_directory(place, victim, user.as_ref()).await?;
             client.loans.note_change(parent, thread);
             Ok(())
         });

@@ -40,6 +40,9 @@ struct Sighting {
     goal: Option<InodeId>,
 }
 
+/// What a thread's last two lookups have found, the newer first.
+type LastLookups = [(Place, Option<InodeId>); 2];
+
 pub struct MovedFolders {
     session: Session,
     inodes: Arc<Inodes>,
@@ -47,11 +50,34 @@ pub struct MovedFolders {
     sightings: Mutex<VecDeque<Sighting>>,
     /// What each thread has last asked about.
     last_asked: Mutex<HashMap<u32, InodeId>>,
+    last_found: Mutex<HashMap<u32, LastLookups>>,
 }
 
 impl MovedFolders {
     pub fn new(session: Session, inodes: Arc<Inodes>, kernel_cache: Arc<KernelCache>) -> Self {
-        Self { session, inodes, kernel_cache, sightings: Mutex::default(), last_asked: Mutex::default() }
+        Self {
+            session,
+            inodes,
+            kernel_cache,
+            sightings: Mutex::default(),
+            last_asked: Mutex::default(),
+            last_found: Mutex::default(),
+        }
+    }
+
+    pub fn note_outcome(&self, thread: u32, place: &Place, found: Option<InodeId>) {
+        let mut last_found = self.last_found.lock();
+        if last_found.len() >= THREADS_MAX {
+            last_found.clear();
+        }
+        let [newer, older] = last_found.entry(thread).or_default();
+        *older = std::mem::replace(newer, (place.clone(), found));
+    }
+
+    /// The inodes that the kernel has at the names which the thread is changing. It has looked those up last.
+    pub fn take_found<const N: usize>(&self, thread: u32, places: [&Place; N]) -> [Option<Arc<Inode>>; N] {
+        let lookups = self.last_found.lock().remove(&thread).unwrap_or_default();
+        places.map(|place| self.inodes.get(lookups.iter().find(|(at, _)| at == place)?.1?).ok())
     }
 
     /// A lookup by `thread` has found the folder here.

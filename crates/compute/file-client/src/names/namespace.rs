@@ -257,28 +257,47 @@ impl Namespace {
         Ok(changed.attributes.inode)
     }
 
-    pub async fn remove_directory(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<()> {
-        self.change_for(Change::RemoveDirectory { parent, name }, user).await
+    /// `victim` is what the kernel has at that name.
+    pub async fn remove_directory(
+        &self,
+        (parent, name): Place,
+        victim: Option<InodeId>,
+        user: Option<&Identity>,
+    ) -> Result<()> {
+        self.change_for(Change::RemoveDirectory { parent, name, victim }, user).await
     }
 
+    /// `source` and `target` are what the kernel has at the two names, as far as we know.
     pub async fn rename(
         &self,
         from: Place,
         to: Place,
         mode: RenameMode,
+        [source, target]: [Option<Arc<Inode>>; 2],
         user: Option<&Identity>,
         thread: u32,
     ) -> Result<()> {
         let ((parent, name), (new_parent, new_name)) = (from.clone(), to.clone());
         let (asked_at, is_shared) = (Instant::now(), self.inodes.get(parent)?.is_shared());
-        let outcome =
-            self.session.change_for(Change::Rename { parent, name, new_parent, new_name, mode }, user).await;
+        let is_folder = |inode: &Arc<Inode>| inode.state.lock().attributes().kind == FileKind::Directory;
+        let replaced = target.filter(|_| mode == RenameMode::Replace);
+        let victim = replaced.clone().filter(is_folder).map(|folder| folder.id);
+        let outcome = self
+            .session
+            .change_for(Change::Rename { parent, name, new_parent, new_name, mode, victim }, user)
+            .await;
         self.inodes.note_rename();
         let moved = self.learn_change(outcome?, asked_at);
-        self.note_made_or_moved(&moved);
+        match source.filter(|inode| inode.id != moved.inode && is_folder(inode)) {
+            // Another machine has just swapped it away. The kernel moves it even so, and its next `getattr` corrects that.
+            Some(mistaken) => mistaken.state.lock().place.note_parent(to.0),
+            None => self.note_made_or_moved(&moved),
+        }
         if !is_shared {
             return Ok(());
         }
+        // The kernel counts its links down, as after an `unlink`.
+        replaced.inspect(|inode| inode.state.lock().kernel_copy.forget_links());
         self.loans.note_rename(moved.inode, &from, &to, thread);
         // Only a delegation lets a leased inode be exchanged, and then the lease knows its new name.
         if mode == RenameMode::Exchange

@@ -54,10 +54,17 @@ impl Known {
             (11, _) => return Call::Sync,
             (12, _) => new(FileKind::Directory),
             (13, _) => Change::Unlink { parent, name },
-            (14, _) => Change::RemoveDirectory { parent, name },
+            (14, _) => Change::RemoveDirectory { parent, name, victim: None },
             (15..17, _) => {
                 let modes = [RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange];
-                Change::Rename { parent, name, new_parent, new_name, mode: modes[offset as usize % 3] }
+                Change::Rename {
+                    parent,
+                    name,
+                    new_parent,
+                    new_name,
+                    mode: modes[offset as usize % 3],
+                    victim: None,
+                }
             }
             (17, Some(inode)) if length % 2 == 0 => Change::Link { inode, parent, name },
             (17, Some(inode)) if offset % 2 == 0 => Change::Extend { inode, size: offset },

@@ -14,6 +14,8 @@ pub enum JobIds {
     Announced { earlier: JobId, last: JobId },
     /// The storage nodes cannot be told, so the ids are the clock's microseconds, which do not come again.
     FromClock,
+    /// None, since the managers' disks are nearly full. A repeat of an earlier submission still gets its answer.
+    NoRoom,
 }
 
 /// Moves the next id on as far as it must. Returns whether that many jobs then fit in `ids`.
@@ -25,6 +27,10 @@ pub(super) fn prepare(draft: &mut Draft, ids: JobIds, jobs: u64) -> Result<bool,
                 draft.decide(Command::SkipJobIds { last: earlier });
             }
             Ok(given.max(earlier).0 + jobs <= last.0)
+        }
+        JobIds::NoRoom => {
+            Err("the managers' disks have no room for a longer queue; cancel some jobs, or free space there"
+                .into())
         }
         // A new era leaps past the clock.
         JobIds::FromClock if given.0 / 1000 > draft.now().0 + AHEAD_OF_CLOCK_MS_MAX => Err(

@@ -51,6 +51,7 @@ impl Monitor {
             });
             let limit = if is_down { TIMEOUT_WHILE_STORAGE_IS_DOWN } else { ANNOUNCING_TIMEOUT };
             let ids = match timeout(limit, self.announce_ids()).await {
+                _ if !self.has_room_to_queue(&submit.spec) => JobIds::NoRoom,
                 Ok(ids) => ids?,
                 Err(_) if is_down || submit.age >= PATIENCE => JobIds::FromClock,
                 Err(_) => return Err(GroupError::Uncertain),

@@ -18,6 +18,7 @@ mod mappings;
 mod model;
 mod permissions;
 mod quotas;
+mod racing_names;
 mod remount;
 mod scratch;
 mod sharing;

@@ -132,6 +132,43 @@ fn a_job_whose_tmp_is_over_its_quota_gets_no_checkpoint_and_keeps_its_files() {
     rack.cli(&format!("wait {id}")).succeeded();
 }
 
+#[test]
+fn a_writer_waits_for_the_deleted_files_that_a_silent_machine_keeps() {
+    for (disk, quota) in [("1G", "12M"), ("12M", "none")] {
+        let rack = open_rack(&format!("--node-disk {disk}"));
+        rack.reconfigure(|config| config.grace_seconds = 10);
+        rack.cli(&format!("quota set --user 1001 --bytes {quota}")).succeeded();
+        let (user, bystander) = (rack.account(1001), super::SecondMount::of(&rack));
+        bystander.signal(rustix::process::Signal::STOP);
+        user.shell("cd /rack/all; for n in 1 2; do dd if=/dev/zero of=a bs=1M count=8 conv=fsync && rm a || exit; done").succeeded();
+    }
+}
+
+#[test]
+fn a_checkpoint_gives_up_a_deleted_file_that_fills_the_quota() {
+    let rack = open_rack("");
+    rack.cli("quota set --user 1001 --bytes 12M").succeeded();
+    let script = "fill() { dd if=/dev/zero bs=1M count=8 conv=fsync; }; exec 3> /tmp/a; fill >&3; touch ready
+        until [ -e go ]; do sleep 0.05; done; exec 3>&-; rm /tmp/a; fill > /tmp/b";
+    let id = sk_testkit::finish(
+        rack.account(1001).command("submit --parsable --requeue --mem 64M -D /rack/all --wrap").arg(script),
+    )
+    .succeeded();
+    wait_until("it has its file", || rack.files().join("all/ready").exists());
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    std::fs::write(rack.files().join("all/go"), "").unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
+}
+
+#[test]
+fn logs_that_are_removed_at_once_no_longer_count() {
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    user.cli("submit --wait --array 1-5 --mem 64M -- true").succeeded();
+    user.cli("logs --remove --user 1001").succeeded();
+    wait_until("only its home counts", || usage(&rack, 1001, "files") == 1);
+}
+
 mod known_issues {
     use super::*;
 

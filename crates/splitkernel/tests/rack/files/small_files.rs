@@ -197,3 +197,12 @@ fn a_folder_that_is_too_large_for_a_grant_is_changed_in_few_log_entries() {
     assert_eq!(changer.ask("mknod('large/16999')"), "EEXIST");
     assert_eq!(std::fs::read_dir(rack.files().join("large")).unwrap().count(), 13_000);
 }
+
+#[test]
+fn a_test_for_locks_finds_the_lock_on_a_file_that_has_just_been_made() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run(ENTER_OWN_FOLDER);
+    job.run("is_free = lambda f: lockf(f, LOCK_EX) or fcntl(f, F_OFD_GETLK, struct.pack('hhqqq', F_WRLCK, 0, 0, 0, 0))[0] == F_UNLCK");
+    assert_eq!(job.ask("sum(is_free(open(f'new-{n}', O_CREAT | O_RDWR)) for n in range(30))"), "0");
+}

@@ -74,21 +74,28 @@ impl StorageClient {
         self.fetch(&ChunkLocation { holders: self.disks(), ..*chunk }, blocks).await
     }
 
+    /// Has the node that takes our requests for names fetch the blocks.
+    pub(crate) async fn fetch_through_leader(
+        &self,
+        chunk: &ChunkLocation,
+        blocks: Range<u32>,
+    ) -> Option<Blocks> {
+        let request = ChunkRequest::Fetch { chunk: chunk.clone(), blocks: blocks.clone() };
+        match self.ask_disk(self.likely_leader(), request, READ_TIMEOUT).await {
+            Ok(ChunkReply::Blocks(got)) if are_those_of(&got, chunk, &blocks) => Some(got),
+            _ => None,
+        }
+    }
+
     async fn fetch_from(
         &self,
         disk: Disk,
         chunk: &ChunkLocation,
         blocks: Range<u32>,
     ) -> Result<Blocks, FetchError> {
-        let end = (blocks.end as usize * BLOCK_BYTES).min(chunk.length as usize);
-        let length = end.saturating_sub(blocks.start as usize * BLOCK_BYTES);
         let request = ChunkRequest::Get { chunk: chunk.id, blocks: blocks.clone() };
         match self.ask_disk(disk, request, READ_TIMEOUT).await {
-            Ok(ChunkReply::Blocks(got))
-                if got.data.len() == length && got.are_intact(chunk.id, blocks.start) =>
-            {
-                Ok(got)
-            }
+            Ok(ChunkReply::Blocks(got)) if are_those_of(&got, chunk, &blocks) => Ok(got),
             Ok(_) | Err(ChunkError::Damaged | ChunkError::Missing) => {
                 let (client, check) = (self.clone(), ChunkRequest::Check(chunk.id));
                 tokio::spawn(async move { client.ask_disk(disk, check, READ_TIMEOUT).await });
@@ -97,4 +104,10 @@ impl StorageClient {
             Err(_) => Err(FetchError::OutOfReach),
         }
     }
+}
+
+fn are_those_of(got: &Blocks, chunk: &ChunkLocation, blocks: &Range<u32>) -> bool {
+    let end = (blocks.end as usize * BLOCK_BYTES).min(chunk.length as usize);
+    got.data.len() == end.saturating_sub(blocks.start as usize * BLOCK_BYTES)
+        && got.are_intact(chunk.id, blocks.start)
 }

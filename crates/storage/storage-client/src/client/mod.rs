@@ -15,8 +15,8 @@ use parking_lot::{Mutex, RwLock};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{Incarnation, LogMark, NodeId, NodeName, Role};
 use sk_protocol::storage::{
-    AdminChange, CheckpointId, CheckpointQuery, ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap,
-    FileError, Inventory, NamesReply, NamesRequest,
+    CheckpointId, CheckpointQuery, ChunkError, ChunkReply, ChunkRequest, Disk, DiskMap, FileError, Inventory,
+    NamesReply, NamesRequest,
 };
 use sk_transport::Endpoint;
 
@@ -76,10 +76,6 @@ impl StorageClient {
 
     pub async fn forget_checkpoints(&self, ids: Vec<CheckpointId>) -> Result<(), FileError> {
         self.ask(NamesRequest::ForgetCheckpoints(ids)).await.map(drop)
-    }
-
-    pub async fn administer(&self, change: AdminChange) -> Result<(), FileError> {
-        self.ask(NamesRequest::Administer(change)).await.map(drop)
     }
 
     pub async fn inventory(&self) -> Result<Inventory, FileError> {

@@ -1,14 +1,14 @@
 //! Changes to names and attributes. Each is made in a scratch folder's local copy, under a delegation, or by the names group.
 
-use std::time::Instant;
-
 use sk_protocol::storage::{
-    Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest, NewInode, SNAPSHOTS_NAME,
+    AdminChange, Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest, NewInode,
+    SNAPSHOTS_NAME, SessionHolder,
 };
 use sk_protocol::version::Version;
 
 use super::{Session, expect_reply};
 use crate::Hold;
+use crate::client::StorageClient;
 
 impl Session {
     pub async fn change(&self, change: Change) -> Result<Changed, FileError> {
@@ -23,6 +23,13 @@ impl Session {
     /// From now on, a change fails if this says so of its [subject](Change::subject). Only the first call counts.
     pub fn refuse_changes_to(&self, is_sealed: impl Fn(InodeId) -> bool + Send + Sync + 'static) {
         _ = self.0.is_sealed.set(Box::new(is_sealed));
+    }
+
+    async fn administer(&self, change: AdminChange) -> Result<(), FileError> {
+        match self.require_version(Version(14)).await {
+            Err(FileError::Unsupported) => self.ask(NamesRequest::Administer(change)).await.map(drop),
+            _ => self.ask_once_only(|id| NamesRequest::AdministerOnce { id, change }).await.map(drop),
+        }
     }
 
     /// Makes a file and opens it.
@@ -91,7 +98,7 @@ impl Session {
         let may_free_quota = may_free_room || matches!(change, Change::RemoveDirectory { .. });
         let finish = |changed: Changed| {
             if may_free_quota && self.is_near_quota(changed.attributes.uid) {
-                self.0.quotas.expect_room();
+                self.0.quotas.expect_room(changed.attributes.uid);
             }
             finish(changed)
         };
@@ -111,7 +118,7 @@ impl Session {
         user: Option<&Identity>,
         finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
-        let mut refused_at = None;
+        let mut refused = None;
         loop {
             let under_way = self.0.ledger.begin_change();
             match self.ask(NamesRequest::Change(under_way.id, change.clone(), user.cloned())).await {
@@ -122,7 +129,11 @@ impl Session {
                 Err(FileError::OverQuota) => {
                     // A change that is under way keeps removed files from being destroyed.
                     drop(under_way);
-                    if !self.0.quotas.wait_for_room(*refused_at.get_or_insert_with(Instant::now)).await {
+                    let refused = match &mut refused {
+                        Some(refused) => refused,
+                        none => none.insert(self.note_over_quota(&change, user).await?),
+                    };
+                    if !self.wait_for_quota(refused).await? {
                         return Err(FileError::OverQuota);
                     }
                 }
@@ -131,5 +142,16 @@ impl Session {
                 }
             }
         }
+    }
+}
+
+impl StorageClient {
+    /// It has a session of its own, after whose end no late copy of the request can take effect.
+    pub async fn administer(&self, change: AdminChange) -> Result<(), FileError> {
+        let session =
+            Session::open(self, SessionHolder::Visitor { description: "the administrator".into() }).await?;
+        let outcome = session.administer(change).await;
+        session.close().await;
+        outcome
     }
 }

@@ -1,11 +1,13 @@
 //! What a session does for users who are near their quotas, or over them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use sk_protocol::storage::{Change, FileError, Identity, NamesReply, NamesRequest, Query};
+use sk_protocol::version::Version;
 
-use super::Session;
+use super::{Session, expect_reply};
 
 /// Deleted files stop counting within this time.
 const RECLAIMING_TAKES: Duration = Duration::from_secs(3);
@@ -19,9 +21,9 @@ pub(super) const UNSAVED_FILES_MAX: u64 = 8192;
 pub(super) struct Quotas {
     /// The users, and when we last heard of them.
     near: Mutex<(BTreeSet<u32>, Option<Instant>)>,
-    /// When a change was last refused, unless one of those users has deleted something here since. Only the first of a series
+    /// When each user's change was last refused, unless that user has deleted something here since. Only the first of a series
     /// waits for deleted files, since a waiting call may have a folder locked that other users need.
-    refused_at: Mutex<Option<Instant>>,
+    refused_at: Mutex<BTreeMap<u32, Instant>>,
 }
 
 impl Quotas {
@@ -34,16 +36,16 @@ impl Quotas {
         near.extend(uids);
     }
 
-    pub fn expect_room(&self) {
-        self.refused_at.lock().take();
+    pub fn expect_room(&self, uid: u32) {
+        self.refused_at.lock().remove(&uid);
     }
 
     /// Says whether a change that was first refused at `since` should be tried again, and waits if so.
-    pub async fn wait_for_room(&self, since: Instant) -> bool {
+    async fn wait_for_room(&self, uid: u32, since: Instant) -> bool {
         let has_waited =
-            self.refused_at.lock().is_some_and(|at| at < since && at.elapsed() < RECLAIMING_TAKES);
+            self.refused_at.lock().get(&uid).is_some_and(|&at| at < since && at.elapsed() < RECLAIMING_TAKES);
         if has_waited || since.elapsed() > RECLAIMING_TAKES {
-            *self.refused_at.lock() = Some(Instant::now());
+            self.refused_at.lock().insert(uid, Instant::now());
             return false;
         }
         tokio::time::sleep(RETRY_AFTER).await;
@@ -51,7 +53,47 @@ impl Quotas {
     }
 }
 
+/// A change that a quota has refused, and that may yet fit.
+pub(super) struct Refused {
+    uid: u32,
+    since: Instant,
+    /// It does not wait for files that are deleted after this one.
+    last_orphan: u64,
+    /// Files may have been destroyed since it was last tried.
+    was_reclaiming: bool,
+}
+
 impl Session {
+    pub(super) async fn note_over_quota(
+        &self,
+        change: &Change,
+        user: Option<&Identity>,
+    ) -> Result<Refused, FileError> {
+        let uid = match (change, user) {
+            (Change::Create { inode, .. } | Change::CreateUnnamed { inode, .. }, _) => inode.uid,
+            (Change::Link { .. }, Some(user)) => user.uid,
+            _ => {
+                let reply = self.query_stored(Query::Attributes(change.subject())).await?;
+                expect_reply!(reply, NamesReply::Attributes(file) => file.uid)?
+            }
+        };
+        Ok(Refused { uid, since: Instant::now(), last_orphan: u64::MAX, was_reclaiming: true })
+    }
+
+    /// Says whether the change should be tried again, and waits if so. A silent machine keeps deleted files until its session ends.
+    pub(super) async fn wait_for_quota(&self, refused: &mut Refused) -> Result<bool, FileError> {
+        let Refused { uid, since, last_orphan, .. } = *refused;
+        if self.require_version(Version(14)).await.is_ok()
+            && let NamesReply::Reclaiming { last_orphan } =
+                self.ask(NamesRequest::WantQuota { uid, last_orphan }).await?
+        {
+            (refused.last_orphan, refused.was_reclaiming) = (last_orphan, true);
+            tokio::time::sleep(RETRY_AFTER).await;
+            return Ok(true);
+        }
+        Ok(std::mem::take(&mut refused.was_reclaiming) || self.0.quotas.wait_for_room(uid, since).await)
+    }
+
     /// The changes of such a user go to the names group at once, so that the user's own calls get the refusals.
     pub fn is_near_quota(&self, uid: u32) -> bool {
         self.0.quotas.near.lock().0.contains(&uid)

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sk_protocol::storage::{BLOCK_BYTES, Blocks, ChunkLocation, FileError, NamesReply, Query, blocks_of};
+use sk_protocol::version::Version;
 use tokio::sync::Notify;
 
 use crate::session::expect_reply;
@@ -54,10 +55,24 @@ impl Session {
                 biased;
                 outcome = self.search(&chunk, blocks.clone(), &denied) => return outcome,
                 moved = self.await_new_holder(&chunk, &denied) => moved?,
+                got = self.go_round(&chunk, blocks.clone()) => return Ok(got),
             };
             match found {
                 Found::At(current) => chunk = current,
                 Found::Inline(whole) => return part_of(&chunk, &whole, blocks),
+            }
+        }
+    }
+
+    /// For a reader whose links to all the holders are cut.
+    async fn go_round(&self, chunk: &ChunkLocation, blocks: Range<u32>) -> Blocks {
+        loop {
+            tokio::time::sleep(LOCATE_PERIOD).await;
+            if !chunk.holders.contains(&self.client().likely_leader())
+                && self.require_version(Version(14)).await.is_ok()
+                && let Some(got) = self.client().fetch_through_leader(chunk, blocks.clone()).await
+            {
+                return got;
             }
         }
     }

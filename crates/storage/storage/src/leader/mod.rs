@@ -37,6 +37,7 @@ use self::backlog::Backlog;
 pub use self::leases::Lapses;
 pub use self::members::standing;
 use self::sessions::LastHeard;
+pub use self::sessions::{reclaim_quota, room_awaits_a_silent_session};
 pub use self::silence::Silences;
 use crate::names::Names;
 

@@ -3,12 +3,13 @@
 //! The leader only plans. Each target fetches from the holders itself, so repair runs many to many.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use sk_protocol::storage::{
-    COPIES, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Disk, DiskInfo, DiskMap, DiskState,
-    PAGE_ITEMS_MAX,
+    COPIES, ChunkError, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, DURABLE_COPIES, Disk, DiskInfo,
+    DiskMap, DiskState, PAGE_ITEMS_MAX, WRITERS_PARTS,
 };
 
 use super::Replica;
@@ -17,11 +18,16 @@ use crate::names::{Catalog, Command};
 
 const TICK: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE_MAX: Duration = Duration::from_secs(4);
+/// With a pause this long, several passes of repair have failed.
+const REBALANCE_AFTER_PAUSE: Duration = Duration::from_secs(1);
 const PAGE_BYTES_PER_NODE: u64 = 64 << 20;
 const COPY_TIMEOUT: Duration = Duration::from_secs(60);
 const SWEEP_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a node that was full or failed is passed over.
+/// How long a node that failed is passed over.
 const AVOID: Duration = Duration::from_secs(2);
+
+/// A pass of rebalancing that left chunks out is repeated, after a pause that grows with the time since the map changed.
+const REBALANCING_PAUSE: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(600);
 
 struct Repair<'a> {
     replica: &'a Replica,
@@ -38,6 +44,8 @@ struct Rebalancing {
     is_under_way: bool,
     /// The last chunk that it has looked at.
     after: Option<ChunkId>,
+    map_changed_at: Option<Instant>,
+    again_at: Option<Instant>,
 }
 
 pub async fn run(replica: &Replica) {
@@ -62,7 +70,10 @@ pub async fn run(replica: &Replica) {
         pause = if whole { TICK } else { (pause * 5 / 4).min(PAUSE_AFTER_FAILURE_MAX) };
         let until = Instant::now() + pause;
         while Instant::now() < until && repair.catalog(Catalog::losses) == losses {
-            tokio::time::sleep(TICK).await;
+            // Chunks that cannot be repaired must not keep the others from moving, which may be what makes room for them.
+            if whole || pause < REBALANCE_AFTER_PAUSE || !repair.rebalance_a_page().await {
+                tokio::time::sleep(TICK).await;
+            }
         }
     }
 }
@@ -87,23 +98,7 @@ impl Repair<'_> {
                     break;
                 }
                 page.retain(|chunk| !routine || waited.contains(&chunk.id) || !self.fresh.insert(chunk.id));
-                let targets = |chunk: &ChunkLocation| {
-                    let mut holders = chunk.holders.clone();
-                    holders
-                        .retain(|disk| map.disks.get(disk).is_some_and(|info| info.state == DiskState::Up));
-                    let (held, missing) = (holders.len(), map.copies_of(chunk.id).saturating_sub(copies));
-                    for disk in map.ranked(chunk.id) {
-                        if holders.len() < held + missing
-                            && map.is_apart(disk, &holders)
-                            && self.can_take_copies(disk)
-                        {
-                            holders.push(disk);
-                        }
-                    }
-                    holders.split_off(held)
-                };
-                let failed = self.copy(&page, targets).await;
-                self.avoid(failed);
+                self.repair(&page, &map).await;
                 whole &= self.catalog(|catalog| !page.iter().any(|chunk| catalog.is_short(chunk.id)));
                 if !more {
                     break;
@@ -111,6 +106,53 @@ impl Repair<'_> {
             }
         }
         whole
+    }
+
+    /// If a disk refuses, it goes on to the next best.
+    async fn repair(&mut self, page: &[ChunkLocation], map: &DiskMap) {
+        let mut refusing = Vec::new();
+        loop {
+            let short: Vec<_> = self.catalog(|catalog| {
+                page.iter()
+                    .filter(|it| catalog.is_short(it.id))
+                    .filter_map(|it| catalog.locate(it.id))
+                    .collect()
+            });
+            let mut spare_bytes = BTreeMap::new();
+            let targets = |chunk: &ChunkLocation| {
+                let mut holders = chunk.holders.clone();
+                holders.retain(|disk| map.disks.get(disk).is_some_and(|info| info.state == DiskState::Up));
+                let (held, copies) = (holders.len(), map.independent(holders.iter().copied()));
+                let can_wait = held < chunk.holders.len() && copies >= DURABLE_COPIES;
+                let needed = if can_wait { u64::from(chunk.length) } else { 0 };
+                for disk in map.ranked(chunk.id).into_iter().filter(|disk| !refusing.contains(disk)) {
+                    let spare = spare_bytes.entry(disk).or_insert_with(|| self.spare_bytes(disk));
+                    if holders.len() - held + copies < map.copies_of(chunk.id)
+                        && map.is_apart(disk, &holders)
+                        && self.can_take_copies(disk)
+                        && *spare >= needed
+                    {
+                        *spare -= needed;
+                        holders.push(disk);
+                    }
+                }
+                holders.split_off(held)
+            };
+            let failed = self.copy(&short, targets).await;
+            if failed.is_empty() {
+                return;
+            }
+            refusing.extend(failed.iter().map(|&(disk, _)| disk));
+            self.avoid(failed);
+        }
+    }
+
+    fn spare_bytes(&self, disk: Disk) -> u64 {
+        self.catalog(|catalog| {
+            catalog
+                .record(disk)
+                .map_or(0, |it| it.free_bytes().saturating_sub(it.capacity_bytes / WRITERS_PARTS))
+        })
     }
 
     /// Lets new nodes take their share, empties draining ones, and drops the extra copies that a node
@@ -122,10 +164,19 @@ impl Repair<'_> {
             info.state == DiskState::Draining
                 && self.catalog(|catalog| catalog.record(disk).is_some_and(|record| record.held_bytes > 0))
         };
-        if self.rebalancing.map_version != map.version
-            || (!self.rebalancing.is_under_way && map.disks.iter().any(has_leftovers))
-        {
-            self.rebalancing = Rebalancing { map_version: map.version, is_under_way: true, after: None };
+        let (now, has_leftovers) = (Instant::now(), map.disks.iter().any(has_leftovers));
+        if self.rebalancing.map_version != map.version {
+            self.rebalancing = Rebalancing {
+                map_version: map.version,
+                map_changed_at: Some(now),
+                again_at: Some(now),
+                ..Rebalancing::default()
+            };
+        }
+        let is_due = self.rebalancing.again_at.is_some_and(|at| at <= now) || has_leftovers;
+        if is_due && !self.rebalancing.is_under_way {
+            self.rebalancing =
+                Rebalancing { is_under_way: true, after: None, again_at: None, ..self.rebalancing };
         }
         let Rebalancing { is_under_way: true, after, .. } = self.rebalancing else { return false };
         let (page, more) = self.catalog(|catalog| page_of(catalog.chunks_after(after), &map));
@@ -135,14 +186,23 @@ impl Repair<'_> {
             map.ranked(chunk.id).into_iter().take(map.copies_of(chunk.id)).collect::<Vec<_>>()
         };
         let targets = |chunk: &ChunkLocation| {
+            let is_whole = self.catalog(|catalog| !catalog.is_short(chunk.id));
             best(chunk)
                 .into_iter()
-                .filter(|&disk| !chunk.holders.contains(&disk) && self.can_take_copies(disk))
+                .filter(|&disk| is_whole && !chunk.holders.contains(&disk) && self.can_take_copies(disk))
                 .collect()
         };
         let failed = self.copy(&page, targets).await;
         self.avoid(failed);
 
+        let is_misplaced =
+            |chunk: ChunkLocation| best(&chunk).iter().any(|disk| !chunk.holders.contains(disk));
+        if self.catalog(|catalog| page.iter().filter_map(|chunk| catalog.locate(chunk.id)).any(is_misplaced))
+        {
+            let age = self.rebalancing.map_changed_at.map_or(Duration::ZERO, |at| at.elapsed());
+            self.rebalancing.again_at =
+                Some(Instant::now() + (age / 4).clamp(*REBALANCING_PAUSE.start(), *REBALANCING_PAUSE.end()));
+        }
         let mut extra = BTreeMap::<Disk, Vec<ChunkId>>::new();
         for chunk in &page {
             let best = best(chunk);
@@ -161,8 +221,10 @@ impl Repair<'_> {
         more
     }
 
-    fn avoid(&mut self, disks: Vec<Disk>) {
-        self.avoided_until.extend(disks.into_iter().map(|disk| (disk, Instant::now() + AVOID)));
+    fn avoid(&mut self, failed: Vec<(Disk, ChunkError)>) {
+        // A full disk refuses at once, and can still vouch for the copies that it has.
+        let in_trouble = failed.into_iter().filter(|&(_, error)| error != ChunkError::Full);
+        self.avoided_until.extend(in_trouble.map(|(disk, _)| (disk, Instant::now() + AVOID)));
     }
 
     fn can_take_copies(&self, disk: Disk) -> bool {
@@ -175,8 +237,8 @@ impl Repair<'_> {
     async fn copy(
         &self,
         chunks: &[ChunkLocation],
-        targets: impl Fn(&ChunkLocation) -> Vec<Disk>,
-    ) -> Vec<Disk> {
+        mut targets: impl FnMut(&ChunkLocation) -> Vec<Disk>,
+    ) -> Vec<(Disk, ChunkError)> {
         let mut plan = BTreeMap::<Disk, Vec<ChunkLocation>>::new();
         for chunk in chunks {
             targets(chunk).into_iter().for_each(|disk| plan.entry(disk).or_default().push(chunk.clone()));
@@ -186,21 +248,21 @@ impl Repair<'_> {
             let gone = views
                 .wait_for(|view| view.as_ref().is_some_and(|view| seen_as(view, disk) == DiskState::Down));
             tokio::select! {
-                copied = self.copy_to(disk, chunks) => (!copied).then_some(disk),
-                _ = gone => Some(disk),
+                copied = self.copy_to(disk, chunks) => copied.err().map(|error| (disk, error)),
+                _ = gone => Some((disk, ChunkError::NotReady)),
             }
         });
         join_all(copies).await.into_iter().flatten().collect()
     }
 
-    async fn copy_to(&self, disk: Disk, chunks: Vec<ChunkLocation>) -> bool {
+    async fn copy_to(&self, disk: Disk, chunks: Vec<ChunkLocation>) -> Result<(), ChunkError> {
         let retractions = self.catalog(|catalog| catalog.record(disk).map_or(0, |record| record.retractions));
         let answer = self.replica.client.ask_disk(disk, ChunkRequest::Copy(chunks), COPY_TIMEOUT).await;
-        let Ok(ChunkReply::Copied(receipt, chunks)) = answer else { return false };
+        let ChunkReply::Copied(receipt, chunks) = answer? else { return Err(ChunkError::NotReady) };
         if !chunks.is_empty() {
             _ = self.replica.group.propose(&Command::AddCopies { receipt, retractions, chunks }).await;
         }
-        true
+        Ok(())
     }
 }
 

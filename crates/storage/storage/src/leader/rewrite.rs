@@ -13,8 +13,7 @@ const READS_AT_ONCE: usize = 8;
 const GAP_BYTES_MAX: u32 = 128 << 10;
 
 pub async fn open_session(replica: &Replica) -> Result<Session, FileError> {
-    let description = format!("{} rewriting files", replica.disk.name());
-    Session::open(&replica.client, SessionHolder::Visitor { description }).await
+    Session::open(&replica.client, SessionHolder::storage_node(replica.disk.name(), "rewriting files")).await
 }
 
 /// The extents must fit in one chunk. What has been overwritten since they were listed is left out.

@@ -3,7 +3,10 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
-use sk_protocol::storage::{Held, PAGE_ITEMS_MAX, SessionHeartbeat, SessionId};
+use sk_consensus::GroupError;
+use sk_protocol::storage::{
+    Attributes, Held, InodeId, NamesReply, PAGE_ITEMS_MAX, SessionHeartbeat, SessionId,
+};
 
 use super::{Replica, Silences, silences_copy};
 use crate::names::{Command, Names};
@@ -59,13 +62,62 @@ fn unheld_orphans(names: &Names, heard: &HashMap<SessionId, LastHeard>) -> Vec<u
     if known.peek().is_none() {
         return Vec::new();
     }
-    let held: HashSet<_> = heard.values().flat_map(|last| &last.held.listed).collect();
-    let all_held_from = heard.values().filter_map(|last| last.held.all_from).min();
+    let is_held = held_by_sessions(heard);
     known
-        .filter(|(_, inode)| !held.contains(inode) && all_held_from.is_none_or(|first| *inode < first))
+        .filter(|&(_, inode)| !is_held(inode))
         .filter(|(_, inode)| !names.is_held_by_a_checkpoint(*inode))
         .map(|(number, _)| number)
         .collect()
+}
+
+fn held_by_sessions(heard: &HashMap<SessionId, LastHeard>) -> impl Fn(InodeId) -> bool + use<> {
+    let held: HashSet<_> = heard.values().flat_map(|last| &last.held.listed).copied().collect();
+    let all_held_from = heard.values().filter_map(|last| last.held.all_from).min();
+    move |inode| held.contains(&inode) || all_held_from.is_some_and(|first| inode >= first)
+}
+
+/// The orphans that no session is known to hold, with their numbers. Some session may have yet to say so.
+fn closed_orphans<'a>(
+    replica: &Replica,
+    names: &'a Names,
+) -> impl Iterator<Item = (u64, Attributes)> + use<'a> {
+    let is_held = held_by_sessions(&replica.leadership.heard.lock());
+    let closed = names.tree().orphans().filter(move |&(_, id)| !is_held(id));
+    closed.filter_map(|(number, id)| Some((number, names.tree().attributes(id).ok()?)))
+}
+
+/// Whether deleted files will free room once a silent session has answered or ended.
+pub fn room_awaits_a_silent_session(replica: &Replica) -> bool {
+    let is_any_silent = !replica.leadership.silences.lock().long().is_empty();
+    is_any_silent
+        && replica.group.read_local(|names| {
+            closed_orphans(replica, names)
+                .any(|(_, file)| file.stored_bytes > 0 && !names.is_held_by_a_checkpoint(file.inode))
+        })
+}
+
+/// Answers [`WantQuota`](sk_protocol::storage::NamesRequest::WantQuota). As a last resort it drops checkpoints.
+pub async fn reclaim_quota(replica: &Replica, uid: u32, last: u64) -> Result<NamesReply, GroupError> {
+    let found = replica.group.read_local(|names| {
+        let own = closed_orphans(replica, names).filter(|(number, file)| *number <= last && file.uid == uid);
+        let (kept, free): (Vec<_>, Vec<_>) =
+            own.partition(|(_, file)| names.is_held_by_a_checkpoint(file.inode));
+        let mut kept = kept
+            .iter()
+            .rev()
+            .map(|(number, file)| (*number, Vec::from_iter(names.standbys_holding(file.inode))));
+        match free.last() {
+            Some(&(number, _)) => {
+                Some((kept.next().map_or(number, |(other, _)| other.max(number)), Vec::new()))
+            }
+            None => kept.find(|(_, standbys)| !standbys.is_empty()),
+        }
+    });
+    let Some((last_orphan, standbys)) = found else { return Ok(NamesReply::Done) };
+    if !standbys.is_empty() {
+        _ = replica.group.propose(&Command::ForgetCheckpoints(standbys)).await?;
+    }
+    Ok(NamesReply::Reclaiming { last_orphan })
 }
 
 #[cfg(test)]

@@ -45,11 +45,12 @@ impl Silences {
 
     /// Gives the sessions that must end now.
     pub fn tick(&mut self, names: &Names, grace_seconds: u64) -> Vec<SessionId> {
-        let allowed = ticks_allowed(grace_seconds);
         self.0.retain(|&session, _| names.has_session(session));
         let silent = names.sessions().filter(|(session, holder)| {
             let ticks = self.0.entry(*session).or_default();
             *ticks += 1;
+            let allowed =
+                ticks_allowed(if holder.is_storage_node() { GRACE_SECONDS_MIN } else { grace_seconds });
             let may_keep_others_waiting =
                 || names.has_locks(*session) || names.leases().is_in_the_way(*session);
             *ticks > allowed

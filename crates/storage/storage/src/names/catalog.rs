@@ -177,21 +177,20 @@ impl Catalog {
 
     /// Returns the chunk's length if those were the last of its bytes in use, and otherwise zero.
     pub(super) fn stop_using(&mut self, id: ChunkId, bytes: u32) -> u64 {
+        self.count_kept(id, -1);
         let chunk = self.chunks.get_mut(&id).expect("every extent's chunk is in the catalog");
         chunk.used_bytes -= u64::from(bytes);
-        if chunk.used_bytes > 0 {
-            return 0;
-        }
-        let length = chunk.length;
-        self.count_if_only_kept(id, 1);
+        let freed = if chunk.used_bytes == 0 { chunk.length } else { 0 };
+        self.count_kept(id, 1);
         self.remove_if_unused(id);
-        length.into()
+        freed.into()
     }
 
     /// The opposite, for a pinned chunk.
     pub(super) fn use_again(&mut self, id: ChunkId, bytes: u32) {
-        self.count_if_only_kept(id, -1);
+        self.count_kept(id, -1);
         self.chunks.get_mut(&id).expect("a pinned chunk stays in the catalog").used_bytes += u64::from(bytes);
+        self.count_kept(id, 1);
     }
 
     /// Keeps the chunks of a saved copy of a file.
@@ -200,7 +199,7 @@ impl Catalog {
             let pins = self.pins.entry(id).or_insert(Pins { count: 0, uid: saved.attributes.uid });
             pins.count += 1;
             if pins.count == 1 {
-                self.count_if_only_kept(id, 1);
+                self.count_kept(id, 1);
             }
         }
     }
@@ -210,7 +209,7 @@ impl Catalog {
             let pins = self.pins.get_mut(&id).expect("it was pinned");
             pins.count -= 1;
             if pins.count == 0 {
-                self.count_if_only_kept(id, -1);
+                self.count_kept(id, -1);
                 self.pins.remove(&id);
                 self.remove_if_unused(id);
             }
@@ -221,17 +220,17 @@ impl Catalog {
         self.pins.contains_key(&id)
     }
 
-    /// For each user, the length of the chunks that only pins keep.
+    /// For each user, the bytes of pinned chunks that no file uses.
     pub fn kept_bytes(&self) -> &BTreeMap<u32, u64> {
         &self.kept_bytes
     }
 
-    fn count_if_only_kept(&mut self, id: ChunkId, sign: i64) {
-        if let Some(pins) = self.pins.get(&id)
-            && let Chunk { used_bytes: 0, length, .. } = self.chunks[&id]
-        {
+    fn count_kept(&mut self, id: ChunkId, sign: i64) {
+        if let Some(pins) = self.pins.get(&id) {
+            let Chunk { used_bytes, length, .. } = self.chunks[&id];
+            let unused = u64::from(length).saturating_sub(used_bytes);
             let bytes =
-                self.kept_bytes.remove(&pins.uid).unwrap_or(0).strict_add_signed(sign * i64::from(length));
+                self.kept_bytes.remove(&pins.uid).unwrap_or(0).strict_add_signed(sign * unused as i64);
             self.kept_bytes.extend((bytes > 0).then_some((pins.uid, bytes)));
         }
     }

@@ -7,6 +7,7 @@ mod contents;
 mod copysets;
 mod credit;
 mod feed;
+mod foreign_links;
 mod inline;
 mod lease_updates;
 mod leases;
@@ -71,6 +72,7 @@ pub struct Names {
     snapshots: stored::Snapshots,
     quotas: BTreeMap<u32, Quota>,
     usage: Usage,
+    foreign_links: foreign_links::ForeignLinks,
     feed: Feed,
 }
 
@@ -135,6 +137,12 @@ pub enum Command {
     ChangeCheckpoint(ChangeId, CheckpointChange, FileTime),
     ForgetCheckpoints(Vec<CheckpointId>),
     Administer(AdminChange, FileTime),
+    /// Since version 14.
+    AdministerOnce {
+        id: ChangeId,
+        change: AdminChange,
+        now: FileTime,
+    },
     /// Does nothing while anything is delegated.
     TakeSnapshots(FileTime),
     /// One step in freeing what only deleted snapshots showed.
@@ -181,6 +189,11 @@ impl StateMachine for Names {
                 self.once(id, |names| names.change_checkpoint(id.session, change, now))?;
             }
             Command::Administer(change, now) => self.administer(change, now)?,
+            Command::AdministerOnce { id, change, now } => {
+                self.once(id, |names| {
+                    names.administer(change, now).and(names.tree.attributes(InodeId::ROOT))
+                })?;
+            }
             Command::TakeSnapshots(now) => self.take_snapshots(now),
             Command::PruneSnapshots => self.prune_snapshots(),
             Command::ForgetCheckpoints(ids) => self.forget_checkpoints(ids),
@@ -252,6 +265,7 @@ impl From<Names> for stored::Snapshot {
             credits: names.credits,
             snapshots: names.snapshots,
             quotas: names.quotas,
+            foreign_links: names.foreign_links.iter().collect(),
             checkpoints: names.checkpoints.iter().cloned().collect(),
             lock_offers: names.lock_offers.into_iter().collect(),
         }
@@ -275,11 +289,13 @@ impl From<stored::Snapshot> for Names {
             snapshots: stored.snapshots,
             quotas: stored.quotas,
             usage: Usage::default(),
+            foreign_links: Default::default(),
             checkpoints: Checkpoints::default(),
             lock_offers: stored.lock_offers.into_iter().collect(),
             feed: Feed::default(),
         };
         names.usage = Usage::of(&names.tree);
+        stored.foreign_links.into_iter().for_each(|link| names.add_foreign_link(link));
         names.pin_newly_kept();
         stored.checkpoints.into_iter().for_each(|checkpoint| names.add_checkpoint(checkpoint));
         names
@@ -327,13 +343,14 @@ impl Names {
     ) -> Outcome {
         self.once(id, |names| {
             names.check_change(id.session, &change)?;
-            user.map_or(Ok(()), |user| names.tree.check_permission(&change, &user))?;
+            user.as_ref().map_or(Ok(()), |user| names.tree.check_permission(&change, user))?;
             if names.check_room(id.session, &change).is_err() {
                 names.forget_checkpoints(names.standby_checkpoints());
                 names.check_room(id.session, &change)?;
             }
             names.change_beside_checkpoints(id.session, change, |names, change| {
-                names.check_quota(&change)?;
+                let foreign_link = user.and_then(|user| names.as_foreign_link(&change, user.uid));
+                names.check_quota(&change, foreign_link.as_ref())?;
                 if let Change::SetAttributes { inode, changes } = &change
                     && let Some(size) = changes.size
                     && size < names.tree.inode(*inode)?.attributes.size
@@ -341,7 +358,9 @@ impl Names {
                 {
                     return Err(FileError::Locked);
                 }
-                names.change(id.session, Step { change, number: None, at: now })
+                names
+                    .change(id.session, Step { change, number: None, at: now })
+                    .inspect(|_| foreign_link.into_iter().for_each(|link| names.add_foreign_link(link)))
             })
         })
     }
@@ -371,7 +390,12 @@ impl Names {
 
     fn change_within(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome {
         let counted = self.counted_by(&step);
-        let outcome = self.counting(counted.as_slice(), |names| names.make_change(session, step, room));
+        let places = self.foreign_links.places_in(&step.change);
+        let outcome = self.counting(counted.as_slice(), |names| {
+            names
+                .make_change(session, step, room)
+                .inspect(|_| names.foreign_links.follow(&places, &names.tree))
+        });
         self.pin_newly_kept();
         outcome
     }

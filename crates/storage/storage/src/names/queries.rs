@@ -39,7 +39,11 @@ impl Names {
                 let location = self.catalog.locate(id).or_else(uncommitted).ok_or(FileError::ChunkGone)?;
                 NamesReply::Location(location, self.catalog.map().clone())
             }
-            Query::Space => NamesReply::Space(self.space()),
+            Query::Space => {
+                // While fewer nodes are up than files have copies, each of those has them all.
+                let up = self.catalog.records_of_those_up().count();
+                NamesReply::Space(self.space_with(up.clamp(1, self.catalog.map().copies())))
+            }
         })
     }
 
@@ -61,15 +65,18 @@ impl Names {
     }
 
     pub(super) fn space(&self) -> Space {
-        let map = self.catalog.map();
+        self.space_with(self.catalog.map().copies())
+    }
+
+    fn space_with(&self, copies: usize) -> Space {
         let mut space = Space {
             inodes: self.inode_count() as u64,
             rack_version: Some(self.rack_version()),
             ..Space::default()
         };
         for record in self.catalog.records_of_those_up() {
-            space.total_bytes = space.total_bytes.saturating_add(record.capacity_bytes / map.copies() as u64);
-            space.free_bytes = space.free_bytes.saturating_add(record.free_bytes() / map.copies() as u64);
+            space.total_bytes = space.total_bytes.saturating_add(record.capacity_bytes / copies as u64);
+            space.free_bytes = space.free_bytes.saturating_add(record.free_bytes() / copies as u64);
         }
         space
     }

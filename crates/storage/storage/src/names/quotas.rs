@@ -5,10 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use sk_file_tree::{Charge, Extents, Inode, xattr_bytes};
 use sk_protocol::storage::{
-    Attributes, Change, Commit, CommitMode, DiskUsage, FileError, FileKind, InodeId, Inventory, Quota, Step,
+    Change, CheckpointId, CommitMode, DiskUsage, FileError, InodeId, Inventory, Quota, Step,
 };
 
+use super::foreign_links::ForeignLink;
 use super::{Names, Outcome};
 
 /// About what a node accepts between two messages from the names group.
@@ -17,13 +19,7 @@ const NEAR_BYTES: u64 = 128 << 20;
 const NEAR_FILES: std::ops::RangeInclusive<u64> = 1000..=20_000;
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Usage(BTreeMap<u32, Owned>);
-
-#[derive(Clone, Copy, Default, Debug, PartialEq)]
-struct Owned {
-    bytes: u64,
-    files: u64,
-}
+pub struct Usage(BTreeMap<u32, Charge>);
 
 impl Default for Usage {
     fn default() -> Self {
@@ -31,35 +27,24 @@ impl Default for Usage {
     }
 }
 
-/// Each hard link counts as a file, since its name takes the storage nodes' memory too.
-fn files_in(inode: &Attributes) -> u64 {
-    if inode.kind == FileKind::Directory { 1 } else { inode.links.max(1).into() }
-}
-
 impl Usage {
     pub fn of(tree: &sk_file_tree::Tree) -> Self {
         let mut usage = Self(BTreeMap::new());
-        tree.inodes().for_each(|inode| usage.add(&inode.attributes));
+        tree.inodes().for_each(|inode| usage.add(inode));
         usage
     }
 
-    pub fn add(&mut self, inode: &Attributes) {
-        let owned = self.0.entry(inode.uid).or_default();
-        *owned = Owned {
-            bytes: owned.bytes.saturating_add(inode.stored_bytes),
-            files: owned.files + files_in(inode),
-        };
+    pub fn add(&mut self, inode: &Inode) {
+        let uid = inode.attributes.uid;
+        self.set(uid, self.get(uid).plus(Charge::of(inode)));
     }
 
-    fn remove(&mut self, inode: &Attributes) {
-        let owned = self.0.remove(&inode.uid).expect("every inode is counted");
-        let files = owned.files - files_in(inode);
-        if files > 0 {
-            self.0.insert(inode.uid, Owned { bytes: owned.bytes - inode.stored_bytes, files });
-        }
+    fn set(&mut self, uid: u32, charge: Charge) {
+        self.0.remove(&uid);
+        self.0.extend((charge.files > 0).then_some((uid, charge)));
     }
 
-    fn get(&self, uid: u32) -> Owned {
+    fn get(&self, uid: u32) -> Charge {
         self.0.get(&uid).copied().unwrap_or_default()
     }
 }
@@ -68,12 +53,20 @@ impl Names {
     /// `change` may make or destroy these inodes, or change their owners, contents or links. None may be given twice.
     pub(super) fn counting<T>(&mut self, ids: &[InodeId], change: impl FnOnce(&mut Self) -> T) -> T {
         let counted = |names: &Self| -> Vec<_> {
-            ids.iter().filter_map(|&id| Some(names.tree.inode(id).ok()?.attributes)).collect()
+            let charge = |&id| {
+                let inode = names.tree.inode(id).ok()?;
+                let whole = Charge::of(inode);
+                Some((
+                    inode.attributes.uid,
+                    Charge { files: whole.files.saturating_sub(names.foreign_links.to(id)).max(1), ..whole },
+                ))
+            };
+            ids.iter().filter_map(charge).collect()
         };
         let before = counted(self);
         let outcome = change(self);
-        counted(self).iter().for_each(|after| self.usage.add(after));
-        before.iter().for_each(|before| self.usage.remove(before));
+        counted(self).into_iter().for_each(|(uid, new)| self.usage.set(uid, self.usage.get(uid).plus(new)));
+        before.into_iter().for_each(|(uid, old)| self.usage.set(uid, self.usage.get(uid).minus(old)));
         outcome
     }
 
@@ -97,51 +90,136 @@ impl Names {
         while let Some(id) = waiting.pop() {
             let inode = self.tree.inode(id).expect("every name leads to an inode");
             waiting.extend(inode.directory().into_iter().flat_map(|directory| directory.entries.values()));
-            found.extend((files_in(&inode.attributes) > 1).then_some(id));
+            found.extend((Charge::of(inode).files > 1).then_some(id));
         }
         Vec::from_iter(found)
     }
 
-    pub(super) fn check_quota(&self, change: &Change) -> Outcome<()> {
+    pub(super) fn as_foreign_link(&self, change: &Change, maker: u32) -> Option<ForeignLink> {
+        let Change::Link { inode, parent, name } = change else { return None };
+        (self.has_version_14() && self.tree.inode(*inode).ok()?.attributes.uid != maker)
+            .then(|| ((*parent, name.clone()), *inode, maker))
+    }
+
+    pub(super) fn add_foreign_link(&mut self, link: ForeignLink) {
+        self.counting(&[link.1], |names| names.foreign_links.insert(link));
+    }
+
+    fn charge_to(&self, uid: u32) -> Charge {
+        let own = self.usage.get(uid);
+        if !self.has_version_14() {
+            return Charge { record_bytes: 0, ..own };
+        }
+        Charge { files: own.files + self.foreign_links.made_by(uid), ..own }.plus(self.in_suspended_jobs(uid))
+    }
+
+    /// Their `/tmp` has left the tree, but for the files that they have open.
+    fn in_suspended_jobs(&self, uid: u32) -> Charge {
+        let is_gone = |top: &InodeId| !self.tree.inode(*top).is_ok_and(|folder| folder.attributes.links > 0);
+        let all = self.checkpoints.iter().map(|found| &found.saved);
+        all.filter(|saved| saved.spec.is_only_copy && saved.tops.iter().all(is_gone)).fold(
+            Charge::default(),
+            |sum, saved| {
+                let open = saved
+                    .spec
+                    .in_tmp
+                    .iter()
+                    .flat_map(|&id| self.tree.inode(id))
+                    .filter(|it| it.attributes.uid == uid);
+                sum.plus(open.map(Charge::of).fold(saved.inodes.charge_to(uid), Charge::minus))
+            },
+        )
+    }
+
+    pub(super) fn check_quota(&self, change: &Change, foreign_link: Option<&ForeignLink>) -> Outcome<()> {
         let quota = |uid| self.quotas.get(&uid).copied().unwrap_or_default();
-        let may_add_file = |uid| quota(uid).files.is_none_or(|most| self.usage.get(uid).files < most);
+        let may_add_file = |uid| quota(uid).files.is_none_or(|most| self.charge_to(uid).files < most);
+        let may_grow = |uid| {
+            quota(uid).bytes.is_none_or(|most| {
+                self.growth(change).unwrap_or(0) <= most.saturating_sub(self.charge_to(uid).bytes())
+            })
+        };
         let fits = match change {
             // A job needs its log, even one that is to delete files.
             Change::Create { parent, inode, .. } | Change::CreateUnnamed { parent, inode } => {
-                may_add_file(inode.uid) || self.is_among_logs(*parent)
+                (may_add_file(inode.uid) && may_grow(inode.uid)) || self.is_among_logs(*parent)
             }
             // A file's first name has been counted with it.
             Change::Link { inode, .. } | Change::LinkUnnamed { inode, .. } => {
                 let file = self.tree.inode(*inode).ok().map(|inode| inode.attributes);
-                file.is_none_or(|file| file.links == 0 || may_add_file(file.uid))
+                file.is_none_or(|file| {
+                    file.links == 0 || may_add_file(foreign_link.map_or(file.uid, |&(.., maker)| maker))
+                })
             }
-            Change::Commit(commit) => {
-                let uid = self.tree.inode(commit.inode)?.attributes.uid;
-                quota(uid)
-                    .bytes
-                    .is_none_or(|most| self.growth(commit) <= most.saturating_sub(self.usage.get(uid).bytes))
+            Change::Commit(_) | Change::Punch { .. } | Change::SetXattr { .. } => {
+                may_grow(self.tree.inode(change.subject())?.attributes.uid)
             }
             _ => true,
         };
         if fits { Ok(()) } else { Err(FileError::OverQuota) }
     }
 
-    /// At least as many bytes as the commit adds to what its file stores.
-    fn growth(&self, commit: &Commit) -> u64 {
-        let overwrites = !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart);
-        let file = self.tree.inode(commit.inode).and_then(|inode| inode.file()).ok().filter(|_| overwrites);
-        let added = |(offset, length): (u64, u64)| {
-            let replaced =
-                file.into_iter().flat_map(|file| file.extents.within(offset..offset.saturating_add(length)));
-            length - replaced.map(|part| u64::from(part.length)).sum::<u64>()
-        };
-        commit.extents.iter().map(|extent| added((extent.offset, extent.length.into()))).sum()
+    /// At least as many bytes as the change adds to an inode's [`Charge`].
+    fn growth(&self, change: &Change) -> Option<u64> {
+        let inode = self.tree.inode(change.subject()).ok()?;
+        let (none, mut data, mut text) =
+            (Extents::default(), inode.attributes.stored_bytes, xattr_bytes(&inode.xattrs));
+        let extents = inode.file().map_or(&none, |file| &file.extents);
+        let mut count = extents.count() as u64;
+        let bytes_in =
+            |extents: &Extents, range| extents.within(range).map(|part| u64::from(part.length)).sum::<u64>();
+        match change {
+            Change::Commit(commit) => {
+                let met = if matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart) {
+                    &none
+                } else {
+                    extents
+                };
+                for new in &commit.extents {
+                    let range = new.offset..new.offset.saturating_add(new.length.into());
+                    data += u64::from(new.length) - bytes_in(met, range.clone());
+                    count += 1u64.saturating_add_signed(met.growth_by_cut(range));
+                }
+                if !self.has_version_14() {
+                    return Some(data - inode.attributes.stored_bytes);
+                }
+            }
+            _ if !self.has_version_14() => return None,
+            Change::Punch { offset, length, .. } => {
+                let range = *offset..offset.saturating_add(*length);
+                data -= bytes_in(extents, range.clone());
+                count = count.saturating_add_signed(extents.growth_by_cut(range));
+            }
+            Change::SetXattr { change, .. } => {
+                let mut xattrs = inode.xattrs.clone();
+                xattrs.insert(change.name.clone(), change.value.clone()?);
+                text = xattr_bytes(&xattrs);
+            }
+            Change::Create { parent, inode: new, .. } | Change::CreateUnnamed { parent, inode: new } => {
+                let inherited = self.tree.inherit(*parent, &mut new.clone()).ok()?;
+                return Some(
+                    Charge::of_parts(0, 0, xattr_bytes(&inherited) + new.target.len() as u64).bytes(),
+                );
+            }
+            _ => return None,
+        }
+        Charge::of_parts(data, count, text).bytes().checked_sub(Charge::of(inode).bytes())
+    }
+
+    /// The running jobs' checkpoints that keep this orphan. They give way to their users' quotas.
+    pub fn standbys_holding(&self, orphan: InodeId) -> impl Iterator<Item = CheckpointId> {
+        let running =
+            self.checkpoints.iter().filter(|found| found.holder.is_some_and(|it| self.has_session(it)));
+        let specs = running.map(|found| &found.saved.spec).filter(|spec| !spec.is_only_copy);
+        specs
+            .filter(move |spec| spec.in_rack.contains(&orphan) || spec.in_tmp.contains(&orphan))
+            .map(|spec| spec.id)
     }
 
     pub fn users_near_quota(&self) -> Vec<u32> {
         let is_near = |&(&uid, &Quota { bytes, files }): &(&u32, &Quota)| {
-            let owned = self.usage.get(uid);
-            bytes.is_some_and(|most| owned.bytes + NEAR_BYTES >= most)
+            let owned = self.charge_to(uid);
+            bytes.is_some_and(|most| owned.bytes() + NEAR_BYTES >= most)
                 || files.is_some_and(|most| {
                     owned.files + (most / 8).clamp(*NEAR_FILES.start(), *NEAR_FILES.end()) >= most
                 })
@@ -151,16 +229,25 @@ impl Names {
 
     pub fn inventory(&self) -> Inventory {
         let kept = self.catalog.kept_bytes();
-        let uids: BTreeSet<_> =
-            self.usage.0.keys().chain(self.quotas.keys()).chain(kept.keys()).copied().collect();
+        let uids: BTreeSet<_> = self
+            .usage
+            .0
+            .keys()
+            .chain(self.quotas.keys())
+            .chain(kept.keys())
+            .chain(self.foreign_links.makers())
+            .copied()
+            .collect();
         let describe = |uid| {
-            let Owned { bytes, files } = self.usage.get(uid);
+            let charge = self.charge_to(uid);
             let (kept_bytes, quota) = (kept.get(&uid).copied(), self.quotas.get(&uid).copied());
             DiskUsage {
                 uid,
-                bytes,
-                files,
-                kept_bytes: kept_bytes.unwrap_or(0),
+                bytes: charge.bytes(),
+                files: charge.files,
+                kept_bytes: kept_bytes
+                    .unwrap_or(0)
+                    .saturating_sub(charge.data_bytes - self.usage.get(uid).data_bytes),
                 quota: quota.unwrap_or_default(),
             }
         };

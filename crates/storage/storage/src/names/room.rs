@@ -12,6 +12,7 @@ use super::{Names, Outcome};
 const CHUNK_BYTES: u64 = 128;
 const LEASE_BYTES: u64 = 96;
 const LOCK_BYTES: u64 = 128;
+const FOREIGN_LINK_BYTES: u64 = 384;
 const SESSION_ITEM_BYTES: u64 = 384;
 
 /// Without room for new names, a file still gets this many locks, so that databases and lock files go on working.
@@ -29,7 +30,8 @@ impl Names {
     /// All that a replica's snapshot holds, as far as it can grow.
     pub fn bytes(&self) -> u64 {
         let inline = self.catalog.inline();
-        let since_version_14 = self.locks.count() as u64 * LOCK_BYTES
+        let since_version_14 = self.foreign_links.iter().len() as u64 * FOREIGN_LINK_BYTES
+            + self.locks.count() as u64 * LOCK_BYTES
             + self.sessions.item_count() as u64 * SESSION_ITEM_BYTES
             + (inline.weight() - inline.excess());
         self.tree.bytes()

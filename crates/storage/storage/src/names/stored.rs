@@ -15,6 +15,7 @@ use sk_protocol::storage::{
 };
 
 use super::Outcome;
+use super::foreign_links::ForeignLink;
 
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
@@ -39,6 +40,8 @@ pub struct Snapshot {
     pub snapshots: Snapshots,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub quotas: BTreeMap<u32, Quota>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub foreign_links: Vec<ForeignLink>,
 }
 
 /// The snapshots of the users' files.

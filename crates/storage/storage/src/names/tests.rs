@@ -2,6 +2,7 @@ mod checkpoints;
 mod copies;
 mod grants;
 mod inline;
+mod quotas;
 mod room;
 mod rules;
 mod snapshots;
@@ -320,9 +321,9 @@ fn any_change() -> impl Strategy<Value = Change> {
         }),
         (inode(), parent(), name()).prop_map(|(inode, parent, name)| Change::Link { inode, parent, name }),
         (parent(), name()).prop_map(|(parent, name)| Change::Unlink { parent, name }),
-        (parent(), name()).prop_map(|(parent, name)| Change::RemoveDirectory { parent, name }),
+        (parent(), name()).prop_map(|(parent, name)| Change::RemoveDirectory { parent, name, victim: None }),
         (parent(), name(), parent(), name(), mode).prop_map(|(parent, name, new_parent, new_name, mode)| {
-            Change::Rename { parent, name, new_parent, new_name, mode }
+            Change::Rename { parent, name, new_parent, new_name, mode, victim: None }
         }),
         (inode(), offset(), chunk).prop_map(|(inode, offset, chunk)| commit(
             inode,

@@ -92,6 +92,12 @@ impl Names {
 
     /// Rewriting what a snapshot keeps would only take more room, so such files and chunks are left out.
     fn extents_of(&self, id: InodeId) -> Option<&Extents> {
+        let concerns_a_checkpoint =
+            self.checkpoints.guarding(id).is_some() || self.checkpoints.locking(id).next().is_some();
+        if concerns_a_checkpoint && self.leases.is_leased(id) {
+            // The recall of its lease would void that checkpoint.
+            return None;
+        }
         Some(
             &self
                 .tree

@@ -39,6 +39,14 @@ pub async fn answer(
             local.counters.read_bytes.inc_by(blocks.data.len() as u64);
             return Ok(ChunkReply::Blocks(blocks));
         }
+        ChunkRequest::Fetch { chunk, blocks } => {
+            return local
+                .client
+                .fetch(&chunk, blocks)
+                .await
+                .map(ChunkReply::Blocks)
+                .or(Err(ChunkError::Missing));
+        }
         ChunkRequest::Get { .. } => return Err(ChunkError::NotReady),
         _ if receipt.is_err() => return Err(ChunkError::NotReady),
         ChunkRequest::Put { chunk, blocks } => {
@@ -107,7 +115,9 @@ async fn copy(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, Chunk
     }
     let charge = chunk.length.clamp(COPY_CHARGE_BYTES_MIN, CHUNK_BYTES_MAX as u32);
     let _room = local.copying_bytes.acquire_many(charge).await;
-    if !local.store.has_room_for(chunk.length.into()) {
+    if !local.store.has_place_of(chunk.id, chunk.length.into())
+        && !local.store.has_room_for(chunk.length.into())
+    {
         return Err(ChunkError::Full);
     }
     let blocks = gather(local, chunk).await.ok_or(ChunkError::Missing)?;

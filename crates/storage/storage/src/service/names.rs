@@ -62,7 +62,7 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
         (Peer::Node(NodeName { role: Role::Storage, .. }), _) => true,
         (_, NamesRequest::Disk(..) | NamesRequest::Silences) => false,
         (Peer::Admin, _) | (Peer::Node(_), NamesRequest::ConfirmLeader) => true,
-        (_, NamesRequest::Administer(_)) => false,
+        (_, NamesRequest::Administer(_) | NamesRequest::AdministerOnce { .. }) => false,
         (
             Peer::Node(node),
             NamesRequest::Fence(_)
@@ -131,6 +131,10 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::ChangeCheckpoint(id, change) => Command::ChangeCheckpoint(id, change, now),
         NamesRequest::ForgetCheckpoints(ids) => Command::ForgetCheckpoints(ids),
         NamesRequest::Administer(change) => Command::Administer(change, now),
+        NamesRequest::AdministerOnce { id, change } => Command::AdministerOnce { id, change, now },
+        NamesRequest::WantQuota { uid, last_orphan } => {
+            return leader::reclaim_quota(replica, uid, last_orphan).await.map(Ok);
+        }
         NamesRequest::Inventory => {
             return replica.group.read(|names| Ok(NamesReply::Inventory(names.inventory()))).await;
         }
@@ -152,6 +156,9 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::Silences => unreachable!("any member answers it"),
         NamesRequest::WantRoom => {
             let is_coming = replica.leadership.room_demand.note_full_disks();
+            if leader::room_awaits_a_silent_session(replica) {
+                return Ok(Ok(NamesReply::Done));
+            }
             let standbys = replica.group.read_local(Names::standby_checkpoints);
             if standbys.is_empty() {
                 return Ok(if is_coming { Ok(NamesReply::Done) } else { Err(FileError::NoSpace) });

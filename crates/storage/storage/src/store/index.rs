@@ -94,10 +94,13 @@ impl Index {
         Some(entry)
     }
 
-    /// The packs that are at least half empty, but for the newest, which is still being filled.
-    pub fn sparse_packs(&self) -> Vec<PackId> {
+    /// The packs of which one part in so many is dead, but for the newest, which is still being filled.
+    pub fn sparse_packs(&self, parts: u64) -> Vec<PackId> {
         let sealed = self.packs.iter().rev().skip(1).filter(|(_, pack)| !pack.is_unread);
-        sealed.filter(|(_, pack)| pack.used_bytes * 2 <= pack.file_bytes).map(|(number, _)| *number).collect()
+        sealed
+            .filter(|(_, pack)| pack.used_bytes * parts <= pack.file_bytes * (parts - 1))
+            .map(|(number, _)| *number)
+            .collect()
     }
 
     pub fn chunks_in(&self, number: PackId) -> Vec<(ChunkId, Entry)> {

@@ -145,6 +145,11 @@ impl ChunkStore {
         self.fits(bytes, false)
     }
 
+    /// Whether a new copy would only replace one of this length, as it does a damaged one.
+    pub fn has_place_of(&self, id: ChunkId, bytes: u64) -> bool {
+        self.index.lock().get(id).is_some_and(|entry| u64::from(entry.length) >= bytes)
+    }
+
     fn fits(&self, bytes: u64, is_compacted: bool) -> bool {
         let used = self.used_bytes();
         self.space.measure(used).is_ok_and(|Room { capacity_bytes, .. }| {
@@ -156,7 +161,7 @@ impl ChunkStore {
     fn reserve(&self, id: ChunkId, bytes: u64) -> Option<Reservation<'_>> {
         let others = self.arriving_bytes.fetch_add(bytes, Ordering::SeqCst);
         Some(Reservation { arriving_bytes: &self.arriving_bytes, bytes })
-            .filter(|_| self.fits(others + bytes, id.is_compacted()))
+            .filter(|_| self.has_place_of(id, bytes) || self.fits(others + bytes, id.is_compacted()))
     }
 
     /// Whether the chunk is intact and on disk. If so, no sweep that is under way will delete it.
@@ -194,9 +199,11 @@ impl ChunkStore {
         self.delete_if(id, |entry| entry.condemned).await;
     }
 
-    /// Moves what is left in mostly empty packs to the newest, and removes them.
+    /// Moves what is left in mostly empty packs to the newest, and removes them. On a disk that is nearly full, a pack need not be
+    /// mostly empty.
     pub async fn compact_packs(&self) {
-        let sparse = self.index.lock().sparse_packs();
+        let dead_parts = if self.has_room_for(self.used_bytes() / 8) { 2 } else { 16 };
+        let sparse = self.index.lock().sparse_packs(dead_parts);
         for pack in sparse {
             if let Err(error) = self.empty_pack(pack).await {
                 tracing::warn!(%pack, %error, "cannot compact a pack");

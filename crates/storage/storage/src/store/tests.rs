@@ -259,3 +259,23 @@ async fn a_chunk_survives_a_kill_in_the_middle_of_its_move_and_then_a_power_loss
     assert!(disk.run("cp --sparse=always image after; umount --lazy disk; mount -o loop after disk"));
     assert_eq!(ChunkStore::open(&folder, None).unwrap().check(id).await, Ok(5000));
 }
+
+#[tokio::test]
+async fn a_full_disk_mends_a_damaged_copy_and_compacts_packs_that_are_mostly_in_use() {
+    let (folder, count) = (tempfile::tempdir().unwrap(), 100);
+    let store = ChunkStore::open(folder.path(), Some((count * PACKED_BYTES_MAX) as u64)).unwrap();
+    for sequence in 0..count {
+        put(&store, sequence, PACKED_BYTES_MAX).await;
+    }
+    let first = chunk(0, 1).0;
+    overwrite(&store, first, 100);
+    assert_eq!(store.check(first).await, Err(ChunkError::Damaged));
+    put(&store, 0, PACKED_BYTES_MAX).await;
+    let oldest_pack = || store.index.lock().packs.keys().next().copied();
+    let before = oldest_pack();
+    for sequence in 1..8 {
+        store.delete(chunk(sequence, 1).0).await;
+    }
+    store.compact_packs().await;
+    assert_ne!(oldest_pack(), before);
+}

@@ -277,6 +277,10 @@ impl Session {
 
     pub(crate) async fn query_leased(&self, leases: &Leases, query: Query) -> Result<NamesReply> {
         leases.state.lock().demand.note_query(&query);
+        if matches!(query, Query::TestLock { inode, .. } if leases.state.lock().holder.is_ours(inode)) {
+            // Until the metadata service knows a new file, it cannot tell that this node may have granted locks on it.
+            self.flush().await?;
+        }
         let mut may_want = matches!(query, Query::Lookup { .. } | Query::List { .. });
         loop {
             let route = leases.state.lock().holder.route(&query);
@@ -322,8 +326,11 @@ impl Session {
         let (losses, _) = *leases.progress.borrow();
         let may_exceed_quota = |holder: &Holder| match change {
             Change::Create { inode, .. } => self.is_near_quota(inode.uid),
-            Change::Link { inode, .. } => {
-                holder.cache.attributes(*inode).is_some_and(|file| self.is_near_quota(file.uid))
+            // A step does not say who has made a link to another user's file.
+            Change::Link { inode, .. } | Change::Punch { inode, .. } => {
+                holder.cache.attributes(*inode).is_some_and(|file| {
+                    self.is_near_quota(file.uid) || user.is_some_and(|user| user.uid != file.uid)
+                })
             }
             _ => false,
         };

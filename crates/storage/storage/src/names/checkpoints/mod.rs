@@ -254,7 +254,7 @@ impl Names {
         let folders: Vec<_> = names.iter().copied().zip(saved.tops.iter().copied()).collect();
         self.tree.restore_scratch(&saved.inodes, &folders, now);
         saved.inodes.ids().for_each(|inode| self.count_extents(inode));
-        saved.inodes.iter().for_each(|inode| self.usage.add(&inode.attributes));
+        saved.inodes.iter().for_each(|inode| self.usage.add(inode));
         self.sessions.get_mut(session)?.scratch.extend(names);
         guards.iter().for_each(|before| {
             self.counting(&[before.attributes.inode], |names| names.undo_writes(before, now))

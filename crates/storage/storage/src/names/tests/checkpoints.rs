@@ -348,3 +348,24 @@ proptest! {
         prop_assert_eq!((names.extents, names.checkpoints.bytes()), (extents.len() as u64, 0));
     }
 }
+
+#[test]
+fn a_suspended_jobs_tmp_counts_once_towards_its_quota() {
+    let mut scene = Scene::new();
+    scene.rack.names.high_water.version = sk_protocol::version::Version(14);
+    let before = scene.rack.usage_of(0);
+    scene.save_with(|spec| spec.is_only_copy = true);
+    assert_eq!(scene.rack.usage_of(0), before);
+    scene.rack.change(scene.holder, Change::RemoveScratch(ATTEMPT)).unwrap();
+    scene.rack.apply(Command::DestroyOrphans(vec![0, 1]));
+    assert_eq!(scene.rack.usage_of(0), before);
+}
+
+#[test]
+fn compaction_recalls_no_lease_on_a_guarded_file() {
+    let mut scene = Scene::new();
+    scene.save();
+    scene.guard().unwrap();
+    scene.rack.lease(scene.holder, scene.shared, LeaseMode::Exclusive).unwrap();
+    scene.rack.names.visit_extents(scene.shared, 0, |_, _| panic!("it would be rewritten"));
+}

@@ -64,3 +64,15 @@ fn the_disks_of_spares_do_not_limit_names() {
     });
     assert!(rack.names.takes_new_names());
 }
+
+#[test]
+fn a_rack_of_three_is_no_smaller_while_one_node_is_away() {
+    let (mut rack, session, _) = Rack::with_file(3);
+    let mebibytes = |rack: &Rack| match rack.names.query(session, Query::Space) {
+        Ok(NamesReply::Space(space)) => space.total_bytes.div_ceil(1 << 20),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(mebibytes(&rack), 1024);
+    rack.apply(Command::SetDiskState(Disk(0), DiskState::Down));
+    assert_eq!(mebibytes(&rack), 1024);
+}

@@ -53,7 +53,7 @@ impl Cache {
                 );
                 self.follow_name(*parent, name);
             }
-            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name } => {
+            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name, .. } => {
                 self.follow_name(*parent, name)
             }
             Change::Rename { parent, name, new_parent, new_name, .. } => {
@@ -123,7 +123,7 @@ impl Cache {
             Change::Create { parent, name, .. }
             | Change::Link { parent, name, .. }
             | Change::Unlink { parent, name }
-            | Change::RemoveDirectory { parent, name } => bytes(parent, name),
+            | Change::RemoveDirectory { parent, name, .. } => bytes(parent, name),
             Change::Rename { parent, name, new_parent, new_name, .. } => {
                 bytes(parent, name) + bytes(new_parent, new_name)
             }

@@ -1,0 +1,62 @@
+//! Two machines change the same names.
+
+use std::fs;
+
+use sk_testkit::Rack;
+
+use super::Puppet;
+
+#[test]
+fn a_folder_that_moves_away_just_before_it_is_replaced_keeps_its_names() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("import ctypes; libc = ctypes.CDLL(None)");
+    for round in 0..10 {
+        job.run(&format!("makedirs('/rack/{round}/current'); chdir('/rack/{round}'); mkdir('new'); open('current/data', O_CREAT)"));
+        job.begin("list(iter(lambda: libc.rename(b'new', b'current'), 0)); listdir('old')");
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let top = rack.files().join(round.to_string());
+        fs::rename(top.join("current"), top.join("old")).unwrap();
+        assert_eq!(job.outcome(), "['data']");
+    }
+}
+
+#[test]
+fn a_file_can_be_linked_after_renames_over_names_that_another_machine_gave_it() {
+    let rack = Rack::up("");
+    let (mut job, path) = (Puppet::on(&rack, "compute-0"), |name: &str| rack.files().join(name));
+    fs::write(path("file"), "").unwrap();
+    for name in ["a", "b", "c"] {
+        job.run(&format!("link('file', '{name}')"));
+        fs::write(path("new"), "").unwrap();
+        fs::rename(path("new"), path(name)).unwrap();
+    }
+    job.run("link('file', 'last')");
+    fs::hard_link(path("file"), path("mine")).unwrap();
+}
+
+#[test]
+fn a_lock_file_with_an_acl_opens_while_another_node_makes_and_removes_it() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("mkdir('team'); entries = b''.join(struct.pack('<HHi', tag, 7, 9 if tag == 2 else -1) for tag in (1, 2, 4, 16, 32))");
+    first.run("setxattr('team', 'system.posix_acl_default', struct.pack('<I', 2) + entries)");
+    for job in [&mut first, &mut second] {
+        job.begin("import ctypes; libc = ctypes.CDLL(None); len([(close(open('team/lock', O_CREAT | O_WRONLY)), libc.unlink(b'team/lock')) for _ in range(500)])");
+    }
+    assert_eq!([first.outcome(), second.outcome()], ["500"; 2]);
+}
+
+#[test]
+fn dot_dot_is_right_after_a_rename_has_raced_a_swap() {
+    let (_rack, mut job, mut swapper) = Puppet::pair();
+    swapper.run("import ctypes; libc = ctypes.CDLL(None)");
+    for round in 0..12 {
+        job.run(&format!("top = '/rack/{round}/'; [makedirs(top + it) for it in ('queue/a', 'queue/b', 'done')]; chdir(top + 'queue/a')"));
+        swapper.begin(&format!(
+            "chdir('/rack/{round}/queue'); any(iter(lambda: libc.renameat2(-100, b'a', -100, b'b', 2), -1))"
+        ));
+        job.run("import time; time.sleep(0.1); rename(top + 'queue/a', top + 'done/a')");
+        swapper.outcome();
+        assert_eq!(job.ask("stat('.').st_ino in [it.inode() for it in scandir('..')]"), "True");
+    }
+}

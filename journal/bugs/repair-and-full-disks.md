@@ -1,0 +1,13 @@
+# Repair and full disks got in each other's way
+
+**Found by.** An independent test of the storage nodes, by a model.
+
+**How it showed.** Repair chose the same full disk in every pass. After one loss, or a drain, it filled all other disks. One unreadable chunk, or a short pause, kept an added node empty. A damaged copy on a full disk was never mended. Deleting two small files of every five freed no room.
+
+**Cause.** A pass tried one disk for each chunk, and could take all room. Rebalancing ran once for each map, and only while no chunk was short. A new copy needed room beside the damaged one. Packs were compacted only when half empty.
+
+**Fix.** Repair goes on to the next disk in the same pass. It leaves a sixteenth of each disk free while a chunk's third copy is only away, and `drain` refuses if the files would not fit. Rebalancing goes on beside failing repair, and is repeated if it left chunks out. A copy may always replace a damaged one. A nearly full disk compacts packs of which a sixteenth is dead.
+
+**Test.** `repair_leaves_writers_room_while_a_node_is_away`, `a_drain_is_refused_if_the_files_do_not_fit_elsewhere`, `a_chunk_that_is_lost_keeps_no_others_from_moving`, and the unit test `a_full_disk_mends_a_damaged_copy_and_compacts_packs_that_are_mostly_in_use`, which was not run without the fix. The choice of the next disk and the repeated pass were checked only by the scripts that showed them.
+
+**Cost.** On a rack that has lost a node and is nearly full, more chunks stay at two copies. `status` reports them.
