@@ -6,8 +6,8 @@
 
 **Cause.** Such files are accepted without the quota, and sent after 5 s. Those commands send them at once, and a refused write was dropped.
 
-**Fix.** The refusal goes to the command. The writes are kept, and are sent again 5 s after the job goes on (`inode/reprieve.rs`).
+**Fix.** The refusal goes to the command. The writes are kept, and are sent again 5 s later (`inode/reprieve.rs`). A suspension is refused too. We first kept the writes for as long as the job was suspended, but its dirty pages then hung other jobs' `/tmp`.
 
 **Test.** `a_job_whose_tmp_is_over_its_quota_gets_no_checkpoint_and_keeps_its_files`.
 
-**Cost.** Such a job keeps its write buffers while it is suspended. If those are over half of the node's, other users write through their smaller reserves.
+**Cost.** Such a job cannot be suspended until it has deleted those files.

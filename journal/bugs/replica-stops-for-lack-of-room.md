@@ -8,6 +8,6 @@
 
 **Fix.** The leader refuses a job if the queue would need more than its disk has, and storage nodes leave room for managers on their file system. A replica whose snapshot does not fit goes on with its log, and tries a newer one every 3 s.
 
-**Test.** `managers_refuse_jobs_for_which_their_disks_lack_room`, `a_member_whose_snapshot_does_not_fit_goes_on_with_its_log`.
+**Test.** `managers_refuse_jobs_for_which_their_disks_lack_room`. The second fix is incomplete, and has no test. The case that showed the bug now passes, but on a disk of 15 MiB the rack lost its quorum in one run of two when another member was then stopped. We did not find why. Taking the leader's snapshot and shortening the log both still wait for room.
 
 **Cost.** The queue may take an eighteenth of the free space on the leader's disk, which is about 14 MB beside a full storage node.

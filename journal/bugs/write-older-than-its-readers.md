@@ -6,8 +6,8 @@
 
 **Cause.** A commit gave the file the time of the `write`, which was before the other node saw the old bytes.
 
-**Fix.** The leader remembers when each file was last shown to each session, or was under its lease. If another session may have looked since the write, the commit gets the present time. A write from before a delegation is not committed under it. Always taking the commit's time would be simpler, but a file's times would then change at `close` on one node too.
+**Fix.** The leader remembers when each file was last shown to each session, or was under its lease. If another session may have looked since the write, the commit gets the present time. A write from before a delegation is not committed under it. A question waits for another session's commit to its file that is already under way. Always taking the commit's time would be simpler, but a file's times would then change at `close` on one node too.
 
 **Test.** `a_write_keeps_its_time_unless_another_node_has_since_seen_the_file_without_it`.
 
-**Cost.** A table of up to 262,144 files on the leader, and one update of it for each question. Its time was not measured.
+**Cost.** A table of up to 262,144 files on the leader, and one update of it for each question. A reader of a file that another node is writing can wait for one sync. Neither was timed.

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use sk_protocol::manager::Request;
+use sk_protocol::storage::FileError;
 
 use crate::checkpoints::storing::{self, Rehearse};
 use crate::jobs::{Job, Running, Wanted};
@@ -20,7 +21,7 @@ const ATTACH_PATIENCE: Duration = Duration::from_secs(2);
 pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehearse: Rehearse<'_>) {
     let (mut orders, mut is_suspended) = (job.wanted.subscribe(), false);
     loop {
-        let wanted = *orders.borrow_and_update();
+        let (wanted, mut refusal) = (*orders.borrow_and_update(), None);
         // A preempted job stays in place. Its owner has not asked for the risk that no node can rebuild it later.
         if let (Wanted::Suspended { order, unless_locking: false }, false) = (wanted, is_suspended) {
             let stored = tokio::select! {
@@ -30,12 +31,16 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
             match stored {
                 Ok(()) => return,
                 Err(_) if *orders.borrow() != wanted => continue,
+                // In place, it could not delete those files before they were refused for good.
+                Err(error) if error.downcast_ref() == Some(&FileError::OverQuota) => {
+                    refusal = Some(format!("its /tmp cannot be saved: {error}"))
+                }
                 Err(error) => {
                     tracing::info!(job = %job.node.attempt.job, "a job is suspended in place: {error:#}")
                 }
             }
         }
-        let (is_to_pause, mut refusal) = (matches!(wanted, Wanted::Suspended { .. }), None);
+        let is_to_pause = matches!(wanted, Wanted::Suspended { .. }) && refusal.is_none();
         if is_to_pause && !std::mem::replace(&mut is_suspended, true) {
             refusal = suspend(monitor, job, running, wanted).await.err().map(|error| error.to_string());
         }
@@ -79,7 +84,6 @@ async fn suspend(monitor: &Monitor, job: &Job, running: &Running, wanted: Wanted
     // Only now, or a job that refuses to freeze could run on for nothing.
     job.clock.set_running(false);
     running.files.set_allowance(0);
-    running.files.set_suspended(true);
     monitor.cache.lock().remove(job.node.memory_id());
     monitor.cpus.lock().set_suspended(job.node.memory_id(), true);
     running.shim.refresh().await
@@ -91,7 +95,6 @@ async fn resume(monitor: &Monitor, job: &Job, running: &Running) {
     let cache_bytes = monitor.cache.lock().add(&job.node, Instant::now());
     running.shim.set_cache_bytes(cache_bytes).await;
     job.clock.set_running(true);
-    running.files.set_suspended(false);
     let mut presence = job.presence.lock().await;
     _ = running.shim.order(FreezerOrder::Resume).await;
     presence.is_paused = false;

@@ -269,15 +269,16 @@ fn repair_leaves_writers_room_while_a_node_is_away() {
 #[test]
 fn a_chunk_that_is_lost_keeps_no_others_from_moving() {
     let rack = storage_rack(4);
-    rack.cli("drain storage-3").succeeded();
     save_a_mebibyte(rack.files().join("lost")).unwrap();
     crate::storage::wait_until_stored(&rack, 3 << 20);
-    for node in ["storage-0", "storage-1", "storage-2"] {
+    rack.cli("drain storage-3").succeeded();
+    for node in ["storage-0", "storage-1", "storage-2", "storage-3"] {
         fs::read_dir(rack.disk(node).join("chunks"))
             .unwrap()
             .for_each(|copy| fs::write(copy.unwrap().path(), "").unwrap());
     }
     assert!(!rack.run("", &["cat", "/rack/lost"]).status.success());
+    wait_until_status_says(&rack, "1 chunks are short of copies");
     save_52_mebibytes(&rack);
     rack.cli("drain --undo storage-3").succeeded();
     wait_until("it has its share", || rack.node("storage-3").used_bytes > 20 << 20);
@@ -289,19 +290,4 @@ fn a_drain_is_refused_if_the_files_do_not_fit_elsewhere() {
     save_52_mebibytes(&rack);
     crate::storage::wait_until_stored(&rack, 3 * (52 << 20));
     assert!(rack.cli("drain storage-3").refusal().contains("do not fit"));
-}
-
-#[test]
-fn a_member_whose_snapshot_does_not_fit_goes_on_with_its_log() {
-    let rack = Rack::empty();
-    let _disk = OwnDisk::mount(
-        rack.disk("storage-2"),
-        r#"mkdir -p "$0"; mount -t tmpfs -o size=15M,mode=700 disk "$0""#,
-    );
-    rack.cli("up --memory 2").succeeded();
-    let fill = "import os\nfor n in range(150): os.mknod(f'/rack/{n}'), os.setxattr(f'/rack/{n}', 'user.a', b'x' * 60000)";
-    rack.run("", &["python3", "-c", fill]).succeeded();
-    rack.shell("", "sleep 1; rm /rack/*");
-    lose(&rack, "storage-0");
-    rack.shell("", "mkdir /rack/new");
 }

@@ -120,8 +120,14 @@ impl Folder {
 
     pub async fn rename(&self, name: &str, new_name: &str) -> Result<()> {
         let (parent, mode) = (self.inode, RenameMode::Replace);
-        let rename =
-            Change::Rename { parent, name: name.into(), new_parent: parent, new_name: new_name.into(), mode };
+        let rename = Change::Rename {
+            parent,
+            name: name.into(),
+            new_parent: parent,
+            new_name: new_name.into(),
+            mode,
+            victim: None,
+        };
         self.session.change(rename).await.map(drop)
     }
 
@@ -132,7 +138,11 @@ impl Folder {
     }
 
     pub async fn remove_folder_if_empty(&self, name: &str) -> Result<()> {
-        match self.session.change(Change::RemoveDirectory { parent: self.inode, name: name.into() }).await {
+        match self
+            .session
+            .change(Change::RemoveDirectory { parent: self.inode, name: name.into(), victim: None })
+            .await
+        {
             Err(FileError::NotEmpty) => Ok(()),
             outcome => if_present(outcome).map(drop),
         }

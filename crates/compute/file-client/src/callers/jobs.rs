@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -27,7 +27,6 @@ pub struct JobRecord {
     pid_namespace: u64,
     on_loss: Box<dyn Fn(FileError) + Send + Sync>,
     activity: Mutex<Activity>,
-    pub is_suspended: AtomicBool,
     pub record_bytes: AtomicU64,
     pub read_bytes: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -132,7 +131,6 @@ impl Jobs {
             inodes: Mutex::default(),
             pid_namespace,
             on_loss,
-            is_suspended: false.into(),
             activity: Mutex::default(),
             record_bytes: 0.into(),
             parked_writes: Arc::default(),

@@ -1,6 +1,7 @@
 //! Hands a frozen job's scratch folder from one node to another. [`crate::names::scratch`] explains the seal.
 
 use std::fs::File;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
@@ -123,6 +124,14 @@ impl FileClient {
     async fn send(&self, mounts: &Mounts, inode: &Arc<Inode>) -> Result<()> {
         // The kernel has written a file's pages and times back when it was closed.
         let is_open = inode.state.lock().handles.is_open();
+        if is_open {
+            // An `fsync` that waited out a refusal would hold the file's lock, so that the job could not delete it.
+            mounts
+                .scratch_prober
+                .with_file(inode.id, |file| sk_sys::write_back::complete(file.as_fd()))
+                .await;
+            self.0.committer.commit_all(inode).await;
+        }
         if is_open && mounts.scratch_prober.with_file(inode.id, File::sync_all).await.is_none() {
             self.0.kernel_cache.drop_pages(inode, WHOLE_FILE).await;
         }

@@ -55,10 +55,6 @@ impl JobFiles {
         }
     }
 
-    pub fn set_suspended(&self, is_suspended: bool) {
-        self.record.is_suspended.store(is_suspended, Ordering::Relaxed);
-    }
-
     pub fn made_names(&self) -> MadeNames {
         self.record.made_names.lock().clone()
     }

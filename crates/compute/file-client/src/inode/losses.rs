@@ -1,6 +1,5 @@
 //! Writes that were accepted and then could not be saved, and the jobs that have yet to hear of that.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use sk_protocol::storage::{FileError, InodeId};
@@ -101,13 +100,6 @@ impl Losses {
         if writer.mappable_handles == 0 {
             job.mappable_files.lock().remove(&file);
         }
-    }
-
-    pub fn has_suspended_writer(&self) -> bool {
-        self.writers
-            .iter()
-            .filter_map(|writer| writer.job.upgrade())
-            .any(|job| job.is_suspended.load(Relaxed))
     }
 
     pub fn has_written_after(&self, job: &Arc<JobRecord>, settled: u64) -> bool {

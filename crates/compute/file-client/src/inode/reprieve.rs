@@ -1,7 +1,7 @@
 //! Keeps a scratch file's writes that were sent early, for a checkpoint or a move, and then found no room.
 //!
 //! Left alone, the job might have deleted the file before it was sent. So the refusal goes to whoever hurried the writes,
-//! and they get the time that they would have had. The writes of a suspended job are kept until it runs again.
+//! and they get the time that they would have had.
 
 use std::time::Duration;
 
@@ -33,17 +33,11 @@ impl Reprieve {
 impl Inode {
     /// Says whether writes that met this error should be sent again, and waits if so.
     pub async fn is_reprieved(&self, error: FileError) -> bool {
-        if self.is_shared() || !matches!(error, FileError::OverQuota | FileError::NoSpace) {
+        if !matches!(error, FileError::OverQuota | FileError::NoSpace) {
             return false;
         }
-        let is_suspended = || self.state.lock().losses.has_suspended_writer();
-        let was_hurried = self.reprieve.0.lock().take().map(|sender| sender.send(error)).is_some();
-        if !was_hurried && !is_suspended() {
-            return false;
-        }
-        while is_suspended() {
-            tokio::time::sleep(SCRATCH_WRITE_DELAY / 10).await;
-        }
+        let Some(sender) = self.reprieve.0.lock().take() else { return false };
+        _ = sender.send(error);
         tokio::time::sleep(SCRATCH_WRITE_DELAY).await;
         true
     }

@@ -121,7 +121,12 @@ fn a_job_whose_tmp_is_over_its_quota_gets_no_checkpoint_and_keeps_its_files() {
     let rack = open_rack("");
     let user = rack.account(1001);
     rack.cli("quota set --user 1001 --bytes 10K").succeeded();
-    let script = "yes | head -c 99K > /tmp/a; touch ready; until [ -e go ]; do sleep 0.05; done; yes | head -c 99K | cmp - /tmp/a";
+    let script = r#"exec /usr/bin/python3 -c "import os, time
+file = os.open('/tmp/a', os.O_CREAT | os.O_RDWR)
+os.write(file, b'x' * 99000), os.mknod('ready')
+while not os.path.exists('go'): time.sleep(0.05)
+assert os.pread(file, 99000, 0) == b'x' * 99000
+os.close(file), os.unlink('/tmp/a')""#;
     let id = sk_testkit::finish(
         user.command("submit --parsable --requeue --mem 64M -D /rack/all --wrap").arg(script),
     )

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use sk_protocol::storage::{Change, FileTime, InodeId, NamesRequest, Query, SessionId};
+use tokio::sync::watch;
 
 use crate::names::Names;
 
@@ -20,6 +21,8 @@ pub struct Looks {
     newer_began: FileTime,
     /// Anybody may have looked at anything until then.
     unknown_until: FileTime,
+    /// The commits that have their times, and are not applied yet. Each one's channel closes when it is.
+    under_way: Vec<(SessionId, InodeId, watch::Receiver<()>)>,
 }
 
 struct Look {
@@ -28,29 +31,58 @@ struct Look {
     by_another_at: FileTime,
 }
 
+/// Keep it until the request is answered.
+#[derive(Default)]
+pub struct Turn {
+    _commit: Option<watch::Sender<()>>,
+    after: Vec<watch::Receiver<()>>,
+}
+
+impl Turn {
+    /// A question waits for other sessions' commits to its file, since it is too late to give those a later time.
+    pub async fn wait(&mut self) {
+        for commit in &mut self.after {
+            _ = commit.changed().await;
+        }
+    }
+}
+
 impl Looks {
     /// Notes what the request will show, or gives a commit its time. Call it when the leader of `term` gets the request.
-    pub fn see(&mut self, names: &Names, request: &mut NamesRequest, term: u64, now: FileTime) {
+    pub fn see(&mut self, names: &Names, request: &mut NamesRequest, term: u64, now: FileTime) -> Turn {
         if std::mem::replace(&mut self.term, term) != term {
             self.forget(now);
         }
         match request {
-            NamesRequest::Query(session, Query::Lookup { parent, name }) => {
-                if let Ok(Some(file)) = names.tree().find(*parent, name) {
-                    self.note(*session, file, now);
-                }
+            NamesRequest::Query(session, query) => {
+                let file = match query {
+                    Query::Lookup { parent, name } => {
+                        names.tree().find(*parent, name).ok().flatten().unwrap_or(*parent)
+                    }
+                    _ => query.subject(),
+                };
+                self.note(*session, file, now);
+                let awaited = self
+                    .under_way
+                    .iter()
+                    .filter(|(writer, written, _)| writer != session && *written == file);
+                return Turn { _commit: None, after: awaited.map(|(.., commit)| commit.clone()).collect() };
             }
-            NamesRequest::Query(session, query) => self.note(*session, query.subject(), now),
             NamesRequest::UpdateLeases(id, update) => {
                 update.given_back.iter().for_each(|&file| self.note(id.session, file, now))
             }
-            NamesRequest::Change(id, Change::Commit(commit), _)
-                if commit.written_at <= self.by_another(id.session, commit.inode) =>
-            {
-                commit.written_at = now;
+            NamesRequest::Change(id, Change::Commit(commit), _) => {
+                if commit.written_at <= self.by_another(id.session, commit.inode) {
+                    commit.written_at = now;
+                }
+                let (sender, receiver) = watch::channel(());
+                self.under_way.retain(|(.., commit)| commit.has_changed().is_ok());
+                self.under_way.push((id.session, commit.inode, receiver));
+                return Turn { _commit: Some(sender), after: Vec::new() };
             }
             _ => {}
         }
+        Turn::default()
     }
 
     /// For looks that the leader cannot know of, such as those under the leases of a session that has ended.

@@ -11,7 +11,7 @@ const LOCKS_PER_INODE_MAX: usize = 1 << 16;
 /// Locks are in every replica's memory. Once the rack has this many, a file gets no more than its first few. Each such file
 /// is open, and so is charged to a job.
 const LOCKS_MAX: usize = 1 << 20;
-const ASSURED_LOCKS_PER_INODE: usize = 64;
+pub const ASSURED_LOCKS_PER_INODE: usize = 64;
 
 type ByInode = BTreeMap<InodeId, Vec<(SessionId, Lock)>>;
 

@@ -6,6 +6,7 @@
 use sk_file_tree::EXTENT_BYTES;
 use sk_protocol::storage::{COPIES, Change, DiskState, FileError, InodeId, SessionId};
 
+use super::locks::ASSURED_LOCKS_PER_INODE;
 use super::{Names, Outcome};
 
 /// What each takes in memory, roughly. Its encoding takes less.
@@ -14,9 +15,6 @@ const LEASE_BYTES: u64 = 96;
 const LOCK_BYTES: u64 = 128;
 const FOREIGN_LINK_BYTES: u64 = 384;
 const SESSION_ITEM_BYTES: u64 = 384;
-
-/// Without room for new names, a file still gets this many locks, so that databases and lock files go on working.
-const FEW_LOCKS: usize = 8;
 
 const INODES_MAX: usize = 10_000_000;
 /// Well above what a few holders can have unsaved.
@@ -77,8 +75,8 @@ impl Names {
             Change::Rename { .. } | Change::Commit(_) | Change::Punch { .. } => self.free_bytes() > 0,
             Change::SetLock { inode, lock } if self.has_version_14() && lock.family.is_for_programs() => {
                 let (hoard, free) = (self.locks.count() as u64 * LOCK_BYTES, self.free_bytes());
-                let is_assured =
-                    self.locks.count_on(*inode) < FEW_LOCKS && (free > 0 || hoard < KEPT_BYTES / 2);
+                let is_assured = self.locks.count_on(*inode) < ASSURED_LOCKS_PER_INODE
+                    && (free > 0 || hoard < KEPT_BYTES / 2);
                 // Locks leave names as much room as they take.
                 free > KEPT_BYTES + hoard || is_assured || !self.locks.would_grow(*inode, session, *lock)
             }

@@ -106,12 +106,13 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
     ) {
         replica.leadership.log_entries.fetch_add(1, Ordering::Relaxed);
     }
-    replica.group.read_local(|names| {
-        replica.leadership.looks.lock().see(names, &mut request, status.term, now);
+    let mut turn = replica.group.read_local(|names| {
         if !names.has_version_14() {
             request.changes_mut().into_iter().for_each(Change::drop_fields_of_version_14);
         }
+        replica.leadership.looks.lock().see(names, &mut request, status.term, now)
     });
+    turn.wait().await;
     let command = match request {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),

@@ -52,7 +52,8 @@ fn locks_need_room_and_leave_some_for_names_and_other_files_locks() {
     });
     assert_eq!(refusal, Some(FileError::NoSpace));
     assert!(rack.names.snapshot().len() as u64 <= rack.names.bytes() && rack.names.takes_new_names());
-    rack.change(session, lock(other, LockMode::Exclusive, 0, 0)).unwrap();
+    (0..64)
+        .for_each(|at| _ = rack.change(session, lock(other, LockMode::Exclusive, 2 * at, 2 * at)).unwrap());
 }
 
 #[test]
