@@ -148,6 +148,11 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Lost data
 
 - [read-from-an-uncached-mount](bugs/read-from-an-uncached-mount.md): a `read` from mergerfs or the like succeeded, and left zeros in the buffer
+- [patches-changed-other-bytes](bugs/patches-changed-other-bytes.md): a mapping's patch changed sizes, missed races and filled the room for names
+- [changes-that-missed-mappings](bugs/changes-that-missed-mappings.md): unlocks, truncations, holes and synced appends did not reach other nodes' mappings
+- [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
+- [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment
+- [joined-append-kept-an-old-layout](bugs/joined-append-kept-an-old-layout.md): a reader of a log got zeros, and a patch saved them
 - [backup-kept-old-bytes](bugs/backup-kept-old-bytes.md): the manual's backup kept old contents and links
 - [originals-disk-in-a-copy](bugs/originals-disk-in-a-copy.md): a copy of a rack and its original could destroy each other's files
 - [resumed-during-a-repair](bugs/resumed-during-a-repair.md): a job that resumed as a repair ended lost pages with the next failure
@@ -228,6 +233,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Wrong answers
 
 - [cancelling-after-the-queues-fixes](bugs/cancelling-after-the-queues-fixes.md): the queue's fixes made `scancel` miss some jobs, and a step kill its job
+- [store-left-the-mtime](bugs/store-left-the-mtime.md): `make` missed a store to a mapping
+- [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
@@ -385,6 +392,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
+- [chattr-waited-for-its-own-lock](bugs/chattr-waited-for-its-own-lock.md): `chattr` on a changed file hung a node's files
 - [operators-commands-did-harm](bugs/operators-commands-did-harm.md): settings that cannot work, and commands that undid or killed something unasked
 - [drain-took-the-spare-room](bugs/drain-took-the-spare-room.md): one crash after a drain killed an admitted job
 - [slow-repair-never-ended](bugs/slow-repair-never-ended.md): repair over a slow link never ended

@@ -3,13 +3,14 @@
 //! These are `ioctl`s on any directory of the rack's files. Only root may make them, except for [`flock_command`].
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
-pub const SAVE_ALL: u32 = 0x5370;
-/// The upper half says that eight bytes are passed in.
-pub const NOTE_MAPPING: u32 = 0x4008_5371;
+/// The upper half of each says how many bytes are passed in.
+pub const SAVE_ALL: u32 = 0x4008_5370;
+pub const NOTE_MAPPING: u32 = 0x4020_5371;
 /// For a mapping that is not writable yet, but could be made so.
-pub const NOTE_READ_MAPPING: u32 = 0x4008_5372;
+pub const NOTE_READ_MAPPING: u32 = 0x4020_5372;
 pub const SAVE_STORES: u32 = 0x4008_5373;
 /// This one is made on a file. Its answer has up to [`LOCKS_MAX`] locks.
 pub const LOCKS: u32 = 0x8000_537f | (size_of::<[LockWords; LOCKS_MAX]>() as u32) << 16;
@@ -37,20 +38,27 @@ pub fn flock_operation(command: u32) -> Option<i32> {
     Some((command ^ FLOCK) as i32).filter(|&operation| flock_command(operation).is_some())
 }
 
-/// Returns once all that has been written on this node is durable.
-pub fn save_all(directory: BorrowedFd<'_>) -> io::Result<()> {
-    request(directory, SAVE_ALL, 0)
+/// Returns once all that has been written on this node is durable or lost. It reports the losses of this thread's job.
+pub fn save_all(directory: BorrowedFd<'_>, thread: i32) -> io::Result<()> {
+    request(directory, SAVE_ALL, &[thread as u64])
 }
 
-/// Call it before a program maps the file with this inode number, shared and by a descriptor that can write.
-pub fn note_mapping(directory: BorrowedFd<'_>, inode: u64, is_writable: bool) -> io::Result<()> {
-    request(directory, if is_writable { NOTE_MAPPING } else { NOTE_READ_MAPPING }, inode)
+/// Call it before a thread maps these bytes of the file with this inode number, shared and by a descriptor that can write.
+pub fn note_mapping(
+    directory: BorrowedFd<'_>,
+    inode: u64,
+    thread: i32,
+    bytes: Range<u64>,
+    is_writable: bool,
+) -> io::Result<()> {
+    let command = if is_writable { NOTE_MAPPING } else { NOTE_READ_MAPPING };
+    request(directory, command, &[inode, thread as u64, bytes.start, bytes.end])
 }
 
 /// Call it before such a mapping ends. Returns once other machines can read what has been stored to it, unless a `close`
 /// is still to come.
 pub fn save_stores(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
-    request(directory, SAVE_STORES, inode)
+    request(directory, SAVE_STORES, &[inode])
 }
 
 /// A lock that was taken through an open file description.
@@ -89,9 +97,10 @@ pub fn locks(file: BorrowedFd<'_>) -> io::Result<Vec<HeldLock>> {
     Ok(answer.iter().take(count).map(HeldLock::from_words).collect())
 }
 
-fn request(directory: BorrowedFd<'_>, command: u32, argument: u64) -> io::Result<()> {
-    // SAFETY: no request writes to its argument, or reads more than these eight bytes.
-    match unsafe { libc::ioctl(directory.as_raw_fd(), command.into(), &raw const argument) } {
+fn request(directory: BorrowedFd<'_>, command: u32, argument: &[u64]) -> io::Result<()> {
+    assert_eq!(command as usize >> 16, 0x4000 | size_of_val(argument));
+    // SAFETY: the command's number says that the kernel only reads, and just the argument's bytes.
+    match unsafe { libc::ioctl(directory.as_raw_fd(), command.into(), argument.as_ptr()) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }

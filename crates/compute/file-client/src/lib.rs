@@ -200,12 +200,13 @@ impl FileClient {
         self.0.may_write_behind.store(true, Ordering::Relaxed);
     }
 
-    /// Commits what is unsaved, and ends the session, which frees its locks at once.
+    /// Returns once all that a login machine has written or stored is durable. Fails if any was lost and no program was told.
+    pub async fn save(&self) -> Result<(), FileError> {
+        self.0.files.commit_every_file().await?.report_losses()
+    }
+
+    /// Ends the session, which frees its locks at once. What has not been [saved](Self::save) is lost.
     pub async fn close(&self) {
-        for inode in self.0.inodes.unsettled() {
-            self.0.committer.commit_all(&inode).await;
-        }
-        _ = self.0.session.flush().await;
         self.0.session.close().await;
     }
 }

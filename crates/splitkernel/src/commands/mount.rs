@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use sd_notify::NotifyState;
 use sk_file_client::{FileClient, detach_dead_mounts};
 use sk_membership::{ManagerClient, ManagerError};
 use sk_protocol::ids::Role;
-use sk_protocol::storage::{Disk, SessionHolder};
+use sk_protocol::storage::{Disk, FileError, SessionHolder};
 use sk_storage_client::StorageClient;
 
 use crate::interruptions::Interruptions;
@@ -19,8 +19,8 @@ use crate::rack::Rack;
 const WORKERS: usize = 4;
 const UNMOUNT_POLL: Duration = Duration::from_millis(250);
 const CONFIG_POLL: Duration = Duration::from_secs(2);
-/// How long to try to save what open files have not yet saved, before leaving anyway.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Nothing is lost after this: a session that we fail to end runs out, and a drop of pages goes on once the mount is gone.
+const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
 const LOSS: &str = "this mount has lost the rack, so its last changes may not have been saved; mount again, and repeat the copy";
 
 #[derive(clap::Args)]
@@ -83,24 +83,31 @@ async fn serve(rack: &Rack, directory: &Path, write_behind: bool) -> Result<()> 
         };
         tokio::select! {
             () = client.fenced() => {
-                _ = tokio::time::timeout(CLOSE_TIMEOUT, client.drop_cached_pages()).await;
+                _ = tokio::time::timeout(LEAVING_TIMEOUT, client.drop_cached_pages()).await;
                 ensure!(!write_behind, LOSS);
                 tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
                 continue;
             }
-            never = following => match never {},
+            never = &mut following => match never {},
             () = unmounted => {}
             _ = interruptions.next() => {}
         }
-        if write_behind {
-            // No call may succeed after the last flush.
+        let saving = async {
+            // Only a mount that is still there can collect the stores to its mappings.
+            let collected = client.save().await;
+            // No call may succeed after the last save.
             drop(mount);
-            let flushed =
-                tokio::time::timeout(Duration::from_secs(config.grace_seconds), client.flush()).await;
-            ensure!(flushed == Ok(Ok(())), LOSS);
-        }
-        _ = tokio::time::timeout(CLOSE_TIMEOUT, client.close()).await;
-        return Ok(());
+            client.save().await.and(collected)
+        };
+        let saved = tokio::select! {
+            saved = tokio::time::timeout(Duration::from_secs(config.grace_seconds), saving) => match saved {
+                Ok(Err(FileError::SessionEnded)) | Err(_) => Err(anyhow!(LOSS)),
+                Ok(saved) => saved.context("some writes to this mount's files were lost, and no program has been told"),
+            },
+            never = following => match never {},
+        };
+        _ = tokio::time::timeout(LEAVING_TIMEOUT, client.close()).await;
+        return saved;
     }
 }
 

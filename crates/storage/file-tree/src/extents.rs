@@ -34,6 +34,20 @@ impl Extents {
             .sum()
     }
 
+    /// Whether the `new` extents lie within `size`, and would replace all of the `old` ones and nothing else but holes.
+    pub fn would_replace(&self, new: &[Extent], old: &[Extent], size: u64) -> bool {
+        let fits = |extent: &Extent| extent.offset.saturating_add(extent.length.into()) <= size;
+        let below = |extent: &Extent| self.within(extent.offset..extent.end());
+        let length = |extent: Extent| u64::from(extent.length);
+        let is_there = |old: &Extent| {
+            below(old).filter(|part| lines_up(part, old)).map(length).sum::<u64>() == length(*old)
+        };
+        new.iter().chain(old).all(fits)
+            && old.iter().all(is_there)
+            && new.iter().flat_map(below).map(length).sum::<u64>()
+                == old.iter().copied().map(length).sum::<u64>()
+    }
+
     /// Makes the range a hole, and returns what was there.
     pub fn cut(&mut self, range: Range<u64>) -> Vec<Extent> {
         let removed: Vec<_> = self.within(range.clone()).collect();
@@ -101,6 +115,24 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_conditional_write_is_refused_just_if_its_own_range_has_changed(
+            steps in prop::collection::vec((0..40u64, 1..12u32, any::<bool>()), 1..12),
+            (offset, length, size) in (0..40u64, 1..12u32, 30..60u64),
+        ) {
+            let extent = |offset, length, sequence| {
+                Extent { offset, length, chunk: ChunkId { session: SessionId(1), sequence }, chunk_offset: 0 }
+            };
+            let (mut extents, new, mut old) = (Extents::default(), extent(offset, length, 99), Vec::new());
+            for (sequence, (offset, length, writes)) in (0..).zip(steps) {
+                old = extents.within(new.offset..new.end()).collect();
+                let step = extent(offset, length, sequence);
+                _ = if writes { extents.overlay(step) } else { extents.cut(offset..step.end()) };
+            }
+            let is_unchanged = bytes_of(old.clone()) == bytes_of(extents.within(new.offset..new.end()));
+            prop_assert_eq!(extents.would_replace(&[new], &old, size), is_unchanged && new.end() <= size);
+        }
+
         #[test]
         fn a_write_or_a_hole_replaces_exactly_its_own_bytes(
             steps in prop::collection::vec((0..40u64, 1..12u32, 0..3u64, 0..4u32, prop::bool::weighted(0.8)), 0..60)

@@ -283,7 +283,7 @@ pub struct Commit {
     pub written_at: FileTime,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitMode {
     Overwrite,
     /// Offsets count from the end that the file has when the commit applies. Fails with `Locked` if it is another
@@ -293,6 +293,11 @@ pub enum CommitMode {
     AppendPart,
     /// Like `Overwrite`, but fails with `ChunkGone` if this version has passed.
     IfUnchanged(DataVersion),
+    /// Like `Overwrite`, but fails with `ChunkGone` unless the new extents lie within the file, and replace just the `old`
+    /// ones and holes. Neither list may overlap itself. It needs version 14.
+    Replace {
+        old: Vec<Extent>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

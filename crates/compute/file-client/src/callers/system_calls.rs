@@ -47,8 +47,7 @@ fn submitted_flags(thread: u32, pointers: u64, count: u64) -> impl Iterator<Item
 }
 
 pub async fn is_renaming(thread: u32) -> bool {
-    let renames = [libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
-    call_of(thread).await.is_some_and(|(number, _)| renames.contains(&number))
+    is_in(thread, &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2]).await
 }
 
 /// The last part of the new path, if the thread is in a rename.
@@ -83,14 +82,51 @@ pub async fn is_writing(thread: u32) -> Option<bool> {
     }
 }
 
+/// Whether the thread's call is known to write exactly this many bytes, so that a request of that length is all of it.
+pub async fn writes_only(thread: u32, length: u32) -> bool {
+    let total = match call_of(thread).await {
+        Some((libc::SYS_write | libc::SYS_pwrite64, [_, _, count, ..])) => Some(count),
+        Some((libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2, [_, vectors, count, ..])) => {
+            tokio::task::spawn_blocking(move || total_length(thread, vectors, count)).await.ok().flatten()
+        }
+        _ => None,
+    };
+    total == Some(length.into())
+}
+
+/// That of an array of `struct iovec`.
+fn total_length(thread: u32, vectors: u64, count: u64) -> Option<u64> {
+    let mut bytes = vec![0; size_of::<libc::iovec>() * count.min(libc::UIO_MAXIOV as u64) as usize];
+    File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut bytes, vectors).ok()?;
+    let lengths = bytes.as_chunks().0.iter().skip(1).step_by(2);
+    lengths.copied().map(u64::from_ne_bytes).try_fold(0, u64::checked_add)
+}
+
+/// Only a 32-bit program's `open` can lack `O_LARGEFILE`. The numbers are i386's `open`, `openat` and `open_by_handle_at`.
+pub async fn is_opening_in_32_bits(thread: u32) -> bool {
+    is_in(thread, &[5, 295, 342]).await
+}
+
+pub async fn is_stat(thread: u32) -> bool {
+    use libc::*;
+    is_in(thread, &[SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx]).await
+}
+
+/// These calls sync a mount as `syncfs` does, but pass on no error.
+pub async fn ignores_syncs_outcome(thread: u32) -> bool {
+    is_in(thread, &[libc::SYS_sync, libc::SYS_umount2, libc::SYS_mount]).await
+}
+
+async fn is_in(thread: u32, calls: &[i64]) -> bool {
+    call_of(thread).await.is_some_and(|(number, _)| calls.contains(&number))
+}
+
 pub async fn is_seeking(thread: u32) -> bool {
-    call_of(thread).await.is_some_and(|(number, _)| number == libc::SYS_lseek)
+    is_in(thread, &[libc::SYS_lseek]).await
 }
 
 pub async fn is_truncating(thread: u32) -> bool {
-    call_of(thread)
-        .await
-        .is_some_and(|(number, _)| [libc::SYS_truncate, libc::SYS_ftruncate].contains(&number))
+    is_in(thread, &[libc::SYS_truncate, libc::SYS_ftruncate]).await
 }
 
 /// Unlike the other questions, this one waits for nothing.

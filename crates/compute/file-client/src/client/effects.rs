@@ -9,6 +9,7 @@ use crate::Result;
 use crate::callers::jobs::{Effect, JobRecord};
 use crate::callers::standbys::{Precaution, Standby};
 use crate::client::Client;
+use crate::files::SavedFiles;
 use crate::inode::handles::OpenFile;
 
 impl Client {
@@ -83,7 +84,7 @@ impl Client {
     }
 
     /// For `sync` and `syncfs`, which promise that every job's writes will last.
-    pub async fn sync_all(&self) -> Result<()> {
+    pub async fn sync_all(&self) -> Result<SavedFiles> {
         self.prepare_for(Effect::SyncAll, None).await?;
         self.files.save_all().await
     }

@@ -67,8 +67,8 @@ impl LeaseUser for Dependents {
         }
         for inode in loss.inodes.iter().filter_map(|&id| client.inodes.get(id).ok()) {
             let mut state = inode.state.lock();
-            state.distrust_cache();
             state.layouts.clear();
+            client.kernel_cache.drop_lost_bytes(&inode, &mut state);
         }
         for inode in loss.written.iter().filter_map(|&id| client.inodes.get(id).ok()) {
             inode.state.lock().losses.add(loss.error);

@@ -1,47 +1,39 @@
 //! Files that are mapped for writing while other nodes change them.
 //!
 //! A store is found by comparing its page with a twin, so one that puts back the bytes of an outdated page would be
-//! missed. Hence a node that maps a file keeps its pages current, and a writer's `fsync` or `close` waits until it has.
-//!
-//! They meet in the file's locks of [`LockFamily::Mapping`]. The mapper has a shared lock on every version number that
-//! its pages may lack, and a writer waits until its version is free. Number 0 stands for the mapping itself.
+//! missed. Hence a node that maps a file keeps its pages current, and writers [wait until it has](crate::commit::announcements).
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_protocol::storage::{Change, DataVersion, FileError, Lock, LockFamily, LockMode};
+use sk_protocol::storage::{DataVersion, FileError, Lock, LockMode};
 use sk_storage_client::Session;
+use tokio::sync::watch;
 
 use crate::Result;
 use crate::coherence::pace::Paces;
 use crate::coherence::revalidator::Revalidator;
+use crate::commit::Committer;
+use crate::commit::announcements::{SAVED, demand_for_stores, lock_on};
 use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, MappingClaim};
+use crate::kernel_cache::KernelCache;
 
 /// A node gives a file up a moment after its last close.
 pub const HANDOVER_TIME: Duration = Duration::from_secs(3);
 
 pub struct Mappings {
     session: Session,
+    kernel_cache: Arc<KernelCache>,
+    committer: Arc<Committer>,
     revalidator: Arc<Revalidator>,
     paces: Paces,
 }
 
-fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
-    Lock {
-        family: LockFamily::Mapping,
-        owner: 0,
-        pid: 0,
-        mode,
-        first: *versions.start(),
-        last: *versions.end(),
-    }
-}
-
 impl Mappings {
     pub fn new(session: Session, revalidator: Arc<Revalidator>) -> Self {
-        Self { session, revalidator, paces: Default::default() }
+        let (kernel_cache, committer) = (revalidator.kernel_cache.clone(), revalidator.committer.clone());
+        Self { session, kernel_cache, committer, revalidator, paces: Default::default() }
     }
 
     /// A program is about to map the file by a handle that can write. Fails with `Mapped` if that could not work.
@@ -120,14 +112,13 @@ impl Mappings {
 
     /// Whether another node has the file to itself.
     pub async fn is_claimed_elsewhere(&self, inode: &Inode) -> Result<bool> {
-        let lock = lock_on(0..=0, LockMode::Shared);
-        Ok(!self.session.is_delegated(inode.id) && self.session.test_lock(inode.id, lock).await?.is_some())
+        self.committer.is_in_conflict(inode, lock_on(0..=0, LockMode::Shared)).await
     }
 
     async fn take(&self, inode: &Inode, lock: Lock, patience: Duration) -> Result<()> {
         let began = Instant::now();
         loop {
-            match self.set(inode, lock).await {
+            match self.committer.set_lock(inode, lock).await {
                 Err(FileError::Locked) if began.elapsed() >= patience => return Err(FileError::Mapped),
                 Err(FileError::Locked) => self.session.await_lock(inode.id, lock, Duration::ZERO).await?,
                 outcome => return outcome,
@@ -135,18 +126,10 @@ impl Mappings {
         }
     }
 
-    async fn set(&self, inode: &Inode, lock: Lock) -> Result<()> {
-        let asked_at = Instant::now();
-        inode.learn(
-            self.session.change(Change::SetLock { inode: inode.id, lock }).await?.attributes,
-            asked_at,
-        );
-        Ok(())
-    }
-
     /// Until no handle is left that could back a mapping.
     async fn follow(self: Arc<Self>, inode: Arc<Inode>) {
-        let (mut freed, pace) = (DataVersion::default(), self.paces.of(&inode));
+        let (freed, pace) = (watch::Sender::new(DataVersion::default()), self.paces.of(&inode));
+        tokio::spawn(self.clone().follow_with_stores(inode.clone(), freed.subscribe()));
         loop {
             pace.await_turn_if(|| inode.state.lock().handles.may_be_mapped()).await;
             if let Ok(mut claim) = inode.mapping_claim.try_lock()
@@ -154,11 +137,12 @@ impl Mappings {
             {
                 *claim = MappingClaim::None;
                 // It fails only if the file or the session is gone, and the lock with it.
-                _ = self.set(&inode, lock_on(0..=u64::MAX, LockMode::Unlocked)).await;
+                _ = self.committer.set_lock(&inode, lock_on(0..=u64::MAX, LockMode::Unlocked)).await;
                 return;
             }
-            match self.catch_up(&inode, freed).await {
-                Ok(version) => freed = version,
+            let before = *freed.borrow();
+            match self.catch_up(&inode, before).await {
+                Ok(version) => _ = freed.send_if_modified(|it| std::mem::replace(it, version) != version),
                 Err(FileError::SessionEnded) => return,
                 Err(error) => tracing::debug!(%error, "cannot follow a mapped file, and will try again"),
             }
@@ -174,10 +158,8 @@ impl Mappings {
         }
         if version > freed {
             inode.outwait_own_commits().await;
-            self.revalidator.refresh_pages(inode).await;
-            // A claim may have yet to lock these.
-            let _claim = inode.mapping_claim.lock().await;
-            self.set(inode, lock_on(1..=version.0, LockMode::Unlocked)).await?;
+            self.revalidator.refresh_pages_and_size(inode).await;
+            self.committer.free_versions(inode, 1..=version.0).await?;
         } else if inode.state.lock().cached_version().is_none() {
             // Mapped pages are used with no request, so nothing else would replace those that are in doubt.
             self.revalidator.refresh_pages(inode).await;
@@ -185,18 +167,27 @@ impl Mappings {
         Ok(version)
     }
 
-    /// Returns once no other node has a mapped page that lacks what we have committed.
-    pub async fn announce(&self, inode: &Inode) -> Result<()> {
-        let Some(version) = inode.state.lock().unannounced_version().filter(|_| inode.is_shared()) else {
-            return Ok(());
-        };
-        let lock = lock_on(version.0..=version.0, LockMode::Exclusive);
-        // No file is delegated while another node maps it.
-        while !self.session.is_delegated(inode.id) && self.session.test_lock(inode.id, lock).await?.is_some()
-        {
-            self.session.await_lock(inode.id, lock, Duration::ZERO).await?;
+    /// Frees the second set. It has a task of its own, since a patch may be queued behind an append that waits for a writer.
+    async fn follow_with_stores(self: Arc<Self>, inode: Arc<Inode>, mut shown: watch::Receiver<DataVersion>) {
+        while shown.changed().await.is_ok() {
+            let version = *shown.borrow_and_update();
+            // These fail only if the file or the session is gone, and the lock with it.
+            if self.save_stores(&inode).await.is_ok() {
+                _ = self.committer.free_versions(&inode, SAVED..=SAVED + version.0).await;
+            }
         }
-        inode.state.lock().mapping.note_announced(version);
+    }
+
+    /// Returns once the stores so far are committed or lost, unless nobody can be waiting for that.
+    async fn save_stores(&self, inode: &Arc<Inode>) -> Result<()> {
+        let is_demanded = || self.committer.is_in_conflict(inode, demand_for_stores(LockMode::Exclusive));
+        // A login machine keeps the dirty pages that another machine's change has left alone.
+        if self.kernel_cache.may_have_pinned_pages(inode) && is_demanded().await? {
+            self.kernel_cache.write_back(inode).await;
+        }
+        if inode.state.lock().pending.has_patches() && is_demanded().await? {
+            self.committer.commit_all(inode).await;
+        }
         Ok(())
     }
 }

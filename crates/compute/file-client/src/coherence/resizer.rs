@@ -12,8 +12,8 @@ use crate::kernel_cache::{KernelCache, WHOLE_FILE};
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
-/// For a thread that gets no CPU within its call. A local disk has the same race, and does not wait at all.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A thread that has not run for this long is either starved, or dead but not yet reaped.
+const STARVATION_TIME: Duration = Duration::from_secs(2);
 /// A `write` through the cache waits no longer for a cut, which may be waiting for a page that it has locked.
 const CUT_TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -36,10 +36,13 @@ pub struct Resizer {
     kernel_cache: Arc<KernelCache>,
 }
 
-/// Until each is asleep, or has run for long enough to have left its call.
+/// Until each is asleep, or has run for long enough to have left its call. Such a thread waits for nothing but a CPU.
 async fn outwait(threads: impl IntoIterator<Item = u32>) {
     let (mut threads, began) = (Readers::new(threads), Instant::now());
-    while !threads.have_let_go() && began.elapsed() < STRAGGLER_TIMEOUT {
+    while !threads.have_let_go() {
+        if began.elapsed() > STARVATION_TIME {
+            threads.keep_only_runnable();
+        }
         tokio::time::sleep(LOOK_PERIOD).await;
     }
 }

@@ -35,8 +35,8 @@ pub type Answer = (Attributes, Option<SizePromise>);
 
 pub struct Revalidator {
     inodes: Arc<Inodes>,
-    kernel_cache: Arc<KernelCache>,
-    committer: Arc<Committer>,
+    pub(super) kernel_cache: Arc<KernelCache>,
+    pub(super) committer: Arc<Committer>,
     resizer: Arc<Resizer>,
 }
 
@@ -180,10 +180,35 @@ impl Revalidator {
         }
     }
 
-    async fn grow_between_writes(self: Arc<Self>, inode: Arc<Inode>) {
+    /// Like [`Self::refresh_pages`], but the kernel's size also covers that version. A mapping gives `SIGBUS` beyond that size.
+    pub async fn refresh_pages_and_size(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let without_lock = async {
+            loop {
+                tokio::time::sleep(LOCK_TIMEOUT).await;
+                let is_resizing = inode.state.lock().mapping.is_resizing();
+                let grow = || tokio::spawn(self.clone().grow_between_writes(inode.clone()));
+                if !is_resizing && grow().await.is_ok_and(|has_grown| has_grown) {
+                    return;
+                }
+            }
+        };
+        if !inode.state.lock().kernel_is_current() {
+            tokio::select! {
+                () = self.try_to_revalidate(inode) => {}
+                () = without_lock => self.try_to_revalidate(inode).now_or_never().unwrap_or(()),
+            }
+        }
+    }
+
+    /// Says whether the kernel has the size.
+    async fn grow_between_writes(self: Arc<Self>, inode: Arc<Inode>) -> bool {
         let size = self.drop_outdated_pages(&inode).await.size;
+        let prober = self.kernel_cache.prober();
+        if prober.kernel_size(inode.id).await >= Some(size) {
+            return true;
+        }
         let _pass = self.kernel_cache.gate().pass(&inode, WHOLE_FILE).await;
-        self.kernel_cache.prober().grow_to(inode.id, size).await;
+        prober.grow_to(inode.id, size).await
     }
 
     /// The answer to a `getattr` of one of our own threads.

@@ -17,6 +17,8 @@ use crate::Result;
 use crate::inode::batch::{Batch, BatchKind};
 use crate::inode::{Inode, Sealed, State};
 
+const LOOK_PERIOD: Duration = Duration::from_millis(20);
+
 impl Committer {
     /// Like [`Committer::seal`], for when nobody waits. It spares other nodes the wait for a part's rest.
     pub fn seal_between_writes(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
@@ -53,6 +55,15 @@ impl Committer {
     /// Call it while the kernel holds the inode's lock for something else.
     pub fn note_end_of_write(self: &Arc<Self>, inode: &Arc<Inode>) {
         self.end_write(inode, &mut inode.state.lock());
+    }
+
+    /// Returns once another node is waiting for its turn to append.
+    pub async fn await_next_appender(&self, inode: &Inode) -> Result<()> {
+        let next = append_lock(NEXT_TO_APPEND, NEXT_TO_APPEND, LockMode::Exclusive);
+        while self.session.test_lock(inode.id, next).await?.is_none() {
+            tokio::time::sleep(LOOK_PERIOD).await;
+        }
+        Ok(())
     }
 
     fn end_write(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {

@@ -1,6 +1,8 @@
 //! Storing sealed batches as chunks, and committing them in the order in which they were written.
 
+pub mod announcements;
 mod appends;
+mod merge;
 mod patch;
 
 use std::sync::Arc;
@@ -89,8 +91,6 @@ impl Committer {
             return false;
         };
         state.learn_own_commit(attributes, asked_at);
-        // An append that has joined the last one has kept its version.
-        state.layouts.clear();
         state.runners.forget_format();
         state.pending.note_committed_at_once();
         inode.settled_batches.send_replace(state.pending.settled_count());
@@ -116,7 +116,7 @@ impl Committer {
     /// Succeeds only if no write to the file was lost since this handle was opened.
     pub async fn sync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
         self.commit_all(&file.inode).await;
-        file.inode.state.lock().losses.since(file.losses_at_open)
+        file.inode.state.lock().losses.of(file)
     }
 
     /// Like [`Committer::sync`], for a `write` that returns the outcome.
@@ -142,6 +142,7 @@ impl Committer {
                 // This commit may wait for seconds, and other users must get buffers meanwhile.
                 inode.state.lock().pending.note_refusal();
             }
+            let losses = inode.state.lock().losses.count();
             let outcome = self.commit_oldest(&inode).await;
             if outcome.is_err() && inode.state.lock().pending.has_appends() {
                 end_turn(&self.session, inode.id).await;
@@ -150,6 +151,9 @@ impl Committer {
             match outcome {
                 Ok(count) => state.pending.note_committed(count),
                 Err(error) => lose_pending(&inode, &mut state, error),
+            }
+            if state.losses.count() > losses {
+                self.kernel_cache.drop_lost_bytes(&inode, &mut state);
             }
             inode.settled_batches.send_replace(state.pending.settled_count());
             if state.pending.sealed().is_empty() {
@@ -170,7 +174,13 @@ impl Committer {
             return Ok(1);
         }
         let Some(mode) = is_part.then_some(CommitMode::AppendPart).or(oldest.kind.commit_mode()) else {
-            return commit_patch(&self.session, inode, &oldest).await.map(|()| 1);
+            let raced = commit_patch(&self.session, inode, &oldest).await?;
+            if !raced.is_empty() {
+                tracing::warn!(inode = %inode.id, "stores lost a race with another node's; their job gets EBUSY, or fails");
+                let State { losses, pending, .. } = &mut *inode.state.lock();
+                losses.add_race(pending.settled_count(), &raced);
+            }
+            return Ok(1);
         };
         let (mut chunks, mut extents, mut bytes) = (Vec::new(), Vec::new(), 0);
         while let Some((batch, upload)) = take_upload(inode, chunks.len(), (oldest.kind, is_part)) {
@@ -188,7 +198,14 @@ impl Committer {
         let written_at = inode.state.lock().pending.sealed()[chunks.len() - 1].written_at;
         if chunks.len() == 1 && !is_part && can_be_a_step(&oldest) {
             let asked_at = Instant::now();
-            match self.session.commit_later(inode.id, mode, &extents, chunks.remove(0), written_at, false) {
+            match self.session.commit_later(
+                inode.id,
+                mode.clone(),
+                &extents,
+                chunks.remove(0),
+                written_at,
+                false,
+            ) {
                 Ok(attributes) => {
                     inode.state.lock().learn_own_commit(attributes, asked_at);
                     return Ok(1);
@@ -197,7 +214,7 @@ impl Committer {
             }
         }
         loop {
-            match commit(&self.session, inode, mode, extents.clone(), &chunks, written_at).await {
+            match commit(&self.session, inode, mode.clone(), extents.clone(), &chunks, written_at).await {
                 Err(FileError::Locked) => {
                     inode.state.lock().pending.note_refusal();
                     await_turn(&self.session, inode.id).await?
@@ -242,7 +259,7 @@ fn take_upload(inode: &Inode, index: usize, sort: (BatchKind, bool)) -> Option<(
 
 /// Later writes go too, so that the file never has a hole where its writer put data.
 fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
-    let settled = state.pending.settled_count();
+    let (settled, has_stores) = (state.pending.settled_count(), state.pending.has_patches());
     state.pending.lose_all();
     state.distrust_cache();
     if error == FileError::InodeGone && !state.handles.is_open() {
@@ -251,5 +268,5 @@ fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
     if error != FileError::SessionEnded {
         tracing::warn!(inode = %inode.id, %error, "writes were lost; their job gets the error, or fails");
     }
-    state.losses.add_batches(settled, error);
+    state.losses.add_batches(settled, error, has_stores);
 }

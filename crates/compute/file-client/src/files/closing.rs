@@ -24,7 +24,7 @@ impl OpenFiles {
         };
         self.locks.unlock_where(file, |held| held.is_record_lock_of(lock_owner)).await?;
         saved?;
-        if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.mappings.announce(&file.inode).await }
+        if file.access == OpenAccMode::O_RDONLY { Ok(()) } else { self.committer.announce(&file.inode).await }
     }
 
     /// Returns once the locks that other handles had on this file are free, if those were closed before the call. Until
@@ -51,6 +51,11 @@ impl OpenFiles {
             _ = file.reads.subscribe().wait_for(|reads| reads.answered >= begun).await;
         }
         self.release_barrier.wait().await;
+    }
+
+    /// For a new handle on a login machine, which may come to back a mapping.
+    pub async fn claim_or_release(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        self.mappings.claim_for(file).await.inspect_err(|_| self.release(file.id))
     }
 
     /// The end of a handle, after its last descriptor and mapping. Counts as under way from this call on.
@@ -84,7 +89,7 @@ impl OpenFiles {
             file.inode.releases.send_modify(|count| *count -= 1);
             if must_publish {
                 // Locks and other jobs' ends do not wait for this. It fails only if the file or the session is gone.
-                _ = files.mappings.announce(&file.inode).await;
+                _ = files.committer.announce(&file.inode).await;
                 file.inode.state.lock().mapping.end_unannounced_release();
             }
         });

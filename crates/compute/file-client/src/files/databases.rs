@@ -9,7 +9,6 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::OpenAccMode;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use sk_protocol::page::PAGE_BYTES;
@@ -59,6 +58,12 @@ fn note_own(index: &Inode) {
     index.state.lock().note_own_index();
 }
 
+/// LMDB trusts an index that it has found in use, and never saves one. Its last user's stores to it may die with their node, or
+/// be lost on a full rack, so it is not handed over to such a program. One that opens the database again sets the index up anew.
+fn refuse_misled_joiner(index: &Inode) -> Result<()> {
+    if index.state.lock().mapping.has_misled_joiner() { Err(FileError::Mapped) } else { Ok(()) }
+}
+
 impl Databases {
     pub fn new(
         session: Session,
@@ -75,10 +80,12 @@ impl Databases {
     pub async fn before_mapping(&self, inode: &Arc<Inode>, is_writable: bool) -> Result<()> {
         let is_index = {
             let mut state = inode.state.lock();
+            state.check_index()?;
             state.mapping.note_mapped();
             state.lock_owners.iter().any(|held| held.has_shared_one_byte)
         };
         if is_index && is_writable {
+            refuse_misled_joiner(inode)?;
             self.claim_index(inode, HANDOVER_TIME).await
         } else {
             self.mappings.claim(inode, MappingClaim::WithOthers, HANDOVER_TIME).await
@@ -139,6 +146,9 @@ impl Databases {
             None => confirms && file.inode.state.lock().mapping.was_mapped_since_sign(),
         };
         if is_mapped && confirms {
+            if !is_founder {
+                refuse_misled_joiner(&file.inode)?;
+            }
             // SQLite asks again, a hundred times.
             self.claim_index(&file.inode, if is_founder { HANDOVER_TIME } else { Duration::ZERO }).await?;
         }
@@ -153,6 +163,7 @@ impl Databases {
         if !joined.is_empty() {
             let mapped = self.kernel_cache.prober().mapped_for_writing(thread).await;
             for index in joined.iter().filter(|index| mapped.contains(&index.id)) {
+                refuse_misled_joiner(index)?;
                 // No other node has had it since the lock, which revalidated. Doing so again could wait for this call.
                 self.mappings.register(index, MappingClaim::Alone, HANDOVER_TIME).await?;
                 note_own(index);
@@ -187,6 +198,9 @@ impl Databases {
     /// For any change to a lock.
     pub async fn before_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
         self.refuse_reader(file, lock).await?;
+        if lock.mode != LockMode::Unlocked {
+            file.inode.state.lock().check_index()?;
+        }
         let publishes = lock.mode != LockMode::Exclusive && {
             let state = file.inode.state.lock();
             state.mapping.is_own_index()
@@ -194,7 +208,7 @@ impl Databases {
         };
         if publishes {
             // If this node dies, the next must find all that the index tells of.
-            join_all(self.companions(&file.inode).iter().map(|inode| self.committer.commit_all(inode))).await;
+            self.committer.publish(&self.companions(&file.inode)).await?;
         }
         Ok(())
     }
@@ -208,6 +222,17 @@ impl Databases {
         let is_refused =
             may_be_a_readers(file, lock) && self.mappings.is_claimed_elsewhere(&file.inode).await?;
         if is_refused { Err(FileError::Mapped) } else { Ok(()) }
+    }
+
+    /// For a lock that was granted, or refused because somebody else has it.
+    pub fn note_answer(file: &OpenFile, lock: &Lock, is_granted: bool) {
+        if may_be_on_an_index(lock)
+            && lock.last == 0
+            && lock.mode == LockMode::Exclusive
+            && file.is_mappable()
+        {
+            file.inode.state.lock().mapping.note_founding(is_granted);
+        }
     }
 
     pub async fn after_lock(&self, file: &OpenFile, lock: &Lock, sign: Option<IndexSign>) -> Result<()> {

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use sk_protocol::storage::{Change, CheckpointChange, FileError, FileKind, Lock, LockFamily, LockMode};
 use sk_storage_client::Session;
@@ -215,31 +214,43 @@ impl Locks {
     }
 
     async fn publish_for(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
-        let inode = &file.inode;
-        if inode.state.lock().lock_owners.iter().any(|held| held.owns(lock) && held.was_exclusive)
-            && let Some(job) = file.job()
-        {
-            self.standbys.void(self.standbys.of_job(&job), "it has unlocked one of the rack's files").await?;
-        }
-        let may_have_dirty_mappings = {
-            let state = inode.state.lock();
-            // A database's readers, which lock single bytes, would otherwise lose its pages with every query.
-            let is_mapped = state.mapping.is_claimed();
-            let may_store = |held: &LockOwner| {
-                (held.was_exclusive && (held.is_stored || is_mapped))
-                    || (is_mapped && !held.has_shared_one_byte)
-            };
-            state.handles.may_be_mapped()
-                && state.lock_owners.iter().any(|held| held.owns(lock) && may_store(held))
+        let (inode, job) = (&file.inode, file.job());
+        let Some(held) = inode.state.lock().lock_owners.iter().find(|held| held.owns(lock)).copied() else {
+            return self.committer.publish(std::slice::from_ref(inode)).await;
         };
-        if may_have_dirty_mappings {
-            self.kernel_cache.collect_stores(inode).await;
+        if let Some(job) = job.as_ref().filter(|_| held.was_exclusive) {
+            self.standbys.void(self.standbys.of_job(job), "it has unlocked one of the rack's files").await?;
         }
+        self.collect_stores(inode, &held).await;
         // A lock file stands for others, which may stay open.
-        let is_held = inode.state.lock().lock_owners.iter().any(|held| held.owns(lock));
-        let others = if is_held { self.inodes.written_by(file.job().as_ref()) } else { Vec::new() };
-        join_all(others.iter().chain([inode]).map(|inode| self.committer.commit_all(inode))).await;
-        Ok(())
+        let mut files = self.inodes.being_written();
+        files.retain(|other| {
+            other.id == inode.id || job.as_ref().is_none_or(|job| other.state.lock().losses.may_write(job))
+        });
+        // A database, which shares single bytes, writes its other files by calls, and unlocks after every query.
+        if !held.has_shared_one_byte {
+            for other in files.iter().filter(|other| other.id != inode.id) {
+                if other.state.lock().may_have_stores() {
+                    self.kernel_cache.write_back(other).await;
+                }
+            }
+        }
+        self.committer.publish(&files).await
+    }
+
+    async fn collect_stores(&self, inode: &Arc<Inode>, held: &LockOwner) {
+        let has_excluded_others = {
+            let state = inode.state.lock();
+            held.was_exclusive
+                && state.handles.may_be_mapped()
+                && (held.is_stored || state.mapping.is_claimed())
+        };
+        if has_excluded_others {
+            self.kernel_cache.collect_stores(inode).await;
+        } else if inode.state.lock().may_have_stores() {
+            // Unlike a drop, this leaves a reader its pages.
+            self.kernel_cache.write_back(inode).await;
+        }
     }
 
     /// The locks whose owners took them last through this handle. Afterwards the names group has them all.

@@ -13,9 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::OpenAccMode;
+use sk_protocol::storage::{AttributeChanges, Attributes, Identity, InodeId};
 use sk_storage_client::{Hold, Session};
 use tokio::runtime::Handle;
 
+pub use self::saving::SavedFiles;
+use crate::Result;
 use crate::coherence::mappings::Mappings;
 use crate::coherence::revalidator::Revalidator;
 use crate::coherence::truncations::Truncations;
@@ -86,10 +89,25 @@ impl OpenFiles {
         self.handles.all()
     }
 
+    /// A new size has reached other nodes' mappings when this returns.
+    pub async fn set_attributes(
+        &self,
+        id: InodeId,
+        changes: AttributeChanges,
+        user: Option<&Identity>,
+    ) -> Result<Attributes> {
+        let change = self.namespace.set_attributes(id, changes, user);
+        match changes.size {
+            Some(_) => self.committer.resize(&*self.inodes.get(id)?, change).await,
+            None => change.await,
+        }
+    }
+
     fn add_handle(&self, inode: Arc<Inode>, access: OpenAccMode, hold: Hold) -> Arc<OpenFile> {
         let (_, file) = self.handles.insert(|id| OpenFile::new(id, inode, access, hold));
         let mut state = file.inode.state.lock();
         state.add_handle(&file);
+        self.inodes.note_writers(&file.inode, &state);
         if file.is_watched(&state) && state.handles.readers() == 1 {
             self.watcher.watch(&file.inode);
         }
@@ -100,6 +118,7 @@ impl OpenFiles {
     fn end_handle(&self, file: &OpenFile) {
         let mut state = file.inode.state.lock();
         state.end_handle(file);
+        self.inodes.note_writers(&file.inode, &state);
         if file.is_watched(&state) && state.handles.readers() == 0 {
             self.watcher.unwatch(file.inode.id);
         }

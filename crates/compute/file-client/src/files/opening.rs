@@ -34,6 +34,7 @@ impl OpenFiles {
             return Err(FileError::ReadOnly);
         }
         let inode = self.inodes.get(id)?;
+        self.check_index(&inode).await?;
         let hold = self.session.hold(id);
         let was_held = inode.state.lock().is_held();
         let asked_at = Instant::now();
@@ -94,6 +95,16 @@ impl OpenFiles {
         let is_elf = start.concat() == ELF_MAGIC;
         inode.state.lock().runners.note_format(version, is_elf);
         !is_elf
+    }
+
+    async fn check_index(&self, inode: &Inode) -> Result<()> {
+        if inode.state.lock().check_index().is_err() {
+            // Its last user may just have closed it.
+            self.await_queued_releases(self.all().into_iter().filter(|it| it.inode.id == inode.id).collect())
+                .await;
+            inode.await_releases().await;
+        }
+        inode.state.lock().check_index()
     }
 
     async fn check_no_runner_is_outdated(&self, inode: &Inode) -> Result<()> {
@@ -216,8 +227,7 @@ impl OpenFiles {
             sk_file_tree::check_access(user, &found, &self.namespace.xattrs(found.inode).await?, wanted)?;
         }
         if flags.0 & libc::O_TRUNC != 0 {
-            self.namespace
-                .set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
+            self.set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
                 .await?;
         }
         let file = self.open(found.inode, flags, |_, _| Ok(())).await?;

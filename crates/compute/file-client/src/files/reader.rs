@@ -81,6 +81,7 @@ impl Reader {
         if into_cache {
             let mut state = inode.state.lock();
             state.ceiling.note_read(&range, thread);
+            state.twins.begin_read(&range);
             state.exposure.note_end_of_read(range.end);
             if state.handles.has_writer() {
                 state.exposure.note_read(&range);
@@ -114,7 +115,8 @@ impl Reader {
         let mut state = inode.state.lock();
         // The kernel would show zeros for lost bytes that its size still counts.
         let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size.get());
-        if state.losses.since(file.losses_at_open).is_err() && (would_be_padded || !file.is_onlooker()) {
+        let misses_lost_bytes = state.losses.of(file).is_err() && (would_be_padded || !file.is_onlooker());
+        if misses_lost_bytes || (into_cache && state.check_index().is_err()) {
             contents = contents.and(Err(FileError::Unreadable));
         }
         if into_cache && state.outdated_runners().next().is_some() {
@@ -180,6 +182,9 @@ impl Reader {
             inode.state.lock().end_short_read(range);
             if has_grown {
                 pieces = fetch().await?;
+            } else if inode.state.lock().mapping.is_resizing() {
+                // That call waits for no page, and the kernel takes a size once it is over.
+                waiting_since = None;
             } else if waiting_since.get_or_insert_with(Instant::now).elapsed() > SHRINK_TIMEOUT {
                 return Err(FileError::InodeGone);
             }

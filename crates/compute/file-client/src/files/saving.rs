@@ -2,32 +2,54 @@
 
 use std::sync::Arc;
 
-use fuser::OpenAccMode;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use sk_protocol::storage::{FileError, InodeId, Place};
 
 use super::{OpenFiles, WRITE_TIMEOUT};
 use crate::Result;
 use crate::callers::jobs::JobRecord;
+use crate::callers::system_calls;
 use crate::inode::Inode;
 use crate::inode::handles::OpenFile;
 use crate::kernel_cache::gate::Gate;
 
 const SAVES_AT_ONCE: usize = 32;
 
+/// Each with the count of its losses before it was saved.
+pub struct SavedFiles(Vec<(Arc<Inode>, u64)>);
+
+impl SavedFiles {
+    /// For a login machine, which has no jobs to answer for losses. Gives any that is new, or that nobody has heard of.
+    pub fn report_losses(self) -> Result<()> {
+        let report = |(inode, before): (Arc<Inode>, u64)| inode.state.lock().losses.report_to_syncfs(before);
+        let outcomes: Vec<_> = self.0.into_iter().map(report).collect();
+        outcomes.into_iter().collect()
+    }
+}
+
 impl OpenFiles {
     pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
         self.committer.fsync(file).await?;
-        self.announce_unless_appending(&file.inode).await
+        self.committer.announce(&file.inode).await
     }
 
-    async fn announce_unless_appending(&self, inode: &Inode) -> Result<()> {
-        if inode.state.lock().pending.has_part() {
-            // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
-            return Ok(());
+    /// For a direct write with `O_SYNC`, of which the thread has sent this many bytes in its latest request.
+    pub async fn sync_write(&self, file: &OpenFile, thread: u32, length: u32) -> Result<()> {
+        let inode = &file.inode;
+        if inode.state.lock().pending.appender().is_some() && system_calls::writes_only(thread, length).await
+        {
+            self.committer.note_end_of_write(inode);
         }
-        self.mappings.announce(inode).await
+        self.committer.fsync(file).await?;
+        if !inode.state.lock().pending.has_part() {
+            return self.committer.announce(inode).await;
+        }
+        // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
+        tokio::select! {
+            outcome = self.committer.announce(inode) => outcome,
+            outcome = self.committer.await_next_appender(inode) => outcome,
+        }
     }
 
     /// For a mapping that is about to end. If no `close` is sure to follow, it does a `close`'s work for the stores.
@@ -37,45 +59,53 @@ impl OpenFiles {
         }
         self.kernel_cache.write_back(inode).await;
         self.committer.commit_all(inode).await;
-        self.announce_unless_appending(inode).await
+        self.committer.announce(inode).await
     }
 
-    /// `syncfs`. It succeeds only if no write was lost meanwhile.
-    pub async fn save_all(&self) -> Result<()> {
-        let written = self.all().into_iter().filter(|file| file.access != OpenAccMode::O_RDONLY);
-        let mut inodes: Vec<_> =
-            written.map(|file| file.inode.clone()).chain(self.inodes.unsettled()).collect();
-        inodes.retain(|inode| inode.is_shared());
-        inodes.sort_unstable_by_key(|inode| inode.id);
-        inodes.dedup_by_key(|inode| inode.id);
-        let saves = inodes.into_iter().map(|inode| self.save(inode));
-        let outcomes: Vec<_> =
-            stream::iter(saves.collect::<Vec<_>>()).buffer_unordered(SAVES_AT_ONCE).collect().await;
-        self.session.flush().await?;
-        outcomes.into_iter().collect()
+    /// For `sync` and `syncfs`.
+    pub async fn save_all(&self) -> Result<SavedFiles> {
+        let saved = self.commit_every_file().await?;
+        let publications: Vec<_> =
+            saved.0.iter().map(|(inode, _)| self.committer.publish(std::slice::from_ref(inode))).collect();
+        stream::iter(publications).buffer_unordered(SAVES_AT_ONCE).try_collect::<()>().await?;
+        Ok(saved)
     }
 
-    async fn save(&self, inode: Arc<Inode>) -> Result<()> {
-        let (losses, may_have_dirty_pages) = {
-            let state = inode.state.lock();
-            (state.losses.count(), state.handles.may_be_mapped())
+    /// Returns once all writes and stores so far are durable or lost.
+    pub async fn commit_every_file(&self) -> Result<SavedFiles> {
+        let commit = async |inode: Arc<Inode>| {
+            let (losses, may_have_dirty_pages) = {
+                let state = inode.state.lock();
+                (state.losses.count(), state.handles.may_be_mapped())
+            };
+            if may_have_dirty_pages {
+                self.kernel_cache.collect_stores(&inode).await;
+            }
+            self.committer.commit_all(&inode).await;
+            (inode, losses)
         };
-        if may_have_dirty_pages {
-            self.kernel_cache.collect_stores(&inode).await;
-        }
-        self.committer.commit_all(&inode).await;
-        inode.state.lock().losses.since(losses)?;
-        match self.mappings.announce(&inode).await {
-            Err(FileError::InodeGone) => Ok(()),
-            outcome => outcome,
-        }
+        let commits: Vec<_> = self.inodes.being_written().into_iter().map(commit).collect();
+        let inodes = stream::iter(commits).buffer_unordered(SAVES_AT_ONCE).collect().await;
+        self.session.flush().await.map(|()| SavedFiles(inodes))
     }
 
     /// Has the kernel send what the job has stored to its mappings of files.
-    pub async fn collect_stores_of(&self, job: &JobRecord) {
+    pub async fn collect_stores_of(&self, job: &JobRecord) -> Result<()> {
         let files: Vec<_> = job.mappable_files.lock().iter().copied().collect();
         for inode in files.into_iter().filter_map(|id| self.inodes.get(id).ok()) {
-            _ = tokio::time::timeout(WRITE_TIMEOUT, self.kernel_cache.collect_stores(&inode)).await;
+            if inode.state.lock().mapping.is_claimed() && !self.kernel_cache.try_to_write_back(&inode).await {
+                // A drop may need the inode's lock, which the caller may hold.
+                let dropping = self.kernel_cache.drop_all_pages(&inode);
+                tokio::time::timeout(WRITE_TIMEOUT, dropping).await.map_err(|_| FileError::Mapped)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The kernel does not tell of a store to a mapping, so a job's `stat` has it written back to show its time.
+    pub async fn collect_stores_for_stat(&self, inode: &Inode, thread: u32) {
+        if inode.state.lock().may_have_stores() && system_calls::is_stat(thread).await {
+            self.kernel_cache.try_to_write_back(inode).await;
         }
     }
 
@@ -155,7 +185,7 @@ impl OpenFiles {
             .filter(|inode| inode.state.lock().losses.has_written_after(job, 0))
             .collect();
         // It fails only if the file or the session is gone.
-        join_all(written.iter().map(|inode| self.mappings.announce(inode))).await;
+        join_all(written.iter().map(|inode| self.committer.announce(inode))).await;
     }
 
     pub async fn publish(&self) -> Result<()> {

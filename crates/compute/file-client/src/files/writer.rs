@@ -13,6 +13,7 @@ use crate::Result;
 use crate::commit::Committer;
 use crate::inode::batch::{Batch, BatchKind, Segment};
 use crate::inode::buffers::{Buffer, Buffers, LARGE_BYTES};
+use crate::inode::changed_pages::by_page;
 use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, Inodes, PageRequest, State};
 use crate::kernel_cache::KernelCache;
@@ -59,6 +60,16 @@ fn with_hole(offset: u64, data: &[u8], hole: &Range<u64>) -> Vec<u8> {
     let mut data = data.to_vec();
     data[place(hole.start)..place(hole.end)].fill(0);
     data
+}
+
+/// Notes the pages that the kernel has, or is reading, and that lack a write to `range`. A store to one is no race with it.
+fn note_bypass(state: &mut State, range: &Range<u64>, lacks_write: impl Fn(u64) -> bool) {
+    for part in by_page(range) {
+        let page = part.start / PAGE_BYTES as u64;
+        if lacks_write(page) && (state.twins.get(&part).is_some() || state.exposure.is_busy(page)) {
+            state.twins.note_bypass(part);
+        }
+    }
 }
 
 fn held_up_bytes(inode: &Inode) -> usize {
@@ -226,7 +237,7 @@ impl Writer {
         let batch = state.pending.newest_batch();
         job.inspect(|job| state.losses.note_write(job, batch));
         if write.source == Source::WriteBack {
-            state.losses.note_write_back(batch);
+            state.losses.note_write_back(batch, &segment.range());
         }
         let range = write.offset..write.offset + data.len() as u64;
         let zeroed: Vec<_> = state.kernel_size.pages_zeroed_before(write.offset).collect();
@@ -247,6 +258,9 @@ impl Writer {
         // lose those bytes of a store that equal what the write replaced.
         if with_twins && through_cache {
             state.twins.update(write.offset, data, &whole);
+        }
+        if with_twins {
+            note_bypass(&mut state, &range, |page| !through_cache || whole.contains(&page));
         }
         if write.source == Source::WriteThrough && !zeroed.is_empty() {
             whole.extend(zeroed);
@@ -281,7 +295,8 @@ impl Writer {
             state.pending.use_buffer(kind, buffer);
             self.inodes.mark_unsettled(inode);
         }
-        state.pending.push(segment);
+        let unchecked = segment.before.map(|_| state.twins.unchecked(&segment.range()));
+        state.pending.push(segment, unchecked.unwrap_or_default());
         if kind == BatchKind::Append && inode.is_shared() {
             state.pending.note_appender(thread);
         }
@@ -330,6 +345,7 @@ impl Writer {
     /// The kernel drops the hole's pages only afterwards, so a thread that stores to one could have all of it written again.
     /// Until we have had them dropped, write-backs are taken to have zeros there.
     pub async fn punch(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        self.committer.collect_others_stores(&file.inode).await?;
         file.inode.state.lock().begin_punch(range.clone());
         let outcome = self.commit_hole(file, range.clone()).await;
         self.kernel_cache.drop_pages(&file.inode, range).await;
@@ -342,6 +358,6 @@ impl Writer {
         let (offset, length) = (range.start, range.end - range.start);
         self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
         file.inode.state.lock().twins.zero(range);
-        Ok(())
+        self.committer.announce(&file.inode).await
     }
 }

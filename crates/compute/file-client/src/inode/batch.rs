@@ -51,6 +51,9 @@ pub struct Batch<Data = Bytes> {
     pieces: Vec<Piece>,
     end: u64,
     pub data: Data,
+    /// The bytes of a patch whose twins were missing, or lacked one of this machine's own writes. If the file differs from
+    /// their twins, that shows no race.
+    pub unchecked: Vec<Range<u64>>,
 }
 
 /// Part of a write. With `before`, only the bytes that differ from it count.
@@ -108,7 +111,7 @@ impl<Data: AsRef<[u8]>> Batch<Data> {
 
 impl Batch<Buffer> {
     pub fn new(kind: BatchKind, data: Buffer) -> Self {
-        Self { kind, pieces: Vec::new(), end: 0, data }
+        Self { kind, pieces: Vec::new(), end: 0, data, unchecked: Vec::new() }
     }
 
     /// Whether a write could join, given a large enough buffer. It is never split, so appends stay whole.
@@ -137,13 +140,19 @@ impl Batch<Buffer> {
 
     pub fn freeze(self) -> (Batch, Room) {
         let (data, room) = self.data.freeze();
-        (Batch { kind: self.kind, pieces: self.pieces, end: self.end, data }, room)
+        (Batch { kind: self.kind, pieces: self.pieces, end: self.end, data, unchecked: self.unchecked }, room)
     }
 }
 
 impl Batch {
     pub fn empty_append() -> Self {
-        Self { kind: BatchKind::Append, pieces: Vec::new(), end: 0, data: Bytes::new() }
+        Self {
+            kind: BatchKind::Append,
+            pieces: Vec::new(),
+            end: 0,
+            data: Bytes::new(),
+            unchecked: Vec::new(),
+        }
     }
 
     /// The extents that say this batch, once its buffer is stored as `chunk`. An append's count from the

@@ -32,7 +32,7 @@ pub struct Exposure {
     busy: Vec<Range<u64>>,
 }
 
-fn pages_of(bytes: &Range<u64>) -> Range<u64> {
+pub(super) fn pages_of(bytes: &Range<u64>) -> Range<u64> {
     bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)
 }
 

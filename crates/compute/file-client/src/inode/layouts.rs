@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use sk_protocol::storage::Layout;
 
-use super::State;
+use super::{State, revision};
 
 const WINDOWS_MAX: usize = 16;
 
@@ -41,9 +41,27 @@ impl State {
     /// A layout that one of our commits has overtaken is not kept.
     pub fn learn_layout(&mut self, from: u64, layout: Layout, asked_at: Instant) {
         self.learn(layout.attributes, asked_at);
-        if layout.attributes.version == self.attributes.version {
+        if revision(&layout.attributes) == revision(&self.attributes) {
             self.layouts.windows.truncate(WINDOWS_MAX - 1);
             self.layouts.windows.push_front((from, Arc::new(layout)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::storage::{Attributes, FileKind, InodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_layout_from_before_a_joined_append_is_not_kept_although_its_version_is_current() {
+        let before =
+            Attributes { kind: FileKind::Regular, size: 10, ..crate::inode::directory(InodeId(9), 0) };
+        let mut state = State::new(before, Instant::now());
+        state.learn_own_commit(Attributes { size: 20, ..before }, Instant::now());
+        state.learn_layout(0, Layout::empty(before), Instant::now());
+        assert!(state.layouts.covering(0).is_none());
+        assert_eq!(state.size(), 20);
     }
 }

@@ -1,9 +1,11 @@
 //! Writes that were accepted and then could not be saved, and the jobs that have yet to hear of that.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use sk_protocol::storage::{FileError, InodeId};
 
+use super::handles::OpenFile;
 use crate::callers::jobs::JobRecord;
 
 #[derive(Default)]
@@ -12,20 +14,42 @@ pub struct Losses {
     last: Option<FileError>,
     /// Those that a `write` or `fsync` has reported. Programs often ignore what `close` says, and an exit always does.
     reported: u64,
+    /// The count at the last loss that was no race. Such a loss takes all pending writes, and so concerns every writer.
+    last_of_all: u64,
+    /// Those that a login machine's `syncfs` has reported. Its caller may be a stranger, so the file's own calls still do.
+    reported_by_syncfs: u64,
+    /// The count at the last loss of stores that no job answers for. No `close` need follow those.
+    last_of_unsupervised_stores: u64,
     writers: Vec<Writer>,
 }
 
+#[derive(Default)]
 struct Writer {
     job: Weak<JobRecord>,
     /// The number of the newest batch that may have bytes of the job's.
     last_batch: u64,
     mappable_handles: usize,
+    /// All that the job has ever mapped of the file lies within this range.
+    mapped: Option<Range<u64>>,
+    /// The count at the last race that the job may have lost.
+    last_race: u64,
     has_unheard_loss: bool,
 }
 
 impl Writer {
     fn is(&self, job: &Arc<JobRecord>) -> bool {
         self.job.as_ptr() == Arc::as_ptr(job)
+    }
+
+    fn has_mapped(&self, bytes: &Range<u64>) -> bool {
+        self.mapped.as_ref().is_some_and(|mapped| mapped.start < bytes.end && bytes.start < mapped.end)
+    }
+
+    /// The job fails unless it hears of the loss.
+    fn blame(&mut self, error: FileError) {
+        if !std::mem::replace(&mut self.has_unheard_loss, true) {
+            self.job.upgrade().inspect(|job| job.add_unheard_loss(error));
+        }
     }
 }
 
@@ -50,26 +74,79 @@ impl Losses {
 
     pub fn add(&mut self, error: FileError) {
         (self.count, self.last) = (self.count + 1, Some(error));
+        self.last_of_all = self.count;
     }
 
     /// Every batch after the first `settled` is lost. The jobs that wrote them fail unless they hear of it.
-    pub fn add_batches(&mut self, settled: u64, error: FileError) {
+    pub fn add_batches(&mut self, settled: u64, error: FileError, has_stores: bool) {
         self.add(error);
         for writer in self.writers.iter_mut().filter(|writer| writer.last_batch > settled) {
             writer.last_batch = 0;
-            if !std::mem::replace(&mut writer.has_unheard_loss, true) {
-                writer.job.upgrade().inspect(|job| job.add_unheard_loss(error));
-            }
+            writer.blame(error);
         }
+        if has_stores {
+            self.note_lost_stores();
+        }
+    }
+
+    /// The batch after the first `settled` has lost its stores to the words at these offsets, and nothing else.
+    pub fn add_race(&mut self, settled: u64, words: &[u64]) {
+        (self.count, self.last) = (self.count + 1, Some(FileError::Mapped));
+        let count = self.count;
+        let has_mapped = |writer: &Writer| words.iter().any(|&word| writer.has_mapped(&(word..word + 1)));
+        for writer in self.storers(|writer| writer.last_batch > settled, has_mapped) {
+            writer.last_race = count;
+            writer.blame(FileError::Mapped);
+        }
+        self.note_lost_stores();
+    }
+
+    fn note_lost_stores(&mut self) {
+        if self.writers.is_empty() {
+            self.last_of_unsupervised_stores = self.count;
+        }
+    }
+
+    /// The kernel does not say whose stores it writes back. They are taken for those of each suspect that has mapped their
+    /// bytes, and for every suspect's if we know of no such mapping.
+    fn storers(
+        &mut self,
+        is_suspect: impl Fn(&Writer) -> bool,
+        has_mapped: impl Fn(&Writer) -> bool,
+    ) -> impl Iterator<Item = &mut Writer> {
+        let is_known = self.writers.iter().any(|writer| is_suspect(writer) && has_mapped(writer));
+        self.writers.iter_mut().filter(move |writer| is_suspect(writer) && (!is_known || has_mapped(writer)))
     }
 
     pub fn since(&self, count: u64) -> Result<(), FileError> {
         self.last.filter(|_| self.count > count).map_or(Ok(()), Err)
     }
 
+    /// The same, but for other jobs' races.
+    pub fn concerning(&self, job: Option<&Arc<JobRecord>>, count: u64) -> Result<(), FileError> {
+        let has_raced = |job| self.writers.iter().any(|writer| writer.is(job) && writer.last_race > count);
+        if self.last_of_all > count || job.is_none_or(has_raced) { self.since(count) } else { Ok(()) }
+    }
+
+    /// The losses that are this handle's to report.
+    pub fn of(&self, file: &OpenFile) -> Result<(), FileError> {
+        self.concerning(file.job().as_ref(), file.losses_at_open)
+    }
+
+    /// Whether the file must be remembered, even once it is closed, until a login machine's `syncfs` has told of its loss.
+    pub fn await_syncfs(&self) -> bool {
+        self.has_any() && self.last_of_unsupervised_stores > self.reported.max(self.reported_by_syncfs)
+    }
+
+    /// For a login machine's `syncfs` that began after `count` losses. It also reports earlier ones that nobody has heard of.
+    pub fn report_to_syncfs(&mut self, count: u64) -> Result<(), FileError> {
+        let heard = self.reported.max(std::mem::replace(&mut self.reported_by_syncfs, self.count));
+        self.since(count.min(heard))
+    }
+
     /// For a call whose error programs do look at.
     pub fn report_since(&mut self, count: u64, to: Option<&Arc<JobRecord>>) -> Result<(), FileError> {
-        self.since(count).inspect_err(|_| {
+        self.concerning(to, count).inspect_err(|_| {
             self.reported = self.count;
             if let Some(job) = to
                 && std::mem::take(&mut self.writer(job).has_unheard_loss)
@@ -83,10 +160,14 @@ impl Losses {
         self.writer(job).last_batch = batch;
     }
 
-    /// The kernel does not say whose stores it writes back.
-    pub fn note_write_back(&mut self, batch: u64) {
-        let mappers = self.writers.iter_mut().filter(|writer| writer.mappable_handles > 0);
-        mappers.for_each(|writer| writer.last_batch = batch);
+    pub fn note_write_back(&mut self, batch: u64, bytes: &Range<u64>) {
+        let storers = self.storers(|writer| writer.mappable_handles > 0, |writer| writer.has_mapped(bytes));
+        storers.for_each(|writer| writer.last_batch = batch);
+    }
+
+    pub fn note_mapping(&mut self, job: &Arc<JobRecord>, bytes: Range<u64>) {
+        let mapped = self.writer(job).mapped.get_or_insert(bytes.clone());
+        *mapped = mapped.start.min(bytes.start)..mapped.end.max(bytes.end);
     }
 
     pub fn add_mappable_handle(&mut self, job: &Arc<JobRecord>, file: InodeId) {
@@ -106,6 +187,13 @@ impl Losses {
         self.writers.iter().any(|writer| writer.is(job) && writer.last_batch > settled)
     }
 
+    /// Whether the job has written to the file, or could have stored to it.
+    pub fn may_write(&self, job: &Arc<JobRecord>) -> bool {
+        self.writers
+            .iter()
+            .any(|writer| writer.is(job) && (writer.last_batch > 0 || writer.mappable_handles > 0))
+    }
+
     /// Nobody can read the file again, so nobody will miss what is still on its way.
     pub fn abandon(&mut self) {
         self.last = None;
@@ -115,8 +203,7 @@ impl Losses {
     fn writer(&mut self, job: &Arc<JobRecord>) -> &mut Writer {
         let index = self.writers.iter().position(|writer| writer.is(job)).unwrap_or_else(|| {
             self.writers.retain(|writer| writer.job.strong_count() > 0);
-            let job = Arc::downgrade(job);
-            self.writers.push(Writer { job, last_batch: 0, mappable_handles: 0, has_unheard_loss: false });
+            self.writers.push(Writer { job: Arc::downgrade(job), ..Writer::default() });
             self.writers.len() - 1
         });
         &mut self.writers[index]

@@ -1,6 +1,6 @@
 //! What this node and the others know of each other's [mappings](crate::coherence::mappings) of one file.
 
-use sk_protocol::storage::DataVersion;
+use sk_protocol::storage::{DataVersion, FileError};
 
 use super::State;
 
@@ -8,6 +8,10 @@ use super::State;
 pub struct Mapping {
     /// No other node's mapping lacks this version.
     announced: DataVersion,
+    /// The version that this machine's last commit made.
+    committed: DataVersion,
+    /// How many of this machine's calls are changing the file's size.
+    resizes: usize,
     /// The ends of handles whose stores those mappings may still lack.
     unannounced_releases: usize,
     /// From the batch with this number on, other nodes have waited for our mappings. So a change that a store missed was a race.
@@ -16,8 +20,10 @@ pub struct Mapping {
     last_outdated_batch: u64,
     /// A delegation stands in for the claim to map the file, which must be stored before that ends.
     has_noted_claim: bool,
-    /// The file is a [database's](crate::files::databases) index, which this node has to itself.
-    is_own_index: bool,
+    /// The file is a [database's](crate::files::databases) index, which this node has had to itself since it counted so many losses.
+    own_index_since: Option<u64>,
+    /// A program was refused byte 0 while this node lacked the index. So it takes the index for one that others keep current.
+    has_misled_joiner: bool,
     /// It has been mapped since a lock last suggested that it is an index.
     was_mapped_since_sign: bool,
     /// A truncation was answered while the file was not mapped, and the kernel may have yet to zero the part that it adds.
@@ -27,6 +33,27 @@ pub struct Mapping {
 impl Mapping {
     pub fn note_announced(&mut self, version: DataVersion) {
         self.announced = self.announced.max(version);
+    }
+
+    pub(super) fn note_own_commit(&mut self, version: DataVersion) {
+        self.committed = self.committed.max(version);
+    }
+
+    pub fn has_unannounced_commit(&self) -> bool {
+        self.announced < self.committed
+    }
+
+    pub(super) fn begin_resize(&mut self) {
+        self.resizes += 1;
+    }
+
+    pub(super) fn end_resize(&mut self) {
+        self.resizes -= 1;
+    }
+
+    /// Meanwhile the kernel takes no other size, and during a truncation it writes no page back.
+    pub fn is_resizing(&self) -> bool {
+        self.resizes > 0
     }
 
     pub fn begin_unannounced_release(&mut self) {
@@ -74,7 +101,16 @@ impl Mapping {
     }
 
     pub fn is_own_index(&self) -> bool {
-        self.is_own_index
+        self.own_index_since.is_some()
+    }
+
+    /// A program has asked to have byte 0 to itself, as LMDB does to learn whether it must set the index up.
+    pub fn note_founding(&mut self, is_granted: bool) {
+        self.has_misled_joiner = !is_granted;
+    }
+
+    pub fn has_misled_joiner(&self) -> bool {
+        self.has_misled_joiner && !self.is_own_index()
     }
 
     pub fn note_index_sign(&mut self) {
@@ -91,7 +127,7 @@ impl Mapping {
 
     /// No handle is left that could back a mapping.
     pub(super) fn note_last_close(&mut self) {
-        self.is_own_index = false;
+        (self.own_index_since, self.has_misled_joiner) = (None, false);
         if std::mem::take(&mut self.has_noted_claim) {
             self.first_checked_batch = None;
         }
@@ -119,7 +155,20 @@ impl State {
         is_unmapped
     }
 
+    /// Whether the kernel may have stores that others could want. Nobody wants a database's index while it is in use.
+    pub fn may_have_stores(&self) -> bool {
+        self.handles.may_be_mapped() && self.mapping.is_claimed() && !self.mapping.is_own_index()
+    }
+
     pub fn note_own_index(&mut self) {
-        self.mapping.is_own_index = self.handles.may_be_mapped();
+        if self.handles.may_be_mapped() {
+            self.mapping.own_index_since.get_or_insert(self.losses.count());
+        }
+    }
+
+    /// Fails if the file is an index that has lost stores while in use. What was saved of it describes an older state of its
+    /// database, so nobody may have it until all its users have closed it, and the next sets it up anew.
+    pub fn check_index(&self) -> Result<(), FileError> {
+        self.mapping.own_index_since.map_or(Ok(()), |count| self.losses.since(count))
     }
 }

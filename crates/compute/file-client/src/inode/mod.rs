@@ -58,7 +58,7 @@ use self::mapping::Mapping;
 use self::pending::Pending;
 pub use self::pending::Sealed;
 pub use self::reprieve::SCRATCH_WRITE_DELAY;
-pub use self::requests::{PageRequest, SizePromise};
+pub use self::requests::{PageRequest, Resizing, SizePromise};
 use self::runners::Runners;
 use self::size_guard::SizeGuard;
 pub use self::table::Inodes;
@@ -362,15 +362,16 @@ impl State {
         if self.lacks_only(attributes.version) {
             self.cached_version = Some(attributes.version);
         }
+        self.mapping.note_own_commit(attributes.version);
         self.learn(attributes, asked_at);
     }
 
     /// Answers can pass each other, so an older one never replaces a newer.
     pub fn learn(&mut self, attributes: Attributes, asked_at: Instant) {
         let known = &self.attributes;
-        let age = (attributes.version, attributes.changed, asked_at);
-        if age >= (known.version, known.changed, self.asked_at) {
-            if attributes.version != known.version {
+        let age = (revision(&attributes), attributes.changed, asked_at);
+        if age >= (revision(known), known.changed, self.asked_at) {
+            if revision(&attributes) != revision(known) {
                 self.layouts.clear();
             }
             self.attributes = attributes;
@@ -448,6 +449,7 @@ impl State {
         self.pending.is_empty()
             && self.unsaved_times.get().is_none()
             && !self.mapping.has_unannounced_releases()
+            && !self.losses.await_syncfs()
     }
 
     /// Nobody can read the file again, so what is not yet on its way need never be sent.
@@ -456,6 +458,12 @@ impl State {
         self.unsaved_times.discard();
         self.losses.abandon();
     }
+}
+
+/// Identifies a file's contents, and puts them in order. The version alone does not: an append that
+/// [joins the last](sk_storage_client::Session::commit_later) keeps it, though the file grows and its last chunk is replaced.
+fn revision(attributes: &Attributes) -> (DataVersion, u64) {
+    (attributes.version, if attributes.kind == FileKind::Regular { attributes.size } else { 0 })
 }
 
 /// A directory that the storage monitors have not described.

@@ -85,8 +85,11 @@ impl Pending {
         }
     }
 
-    pub fn push(&mut self, segment: Segment<&[u8]>) {
-        self.open.as_mut().expect("it has been given a buffer").0.push(segment);
+    /// `unchecked` is for a patch: see [`Batch::unchecked`].
+    pub fn push(&mut self, segment: Segment<&[u8]>, unchecked: Vec<Range<u64>>) {
+        let (batch, _) = self.open.as_mut().expect("it has been given a buffer");
+        batch.push(segment);
+        batch.unchecked.extend(unchecked);
     }
 
     /// The caller must then [queue](Pending::enqueue) the batch, or [say that it is committed](Pending::note_committed_at_once).
@@ -177,16 +180,17 @@ impl Pending {
         sealed.chain(self.open.iter().map(|(batch, _)| (batch.kind, batch.end(), batch.len())))
     }
 
+    /// The size that these writes give the file at least. A patch never changes a file's size.
     pub fn end(&self) -> u64 {
-        self.outlines().map(|(_, end, _)| end).max().unwrap_or(0)
+        self.end_of_overwrites().max(self.end_of(BatchKind::Append))
     }
 
-    pub fn end_without_appends(&self) -> u64 {
-        self.outlines()
-            .filter(|(kind, ..)| *kind != BatchKind::Append)
-            .map(|(_, end, _)| end)
-            .max()
-            .unwrap_or(0)
+    pub fn end_of_overwrites(&self) -> u64 {
+        self.end_of(BatchKind::Overwrite)
+    }
+
+    fn end_of(&self, chosen: BatchKind) -> u64 {
+        self.outlines().filter(|(kind, ..)| *kind == chosen).map(|(_, end, _)| end).max().unwrap_or(0)
     }
 
     pub fn bytes(&self) -> u64 {

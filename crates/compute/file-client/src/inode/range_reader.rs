@@ -11,7 +11,7 @@ use sk_storage_client::Session;
 
 use crate::Result;
 use crate::inode::batch::Segment;
-use crate::inode::{Inode, Layouts, State};
+use crate::inode::{Inode, Layouts, State, revision};
 
 const FETCHES_AT_ONCE: usize = 16;
 /// Extents this close in one chunk are fetched together.
@@ -41,12 +41,30 @@ impl<'a> RangeReader<'a> {
         Self { session, inode, with_pending: true }
     }
 
-    pub async fn read(&self, mut range: Range<u64>) -> Result<Vec<Bytes>> {
+    pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
+        self.read_noting(range, |_, _| ()).await
+    }
+
+    /// Also gives the extents from which the bytes came.
+    pub async fn read_with_sources(&self, range: Range<u64>) -> Result<(Vec<u8>, Vec<Extent>)> {
+        let mut sources = Vec::new();
+        let note = |layout: &Layout, part| sources.extend(clip(&layout.extents, &part));
+        let contents = self.read_noting(range, note).await?;
+        Ok((contents.concat(), sources))
+    }
+
+    /// Calls `note` for each part of the range, with the layout by which it was read.
+    async fn read_noting(
+        &self,
+        mut range: Range<u64>,
+        mut note: impl FnMut(&Layout, Range<u64>),
+    ) -> Result<Vec<Bytes>> {
         let mut contents = Vec::new();
         let mut attempts = 0;
         while let Some((plan, ())) = self.plan(range.clone(), |_, _| ()).await? {
-            let end = plan.range.end;
+            let (end, layout) = (plan.range.end, plan.layout.clone());
             if self.carry_out(plan, &mut attempts, &mut contents).await? {
+                note(&layout, range.start..end);
                 range.start = end;
             }
         }
@@ -88,13 +106,14 @@ impl<'a> RangeReader<'a> {
                 fetched = Some(self.layout_at(range.start).await?);
             }
             let state = self.inode.state.lock();
-            let pending_end = if self.with_pending { state.pending.end_without_appends() } else { 0 };
+            let pending_end = if self.with_pending { state.pending.end_of_overwrites() } else { 0 };
             let end = range.end.min(state.attributes.size.max(pending_end));
             if range.start >= end {
                 return Ok(None);
             }
             // A commit takes its writes out of the pending ones, so only the newest layout has them all.
-            let fetched = fetched.filter(|layout| layout.attributes.version == state.attributes.version);
+            let fetched =
+                fetched.filter(|layout| revision(&layout.attributes) == revision(&state.attributes));
             if let Some(layout) = fetched.or_else(|| state.layouts.covering(range.start)) {
                 let range = range.start..end.min(layout.complete_until);
                 let pending =
@@ -149,7 +168,7 @@ impl<'a> RangeReader<'a> {
 }
 
 /// The parts of ascending, disjoint extents that lie in `range`.
-pub(super) fn clip(extents: &[Extent], range: &Range<u64>) -> Vec<Extent> {
+pub fn clip(extents: &[Extent], range: &Range<u64>) -> Vec<Extent> {
     let first = extents.partition_point(|extent| extent.end() <= range.start);
     let clip_one = |extent: &Extent| {
         let offset = extent.offset.max(range.start);

@@ -21,6 +21,22 @@ impl Drop for PageRequest {
     }
 }
 
+/// A truncation, or a `fallocate` that may extend the file.
+pub struct Resizing<'a>(&'a Inode);
+
+impl<'a> Resizing<'a> {
+    pub fn begin(inode: &'a Inode) -> Self {
+        inode.state.lock().mapping.begin_resize();
+        Self(inode)
+    }
+}
+
+impl Drop for Resizing<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().mapping.end_resize();
+    }
+}
+
 /// An answer from which the kernel will take a size. Keep this until it has been sent.
 #[must_use]
 pub struct SizePromise(Arc<Inode>, u64);

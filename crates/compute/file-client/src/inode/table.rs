@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{Attributes, FileError, InodeId};
 
-use super::{Inode, Sharing};
+use super::{Inode, Sharing, State};
 use crate::Result;
 use crate::callers::jobs::JobRecord;
 
@@ -21,6 +21,8 @@ pub struct Inodes {
     unsettled: [Mutex<HashMap<InodeId, Arc<Inode>>>; 2],
     /// Those of the unsettled that have had stores to a mapping.
     patched: Mutex<HashMap<InodeId, Arc<Inode>>>,
+    /// The shared files that are open for writing.
+    writable: Mutex<HashMap<InodeId, Arc<Inode>>>,
 }
 
 #[derive(Default)]
@@ -129,6 +131,22 @@ impl Inodes {
         inodes.retain(|inode| is_written_by(inode, job));
         inodes.retain(|inode| inode.state.lock().pending.has_patches());
         inodes
+    }
+
+    /// Call it with the state locked, whenever the file has got or lost a handle that can write.
+    pub fn note_writers(&self, inode: &Arc<Inode>, state: &State) {
+        if state.handles.has_writer() && inode.is_shared() {
+            self.writable.lock().insert(inode.id, inode.clone());
+        } else {
+            self.writable.lock().remove(&inode.id);
+        }
+    }
+
+    /// The shared files that are open for writing, or still have something to save.
+    pub fn being_written(&self) -> Vec<Arc<Inode>> {
+        let mut inodes = self.writable.lock().clone();
+        inodes.extend(self.unsettled_of_kind(true).into_iter().map(|inode| (inode.id, inode)));
+        inodes.into_values().collect()
     }
 
     pub fn unmark_if_settled(&self, inode: &Inode) {

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use sk_protocol::storage::Extent;
 
+use super::exposure::pages_of;
 use super::slabs::{Slabs, Slot};
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
@@ -31,6 +32,8 @@ pub struct Twins {
     clock: u64,
     /// The kernel may still have pages from before twins were kept.
     are_incomplete: bool,
+    /// By page: the bytes that this machine has written behind the back of the kernel's copy, and the clock at that time.
+    bypassed: BTreeMap<u64, (Range<u64>, u64)>,
 }
 
 /// Cuts a range at page boundaries, into the page's number, the part of it, and that part's place in the range.
@@ -106,9 +109,29 @@ impl Twins {
         before
     }
 
+    /// This machine has written these bytes of one page, and the kernel's copy of that page lacks them.
+    pub fn note_bypass(&mut self, bytes: Range<u64>) {
+        let (hull, stamp) = self.bypassed.entry(bytes.start / PAGE_BYTES).or_insert((bytes.clone(), 0));
+        (*hull, *stamp) = (hull.start.min(bytes.start)..hull.end.max(bytes.end), self.clock);
+    }
+
+    /// The kernel has asked for these pages, and will get all that has been written to them so far.
+    pub fn begin_read(&mut self, range: &Range<u64>) {
+        self.bypassed.extract_if(pages_of(range), |_, _| true).for_each(drop);
+    }
+
+    /// The parts of `range` in which [`Twins::before`] may differ from the file although no other machine has written.
+    pub fn unchecked(&self, range: &Range<u64>) -> Vec<Range<u64>> {
+        let of_page = |page| match self.pages.contains_key(&page) {
+            true => self.bypassed.get(&page).map(|(bytes, _)| bytes.clone()),
+            false => Some(page * PAGE_BYTES..(page + 1) * PAGE_BYTES),
+        };
+        pages_of(range).filter_map(of_page).collect()
+    }
+
     /// Follows a truncation or a punched hole.
     pub fn zero(&mut self, range: Range<u64>) {
-        for (page, twin) in self.pages.range_mut(range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)) {
+        for (page, twin) in self.pages.range_mut(pages_of(&range)) {
             twin.source = None;
             let place = |offset: u64| offset.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES) as usize;
             self.memory[twin.slot][place(range.start)..place(range.end)].fill(0);
@@ -160,9 +183,9 @@ impl Twins {
     }
 
     pub fn remove_older(&mut self, range: Range<u64>, clock: u64) {
-        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        self.bypassed.extract_if(pages_of(&range), |_, (_, stamp)| *stamp < clock).for_each(drop);
         self.pages
-            .extract_if(pages, |_, twin| twin.stamp < clock)
+            .extract_if(pages_of(&range), |_, twin| twin.stamp < clock)
             .for_each(|(_, twin)| self.memory.free(twin.slot));
     }
 

@@ -42,6 +42,9 @@ impl Volume {
                 inode.state.lock().ceiling.note_reader(thread);
             }
             client.namespace.refresh_attributes(&inode).await?;
+            if job.is_some() {
+                client.files.collect_stores_for_stat(&inode, thread).await;
+            }
             let is_fifo = inode.state.lock().attributes().kind == FileKind::Fifo;
             if is_fifo && inode.is_shared() {
                 // The kernel opens a FIFO without telling us, but it checks the permissions first.
@@ -115,7 +118,7 @@ impl Volume {
                     && client.session.leased(inode) == Some(state.attributes())
             };
             let current = client.inodes.get(inode).ok().filter(is_sole_change);
-            let changed = client.namespace.set_attributes(inode, changes, user.as_ref()).await?;
+            let changed = client.files.set_attributes(inode, changes, user.as_ref()).await?;
             client.standbys.before_showing(inode, job.as_ref()).await?;
             if let Some(known) = current.filter(|_| client.session.is_delegated(inode)) {
                 // Only this call has changed the permissions, and the kernel takes them before it returns.

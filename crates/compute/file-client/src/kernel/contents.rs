@@ -25,6 +25,7 @@ use crate::inode::buffers::Parked;
 use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, SizePromise};
 use crate::kernel::placement;
+use crate::kernel_cache::KernelCache;
 use crate::kernel_cache::gate::{Gate, Paused};
 
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
@@ -124,7 +125,7 @@ impl Volume {
     fn run_ahead(&self, file: &OpenFile, request: Range<u64>) {
         // A handle that has lost writes must fail, but the read-ahead thread's newer one would not.
         if let Some(read_ahead) = &self.read_ahead
-            && file.inode.state.lock().losses.since(file.losses_at_open).is_ok()
+            && file.inode.state.lock().losses.of(file).is_ok()
             && let Some(ahead) =
                 file.read_pattern.lock().advance(request, self.client.budget.read_ahead_bytes)
         {
@@ -241,7 +242,7 @@ impl Volume {
             match (sync, waits) {
                 (true, _) => {
                     client.prepare_for_sync(&file).await?;
-                    client.files.fsync(&file).await?
+                    client.files.sync_write(&file, write.thread, length).await?
                 }
                 (false, true) => client.committer.finish_write(&file).await?,
                 (false, false) => {}
@@ -291,12 +292,17 @@ impl Volume {
         let work = async move |client: Arc<Client>| {
             let _locked = Gate::note_locked(&file.inode);
             if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
-                client.writer.punch(&file, range.clone()).await?;
+                let punching = client.writer.punch(&file, range.clone());
+                match growth {
+                    // It may be waiting for the mapping of a node whose truncation waits for this lock.
+                    None => KernelCache::lend_lock_during(&file.inode, punching).await?,
+                    Some(_) => punching.await?,
+                }
             }
             if growth.is_some() {
                 client.committer.sync(&file).await?;
                 file.inode.state.lock().kernel_size.let_grow(range.end);
-                client.namespace.extend(&file.inode, range.end).await?;
+                client.committer.resize(&file.inode, client.namespace.extend(&file.inode, range.end)).await?;
             }
             let promise = prepare_answer(&client, &file, None, growth).await;
             if growth.is_some() {

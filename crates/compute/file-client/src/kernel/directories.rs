@@ -118,6 +118,9 @@ impl Volume {
         self.serve_empty(caller, reply, async move |client| {
             if is_shared {
                 client.files.prepare_rename(job.as_ref(), &from).await?;
+                if mode == RenameMode::Exchange {
+                    client.files.prepare_rename(job.as_ref(), &to).await?;
+                }
             }
             let (parent, moves_both) = (from.0, is_shared && mode == RenameMode::Exchange && from.0 != to.0);
             let other = if moves_both { client.moved_folders.folder_at(to.0, &to.1).await } else { None };

@@ -9,6 +9,7 @@ use fuser::{
     ReplyCreate, ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
 };
 use sk_protocol::storage::{InodeId, NewInode};
+use sk_sys::ptrace::Tracee;
 use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 
 use super::{Volume, convert};
@@ -35,7 +36,8 @@ impl Volume {
         let (is_unsupervised, caller) = (self.root.is_unsupervised(), self.asking(request));
         let job = caller.job().cloned();
         let work = async move |client: Arc<Client>| {
-            if is_probe {
+            // The kernel opens a file anew to ask about its flags, with the inode's lock held if they are to be set.
+            if is_probe || (flags.0 == libc::O_RDONLY && !system_calls::is_opening_in_32_bits(thread).await) {
                 return client
                     .files
                     .open_for_probe(inode)
@@ -54,7 +56,7 @@ impl Volume {
             let file = client.files.open(inode, flags, check).await?;
             note_opener(&client, &file, flags, thread, job.as_ref()).await?;
             if is_unsupervised {
-                client.mappings.claim_for(&file).await.inspect_err(|_| client.files.release(file.id))?;
+                client.files.claim_or_release(&file).await?;
             }
             Ok(Some(file))
         };
@@ -94,10 +96,8 @@ impl Volume {
             client.inodes.note_parent(file.inode.id, parent);
             note_opener(&client, &file, flags, thread, job.as_ref()).await?;
             if root.is_unsupervised() {
-                client.mappings.claim_for(&file).await.inspect_err(|_| {
-                    client.files.release(file.id);
-                    client.kernel_cache.forget(file.inode.id, 1);
-                })?;
+                let claimed = client.files.claim_or_release(&file).await;
+                claimed.inspect_err(|_| client.kernel_cache.forget(file.inode.id, 1))?;
             }
             Ok((answer, file))
         };
@@ -179,7 +179,11 @@ impl Volume {
             return reply.error(Errno::ENOTTY);
         }
         let (caller, done) = (self.asking(request), |reply: ReplyIoctl, ()| reply.ioctl(0, &[]));
-        match (command, argument.try_into().map(u64::from_ne_bytes)) {
+        let words: Vec<_> = argument.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect();
+        // A supervisor has a pid namespace of its own.
+        let resolve = |thread: u64| Tracee(request.pid() as i32).resolve(thread as i32).ok();
+        let job_of = |thread| self.client.jobs.of_thread(resolve(thread)? as u32);
+        match (command, &words[..]) {
             (sk_sys::write_back::DROP_PAGES, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
                 let file = self.file(handle);
                 let work = async move |client: Arc<Client>| {
@@ -193,19 +197,27 @@ impl Volume {
             (rack_files::LOCKS, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
                 self.serve_list_locks(caller, self.file(handle), reply)
             }
-            (rack_files::SAVE_ALL, _) => {
-                self.serve(caller, reply, async |client| client.sync_all().await, done)
+            (rack_files::SAVE_ALL, &[thread]) => {
+                let job = job_of(thread);
+                let work = async move |client: Arc<Client>| {
+                    client.sync_all().await?;
+                    job.map_or(Ok(()), |job| job.check_losses())
+                };
+                self.serve(caller, reply, work, done)
             }
-            (rack_files::NOTE_MAPPING | rack_files::NOTE_READ_MAPPING, Ok(number)) => {
+            (rack_files::NOTE_MAPPING | rack_files::NOTE_READ_MAPPING, &[number, thread, start, end]) => {
+                let job = job_of(thread);
                 let is_writable = command == rack_files::NOTE_MAPPING;
                 let id = self.root.inode(INodeNo(number));
                 let work = async move |client: Arc<Client>| {
                     client.prepare_for_mapping(id).await?;
-                    client.databases.before_mapping(&client.inodes.get(id)?, is_writable).await
+                    let inode = client.inodes.get(id)?;
+                    job.inspect(|job| inode.state.lock().losses.note_mapping(job, start..end));
+                    client.databases.before_mapping(&inode, is_writable).await
                 };
                 self.serve(caller, reply, work, done)
             }
-            (rack_files::SAVE_STORES, Ok(number)) => {
+            (rack_files::SAVE_STORES, &[number]) => {
                 let id = self.root.inode(INodeNo(number));
                 let work = async move |client: Arc<Client>| {
                     client.files.save_stores_after_close(&client.inodes.get(id)?).await

@@ -12,7 +12,9 @@ use super::{Volume, convert};
 use crate::callers::identity;
 use crate::callers::jobs::{Caller, Effect, Purpose};
 use crate::client::Client;
+use crate::files::databases::Databases;
 use crate::files::locks::LockOutcome;
+use crate::inode::LockOwner;
 use crate::inode::handles::OpenFile;
 
 impl Volume {
@@ -37,6 +39,8 @@ impl Volume {
         let waiters = self.lock_waiters.clone();
         let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
+            let was_exclusive = |held: &LockOwner| held.owns(&lock) && held.was_exclusive;
+            let was_exclusive = file.inode.state.lock().lock_owners.iter().any(was_exclusive);
             let set = async {
                 if lock.mode == LockMode::Exclusive {
                     client
@@ -46,7 +50,9 @@ impl Volume {
                 client.files.await_closed_locks(&file).await;
                 let sign = client.databases.claim_if_mapped(&file, &lock, unsupervised).await?;
                 client.databases.before_lock(&file, &lock).await?;
-                let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await?;
+                let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await;
+                Databases::note_answer(&file, &lock, matches!(outcome, Ok(LockOutcome::Done)));
+                let outcome = outcome?;
                 if let LockOutcome::Done = outcome {
                     client.standbys.before_granting(file.inode.id, &lock, job.as_ref()).await?;
                     client.databases.after_lock(&file, &lock, sign).await?;
@@ -56,11 +62,13 @@ impl Volume {
             let outcome = set.await;
             waiters.lock().remove(&request);
             // Giving up a lock has committed the file's writes, and the next holder will build on them.
+            let lets_others_in =
+                lock.mode == LockMode::Unlocked || (lock.mode == LockMode::Shared && was_exclusive);
             match file.job() {
-                _ if lock.mode != LockMode::Unlocked => outcome,
+                _ if !lets_others_in => outcome,
                 Some(job) => job.check_losses().and(outcome),
-                None if file.access == OpenAccMode::O_RDONLY => outcome,
-                None => file.inode.state.lock().losses.since(file.losses_at_open).and(outcome),
+                None if file.access == OpenAccMode::O_RDONLY && !was_exclusive => outcome,
+                None => file.inode.state.lock().losses.of(&file).and(outcome),
             }
         };
         self.serve(caller, reply, work, move |reply, outcome| match outcome {

@@ -68,21 +68,26 @@ impl Volume {
                 client.files.end_writes_at(&caller.locked, caller.job()).await;
                 client.files.commit_stores_of(caller.job()).await;
             }
+            let mut collected = Ok(());
             if let Some(job) = caller.job().filter(|job| {
                 caller.is_changing()
                     && (client.session.is_short_of_room() || client.session.is_near_quota(job.uid))
             }) {
                 // Stores to a mapping may be about to be lost.
                 if caller.purpose == Purpose::Naming {
-                    client.files.collect_stores_of(job).await;
+                    collected = client.files.collect_stores_of(job).await;
                 }
                 client.files.commit_writes_of(job).await;
             }
-            let outcome =
-                match client.prepare_for(caller.effect, caller.job()).await.and_then(|()| caller.check()) {
-                    Ok(()) => work.await,
-                    Err(error) => Err(error),
-                };
+            let outcome = match client
+                .prepare_for(caller.effect, caller.job())
+                .await
+                .and(collected)
+                .and_then(|()| caller.check())
+            {
+                Ok(()) => work.await,
+                Err(error) => Err(error),
+            };
             if outcome.is_err() {
                 caller.await_end_if_failed().await;
             } else {

@@ -15,6 +15,7 @@ use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
 use super::{Volume, convert};
 use crate::callers::jobs::Effect;
+use crate::callers::system_calls;
 use crate::client::Client;
 use crate::files::release_barrier::SENTINEL;
 
@@ -409,7 +410,14 @@ impl Filesystem for Volume {
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
         let caller = self.changing(request).with_effect(Effect::None);
-        self.serve_empty(caller, reply, async |client| client.sync_all().await);
+        let unsupervised = self.root.is_unsupervised().then_some(request.pid());
+        self.serve_empty(caller, reply, async move |client| {
+            let saved = client.sync_all().await?;
+            match unsupervised {
+                Some(thread) if !system_calls::ignores_syncs_outcome(thread).await => saved.report_losses(),
+                _ => Ok(()),
+            }
+        });
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {

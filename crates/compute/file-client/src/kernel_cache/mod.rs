@@ -196,11 +196,15 @@ impl KernelCache {
 
     /// The same, in large requests and leaving the pages in the cache. It takes longer to begin than a drop.
     pub async fn write_back(&self, inode: &Arc<Inode>) {
-        sk_colocation::unpin();
-        if self.prober.with_file(inode.id, |file| sk_sys::write_back::complete(file.as_fd())).await.is_none()
-        {
+        if !self.try_to_write_back(inode).await {
             self.drop_all_pages(inode).await;
         }
+    }
+
+    /// Gives false if the file cannot be opened, as under a write lease.
+    pub async fn try_to_write_back(&self, inode: &Inode) -> bool {
+        sk_colocation::unpin();
+        self.prober.with_file(inode.id, |file| sk_sys::write_back::complete(file.as_fd())).await.is_some()
     }
 
     /// Has a touch take the inode's lock, and wait. Gives nothing if no touch can be made.
@@ -280,6 +284,15 @@ impl KernelCache {
         };
         sk_colocation::unpin();
         _ = self.runtime.spawn(dropping).await;
+    }
+
+    /// For writes that will never be committed, and are no longer pending. Nothing else would take them from a reader's mapping.
+    pub fn drop_lost_bytes(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {
+        state.distrust_cache();
+        if inode.is_shared() && state.handles.readers() > state.runners.count() {
+            let (this, inode) = (self.clone(), inode.clone());
+            self.runtime.spawn(async move { this.drop_all_outdated_pages(&inode).await });
+        }
     }
 
     /// See [`Prober::touch`]. Call it with the inode's turn to be touched.

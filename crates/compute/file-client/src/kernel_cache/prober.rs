@@ -229,6 +229,11 @@ impl Readers {
         Self(threads.into_iter().map(|thread| (thread, None)).collect())
     }
 
+    /// A zombie sleeps in no function either, but will never run.
+    pub fn keep_only_runnable(&mut self) {
+        self.0.retain(|&(thread, _)| sk_colocation::is_runnable(thread));
+    }
+
     /// Ask only once their requests have been answered.
     pub fn have_let_go(&mut self) -> bool {
         self.0.retain_mut(|(thread, first)| {

@@ -37,6 +37,7 @@ enum Request {
     SaveAll,
     NoteMapping {
         inode: u64,
+        bytes: Range<u64>,
         is_writable: bool,
     },
     /// A mapping of this file is about to end. The kernel would write its stores back, but not wait until they are saved.
@@ -102,7 +103,16 @@ impl FileCalls {
                         .is_some_and(|it| it & libc::O_RDWR != 0)
                 };
                 let inode = self.inode(tracee, map.descriptor).filter(can_write);
-                inode.map(|inode| Request::NoteMapping { inode, is_writable: map.is_writable() })
+                let bytes = map.offset..map.offset.saturating_add(map.length);
+                inode.map(|inode| Request::NoteMapping { inode, bytes, is_writable: map.is_writable() })
+            }
+            Call::Layout(LayoutCall::Remap(remap))
+                if remap.new_length > remap.from.end - remap.from.start =>
+            {
+                let grown = self
+                    .mapped_within(tracee, Some(remap.from.start..remap.from.start.saturating_add(1)))
+                    .pop_first();
+                grown.map(|inode| Request::NoteMapping { inode, bytes: 0..u64::MAX, is_writable: false })
             }
             // Other programs make a `statfs` for us: see `opens`.
             Call::Open { flags } if flags & libc::O_PATH == 0 => None,
@@ -129,19 +139,23 @@ impl FileCalls {
     }
 
     fn saves_within(&self, tracee: Tracee, ranges: impl IntoIterator<Item = Range<u64>>) -> Vec<Request> {
+        self.mapped_within(tracee, ranges).into_iter().map(|inode| Request::SaveStores { inode }).collect()
+    }
+
+    /// The files to which the thread could store at these addresses.
+    fn mapped_within(&self, tracee: Tracee, ranges: impl IntoIterator<Item = Range<u64>>) -> BTreeSet<u64> {
         let mut ranges = ranges.into_iter().peekable();
         if self.mapped_files.is_empty() || ranges.peek().is_none() {
-            return Vec::new();
+            return BTreeSet::new();
         }
         // It fails only if the thread is gone.
-        let Ok(maps) = Maps::open(tracee.0) else { return Vec::new() };
+        let Ok(maps) = Maps::open(tracee.0) else { return BTreeSet::new() };
         let device = rustix::fs::makedev(self.device.0, self.device.1);
-        let inodes: BTreeSet<_> = ranges
+        ranges
             .flat_map(|range| maps.shared_within(&range).unwrap_or_default())
             .filter(|mapping| mapping.device == device && self.mapped_files.contains(&mapping.inode))
             .map(|mapping| mapping.inode)
-            .collect();
-        inodes.into_iter().map(|inode| Request::SaveStores { inode }).collect()
+            .collect()
     }
 
     fn begin(&self, errands: &mut Errands, tracee: Tracee, stop: Stop, requests: Vec<Request>) -> Verdict {
@@ -149,7 +163,9 @@ impl FileCalls {
             return Verdict::Allow;
         }
         let top = self.top.clone();
-        errands.begin(tracee, stop, move || requests.into_iter().try_for_each(|request| request.make(&top)))
+        errands.begin(tracee, stop, move || {
+            requests.into_iter().try_for_each(|request| request.make(&top, tracee))
+        })
     }
 
     /// FUSE tells an append from another write only by its descriptor's `O_APPEND`. So a write whose own flags say the
@@ -215,12 +231,12 @@ fn unmapped_by(tracees: &Tracees, tracee: Tracee, call: &Call) -> impl Iterator<
 }
 
 impl Request {
-    fn make(self, top: &OwnedFd) -> io::Result<()> {
+    fn make(self, top: &OwnedFd, tracee: Tracee) -> io::Result<()> {
         let open = || openat(top, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
         match self {
-            Self::SaveAll => rack_files::save_all(open()?.as_fd()),
-            Self::NoteMapping { inode, is_writable } => {
-                rack_files::note_mapping(open()?.as_fd(), inode, is_writable)
+            Self::SaveAll => rack_files::save_all(open()?.as_fd(), tracee.0),
+            Self::NoteMapping { inode, bytes, is_writable } => {
+                rack_files::note_mapping(open()?.as_fd(), inode, tracee.0, bytes, is_writable)
             }
             Self::SaveStores { inode } => {
                 // Such a call cannot report a loss. The file client fails the job instead.

@@ -210,7 +210,7 @@ mod known_issues {
     fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_another_machine_changes_the_same_page() {
         let rack = Rack::up("");
         let other = SecondMount::of(&rack);
-        let are_kept = are_reads_kept(&rack, DIRECT, &elsewhere(&other, "pwrite(h, urandom(8), 8184)"), 30);
-        sk_testkit::may_fail_with("a read was lost", || assert!(are_kept, "a read was lost"));
+        let are_kept = are_reads_kept(&rack, DIRECT, &elsewhere(&other, "pwrite(h, urandom(8), 8184)"), 3000);
+        sk_testkit::must_fail_with("a read was lost", || assert!(are_kept, "a read was lost"));
     }
 }

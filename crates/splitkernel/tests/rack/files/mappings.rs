@@ -431,19 +431,20 @@ mod limits {
         let rack = Rack::up("");
         let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
         user.run(&format!("chdir({:?})", rack.files()));
-        let seen = [1, 2, 3].map(|byte| {
-            user.run(&fill_after_close(byte));
-            reader.ask(LAST_BYTE)
-        });
-        sk_testkit::may_fail_with("it was read too soon", || {
-            assert_eq!(seen, ["1", "2", "3"], "it was read too soon")
+        sk_testkit::must_fail_with("it was read too soon", || {
+            for byte in 1..=200 {
+                user.run(&fill_after_close(byte));
+                assert_eq!(reader.ask(LAST_BYTE), byte.to_string(), "it was read too soon");
+            }
         });
     }
 
     #[test]
     fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {
-        sk_testkit::may_fail_with("(seen = words[0][0]) >= last does not hold", || {
-            holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread")
+        sk_testkit::must_fail_with("(seen = words[0][0]) >= last does not hold", || {
+            for _ in 0..30 {
+                holds_for("/rack/file", "a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread");
+            }
         });
     }
 }

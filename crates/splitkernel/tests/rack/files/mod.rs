@@ -14,6 +14,8 @@ mod killed_clients;
 mod leases;
 mod locks;
 mod login_copies;
+mod lost_stores;
+mod mapped_turns;
 mod mappings;
 mod model;
 mod permissions;

@@ -60,9 +60,7 @@ fn a_read_that_meets_another_nodes_write_tears_no_word() {
         writer.run(&format!(
             "Path('words{first}').write_bytes(b'.' * 256); f = open('words{first}', O_RDWR); fsync(f)"
         ));
-        writer.run(&format!(
-            "m = mmap.mmap(f, 0); [m.__setitem__(i, 97) for i in range({first}, 256, 2)]; m.close(); fsync(f)"
-        ));
+        writer.run(&format!("[pwrite(f, b'a', i) for i in range({first}, 256, 2)]; fsync(f)"));
         reader.run(&format!("f = open('words{first}', O_RDONLY)"));
         writer.run("pwrite(f, b'z' * 64, 32); fsync(f)");
         reader.run("data = pread(f, 256, 0); words = [data[i:i + 8] for i in range(0, 256, 8)]");

@@ -127,17 +127,15 @@ fn a_truncation_and_another_nodes_fsync_of_a_mapped_file_never_wait_for_each_oth
 
 #[test]
 fn a_file_that_was_written_a_while_ago_is_truncated_without_asking_its_writer() {
-    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-    let mount = SecondMount::of(&rack);
-    let mut job = Puppet::on(&rack, "compute-0");
+    let (rack, mut job, mut writer) = Puppet::pair();
     std::fs::write(rack.files().join("file"), [b'o'; 1000]).unwrap();
-    user.run(&format!("f = open({:?}, O_RDWR); write(f, b'n'); fsync(f)", mount.folder.join("file")));
+    writer.run("f = open('file', O_RDWR); write(f, b'n'); fsync(f)");
     job.run(&format!("{THREADS}; sizes = iter(range(999, 0, -1))"));
-    sk_testkit::wait_until("a truncation ends while the writer's mount is stopped", || {
+    sk_testkit::wait_until("a truncation ends while the writer's node is stopped", || {
         std::thread::sleep(std::time::Duration::from_secs(1));
-        mount.signal(Signal::STOP);
+        rack.freeze("compute-1");
         let waits = job.ask("thread = start(1, lambda: truncate('file', next(sizes))); thread.is_alive()");
-        mount.signal(Signal::CONT);
+        rack.resume("compute-1");
         job.run("thread.join()");
         waits == "False"
     });

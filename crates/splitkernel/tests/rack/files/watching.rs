@@ -87,6 +87,27 @@ fn thousands_of_open_files_cost_no_questions_until_they_are_written() {
     assert_eq!(reader.ask(&format!("shows({LOOK_AT_SOME}, {{b'new'}})")), "True");
 }
 
+/// Linux holds the file's lock while it opens the file again for these.
+#[test]
+fn setting_the_flags_of_a_file_that_another_machine_has_changed_is_refused_at_once() {
+    let (rack, job, mut writer) = Puppet::pair();
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?})", rack.files()));
+    for mut setter in [job, user] {
+        setter.run(
+            "f, folder = open('file', O_CREAT | O_RDWR), open('.', O_RDONLY); write(f, b'old'); fsync(f)",
+        );
+        setter.run("close(f); f = open('file', O_RDONLY)");
+        // `FS_IOC_SETFLAGS` and `FS_IOC_FSSETXATTR`.
+        for command in ["0x40086602", "0x401c5820"].repeat(3) {
+            writer.run("Path('file').write_bytes(urandom(9000)); mkdir('new'); rmdir('new')");
+            for target in ["f", "folder"] {
+                assert_eq!(setter.ask(&format!("ioctl({target}, {command}, bytes(28))")), "ENOTTY");
+            }
+        }
+    }
+}
+
 #[test]
 fn open_files_show_the_writes_that_their_machine_missed_while_the_names_leader_changed() {
     let rack = Rack::up("");

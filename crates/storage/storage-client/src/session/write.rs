@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use sk_protocol::storage::{
-    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChunkKind, Commit, CommitMode, Extent, FileError, FileTime,
-    INLINE_BYTES_MAX, InodeId,
+    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChunkKind, Commit, CommitMode, DataVersion, Extent,
+    FileError, FileTime, INLINE_BYTES_MAX, InodeId,
 };
+use sk_protocol::version::Version;
 
 use super::Session;
 use crate::StoredChunk;
@@ -55,9 +56,27 @@ impl Session {
     ) -> Result<Attributes, FileError> {
         self.change_naming(chunks, || {
             let chunks = chunks.iter().map(StoredChunk::describe).collect();
-            Change::Commit(Commit { inode, mode, extents: extents.clone(), chunks, written_at })
+            Change::Commit(Commit { inode, mode: mode.clone(), extents: extents.clone(), chunks, written_at })
         })
         .await
+    }
+
+    /// The mode for a commit that must replace just these extents, which the file had at this version or since.
+    pub async fn mode_for_replacing(
+        &self,
+        old: Vec<Extent>,
+        version: DataVersion,
+    ) -> Result<CommitMode, FileError> {
+        let is_known = self.has_version(Version(14)).await?;
+        Ok(if is_known { CommitMode::Replace { old } } else { CommitMode::IfUnchanged(version) })
+    }
+
+    /// Whether the whole rack speaks this version of the protocol.
+    pub async fn has_version(&self, version: Version) -> Result<bool, FileError> {
+        match self.require_version(version).await {
+            Err(FileError::Unsupported) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// See [`Change::Rewrite`].

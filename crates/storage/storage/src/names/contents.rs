@@ -27,8 +27,13 @@ impl Names {
     ) -> Outcome<InodeId> {
         let Commit { inode: id, mode, mut extents, chunks, written_at } = commit;
         let inode = self.tree.inode(id)?;
-        inode.file()?;
-        if matches!(mode, CommitMode::IfUnchanged(version) if version != inode.attributes.version) {
+        let file = inode.file()?;
+        let is_overtaken = match &mode {
+            CommitMode::IfUnchanged(version) => *version != inode.attributes.version,
+            CommitMode::Replace { old } => !file.extents.would_replace(&extents, old, inode.attributes.size),
+            CommitMode::Overwrite | CommitMode::Append | CommitMode::AppendPart => false,
+        };
+        if is_overtaken {
             return Err(FileError::ChunkGone);
         }
         let mut size = inode.attributes.size;

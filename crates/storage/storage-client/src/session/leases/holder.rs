@@ -175,7 +175,11 @@ impl Holder {
         let chunks = vec![NewChunk { id, length, receipts: Vec::new(), map_version: 0, inline }];
         // The file's change time must not go back, though the clock may.
         let at = step.at.max(self.cache.attributes(commit.inode)?.changed);
-        let joined = Step { change: Change::Commit(Commit { extents, chunks, ..*commit }), number: None, at };
+        let joined = Step {
+            change: Change::Commit(Commit { mode: CommitMode::Append, extents, chunks, ..*commit }),
+            number: None,
+            at,
+        };
         self.cache.undo_append(before);
         let (changed, _) = self.cache.apply(&joined).expect("the file is delegated, and has room");
         self.journal.remove_last();

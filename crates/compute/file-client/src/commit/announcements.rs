@@ -1,0 +1,167 @@
+//! The one way by which a change of a file's bytes or size reaches other nodes' [mappings](crate::coherence::mappings).
+//!
+//! Writers and mappers meet in the file's locks of [`LockFamily::Mapping`]. The mapper has a shared lock on every version number that
+//! its pages may lack, and a writer waits until its version is free. Number 0 stands for the mapping itself.
+//!
+//! A truncation or a hole leaves no bytes by which a late patch could see that it is too old. So these wait for a second set of
+//! numbers, from [`SAVED`] on. A mapper frees a version there once it has also saved the stores that it had made until then.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
+use sk_protocol::version::Version;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use super::Committer;
+use crate::Result;
+use crate::inode::{Inode, MappingClaim, Resizing};
+
+/// The number in the second set that stands for version 0.
+pub const SAVED: u64 = 1 << 63;
+/// Older builds lock the second set too, but never free it.
+const SAVED_SINCE: Version = Version(14);
+const GIVING_WAY_PERIOD: Duration = Duration::from_millis(40);
+
+pub fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
+    Lock {
+        family: LockFamily::Mapping,
+        owner: 0,
+        pid: 0,
+        mode,
+        first: *versions.start(),
+        last: *versions.end(),
+    }
+}
+
+/// A node that waits for the second set holds this lock. Mappers then commit their stores without the usual delay.
+pub fn demand_for_stores(mode: LockMode) -> Lock {
+    Lock { owner: 1, ..lock_on(SAVED..=SAVED, mode) }
+}
+
+impl Committer {
+    /// Returns once no other node has a mapped page that lacks what we have committed.
+    pub async fn announce(&self, inode: &Inode) -> Result<()> {
+        let Some(version) = inode.state.lock().unannounced_version().filter(|_| inode.is_shared()) else {
+            return Ok(());
+        };
+        self.await_free(inode, lock_on(version.0..=version.0, LockMode::Exclusive)).await?;
+        inode.state.lock().mapping.note_announced(version);
+        Ok(())
+    }
+
+    /// Commits this machine's writes to these files, and announces them.
+    pub async fn publish(self: &Arc<Self>, inodes: &[Arc<Inode>]) -> Result<()> {
+        let publish = async |inode| {
+            self.commit_all(inode).await;
+            if !inode.state.lock().mapping.has_unannounced_commit() {
+                return Ok(());
+            }
+            match self.announce(inode).await {
+                Err(FileError::InodeGone) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        join_all(inodes.iter().map(publish)).await.into_iter().collect()
+    }
+
+    /// Makes a change of size, and returns once other nodes' mappings have it, and none of their earlier stores can undo it.
+    ///
+    /// Until the caller answers, this node's own mapping cannot follow the file. So other nodes' changes of size are told not to
+    /// wait for it, or two of them could wait for each other.
+    pub async fn resize<T>(&self, inode: &Inode, change: impl Future<Output = Result<T>>) -> Result<T> {
+        if !inode.is_shared() {
+            return change.await;
+        }
+        let (_resizing, end) = (Resizing::begin(inode), Notify::new());
+        let giving_way = async {
+            while timeout(GIVING_WAY_PERIOD, end.notified()).await.is_err() {
+                let version = inode.state.lock().attributes().version;
+                // Its answer tells of the next version. It fails only if the file or the session is gone.
+                _ = self.free_versions(inode, SAVED..=SAVED + version.0).await;
+            }
+        };
+        join(self.with_stores_saved(inode, change).inspect(|_| end.notify_one()), giving_way).await.0
+    }
+
+    /// Returns once other nodes have saved what they had stored to the file before the call.
+    pub async fn collect_others_stores(&self, inode: &Inode) -> Result<()> {
+        if !self.is_mapped_elsewhere(inode).await? {
+            return Ok(());
+        }
+        // Mappers look only for a new version, which an empty hole makes.
+        let new_version = async {
+            let (change, asked_at) =
+                (Change::Punch { inode: inode.id, offset: 0, length: 0 }, Instant::now());
+            let changed = self.session.change(change).await?;
+            inode.state.lock().learn_own_commit(changed.attributes, asked_at);
+            Ok(())
+        };
+        self.with_stores_saved(inode, new_version).await
+    }
+
+    async fn is_mapped_elsewhere(&self, inode: &Inode) -> Result<bool> {
+        Ok(inode.is_shared()
+            && self.is_in_conflict(inode, lock_on(0..=0, LockMode::Exclusive)).await?
+            && self.session.has_version(SAVED_SINCE).await?)
+    }
+
+    async fn with_stores_saved<T>(
+        &self,
+        inode: &Inode,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let was_mapped = self.is_mapped_elsewhere(inode).await?;
+        if was_mapped {
+            self.set_lock(inode, demand_for_stores(LockMode::Shared)).await?;
+        }
+        let outcome = async {
+            let outcome = change.await?;
+            let number = SAVED + inode.state.lock().attributes().version.0;
+            if was_mapped || self.is_mapped_elsewhere(inode).await? {
+                self.await_free(inode, lock_on(number..=number, LockMode::Exclusive)).await?;
+            }
+            Ok(outcome)
+        };
+        let outcome = outcome.await;
+        if was_mapped {
+            self.set_lock(inode, demand_for_stores(LockMode::Unlocked)).await?;
+        }
+        outcome
+    }
+
+    /// Gives up this node's lock on these numbers, if it has one.
+    pub async fn free_versions(&self, inode: &Inode, numbers: RangeInclusive<u64>) -> Result<()> {
+        // A claim may have yet to lock these.
+        let claim = inode.mapping_claim.lock().await;
+        if *claim == MappingClaim::None {
+            return Ok(());
+        }
+        self.set_lock(inode, lock_on(numbers, LockMode::Unlocked)).await
+    }
+
+    pub async fn is_in_conflict(&self, inode: &Inode, lock: Lock) -> Result<bool> {
+        // No file is delegated while another node maps it.
+        Ok(!self.session.is_delegated(inode.id) && self.session.test_lock(inode.id, lock).await?.is_some())
+    }
+
+    async fn await_free(&self, inode: &Inode, lock: Lock) -> Result<()> {
+        while self.is_in_conflict(inode, lock).await? {
+            self.session.await_lock(inode.id, lock, Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn set_lock(&self, inode: &Inode, lock: Lock) -> Result<()> {
+        let asked_at = Instant::now();
+        inode.learn(
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await?.attributes,
+            asked_at,
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Stores to a mapping that cannot be saved are reported to those whom they concern, and harm nobody else.
+
+use std::fs;
+
+use sk_testkit::procfs::Signal;
+use sk_testkit::{Rack, wait_until};
+
+use super::SecondMount;
+use super::full_rack::fill;
+use super::mapped_turns::mapper;
+
+const SYNCFS: &str = "checked(libc.syncfs(open('.', O_RDONLY)))";
+/// The calls with which LMDB's first user opens its lock file.
+const FOUND_INDEX: &str = "f = open('index', O_CREAT | O_RDWR); lockf(f, LOCK_EX | LOCK_NB, 1); \
+    ftruncate(f, 600000); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1)";
+
+#[test]
+fn a_race_costs_only_its_own_word_and_only_the_job_that_stored_to_it() {
+    let rack = Rack::up("--compute 2");
+    let [mut loser, mut worker, mut reader, mut winner] =
+        [0, 0, 0, 1].map(|node| mapper(&rack, &format!("compute-{node}")));
+    winner.run("Path('array').write_bytes(bytes(1 << 20)); m = mapped('array')");
+    loser.run("m = mapped('array')");
+    reader.run("f = open('array', O_RDWR)");
+    worker.run("m = mapped('array', 4096, 1 << 19); m[0] = b'R'");
+    loser.run("m[0], m[8] = b'L', b'K'");
+    winner.run("m[0] = b'W'; msync(m)");
+    assert_eq!(loser.ask("msync(m)"), "EBUSY");
+    reader.run("pread(f, 1, 900000); fsync(f)");
+    [worker, reader].into_iter().for_each(|job| _ = job.0.finish().succeeded());
+    let saved = fs::read(rack.files().join("array")).unwrap();
+    assert_eq!([saved[0], saved[8], saved[1 << 19]], *b"WKR");
+}
+
+#[test]
+fn syncfs_reports_stores_that_were_lost_before_it_began() {
+    let rack = Rack::up("--compute 2");
+    let mut writer = mapper(&rack, "compute-1");
+    let [mut user, job] = [("files", "mount"), ("compute-0", "compute-0")].map(|(place, node)| {
+        let mut storer = mapper(&rack, place);
+        writer.run(&format!("f = open('{place}', O_CREAT | O_WRONLY); write(f, bytes(8192)); fsync(f)"));
+        storer.run(&format!("m = mapped('{place}'); m[0] = b'A'"));
+        writer.run("pwrite(f, b'B', 0); close(f)");
+        wait_until("the store is lost", || rack.log(node).contains("their job gets"));
+        storer.begin(&format!("unmap(m); {SYNCFS}"));
+        storer
+    });
+    assert_eq!([user.outcome(), user.ask(SYNCFS)], ["EBUSY", "None"]);
+    let ended = job.0.finish();
+    assert!(
+        !ended.stdout.starts_with("None") && ended.stderr.contains("could not be saved"),
+        "{}",
+        ended.stderr
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_exchange_and_any_end_of_an_exclusive_lock_report_lost_stores_on_a_login_machine() {
+    let rack = Rack::up("--node-disk 32M");
+    rack.shell("", "cd /rack; echo good > good; truncate -s 600000 0 1 2");
+    let _ballast = fill(&rack).await;
+    let mut user = mapper(&rack, "files");
+    let calls = [
+        "checked(libc.renameat2(-100, b'good', -100, b'0', 2))",
+        "flock(lock, LOCK_UN)",
+        "flock(lock, LOCK_SH)",
+    ];
+    let outcomes = [0, 1, 2].map(|name| {
+        user.run(&format!("flock(lock := open('{name}', O_RDONLY), LOCK_EX); m = mapped('{name}', 600000)"));
+        user.ask(&format!("m.raw = b'x' * 600000; {}", calls[name]))
+    });
+    assert_eq!(outcomes, ["ENOSPC"; 3]);
+    assert_eq!(fs::read(rack.files().join("good")).unwrap(), b"good\n");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_jobs_mapping_stops_showing_stores_that_were_lost() {
+    let rack = Rack::up("--node-disk 32M");
+    rack.shell("", "truncate -s 600000 /rack/file");
+    let [mut writer, mut reader] = [(); 2].map(|()| mapper(&rack, "compute-0"));
+    reader.run("m = mmap.mmap(open('file', O_RDONLY), 0, prot=mmap.PROT_READ); m[:]");
+    let _ballast = fill(&rack).await;
+    writer.run("f, m = open('file', O_RDWR), mapped('file', 600000); m.raw = b'x' * 600000");
+    assert_eq!(writer.ask("libc.fsync(f), unmap(m), libc.close(f)"), "(-1, None, -1)");
+    wait_until("the reader has what was saved", || reader.ask("m.find(b'x')") == "-1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_joins_a_databases_index_that_has_lost_stores_until_its_users_have_left() {
+    let rack = Rack::up("--node-disk 32M");
+    let [mut first, mut second] = [(); 2].map(|()| mapper(&rack, "files"));
+    first.run(FOUND_INDEX);
+    let _ballast = fill(&rack).await;
+    assert_eq!(first.ask(&format!("m[:] = b'x' * 600000; {SYNCFS}")), "ENOSPC");
+    assert_eq!(second.ask("open('index', O_RDWR)"), "ENOSPC");
+    first.0.finish();
+    second.run(FOUND_INDEX);
+}
+
+#[test]
+fn a_program_that_found_an_index_in_use_does_not_inherit_it_from_a_dead_node() {
+    let rack = Rack::up("--compute 2");
+    let [mut first, mut second] = ["compute-0", "compute-1"].map(|node| mapper(&rack, node));
+    first.run(&format!("{FOUND_INDEX}; m[0] = 21"));
+    assert_eq!(second.ask("f = open('index', O_RDWR); lockf(f, LOCK_EX | LOCK_NB, 1)"), "EAGAIN");
+    second.run("lockf(f, LOCK_SH, 1)");
+    rack.kill("compute-0");
+    // This waits until the dead node's claim is gone.
+    second.run("pwrite(f, b'x', 9); fsync(f)");
+    assert_eq!(second.ask("mmap.mmap(f, 0)[0]"), "EBUSY");
+    second.run(&format!("close(f); {FOUND_INDEX}"));
+}
+
+#[test]
+fn a_mount_that_is_stopped_while_the_storage_nodes_pause_saves_the_stores_to_its_mappings() {
+    let rack = Rack::up("");
+    let mount = SecondMount::of(&rack);
+    let mut user = mapper(&rack, "other");
+    user.run("[Path(name).write_bytes(bytes(8192)) for name in 'ab']; a, b = map(mapped, 'ab')");
+    user.run("a.raw = b.raw = b'x' * 8192");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    user.run("unmap(a)");
+    mount.signal(Signal::TERM);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    storage.iter().for_each(|node| rack.resume(node));
+    for name in ["a", "b"] {
+        wait_until("the stores are saved", || fs::read(rack.files().join(name)).unwrap() == [b'x'; 8192]);
+    }
+}
