@@ -12,6 +12,7 @@
 
 **Fix.** Every page that was never stored is evicted before a job is judged, which drops those that are unchanged. A file's pages no longer come as huge pages, which cannot be write-protected and so were stored.
 A region is charged one page. What its records really take comes out of the cache, with shared digests counted once. And relatives' copies get no room beyond `--mem`.
+A test of this fix found that a checkpoint or a move still stored a file's unchanged pages, so a flush now passes over those (`a_move_charges_no_job_for_a_mapped_file_that_it_has_only_read`).
 
 **Test.** `pages_that_are_only_read_get_no_job_killed`, `forked_readers_of_stored_pages_stay_within_what_the_node_allows` and `forked_children_pay_for_a_region_what_a_page_table_costs_and_share_its_digests`. The last was not run without the fix.
 

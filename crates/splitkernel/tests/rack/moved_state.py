@@ -293,6 +293,17 @@ def times_in_shared_memory():
     assert (os.fstat(file).st_mtime_ns, os.fstat(file).st_ctime_ns) == (before.st_mtime_ns, before.st_ctime_ns)
 
 
+def read_mapping():
+    """The file and the table each fit in the job's memory, but not both."""
+    with open("table", "w+b") as file:
+        file.truncate(160 << 20)
+        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+    assert not any(mapping[::4096])
+    yield
+    _table = b"x" * (160 << 20)
+    assert not any(mapping[::4096])
+
+
 def removed_ipc_objects():
     def make_and_remove():
         ids = LIBC.shmget(0, 4096, 0o600), LIBC.semget(0, 1, 0o600), LIBC.msgget(0, 0o600)

@@ -18,7 +18,7 @@ fn holds_across(rack: &Rack, case: &str, meanwhile: impl FnOnce(&str)) {
     fs::write(&script, include_str!("moved_state.py")).unwrap();
     let id = submit(
         rack,
-        "--private-network",
+        "--private-network --mem 256M --cache 256M",
         &format!("exec /usr/bin/python3 /rack/cases.py {case} /rack/{case}"),
     );
     // So that a failure on the rack is not the test's fault.
@@ -74,6 +74,11 @@ fn the_id_of_a_removed_ipc_object_names_no_other_after_a_move() {
 #[test]
 fn an_open_file_in_shared_memory_keeps_its_times_over_a_move() {
     is_kept("times_in_shared_memory");
+}
+
+#[test]
+fn a_move_charges_no_job_for_a_mapped_file_that_it_has_only_read() {
+    is_kept("read_mapping");
 }
 
 fn outlasts_a_suspension(case: &str, meanwhile: impl FnOnce(&Rack)) {

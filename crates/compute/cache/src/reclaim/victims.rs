@@ -32,7 +32,7 @@ pub enum Method {
 impl Method {
     /// Whether a victim has to be read, to see if it has changed.
     fn suspects(self, entry: Entry) -> bool {
-        self != Self::Drop && (self != Self::Protect || !entry.has(Entry::CLEAN))
+        self != Self::Drop && !entry.has(Entry::CLEAN)
     }
 }
 
