@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
 - [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment
 - [joined-append-kept-an-old-layout](bugs/joined-append-kept-an-old-layout.md): a reader of a log got zeros, and a patch saved them
+- [old-racks-jobs-were-dropped](bugs/old-racks-jobs-were-dropped.md): copying a rack of format 3 or 4 dropped its queue, history and logs
 - [backup-kept-old-bytes](bugs/backup-kept-old-bytes.md): the manual's backup kept old contents and links
 - [originals-disk-in-a-copy](bugs/originals-disk-in-a-copy.md): a copy of a rack and its original could destroy each other's files
 - [resumed-during-a-repair](bugs/resumed-during-a-repair.md): a job that resumed as a repair ended lost pages with the next failure

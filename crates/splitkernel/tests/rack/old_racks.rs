@@ -27,18 +27,41 @@ fn shell_in(folder: &Path, line: &str) -> String {
 fn assert_is_copied_whole(format: &str, commit: &str) {
     let binary = finish(script("build-commit").arg(commit)).succeeded();
     let old = Rack::empty();
-    let old_cli = |command| finish(Command::new(binary.trim()).arg("--rack").arg(old.dir()).arg(command));
+    let old_cli = |command: &str| {
+        finish(
+            Command::new(binary.trim())
+                .arg("--rack")
+                .arg(old.dir())
+                .args(command.split(' '))
+                .current_dir("/"),
+        )
+    };
     old_cli("up").succeeded();
     shell_in(&old.files(), FILL);
     let original = shell_in(&old.files(), DESCRIBE);
     let new = Rack::up("");
     let copy = || finish(script("copy-old-rack").arg(format).arg(old.dir()).arg(new.files()));
     assert!(copy().stderr.contains("the old rack is up"));
+    let ended = old_cli("submit --parsable -D / -- echo result").succeeded();
+    old_cli(&format!("wait {}", ended.trim())).succeeded();
+    let waiting = old_cli("submit --parsable -D / -- sleep 1000").succeeded();
+    old_cli("down").succeeded();
+    let refusal = copy();
+    assert!(refusal.stderr.contains("would be lost") && refusal.stderr.contains("sleep"), "{refusal:?}");
+    old_cli("up").succeeded();
+    // The restart may have ended it already.
+    old_cli(&format!("cancel {}", waiting.trim()));
+    old_cli(&format!("wait {}", waiting.trim()));
     old_cli("down").succeeded();
     assert!(old.cli("start --no-wait storage-0").stderr.contains("copy-old-rack"));
 
     copy().succeeded();
     new.reconfigure(|_| {});
+    let history = new.files().join(".old-rack-jobs");
+    assert_eq!(fs::read_to_string(history.join(format!("{}.log", ended.trim()))).unwrap(), "result\n");
+    assert!(fs::read_to_string(history.join("records.json")).unwrap().contains("COMPLETED"));
+    // Format 4 gave the jobs a home folder.
+    shell_in(&new.files(), "rm -rf .old-rack-jobs .home");
     assert_eq!(shell_in(&new.files(), DESCRIBE), original);
     assert_eq!(original.lines().count(), 15);
     assert!(fs::metadata(new.files().join("sparse")).unwrap().blocks() * 512 < 1 << 20);
