@@ -303,10 +303,11 @@ mod limits {
         let (_rack, mut first, mut second) = Puppet::pair();
         [&mut first, &mut second].into_iter().for_each(|puppet| puppet.run(EXCHANGE));
         first.run(
-            "[makedirs(name) for name in ('a/x', 'b/x', 'c/x')]; kept = [open(name + '/x', O_PATH) for name in 'abc']; import time; end = time.monotonic() + 3",
+            "[makedirs(name) for name in ('a/x', 'b/x', 'c/x')]; kept = [open(name + '/x', O_PATH) for name in 'abc']; import time; end = time.monotonic() + 50",
         );
         keep_doing(&mut second, "exchange(b'a/x', b'b/x')");
-        let outcomes = "{exchange(b'a/x', b'c/x') for _ in iter(lambda: time.monotonic() < end, False)}";
-        sk_testkit::may_fail_with("left: \"{0, 'ESTALE'}\"", || assert_eq!(first.ask(outcomes), "{0}"));
+        let outcomes = "(exchange(b'a/x', b'c/x') for _ in iter(lambda: time.monotonic() < end, False))";
+        let failure = first.ask(&format!("next((it for it in {outcomes} if it != 0), None)"));
+        sk_testkit::must_fail_with("left: \"'ESTALE'\"", || assert_eq!(failure, "None"));
     }
 }
