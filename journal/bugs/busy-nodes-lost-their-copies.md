@@ -11,3 +11,6 @@
 **Test.** `nodes_that_are_late_one_after_another_leave_no_chain_with_one_node` and `a_late_incoming_node_keeps_the_second_copies_that_it_has`.
 
 **Cost.** If all memory nodes but one are silent, writes wait until they answer or are fenced.
+
+**A cheaper rule failed.** An independent test of the fix, by a model, froze two nodes of three in turn, and a job stalled for 30 s where it had stalled for 1 s. We then tried to wait only while a suspected node is still heard now and then.
+But nodes with 0.2% of a CPU were silent for over 20 s, just like frozen ones, and all four jobs died again. The two cases cannot be told apart, so the rack gives up time and keeps the copy.

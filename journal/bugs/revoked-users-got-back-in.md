@@ -6,7 +6,7 @@
 
 **Cause.** A job's requests carry no credential, so none was refused. A storage node serves before it has its first view.
 
-**Fix.** A cancelled job of a user who has ever been revoked submits nothing. A storage node refuses users until it has a view.
+**Fix.** A job from before the revocation queues nothing. Refusing only cancelled jobs was not enough, as an independent test of the fix showed: jobs that submit in a loop outran `scancel`. A storage node refuses users until it has a view.
 
 **Test.** `a_revoked_user_gets_in_neither_by_a_cancelled_job_nor_by_a_restart_nor_by_recover`.
 

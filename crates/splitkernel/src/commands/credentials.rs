@@ -32,7 +32,7 @@ pub struct Arguments {
     copy: bool,
     /// Have the running rack refuse all credentials made so far for this user
     ///
-    /// The user's jobs stay, and can submit others, until `scancel --user` ends them. A credential made later works.
+    /// The user's jobs stay until `scancel --user` ends them, but can queue no others. A credential made later works.
     #[arg(long, value_name = "NAME|UID", conflicts_with_all = ["user", "copy"])]
     revoke: Option<String>,
 }

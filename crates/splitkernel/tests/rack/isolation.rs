@@ -173,6 +173,15 @@ fn a_job_sees_the_disks_that_its_node_has_when_it_starts() {
     on_host("umount /mnt/data");
     assert_eq!(rack.shell("", "ls /mnt/data; /run/splitkernel-bin/squeue > /dev/null"), "");
     assert_eq!(job.finish().succeeded(), "input\n");
+
+    on_host("mount -t tmpfs -o size=1M disk /mnt/data");
+    rack.shell("", "true");
+    on_host("umount /mnt/data");
+    sk_testkit::wait_until("the idle node has let go of the disk", || {
+        let has_it =
+            |pid| fs::read_to_string(format!("/proc/{pid}/mounts")).is_ok_and(|it| it.contains("/mnt/data"));
+        !sk_testkit::procfs::descendants(rack.pid("compute-0")).into_iter().any(has_it)
+    });
 }
 
 #[test]

@@ -36,6 +36,7 @@ const STARTS_MAX: usize = 3;
 /// How long a shim that has been told to finish may take to exit.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+const MOUNTS_INTERVAL: Duration = Duration::from_secs(1);
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 /// A shim and a pid 1 that wait for a job.
@@ -83,6 +84,20 @@ impl Spares {
             cpu_nanoseconds,
         });
         Ok(Self { next: Mutex::new(tokio::spawn(spawner.clone().start())), spawner })
+    }
+
+    /// Lets go of a disk that the host has unmounted, which the image and the spare would keep until the next job.
+    pub async fn follow_the_hosts_mounts(&self) {
+        let mut known = self.spawner.refresh_image().await.ok();
+        loop {
+            tokio::time::sleep(MOUNTS_INTERVAL).await;
+            let build = self.spawner.refresh_image().await.ok();
+            if std::mem::replace(&mut known, build) != build
+                && let Ok(spare) = self.take().await
+            {
+                spare.process.kill_and_reap().await;
+            }
+        }
     }
 
     /// The caller must end the process.

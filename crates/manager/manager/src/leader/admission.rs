@@ -3,7 +3,7 @@
 use sk_protocol::checkpoints::{self, Schedule};
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, JobState, Resources};
+use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::{self, DURABLE_COPIES};
@@ -28,6 +28,8 @@ const NAME_BYTES_MAX: usize = 256;
 const SPEC_BYTES_MAX: usize = MIB as usize;
 /// What stays in the history, which is all but the arguments and environment: 16K, and the names of the fields.
 const SUMMARY_BYTES_MAX: usize = 17 << 10;
+/// A revocation is dated before it reaches the managers, and jobs may submit others meanwhile.
+const REVOCATION_DELAY_MS: u64 = 5000;
 const ARRAY_TASKS_MAX: usize = 10_000;
 
 pub fn admit(
@@ -47,13 +49,7 @@ pub fn admit(
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
     }
-    // Otherwise a script that submits itself again on SIGTERM would outlive every `scancel --user`.
-    let stop = spec.parent.and_then(|parent| queue.jobs.get(&parent)?.stop.as_ref());
-    if stop.is_some_and(|stop| stop.state == JobState::Cancelled)
-        && members.view.revoked.contains_key(&spec.user.uid)
-    {
-        return Err("a cancelled job of a user whose credentials were revoked can submit no other".into());
-    }
+    check_is_not_revoked(state, &spec)?;
     // A user's groups need not fit in the greeting of a relayed link, so they come from the calling job.
     let caller = spec.parent.and_then(|parent| queue.jobs.get(&parent)).map(|job| &queue.spec_of(job).user);
     if let Some(caller) = caller.filter(|caller| caller.uid == spec.user.uid) {
@@ -74,6 +70,20 @@ pub fn admit(
         super::forgetting::check_archive_keeps_up(queue)?;
     }
     Ok(Admitted { token, spec: spec.into(), kind, requeues_max: REQUEUES_MAX })
+}
+
+/// Otherwise scripts that submit themselves again would outlive every `scancel --user`.
+fn check_is_not_revoked(RackState { members, queue, .. }: &RackState, spec: &JobSpec) -> Result<(), String> {
+    let caller = spec.parent.filter(|_| spec.batch.is_some()).and_then(|parent| queue.jobs.get(&parent));
+    if let Some((caller, until)) = caller.zip(members.view.revoked.get(&spec.user.uid))
+        && queue.submissions[&caller.submission].submitted.0 <= until.0.saturating_add(REVOCATION_DELAY_MS)
+    {
+        return Err(
+            "this job was submitted with a credential that has been revoked, so it can submit no other"
+                .into(),
+        );
+    }
+    Ok(())
 }
 
 /// Makes the checks that a submission would meet.
