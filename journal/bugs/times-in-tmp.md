@@ -10,4 +10,4 @@
 
 **Test.** `a_move_changes_no_time_of_a_file_in_tmp`, `a_file_in_tmp_is_never_older_than_an_earlier_change_in_rack`, `a_file_in_tmp_loses_the_link_that_a_rename_takes`.
 
-**Cost.** 24 bytes more for each inode in memory, and five system calls for each write and each request to the metadata service. With a new file for each stamp, a write of one byte took 29 µs in place of 16, so the file is now kept open.
+**Cost.** 24 bytes more for each inode in memory, and five system calls for each write and each request to the metadata service. With a new file for each stamp, a write of one byte took 29 µs in place of 16, so the file is now kept open. It then took 14.5 and 17.2 µs, against 16.4 and 14.5 without this fix.

@@ -10,4 +10,4 @@
 
 **Test.** `a_write_keeps_its_time_unless_another_node_has_since_seen_the_file_without_it`.
 
-**Cost.** A table of up to 262,144 files on the leader, and one update of it for each question. A reader of a file that another node is writing can wait for one sync. Neither was timed.
+**Cost.** A table of up to 262,144 files on the leader, and one update of it for each question. A reader of a file that another node is writing can wait for one sync. Neither was timed. A lease counts as a look even if it was not used. That is probably why `a_files_time_is_that_of_its_last_write_and_not_of_its_close` then failed once in 24 runs, so it now takes a new file for each size.

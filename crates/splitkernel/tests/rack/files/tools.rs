@@ -24,6 +24,8 @@ fn a_files_time_is_that_of_its_last_write_and_not_of_its_close() {
     let (_rack, mut writer, mut other) = Puppet::pair();
     // Small writes are committed on their node, and large ones at the storage nodes.
     for bytes in [1, 3 << 20] {
+        // A new file, since the other node may have leased the last one, and could then have read it at any time.
+        writer.run("Path('target').unlink(missing_ok=True)");
         writer.run(&format!("f = open('target', O_CREAT | O_WRONLY); write(f, bytes({bytes}))"));
         let written_at = writer.ask("fstat(f).st_mtime_ns");
         writer.run("Path('source').write_text('new'); close(f)");
