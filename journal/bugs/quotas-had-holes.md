@@ -9,7 +9,7 @@
 | From reading: a node could forget that a user is near a limit | A heartbeat's answer could pass an update's. A large draft of `/tmp` also gave its room to others before the next heartbeat | An answer that may be older only adds users, and the draft waits for a heartbeat |
 | Another user's 20 MiB write on the same node took 3.3 s, and 0.08 s alone | Commits that waited for deleted files to stop counting had all the write buffers | They count as held up, so that other users get their reserves. On a busy host that write now takes 0.3 to 0.6 s in `/rack`, but still 3 s in `/tmp` |
 | Other users' new files in the same folder stalled for 3 s, again and again | The kernel locks the folder during that wait, which came anew every 3 s and after anybody's deletion | Only the first refusal of a series waits |
-| Another user's `syncfs` gave `EDQUOT` | It reported the loss of any write on its node | Still open. Keeping that error from jobs that neither own nor wrote the file did not cure it, even once the supervisor named the calling thread, and we do not know why |
+| Another user's `syncfs` gave `EDQUOT` | It reported the loss of any write on its node | [Fixed later](lost-stores-went-unreported.md). Keeping that error from jobs that neither own nor wrote the file did not cure it, even once the supervisor named the calling thread. The likely reason is that a supervisor has a pid namespace of its own |
 
 Mapped files, removed open files, `O_TMPFILE`, `fallocate`, logs, `chown` and login machines were counted and refused rightly.
 

@@ -174,20 +174,14 @@ fn logs_that_are_removed_at_once_no_longer_count() {
     wait_until("only its home counts", || usage(&rack, 1001, "files") == 1);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn one_users_quota_fails_no_other_users_syncfs() {
-        let rack = open_rack("");
-        let (user, other) = (rack.account(1001), rack.account(1002));
-        rack.cli("quota set --user 1001 --bytes 1K").succeeded();
-        let store = "import os, mmap; f = os.open('/rack/all/a', 66); os.ftruncate(f, 4096); m = mmap.mmap(f, 0); m[:] = b'x' * 4096; input('\\n')";
-        let mut job = start(user.command("run -w compute-0 -- /usr/bin/python3 -c").arg(store));
-        job.read_line();
-        let synced = other.cli("run -w compute-0 -- sync -f /rack");
-        sk_testkit::may_fail_with("Disk quota exceeded", || {
-            assert!(synced.status.success(), "{}", synced.stderr)
-        });
-    }
+#[test]
+fn one_users_quota_fails_no_other_users_syncfs() {
+    let rack = open_rack("");
+    let (user, other) = (rack.account(1001), rack.account(1002));
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    let store = "import os, mmap; f = os.open('/rack/all/a', 66); os.ftruncate(f, 4096); m = mmap.mmap(f, 0); m[:] = b'x' * 4096; input('\\n')";
+    let mut job = start(user.command("run -w compute-0 -- /usr/bin/python3 -c").arg(store));
+    job.read_line();
+    let synced = other.cli("run -w compute-0 -- sync -f /rack");
+    assert!(synced.status.success(), "{}", synced.stderr);
 }
