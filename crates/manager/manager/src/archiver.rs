@@ -10,8 +10,10 @@ use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobState, Timestamp};
 use tokio::time::{sleep, timeout};
 
+use crate::monitor::replica_id;
 use crate::monitor::{Appends, Monitor};
 use crate::state::{Command, RackState};
+use sk_protocol::ids::Role;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Each append makes a file, so ended attempts wait this long for company, unless there are this many.
@@ -43,8 +45,11 @@ impl Monitor {
         }
     }
 
+    /// The detector knows of a crash at once, and Raft only a second later.
     fn has_lagging_replica(&self) -> bool {
-        !self.group.status().lagging.is_empty()
+        let is_down =
+            |(name, _)| name != self.name && self.detector.lock().status(replica_id(name)).is_none();
+        !self.group.status().lagging.is_empty() || self.config.nodes_of(Role::Manager).any(is_down)
     }
 
     /// Call it before anybody is told of these jobs. `recover` may go on from the disk of a replica that lags, and would run

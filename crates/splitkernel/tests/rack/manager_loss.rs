@@ -279,6 +279,11 @@ fn check_that_a_lost_start_is_not_repeated(
     rack.kill("manager-2");
     rack.restore("manager-2");
     go_on_from_the_disk_of_manager_2(rack);
+    for node in ["compute-1", "compute-2"] {
+        wait_until("the node has joined again", || {
+            rack.cli(&format!("drain --undo {node}")).status.success()
+        });
+    }
 
     rack.cli(&format!("wait {queued}")).succeeded();
     assert_eq!(rack.cli(&format!("wait {ran}")).status.success(), has_record);
