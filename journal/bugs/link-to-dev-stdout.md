@@ -12,3 +12,5 @@ If the path then leads nowhere, it refuses the open, and the supervisor makes th
 **Test.** `a_link_to_a_standard_stream_empties_no_output_but_a_link_to_the_file_itself_does`, which fails on the last release.
 
 **Cost.** Opening a running job's output file by name, for writing, looks its path up twice. If the page with the path is evicted in that very moment, the open empties the file as before.
+
+**What a later test found.** The first fix also refused an `openat2` that appended already, and kept `> /proc/self/cwd/out` from truncating. Both work again.

@@ -24,3 +24,6 @@ Printing to a file in which others' bytes lie among the job's voids too, since t
 `a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else`, which used to expect the repeated line. The busy neighbour is a race, and has no test. Its reproduction held six times of six.
 
 **Cost.** Jobs that keep printing to one shared file seldom have a valid checkpoint. Recording which ranges are each job's would mend that, but appends get their places only when they are committed, in batches that mix a node's jobs.
+
+**What a later test found.** With `--open-mode=truncate`, that void made the job begin again, which emptied the shared file. Such a job now keeps its checkpoint and has its tail cut:
+`a_failure_empties_no_file_that_another_wrote_to_before_the_checkpoint`. A header that the job had written by `>` was also taken for no output at all.

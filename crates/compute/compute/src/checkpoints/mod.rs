@@ -100,7 +100,11 @@ async fn save(
         folders: vec![attempt, folder.name()],
         in_rack: saved.in_rack,
         in_tmp: saved.in_tmp,
-        outputs: if purpose == Purpose::Standby { output::printed_files(&output_mark) } else { Vec::new() },
+        outputs: if purpose == Purpose::Standby {
+            output::files_to_watch(job, &output_mark)
+        } else {
+            Vec::new()
+        },
         is_only_copy: purpose == Purpose::Suspension,
         note: codec::encode(&Note { attempt, key: job.node.key(), progress: progress.clone() }),
     };

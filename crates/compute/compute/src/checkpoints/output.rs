@@ -25,6 +25,16 @@ pub fn printed_files(mark: &OutputMark) -> Vec<PrintedFile> {
         .collect()
 }
 
+/// Printing to a shared file voids a standby checkpoint. But a job that would then empty that file as it begins again keeps
+/// its checkpoint, and has its tail cut if that is still its own.
+pub fn files_to_watch(job: &Job, mark: &OutputMark) -> Vec<PrintedFile> {
+    let may_void = job.spec.batch.as_ref().is_some_and(|batch| batch.open_mode.keeps_contents(false));
+    printed_files(mark)
+        .into_iter()
+        .map(|it| PrintedFile { is_shared: it.is_shared && may_void, ..it })
+        .collect()
+}
+
 /// Gives the mark's files names by which pid 1 can open them. It leaves out those that no longer exist.
 pub async fn show(
     monitor: &Monitor,

@@ -191,8 +191,7 @@ impl Outputs {
                 let own_bytes = span.own_bytes + printed_bytes.get(&span.inode).unwrap_or(&0);
                 // An end that is unknown makes it a shared file's.
                 let end = file.metadata().map_or(0, |found| found.len());
-                let start = if own_bytes == 0 { end } else { span.start };
-                Some(OutputSpan { start, end, own_bytes, ..span })
+                Some(OutputSpan { end, own_bytes, ..span })
             }
         };
         self.sinks.iter().map(span_of).collect()

@@ -15,10 +15,12 @@ use super::system_calls::{call_of, path_at};
 const TRIES: usize = 16;
 
 /// The thread must be waiting for its request.
-pub async fn is_by_a_descriptors_name(thread: u32) -> bool {
+pub async fn is_by_a_descriptors_name(thread: u32, appends: bool) -> bool {
     let Some((number, [first, second, ..])) = call_of(thread).await else { return false };
     let (folder, address) = match number {
         libc::SYS_open | libc::SYS_creat => (libc::AT_FDCWD, first),
+        // The supervisor cannot repeat this call, and need not.
+        libc::SYS_openat2 if appends => return false,
         libc::SYS_openat | libc::SYS_openat2 => (first as i32, second),
         _ => return false,
     };
@@ -27,7 +29,10 @@ pub async fn is_by_a_descriptors_name(thread: u32) -> bool {
         let path = Path::new(OsStr::from_bytes(path.to_bytes()));
         // The supervisor has found that this descriptor is no standard stream, or is itself rebuilding the job.
         let is_judged = number != libc::SYS_openat2 && path.starts_with("/proc/self/fd");
-        !is_judged && !has_only_plain_links(thread, folder, path)
+        let is_plain = |path: &Path| has_only_plain_links(thread, folder, path);
+        // A path such as `/proc/self/cwd/out` needs `/proc` only to reach its folder.
+        let is_number = path.file_name().is_some_and(|name| name.as_bytes().iter().all(u8::is_ascii_digit));
+        !is_judged && !is_plain(path) && (is_number || is_plain(&path.with_file_name(".")))
     };
     tokio::task::spawn_blocking(look).await.unwrap_or(false)
 }

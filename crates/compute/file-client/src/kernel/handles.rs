@@ -47,7 +47,7 @@ impl Volume {
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 if job.is_some()
                     && may_overwrite_output(&client, inode, flags)
-                    && reopening::is_by_a_descriptors_name(thread).await
+                    && reopening::is_by_a_descriptors_name(thread, flags.0 & libc::O_APPEND != 0).await
                 {
                     return Ok(None);
                 }

@@ -58,7 +58,7 @@ impl Drop for Lifted {
 }
 
 /// An agent and the workspace of a description take about 100 MiB of addresses. A process must have this much to spare.
-const SPARE_BYTES_MIN: u64 = 8 * Area::BYTES;
+const SPARE_BYTES_MIN: u64 = 2 * Area::BYTES;
 
 impl Paged {
     /// The option of `ulimit` whose limit is so tight that the process would miss what an agent takes of it.

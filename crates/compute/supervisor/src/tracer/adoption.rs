@@ -11,6 +11,7 @@ use super::rewiring::rewire;
 use super::signals::kill;
 use super::tracees::{AddressSpace, Light, Memory, Tracees};
 use crate::call::LayoutCall;
+use crate::filter::own::has_own_filter;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::paged::{MAPPINGS_NEEDED, Paged};
@@ -22,7 +23,7 @@ const STRAYS_TIMEOUT: Duration = Duration::from_millis(100);
 const ADVICE: &str = "its limits on processes, descriptors or address space, or its own seccomp filter";
 /// What the kernel and the shim hold for a small process and its agent. No reservation is charged for that, but a node
 /// kills a job that makes it hold 128 MiB more than its reservation, or 1 GiB more than its cache.
-const AGENT_BYTES: u64 = 320 << 10;
+const AGENT_BYTES: u64 = 256 << 10;
 /// So those that are made only to save a job may take this much, and up to so much more of what it leaves unused.
 const AGENTS_FREE_BYTES: u64 = 96 << 20;
 const AGENTS_MORE_BYTES: u64 = 512 << 20;
@@ -67,6 +68,10 @@ pub fn obstacle_to_saving(job: &Job, tracees: &mut Tracees) -> Option<String> {
         return Some(format!("its node has no room to page each of its {agents} processes"));
     }
     // An error means that the process has just ended.
+    if job.has_added_filters.get() && lights.iter().any(|user| has_own_filter(user.0).unwrap_or(false)) {
+        // The filter might kill the process for a call that makes its agent.
+        return Some("one of its processes has a seccomp filter of its own".into());
+    }
     let option = lights.into_iter().find_map(|user| Paged::limit_against_agent(user, tasks).ok()?)?;
     Some(format!("one of its processes has too tight a `ulimit {option}` to be paged"))
 }

@@ -116,3 +116,17 @@ fn a_job_keeps_its_output_file_wherever_its_pattern_would_lead_now() {
     assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (true, "1 2"));
     assert_eq!(rack.shell("", "ls /rack | grep -c compute || true"), "0\n");
 }
+
+#[test]
+fn a_failure_empties_no_file_that_another_wrote_to_before_the_checkpoint() {
+    let rack = Rack::up("--compute 1");
+    let script = format!("{AT}; echo 1; at act; echo 2; at go");
+    let id = submit(&rack, "--requeue --open-mode truncate -o /rack/out", &script);
+    wait_until("it has begun", || words(&rack, "out") == "1");
+    rack.shell("", "echo other >> /rack/out");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    touch(&rack, "act");
+    wait_until("it has acted", || words(&rack, "out") == "1 other 2");
+    crash_node_of(&rack, &id);
+    assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (true, "1 other 2"));
+}

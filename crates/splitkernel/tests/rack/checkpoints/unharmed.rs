@@ -31,6 +31,8 @@ fn a_job_whose_limits_leave_no_room_for_an_agent_is_refused_and_runs_on() {
             assert!(refusal.contains(reason), "{order}: {refusal}");
         }
     }
+    let loose = start(&rack, "", &format!("ulimit -v 400000; echo ready; {AWAIT_GO}"));
+    rack.cli(&format!("checkpoint {loose}")).succeeded();
     ids.iter().for_each(|id| assert_unharmed(&rack, id));
 }
 

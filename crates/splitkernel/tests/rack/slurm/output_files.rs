@@ -140,7 +140,7 @@ fn a_link_to_a_standard_stream_empties_no_output_but_a_link_to_the_file_itself_d
     let script = "ln -s /dev/stdout a; ln -s a b; ln -s /dev/fd /tmp/c
         echo one; echo two > b; echo three > /tmp/c/2; echo four | sort -o a; cd /dev; echo five > ./stderr";
     assert_eq!(login.output_of("", script), "one\ntwo\nthree\nfour\nfive\n");
-    for name in ["/rack/work/out", "../work/out", "link"] {
+    for name in ["/rack/work/out", "../work/out", "link", "/proc/self/cwd/out"] {
         login.shell(&format!(
             "ln -sf /rack/work/out link; sbatch -W -o out --wrap 'echo one; echo two > {name}'"
         ));
