@@ -32,7 +32,9 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
                 Ok(()) => return,
                 Err(_) if *orders.borrow() != wanted => continue,
                 // In place, it could not delete those files before they were refused for good.
-                Err(error) if error.downcast_ref() == Some(&FileError::OverQuota) => {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(FileError::OverQuota | FileError::NoSpace)) =>
+                {
                     refusal = Some(format!("its /tmp cannot be saved: {error}"))
                 }
                 Err(error) => {

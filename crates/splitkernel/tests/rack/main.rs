@@ -52,6 +52,7 @@ mod outside_programs;
 mod own_disks;
 mod pager_limits;
 mod rebuilding;
+mod reproductions;
 mod resuming;
 mod runahead;
 mod saved_racks;

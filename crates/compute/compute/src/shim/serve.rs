@@ -38,7 +38,7 @@ use crate::{control, self_fence};
 
 /// The private memory of a job's pid 1, nearly all of it the relocated data of this binary.
 const INIT_BYTES: u64 = 768 << 10;
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
+const FLUSH_TIMEOUT: Duration = super::saving::DESCRIPTION_TIMEOUT;
 const OUTBOX_MESSAGES: usize = 256;
 
 type Outbox = mpsc::Sender<FromShim>;

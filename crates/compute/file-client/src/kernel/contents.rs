@@ -293,10 +293,10 @@ impl Volume {
             let _locked = Gate::note_locked(&file.inode);
             if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
                 let punching = client.writer.punch(&file, range.clone());
+                // It may be waiting for the mapping of a node whose change of size waits for this lock.
                 match growth {
-                    // It may be waiting for the mapping of a node whose truncation waits for this lock.
                     None => KernelCache::lend_lock_during(&file.inode, punching).await?,
-                    Some(_) => punching.await?,
+                    Some(_) => client.committer.resize(&file.inode, punching).await?,
                 }
             }
             if growth.is_some() {

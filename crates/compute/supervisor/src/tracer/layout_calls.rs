@@ -16,9 +16,6 @@ use crate::paged::{self, Plan};
 use crate::registers::failure;
 use crate::thread_memory::ThreadMemory;
 
-/// C libraries give no smaller buffer a mapping of its own.
-const LEAST_GROWING_BYTES: u64 = 128 << 10;
-
 /// The pager has missed a change, which is fatal even if the thread that made it is dead.
 #[derive(Debug, thiserror::Error)]
 enum OutOfStep {
@@ -86,7 +83,10 @@ pub fn begin(
         if let LayoutCall::Map(map) = &call {
             paged::count_if_shared(job, tracee, map);
             // Otherwise the kernel would ask this node for the RAM, however far `mremap` makes the mapping grow.
-            if map.flags == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS && map.length >= LEAST_GROWING_BYTES {
+            // Neighbours need the flag too, since mappings that differ in it do not merge.
+            if map.flags & !(libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE)
+                == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS
+            {
                 space.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
                 tracee.set_registers(&Registers { r10: entry.r10 | libc::MAP_NORESERVE as u64, ..*entry })?;
             }

@@ -42,6 +42,13 @@ pub fn complete(job: &Job, tracees: &Tracees, threads: &[Tracee], live: &mut Liv
         {
             return not_now("has yet to take the signal of a POSIX timer");
         }
+        // The list has the thread's id in the node's namespace.
+        if timer.notify == SIGEV_THREAD_ID {
+            let Some(target) = threads.iter().position(|thread| thread.0 == timer.thread) else {
+                return not_now("has a POSIX timer for a thread that has ended");
+            };
+            timer.thread = live.threads[target].tid;
+        }
         if CALLERS_CLOCKS.contains(&timer.clock) {
             let Some(maker) = threads.iter().position(|&it| tracees.task(it).own_timers.contains(&timer.id))
             else {

@@ -1,0 +1,63 @@
+//! Runs scripts from `tests/reproductions`. Each starts a rack, and prints `held` or `BROKEN` for one promise.
+
+use std::path::Path;
+use std::process::Command;
+
+use sk_testkit::{binary, finish, must_fail_with};
+
+fn assert_holds(script: &str) {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/reproductions/{script}.py"));
+    let outcome = finish(Command::new("/usr/bin/python3").arg("-B").arg(script).env("SPLITKERNEL", binary()));
+    assert!(outcome.status.success(), "{outcome:?}");
+}
+
+#[test]
+fn a_buffer_can_grow_after_a_part_of_it_was_mapped_anew() {
+    assert_holds("mremap_fails_after_a_part_was_mapped_anew");
+}
+
+#[test]
+fn a_job_whose_timer_signals_one_thread_is_moved_and_resumed() {
+    assert_holds("job_with_a_timer_thread_cannot_be_resumed");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_moved_job_never_runs_the_new_bytes_of_its_program() {
+        must_fail_with("BROKEN:", || assert_holds("moved_job_runs_the_new_bytes_of_its_program"));
+    }
+
+    #[test]
+    fn a_resume_keeps_output_that_another_machine_has_synced() {
+        must_fail_with("BROKEN:", || assert_holds("resume_cuts_output_that_another_machine_synced"));
+    }
+
+    #[test]
+    fn fallocate_in_tmp_clears_set_id_bits() {
+        must_fail_with("BROKEN:", || assert_holds("fallocate_in_tmp_leaves_set_id_bits"));
+    }
+
+    #[test]
+    fn a_write_clears_set_id_bits_that_another_machine_has_set() {
+        must_fail_with("BROKEN:", || assert_holds("write_leaves_set_id_bits_that_another_machine_set"));
+    }
+
+    #[test]
+    fn a_job_in_a_step_gets_its_checkpoints() {
+        must_fail_with("BROKEN:", || assert_holds("job_in_an_srun_step_gets_no_checkpoint"));
+    }
+
+    #[test]
+    fn a_suspended_job_outlives_a_change_to_a_program_that_it_only_reads() {
+        must_fail_with("BROKEN:", || {
+            assert_holds("suspended_job_dies_when_a_program_that_it_only_reads_changes")
+        });
+    }
+
+    #[test]
+    fn every_documented_dependency_is_accepted() {
+        must_fail_with("BROKEN:", || assert_holds("documented_dependencies_are_refused"));
+    }
+}
