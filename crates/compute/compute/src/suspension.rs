@@ -32,9 +32,7 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
                 Ok(()) => return,
                 Err(_) if *orders.borrow() != wanted => continue,
                 // In place, it could not delete those files before they were refused for good.
-                Err(error)
-                    if matches!(error.downcast_ref(), Some(FileError::OverQuota | FileError::NoSpace)) =>
-                {
+                Err(error) if error.downcast_ref() == Some(&FileError::OverQuota) => {
                     refusal = Some(format!("its /tmp cannot be saved: {error}"))
                 }
                 Err(error) => {

@@ -104,7 +104,7 @@ impl Committer {
         self.with_stores_saved(inode, new_version).await
     }
 
-    async fn is_mapped_elsewhere(&self, inode: &Inode) -> Result<bool> {
+    pub async fn is_mapped_elsewhere(&self, inode: &Inode) -> Result<bool> {
         Ok(inode.is_shared()
             && self.is_in_conflict(inode, lock_on(0..=0, LockMode::Exclusive)).await?
             && self.session.has_version(SAVED_SINCE).await?)

@@ -296,7 +296,11 @@ impl Volume {
                 // It may be waiting for the mapping of a node whose change of size waits for this lock.
                 match growth {
                     None => KernelCache::lend_lock_during(&file.inode, punching).await?,
-                    Some(_) => client.committer.resize(&file.inode, punching).await?,
+                    // Two such calls would wait for each other. Callers must expect this error, which tmpfs always gives.
+                    Some(_) if client.committer.is_mapped_elsewhere(&file.inode).await? => {
+                        return Err(sk_protocol::storage::FileError::Unsupported);
+                    }
+                    Some(_) => punching.await?,
                 }
             }
             if growth.is_some() {
