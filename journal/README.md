@@ -233,6 +233,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [refused-dependencies-and-requeues](bugs/refused-dependencies-and-requeues.md): five documented forms of dependency, and the requeue of a failed task, were refused.
 - [cancelling-after-the-queues-fixes](bugs/cancelling-after-the-queues-fixes.md): the queue's fixes made `scancel` miss some jobs, and a step kill its job
 - [store-left-the-mtime](bugs/store-left-the-mtime.md): `make` missed a store to a mapping
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
@@ -391,6 +392,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [urgent-job-waited-for-its-victim](bugs/urgent-job-waited-for-its-victim.md): an urgent job waited for ever for a lock file of the job that had made way.
+- [moved-manager-was-never-found](bugs/moved-manager-was-never-found.md): nodes kept a manager's old address for as long as they ran.
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`

@@ -12,5 +12,8 @@
 
 **Cost.** If all memory nodes but one are silent, writes wait until they answer or are fenced.
 
+**The first fix had a gap.** Its script still failed one run in four. The last starved node was heard now and then, so its peers' timeouts were recorded as cut links, and a node with a cut link did not count as late.
+Now every suspected node counts, unless cuts between memory nodes explain all of them (`a_late_node_keeps_its_copies_though_its_links_seem_to_be_cut`).
+
 **A cheaper rule failed.** An independent test of the fix, by a model, froze two nodes of three in turn, and a job stalled for 30 s where it had stalled for 1 s. We then tried to wait only while a suspected node is still heard now and then.
 But nodes with 0.2% of a CPU were silent for over 20 s, just like frozen ones, and all four jobs died again. The two cases cannot be told apart, so the rack gives up time and keeps the copy.

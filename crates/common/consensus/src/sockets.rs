@@ -99,7 +99,8 @@ impl Connection for Member {
 
     fn ping(&self) -> BoxFuture<'_, bool> {
         let client = self.client();
-        async move { sk_transport::ping(client.address()).await }.boxed()
+        let address = self.sockets.endpoint.latest_address(client.name(), client.address());
+        async move { sk_transport::ping(&address).await }.boxed()
     }
 }
 

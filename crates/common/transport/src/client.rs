@@ -215,7 +215,7 @@ impl Driver {
             static LOGGED: Once = Once::new();
             LOGGED.call_once(|| tracing::warn!("{reason}"));
         }
-        let calls = self.calls.clone();
+        let (calls, address) = (self.calls.clone(), endpoint.latest_address(name, &address));
         let outage = outage_ends(&calls, &address, || endpoint.had_trouble_with(name));
         let failure = tokio::select! {
             outcome = self.pump(link) => outcome.err(),

@@ -41,7 +41,7 @@ const HANDSHAKE_BYTES_MAX: usize = 32 << 10;
 /// Frees the connections of a machine that vanished, after about three times this long.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     pub service: String,
     pub in_clear: bool,

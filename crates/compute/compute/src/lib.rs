@@ -14,6 +14,7 @@ mod control;
 mod cpus;
 mod curve;
 mod earlier_run;
+mod idleness;
 mod init;
 mod jobs;
 pub mod lines;

@@ -1,10 +1,11 @@
 //! Tells the manager, and the node's metrics, how much memory its jobs have, and whether anything is left of them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sk_protocol::manager::NodeStatus;
 
+use crate::idleness::Idleness;
 use crate::monitor::Monitor;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
@@ -14,6 +15,7 @@ pub async fn keep_reporting(monitor: &Monitor) {
     let running_jobs = metrics.gauge("jobs_running", "Jobs on this node");
     let cached_bytes = metrics.gauge("job_cached_bytes", "Job memory that is on this node");
     let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
+    let mut idleness = Idleness::default();
     loop {
         // A job passes through these in this order, so none is missed.
         let last_order = *monitor.last_order.lock();
@@ -25,6 +27,11 @@ pub async fn keep_reporting(monitor: &Monitor) {
         running_jobs.set(jobs.len() as i64);
         cached_bytes.set(cached as i64);
         memory_bytes.set(used as i64);
+        let cpu_times = jobs.iter().filter_map(|job| {
+            let usage = job.running.get()?.shim.last_status().report.usage?;
+            Some((job.node.attempt, usage.user_cpu_seconds + usage.system_cpu_seconds))
+        });
+        let idle_jobs = idleness.observe(Instant::now(), cpu_times);
         drop(jobs);
         monitor.membership.report(NodeStatus {
             epoch: monitor.membership.view().epoch,
@@ -33,6 +40,7 @@ pub async fn keep_reporting(monitor: &Monitor) {
             fully_replicated: true,
             details: BTreeMap::from([("job_memory_bytes".into(), used)]),
             idle_after: (!has_jobs && !has_attachments).then_some(last_order),
+            idle_jobs,
             ..NodeStatus::default()
         });
         monitor.cpus.lock().observe(&std::fs::read_to_string("/proc/stat").unwrap_or_default());

@@ -13,6 +13,7 @@ use sk_protocol::view::RackView;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+use crate::leader::lending::{Lenders, lenders_among};
 use crate::leader::moving::next_for_a_drain;
 use crate::leader::resuming::has_retry_due;
 use crate::monitor::Monitor;
@@ -231,15 +232,22 @@ impl Monitor {
     }
 
     /// The leader decides only when it makes an entry, so on a quiet rack the next try to move or resume a job needs an empty one.
+    /// So does the news that an urgent job is idle, or is so no more.
     async fn retry_moves(self: Arc<Self>) {
+        let mut known_lenders = Lenders::new();
         loop {
             sleep(MAINTENANCE_INTERVAL).await;
             let (now, upgraded) = (Timestamp::now(), self.survey(|survey| survey.upgraded_compute_nodes()));
             self.proposer.set_upgraded(upgraded.clone());
-            if self.read(|state| {
+            let lenders = self.survey(|survey| lenders_among(&survey.state.queue, &survey.idle_jobs()));
+            self.proposer.set_lenders(lenders.clone());
+            let is_due = self.read(|state| {
                 next_for_a_drain(state, &upgraded, now).is_some() || has_retry_due(&state.queue, now)
-            }) {
-                _ = self.propose(Command::Members(Vec::new())).await;
+            });
+            if (is_due || lenders != known_lenders)
+                && self.propose(Command::Members(Vec::new())).await.is_ok()
+            {
+                known_lenders = lenders;
             }
         }
     }

@@ -10,12 +10,12 @@ use sk_membership::spawn_urgent_thread;
 use sk_protocol::codec;
 use sk_protocol::ids::{Epoch, NodeId, NodeName, Role};
 use sk_protocol::manager::{Echo, HEARTBEATS, Heartbeat, Unheard, Unreachable};
-use sk_transport::{Link, NodeContext, Payload};
+use sk_transport::{Endpoint, Link, NodeContext, Payload};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::detector;
-use crate::monitor::Monitor;
+use crate::monitor::{Monitor, replica_id};
 
 const ECHO_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that was only slow makes a new link, so the old one need not be kept for ever.
@@ -28,6 +28,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Hearing {
     monitor: Arc<Monitor>,
+    endpoint: Endpoint,
     probing: Mutex<BTreeSet<NodeId>>,
     encoded_view: Mutex<(Epoch, Payload)>,
 }
@@ -36,6 +37,7 @@ impl Monitor {
     pub fn hear_heartbeats(self: &Arc<Self>, context: &NodeContext) -> io::Result<()> {
         let hearing = Arc::new(Hearing {
             monitor: self.clone(),
+            endpoint: context.endpoint.clone(),
             probing: Mutex::default(),
             encoded_view: Mutex::default(),
         });
@@ -114,13 +116,23 @@ impl Hearing {
             let view = (has_news && (is_overdue || group.borrow().is_leader)).then(|| self.latest_view());
             if view.is_some() || echoed.elapsed() > ECHO_INTERVAL {
                 known = view.as_ref().map_or(known, |(epoch, _)| *epoch);
-                timeout(LINK_TIMEOUT, link.send(&Echo { view: view.map(|(_, view)| view) })).await??;
+                let echo = Echo { view: view.map(|(_, view)| view), managers: self.addresses_of_managers() };
+                timeout(LINK_TIMEOUT, link.send(&echo)).await??;
                 echoed = Instant::now();
             }
         }
     }
 
+    fn addresses_of_managers(&self) -> Vec<(NodeName, String)> {
+        let detector = self.monitor.detector.lock();
+        let heard = |(name, _)| Some((name, detector.status(replica_id(name))?.address.clone()?));
+        self.monitor.config.nodes_of(Role::Manager).filter_map(heard).collect()
+    }
+
     fn hear(self: &Arc<Self>, beat: Heartbeat) {
+        if let Some(address) = beat.status.address.as_ref().filter(|_| beat.node.name.role == Role::Manager) {
+            self.endpoint.learn_address(beat.node.name, address);
+        }
         let refusals = beat.unreachable.iter().filter(|(_, how)| *how == Unreachable::Refused);
         refusals.for_each(|&(peer, _)| self.probe(peer));
         for &(node, _) in beat.unheard.iter().filter(|(_, unheard)| *unheard == Unheard::Refused) {
@@ -157,7 +169,8 @@ impl Hearing {
         let view = self.monitor.news.view.borrow().clone();
         let configured = || self.monitor.config.nodes.get(&node.name).map(|node| &node.address);
         let address = view.members.get(&node.name).map(|member| &member.address).or_else(configured);
-        let Some(address) = address.cloned().filter(|_| !view.is_fenced(node)) else { return };
+        let Some(address) = address.filter(|_| !view.is_fenced(node)) else { return };
+        let address = self.endpoint.latest_address(node.name, address);
         if !self.probing.lock().insert(node) {
             return;
         }

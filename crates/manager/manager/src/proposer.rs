@@ -10,6 +10,7 @@ use sk_protocol::job::Timestamp;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::leader::lending::Lenders;
 use crate::leader::{Ask, Leader, Upgraded};
 use crate::replicated::Replicated;
 use crate::state::{Command, Reply};
@@ -31,14 +32,26 @@ pub struct Proposer {
     /// The count of [`Group::censuses`] after which the log was last found whole.
     whole_after: watch::Sender<Option<u64>>,
     upgraded: watch::Sender<Upgraded>,
+    lenders: watch::Sender<Lenders>,
 }
 
 impl Proposer {
     pub fn start(group: Group<Replicated>) -> Self {
         let (requests, waiting) = mpsc::channel(WAITING_MAX);
         let (whole_after, upgraded) = (watch::Sender::default(), watch::Sender::default());
-        tokio::spawn(serve(group, waiting, whole_after.subscribe(), upgraded.subscribe()));
-        Self { requests, whole_after, upgraded }
+        let lenders = watch::Sender::default();
+        tokio::spawn(serve(
+            group,
+            waiting,
+            whole_after.subscribe(),
+            upgraded.subscribe(),
+            lenders.subscribe(),
+        ));
+        Self { requests, whole_after, upgraded, lenders }
+    }
+
+    pub fn set_lenders(&self, jobs: Lenders) {
+        self.lenders.send_replace(jobs);
     }
 
     pub fn set_upgraded(&self, nodes: Upgraded) {
@@ -67,6 +80,7 @@ async fn serve(
     mut waiting: mpsc::Receiver<Request>,
     whole_after: watch::Receiver<Option<u64>>,
     upgraded: watch::Receiver<Upgraded>,
+    lenders: watch::Receiver<Lenders>,
 ) {
     let (mut status, mut leader, mut deadline) = (group.watch(), None, None);
     loop {
@@ -90,6 +104,7 @@ async fn serve(
             Ok(mut current) => {
                 current.hold_starts(*whole_after.borrow() != Some(*group.censuses().borrow()));
                 current.set_upgraded(upgraded.borrow().clone());
+                current.set_lenders(lenders.borrow().clone());
                 let is_applied = commit(&group, &mut current, request, &mut waiting).await;
                 deadline =
                     if is_applied { current.next_deadline() } else { deadline.or(current.next_deadline()) };

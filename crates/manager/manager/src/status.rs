@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sk_consensus::GroupStatus;
 use sk_protocol::config::RackConfig;
-use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::ids::{AttemptId, NodeId, NodeName, Role};
 use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus, Response};
 use sk_protocol::placement::COPIES;
 use sk_protocol::storage::NamesRequest;
@@ -54,6 +54,12 @@ pub struct Survey<'a> {
 }
 
 impl Survey<'_> {
+    pub fn idle_jobs(&self) -> BTreeSet<AttemptId> {
+        let statuses =
+            self.state.members.of_role(Role::Compute).filter_map(|(node, _)| self.heard(node.name));
+        statuses.flat_map(|status| &status.idle_jobs).copied().collect()
+    }
+
     pub fn status(&self) -> RackStatus {
         let RackState { members, queue, .. } = self.state;
         let nodes = self.nodes();
@@ -142,6 +148,7 @@ impl Survey<'_> {
             domain: status.domain.or(configured.map(|node| node.failure_domain(name))),
             address: member
                 .map(|member| &member.address)
+                .or(status.address.as_ref())
                 .or(configured.map(|node| &node.address))
                 .cloned()
                 .unwrap_or_default(),

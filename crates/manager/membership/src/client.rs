@@ -11,8 +11,8 @@ use sk_protocol::job::{
 };
 use sk_protocol::manager::Ticketing::{self, Wanted};
 use sk_protocol::manager::{
-    JOBS_AT_ONCE_MAX, JobFilter, OrderNumber, RackStatus, Request, Response, STRICT_QUEUE_SINCE, Seen, Since,
-    Token,
+    JOBS_AT_ONCE_MAX, JobFilter, OrderNumber, RackStatus, Request, Rerun, Response, STRICT_QUEUE_SINCE, Seen,
+    Since, Token,
 };
 use sk_protocol::sharing::{self, Holder, JobChange, Queueing, Setting, ShareInfo, TaskUpdate};
 use sk_protocol::version::Version;
@@ -172,8 +172,8 @@ impl ManagerClient {
         self.view().await?.version.require(since, feature).map_err(ManagerError::Refused)
     }
 
-    pub async fn requeue(&self, attempt: AttemptId) -> Result<(), ManagerError> {
-        ask!(self, Request::Requeue { attempt, uid: self.uid, ticket: Wanted }, Response::Done => ())
+    pub async fn requeue(&self, attempt: AttemptId, rerun: Option<Rerun>) -> Result<(), ManagerError> {
+        ask!(self, Request::Requeue { attempt, rerun, uid: self.uid, ticket: Wanted }, Response::Done => ())
     }
 
     /// The job is still RUNNING when this returns. [`Self::watch`] shows whether it could be suspended.

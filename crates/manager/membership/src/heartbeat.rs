@@ -39,6 +39,8 @@ pub struct Heartbeats {
     endpoint: Endpoint,
     listener: Listener,
     domain: String,
+    /// Only a manager tells this, since other nodes' are in the view.
+    address: Option<String>,
     thread: Handle,
     /// What the next beat will say. Receivers are woken only by what cannot wait for it.
     next: watch::Sender<Heartbeat>,
@@ -61,6 +63,7 @@ impl Heartbeats {
             endpoint: context.endpoint.clone(),
             listener: context.listener.clone(),
             domain: context.node().failure_domain(context.name),
+            address: (context.name.role == Role::Manager).then(|| context.node().address.clone()),
             thread: spawn_urgent_thread("heartbeats")?,
             next: watch::Sender::new(next),
             last_echoes: Mutex::new(replicas.map(|(replica, _)| (replica, Instant::now())).collect()),
@@ -160,6 +163,7 @@ impl Heartbeats {
         loop {
             let mut beat = next.borrow_and_update().clone();
             beat.epoch = self.view.borrow().epoch;
+            beat.status.address.clone_from(&self.address);
             beat.status.domain = Some(self.domain.clone());
             beat.status.version = self.endpoint.versions().newest;
             beat.status.older_client = self.listener.oldest_client();
@@ -177,6 +181,7 @@ impl Heartbeats {
         while let Some(echo) = link.receive::<Echo>().await? {
             self.last_echoes.lock().insert(replica, Instant::now());
             echoes.notify_one();
+            echo.managers.iter().for_each(|(name, address)| self.endpoint.learn_address(*name, address));
             if let Some(view) = echo.view {
                 self.learn(codec::decode(&view)?);
             }

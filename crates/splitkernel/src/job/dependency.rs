@@ -2,15 +2,16 @@
 
 use std::str::FromStr;
 
-use anyhow::{Error, Result, bail, ensure};
-use sk_protocol::job::{Condition, Dependency, JobState, Milestone};
+use anyhow::{Context, Error, Result, bail, ensure};
+use sk_protocol::job::{Condition, Dependency, JobInfo, JobState, Milestone, Timestamp};
 
 use super::Queue;
 use super::syntax::JobName;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Dependencies {
-    conditions: Vec<(Milestone, JobName)>,
+    /// Each with its delay in minutes.
+    conditions: Vec<(Milestone, JobName, u32)>,
     /// All but the conditions, whose array tasks have yet to be looked up.
     rest: Dependency,
 }
@@ -27,19 +28,17 @@ impl FromStr for Dependencies {
         );
         for condition in text.split([',', '?']).filter(|condition| !condition.is_empty()) {
             let (kind, ids) = condition.split_once(':').unwrap_or(("", condition));
-            ensure!(!ids.contains('+'), "a delay after another job's start is not supported");
-            let jobs = || ids.split(':').map(JobName::from_str).collect::<Result<Vec<_>>>();
             let must = match kind {
-                "" if ids == "singleton" && !all.rest.any => {
+                "" if ids == "singleton" => {
                     all.rest.singleton = true;
                     continue;
                 }
                 "aftercorr" => {
-                    let is_alone = !all.rest.any && !ids.contains(':') && all.rest.corresponding.is_none();
-                    ensure!(is_alone, "aftercorr takes one array, and no `?`");
-                    let array = jobs()?[0];
-                    ensure!(array.array_index.is_none(), "aftercorr takes a whole array, and not one task");
-                    all.rest.corresponding = Some(array.id);
+                    for array in ids.split(':').map(JobName::from_str) {
+                        let JobName { id, array_index } = array?;
+                        ensure!(array_index.is_none(), "aftercorr takes a whole array, and not one task");
+                        all.rest.also_corresponding.extend(all.rest.corresponding.replace(id));
+                    }
                     continue;
                 }
                 "after" => Milestone::Start,
@@ -48,8 +47,17 @@ impl FromStr for Dependencies {
                 "afternotok" => Milestone::Fail,
                 _ => bail!("write after, afterany, afterok, afternotok or aftercorr with :ID, or singleton"),
             };
-            all.conditions.extend(jobs()?.into_iter().map(|job| (must, job)));
+            for id in ids.split(':') {
+                let (job, delay) = id.split_once('+').unwrap_or((id, "0"));
+                let minutes = delay.parse().ok().filter(|&minutes| minutes == 0 || must == Milestone::Start);
+                all.conditions.push((
+                    must,
+                    job.parse()?,
+                    minutes.context("write a delay as after:ID+MINUTES")?,
+                ));
+            }
         }
+        all.rest.any_of_every_kind = all.rest.any && (all.rest.singleton || all.rest.corresponding.is_some());
         Ok(all)
     }
 }
@@ -58,23 +66,30 @@ impl Dependencies {
     pub async fn resolve(&self, queue: &Queue) -> Result<Dependency> {
         let mut dependency = Dependency { refuse_if_hopeless: true, ..self.rest.clone() };
         let (mut is_any_met, mut unmet) = (false, None);
-        for &(must, name) in &self.conditions {
+        for &(must, name, delay_minutes) in &self.conditions {
             let task_only = name.array_index.is_some();
-            let Some(has_failed) = has_failed_if_forgotten(queue, name).await? else {
+            let Some(tasks) = tasks_if_forgotten(queue, name).await? else {
                 let job = if task_only { queue.find(name).await?[0].attempt.job } else { name.id };
-                dependency.conditions.push(Condition { job, task_only, must });
+                dependency.conditions.push(Condition { job, task_only, must, delay_minutes });
                 continue;
             };
+            let started =
+                tasks.iter().filter_map(|task| task.started.or(task.ended)).max().unwrap_or_default();
+            ensure!(
+                delay_minutes == 0 || started.0 + u64::from(delay_minutes) * 60_000 <= Timestamp::now().0,
+                "job {name} has left the queue, so the delay cannot count from its start; use --begin"
+            );
+            let has_failed = tasks.iter().any(|task| task.state != JobState::Completed);
             match (must, has_failed) {
                 (Milestone::Succeed, true) | (Milestone::Fail, false) => unmet = Some((name, must)),
                 _ => is_any_met = true,
             }
         }
         if dependency.any && is_any_met {
-            dependency.conditions.clear();
-        } else if let Some((name, must)) =
-            unmet.filter(|_| !dependency.any || dependency.conditions.is_empty())
-        {
+            dependency = Dependency::default();
+        } else if let Some((name, must)) = unmet.filter(|_| {
+            !dependency.any || (dependency.conditions.is_empty() && !dependency.any_of_every_kind)
+        }) {
             bail!("job {name} did not {must}, so this job could never start");
         }
         Ok(dependency)
@@ -82,13 +97,12 @@ impl Dependencies {
 }
 
 /// `None` if the managers remember the job, and so can judge it themselves.
-async fn has_failed_if_forgotten(queue: &Queue, name: JobName) -> Result<Option<bool>> {
+async fn tasks_if_forgotten(queue: &Queue, name: JobName) -> Result<Option<Vec<JobInfo>>> {
     if queue.while_rack_is_up(queue.manager.job(name.id)).await?.is_ok() {
         return Ok(None);
     }
     let tasks = queue.find_or_recall(name).await?;
-    let have_ended = tasks.iter().all(|task| task.state.has_ended());
-    Ok(have_ended.then(|| tasks.iter().any(|task| task.state != JobState::Completed)))
+    Ok(tasks.iter().all(|task| task.state.has_ended()).then_some(tasks))
 }
 
 #[cfg(test)]
@@ -98,13 +112,20 @@ mod tests {
     #[test]
     fn dependencies_read_as_under_slurm() {
         let all: Dependencies = "afterok:1:2,afterany:5_3,singleton,7".parse().unwrap();
-        let conditions: Vec<_> = all.conditions.iter().map(|(must, job)| format!("{job} {must}")).collect();
+        let conditions: Vec<_> =
+            all.conditions.iter().map(|(must, job, _)| format!("{job} {must}")).collect();
         assert_eq!(conditions, ["1 succeed", "2 succeed", "5_3 end", "7 end"]);
         assert!(all.rest.singleton && !all.rest.any);
         assert!("afterok:1:3?afternotok:2".parse::<Dependencies>().unwrap().rest.any);
-        for text in
-            ["afterok:", "afterok:x", "before:1", "after:1+5", "aftercorr:1_2", "afterok:1?afterok:2,after:3"]
-        {
+        for text in [
+            "afterok:",
+            "afterok:x",
+            "before:1",
+            "afterok:1+5",
+            "after:1+x",
+            "aftercorr:1_2",
+            "afterok:1?afterok:2,after:3",
+        ] {
             assert!(text.parse::<Dependencies>().is_err(), "{text}");
         }
     }

@@ -12,6 +12,26 @@ fn assert_holds(script: &str) {
 }
 
 #[test]
+fn every_documented_dependency_is_accepted() {
+    assert_holds("documented_dependencies_are_refused");
+}
+
+#[test]
+fn an_arrays_failed_task_can_be_requeued() {
+    assert_holds("ended_job_cannot_be_requeued");
+}
+
+#[test]
+fn an_urgent_job_gets_the_lock_file_of_the_job_that_made_way() {
+    assert_holds("urgent_job_waits_for_ever_for_its_victims_lock_file");
+}
+
+#[test]
+fn the_managers_can_be_moved_one_by_one() {
+    assert_holds("moving_the_managers_one_by_one_stops_the_rack");
+}
+
+#[test]
 fn a_buffer_can_grow_after_a_part_of_it_was_mapped_anew() {
     assert_holds("mremap_fails_after_a_part_was_mapped_anew");
 }
@@ -54,10 +74,5 @@ mod known_issues {
         must_fail_with("BROKEN:", || {
             assert_holds("suspended_job_dies_when_a_program_that_it_only_reads_changes")
         });
-    }
-
-    #[test]
-    fn every_documented_dependency_is_accepted() {
-        must_fail_with("BROKEN:", || assert_holds("documented_dependencies_are_refused"));
     }
 }

@@ -140,9 +140,12 @@ impl ArchiveClient {
                 done.insert(segment);
             }
             if is_whole {
-                // After `recover`, the managers may have given an attempt a second end. The later one stands.
+                // After `recover`, the managers may have given an attempt a second end. The later one stands, and so
+                // does the news that an attempt was requeued after its end.
                 let identity = |it: &Archived| (it.job.attempt, it.job.submitted);
-                found.attempts.sort_by_cached_key(|it| (identity(it), std::cmp::Reverse(it.job.ended)));
+                found.attempts.sort_by_cached_key(|it| {
+                    (identity(it), std::cmp::Reverse((it.job.ended, it.job.was_requeued)))
+                });
                 found.attempts.dedup_by_key(|it| identity(it));
                 return Ok(Found { missing_until, lost_until, removed_until, ..found });
             }

@@ -180,6 +180,24 @@ pub struct Dependency {
     pub corresponding: Option<JobId>,
     /// A job that can never start is refused at submission, and not accepted and cancelled.
     pub refuse_if_hopeless: bool,
+    /// The arrays after the first.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub also_corresponding: Vec<JobId>,
+    /// With `any`: `singleton` and the corresponding tasks are alternatives too, and not further demands.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub any_of_every_kind: bool,
+}
+
+impl Dependency {
+    pub fn corresponding_arrays(&self) -> impl Iterator<Item = JobId> {
+        self.corresponding.iter().chain(&self.also_corresponding).copied()
+    }
+
+    pub fn needs_strict_queue(&self) -> bool {
+        self.any_of_every_kind
+            || !self.also_corresponding.is_empty()
+            || self.conditions.iter().any(|condition| condition.delay_minutes > 0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -188,6 +206,15 @@ pub struct Condition {
     /// Otherwise an array's id stands for all its tasks.
     pub task_only: bool,
     pub must: Milestone,
+    /// It holds only so long after the job's start, or after its end if it never started.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub delay_minutes: u32,
+}
+
+impl Condition {
+    pub fn new(job: JobId, must: Milestone) -> Self {
+        Self { job, task_only: false, must, delay_minutes: 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

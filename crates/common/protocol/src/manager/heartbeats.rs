@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::OrderNumber;
-use crate::ids::{Epoch, NodeId};
+use crate::ids::{AttemptId, Epoch, NodeId, NodeName};
 use crate::placement::{Filled, Room};
 use crate::rpc::{Payload, Service};
 use crate::version::Version;
@@ -29,6 +29,9 @@ pub struct ProbeReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Echo {
     pub view: Option<Payload>,
+    /// The addresses of the replicas that the sender hears, which may have moved since the node read the rack's file.
+    #[serde(default)]
+    pub managers: Vec<(NodeName, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,7 +76,13 @@ pub struct NodeStatus {
     pub room: Option<Room>,
     /// A compute node's last order, if it has no job left of those so far, nor any output for their `run` commands.
     pub idle_after: Option<OrderNumber>,
-    /// Its failure domain. The heartbeat thread fills in this and the next two.
+    /// A compute node's jobs that have hardly used their CPUs for a while.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub idle_jobs: Vec<AttemptId>,
+    /// A manager's. The heartbeat thread fills in this and the rest.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub address: Option<String>,
+    /// Its failure domain.
     pub domain: Option<String>,
     /// The newest that its build speaks.
     pub version: Version,

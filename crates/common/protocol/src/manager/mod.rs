@@ -197,6 +197,9 @@ pub enum Request {
     /// Stops this attempt of a batch job, and queues the next.
     Requeue {
         attempt: AttemptId,
+        /// For an array's task that has ended.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        rerun: Option<Rerun>,
         uid: u32,
         #[serde(default)]
         ticket: Ticketing,
@@ -460,4 +463,10 @@ pub enum Response {
         leader: Option<NodeName>,
         reason: Option<String>,
     },
+}
+
+/// How a task that has ended goes back to the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rerun {
+    pub is_held: bool,
 }

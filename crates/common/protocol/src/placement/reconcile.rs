@@ -69,11 +69,8 @@ struct Share {
 }
 
 impl Share {
-    /// It is suspected, but neither a failed disk nor a cut link shows that it cannot take writes.
-    fn is_only_late(&self) -> bool {
-        self.state == MemberState::Suspected
-            && self.room.pressure != Pressure::Failed
-            && self.cut_from.is_empty()
+    fn is_late(&self) -> bool {
+        self.state == MemberState::Suspected && self.room.pressure != Pressure::Failed
     }
 
     /// Groups per byte of space, scaled up, if the node had `more` groups.
@@ -99,9 +96,11 @@ impl<'a> Rack<'a> {
                 (NodeId { name, incarnation: member.incarnation }, share)
             });
         let mut rack = Self { shares: shares.collect(), domains, is_overloaded: false };
-        let late = rack.shares.iter().filter(|(_, share)| share.is_only_late()).map(|(node, _)| node.name);
-        rack.is_overloaded =
-            domains.count(late) > 1 && rack.shares.keys().filter(|&&node| rack.serves(node)).count() < COPIES;
+        let late = || rack.shares.iter().filter(|(_, share)| share.is_late());
+        // A starved node's links seem to be cut too. But cuts can last for ever, so they are believed if they explain all.
+        rack.is_overloaded = domains.count(late().map(|(node, _)| node.name)) > 1
+            && late().any(|(_, share)| share.cut_from.iter().all(|peer| peer.role != Role::Memory))
+            && rack.shares.keys().filter(|&&node| rack.serves(node)).count() < COPIES;
         rack
     }
 
@@ -115,7 +114,7 @@ impl<'a> Rack<'a> {
 
     /// Whether a node that is in a chain keeps its place there.
     fn may_stay(&self, node: NodeId) -> bool {
-        self.serves(node) || (self.is_overloaded && self.shares.get(&node).is_some_and(Share::is_only_late))
+        self.serves(node) || (self.is_overloaded && self.shares.get(&node).is_some_and(Share::is_late))
     }
 
     /// Whether the group's holders can send it to this node.

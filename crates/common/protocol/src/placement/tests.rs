@@ -269,3 +269,17 @@ fn a_late_incoming_node_keeps_the_second_copies_that_it_has() {
     rack.set(2, MemberState::Suspected);
     assert_eq!(rack.map.groups[group].former, [node(2)]);
 }
+
+#[test]
+fn a_late_node_keeps_its_copies_though_its_links_seem_to_be_cut() {
+    for peer in ["compute-0", "memory-0"] {
+        let mut rack = Rack::of(4);
+        for late in 1..3 {
+            rack.set(late, MemberState::Suspected);
+            rack.settle();
+        }
+        rack.members.get_mut(&node(3).name).unwrap().cut_from.insert(peer.parse().unwrap());
+        rack.set(3, MemberState::Suspected);
+        assert!(rack.map.protects_writes(), "{peer}");
+    }
+}

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::future::{TryFutureExt, select_ok};
 use parking_lot::RwLock;
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Timestamp, User};
@@ -34,6 +35,8 @@ pub struct Endpoint {
     identity: Arc<Peer>,
     route: Route,
     pub(crate) trusted_network: bool,
+    /// The addresses that managers have given for themselves.
+    learnt_addresses: Arc<RwLock<BTreeMap<NodeName, String>>>,
     spoken: Versions,
     /// The rack's version, as far as this process has heard.
     rack_version: Arc<AtomicU32>,
@@ -59,6 +62,7 @@ impl Endpoint {
             identity: Arc::new(identity),
             route: Route::Direct(tls),
             trusted_network,
+            learnt_addresses: Arc::default(),
             spoken: Versions::of_this_build(),
             rack_version: Arc::default(),
             awaits_revocations: Arc::default(),
@@ -78,6 +82,7 @@ impl Endpoint {
             identity: Arc::new(Peer::User(user)),
             route: Route::Relayed(socket.into()),
             trusted_network: false,
+            learnt_addresses: Arc::default(),
             spoken: Versions::of_this_build(),
             rack_version: Arc::default(),
             awaits_revocations: Arc::default(),
@@ -162,6 +167,15 @@ impl Endpoint {
         self.trouble_observer.get().inspect(|observer| observer(peer));
     }
 
+    /// From now on, this endpoint and its clones look for the node there, as well as where their callers say.
+    pub fn learn_address(&self, name: NodeName, address: &str) {
+        self.learnt_addresses.write().insert(name, address.into());
+    }
+
+    pub fn latest_address(&self, name: NodeName, listed: &str) -> String {
+        self.learnt_addresses.read().get(&name).map_or(listed, String::as_str).into()
+    }
+
     pub async fn connect(&self, name: NodeName, address: &str, service: Service) -> Result<Link, CallError> {
         if self.is_relayed() {
             let (endpoint, address) = (self.clone(), address.to_owned());
@@ -199,10 +213,17 @@ impl Endpoint {
         versions: Versions,
         hello: Hello,
     ) -> Result<Link, CallError> {
-        let connect = async {
-            let socket = socket::open(address, socket::Congestion::of(name)).await?.into_std()?;
-            Dial::new(self.tls()?, versions, name, hello, socket)?.finish().await
-        };
+        let latest = self.latest_address(name, address);
+        // Either may be outdated, and the handshake tells who has answered.
+        let tries =
+            [address].into_iter().filter(|&listed| listed != latest).chain([&*latest]).map(|address| {
+                let hello = hello.clone();
+                Box::pin(async move {
+                    let socket = socket::open(address, socket::Congestion::of(name)).await?.into_std()?;
+                    Dial::new(self.tls()?, versions, name, hello, socket)?.finish().await
+                })
+            });
+        let connect = select_ok(tries).map_ok(|(link, _)| link);
         tokio::time::timeout(CONNECT_TIMEOUT, connect).await.unwrap_or(Err(CallError::TimedOut))
     }
 

@@ -31,6 +31,8 @@ const SUMMARY_BYTES_MAX: usize = 17 << 10;
 /// A revocation is dated before it reaches the managers, and jobs may submit others meanwhile.
 const REVOCATION_DELAY_MS: u64 = 5000;
 const ARRAY_TASKS_MAX: usize = 10_000;
+/// Each costs memory for every task.
+const CORRESPONDING_ARRAYS_MAX: usize = 8;
 
 pub fn admit(
     state: &RackState,
@@ -43,6 +45,16 @@ pub fn admit(
     }
     if spec.batch.as_ref().is_some_and(|batch| batch.program.image.is_some()) {
         members.view.version.require(sk_protocol::job::Program::IMAGE_SINCE, "--container-image")?;
+    }
+    spec.dependency.any_of_every_kind &= spec.dependency.any;
+    if spec.dependency.needs_strict_queue() {
+        members
+            .view
+            .version
+            .require(sk_protocol::manager::STRICT_QUEUE_SINCE, "this form of --dependency")?;
+    }
+    if spec.dependency.corresponding_arrays().count() > CORRESPONDING_ARRAYS_MAX {
+        return Err(format!("aftercorr takes at most {CORRESPONDING_ARRAYS_MAX} arrays"));
     }
     // An older replica could not read it.
     spec.batch.iter_mut().for_each(|batch| batch.forbids_requeue &= queue.is_strict());

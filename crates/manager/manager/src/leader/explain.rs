@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{Condition, Hold};
+use sk_protocol::job::Hold;
 use sk_protocol::sharing::{self, HeldBy, Holder};
 
 use super::ledger::{Holding, Ledger};
@@ -64,8 +64,8 @@ impl<'a> Outlook<'a> {
             let doubt = if queue.may_have_run_unrecorded(job) { MAY_HAVE_RUN } else { "" };
             return Some((Hold::Held(by), format!("it is held until {who} runs `scontrol release`{doubt}")));
         }
-        if let Some(Condition { job, must, .. }) = submission.first_awaited_by(id) {
-            return Some((Hold::Dependency, format!("it waits for job {job} to {must}")));
+        if let Some(words) = submission.why_dependent(id) {
+            return Some((Hold::Dependency, words));
         }
         // The leader notes the use whenever a job's time has come, so that date can stand in for its clock.
         if queueing.begin > Some(recent_use.as_of.max(submission.submitted)) {

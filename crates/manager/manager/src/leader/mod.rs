@@ -16,6 +16,7 @@ mod fair_share;
 pub(crate) mod forgetting;
 mod job_ids;
 mod ledger;
+pub(crate) mod lending;
 mod limits;
 pub(crate) mod moving;
 mod pass;
@@ -179,7 +180,7 @@ impl Leader {
 
     /// When there must be an entry even if nobody asks for anything.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.scheduler.next_pass()
+        self.scheduler.next_pass().into_iter().chain(self.draft.state().queue.next_end_of_a_delay()).min()
     }
 
     /// While this is set, no job is given a node.
@@ -192,7 +193,15 @@ impl Leader {
         self.upgraded = nodes;
     }
 
+    /// Nor is it in the state which jobs are idle.
+    pub fn set_lenders(&mut self, jobs: lending::Lenders) {
+        self.scheduler.lenders = jobs;
+    }
+
     pub fn finish_entry(&mut self) -> Entry {
+        if self.draft.state().queue.next_end_of_a_delay().is_some_and(|at| at <= self.draft.now()) {
+            self.draft.decide(Command::EndDelays);
+        }
         moving::relieve_draining_nodes(&mut self.draft, &self.upgraded);
         self.scheduler.follow(&mut self.draft);
         if !self.holds_starts && !self.draft.state().queue.doubt.awaits_archive {
@@ -275,7 +284,9 @@ impl Leader {
             Command::Allow { holder, settings } => {
                 limits::check_settings(self.draft.state(), holder, settings.as_deref())?
             }
-            Command::Requeue { attempt, .. } if attempt.attempt >= ATTEMPTS_MAX => {
+            Command::Requeue { attempt, .. } | Command::RequeueEnded { attempt, .. }
+                if attempt.attempt >= ATTEMPTS_MAX =>
+            {
                 return Err(format!(
                     "job {} has been requeued {ATTEMPTS_MAX} times; submit it again",
                     attempt.job
@@ -294,7 +305,7 @@ impl Leader {
             | Command::Rehearsed { is_lost: true, .. } => {
                 self.draft.state().members.view.version.require(checkpoints::SINCE, "a checkpoint")?;
             }
-            Command::Requeue { attempt, uid } => {
+            Command::Requeue { attempt, uid } | Command::RequeueEnded { attempt, uid, .. } => {
                 let queue = &self.draft.state().queue;
                 if queue
                     .spec_of(queue.find(attempt.job, *uid)?)
@@ -405,7 +416,9 @@ impl Leader {
 }
 
 fn needs_strict_queue(command: &Command) -> bool {
-    use Command::{CancelTasks, CheckpointLost, DateEnd, NoteProgress, PartOutOfMemory, UpdateTasks};
+    use Command::{
+        CancelTasks, CheckpointLost, DateEnd, NoteProgress, PartOutOfMemory, RequeueEnded, UpdateTasks,
+    };
     matches!(
         command,
         CancelTasks { .. }
@@ -414,6 +427,7 @@ fn needs_strict_queue(command: &Command) -> bool {
             | DateEnd { .. }
             | CheckpointLost { .. }
             | PartOutOfMemory { .. }
+            | RequeueEnded { .. }
     )
 }
 

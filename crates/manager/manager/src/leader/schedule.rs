@@ -15,6 +15,7 @@ use super::backfill::Deadlines;
 use super::draft::Draft;
 use super::fair_share::{FairOrder, Standings};
 use super::ledger::{Holding, Ledger};
+use super::lending::{self, Lenders};
 use super::pass::{Pass, Patience, Verdict};
 use super::preemption::Refusals;
 use super::waiting::{Class, Line, Obstacle, Waiting};
@@ -40,6 +41,7 @@ const NOTING_INTERVAL_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
+    pub lenders: Lenders,
     waiting: Waiting,
     ledger: Ledger,
     deadlines: Deadlines,
@@ -126,6 +128,10 @@ impl Scheduler {
                 self.follow(draft);
             }
         }
+        let RackState { members, queue, .. } = draft.state();
+        let recalls = lending::recall(queue, &self.lenders, &queue.rooms(members), &self.refusals);
+        recalls.into_iter().for_each(|it| draft.decide(it));
+        self.follow(draft);
         self.note_use(draft, has_begun_any);
     }
 
@@ -396,7 +402,10 @@ impl Walk<'_> {
         let queue = &self.pass.state.queue;
         let rooms = &mut self.pass.rooms;
         let unclaimed: Vec<_> = rooms.iter().map(|room| room.free).collect();
-        rooms.iter_mut().for_each(|room| room.free = room.free.plus(room.kept.lent_to_suspended));
+        for room in rooms.iter_mut() {
+            let idle = lending::on_offer(queue, &self.scheduler.lenders, room);
+            room.free = room.free.plus(room.kept.lent_to_suspended).plus(idle.minus(room.kept.owed));
+        }
         let decide = |&id| resuming::decide(rooms, queue, id, self.now);
         self.outcome.decisions.extend(queue.resuming.iter().filter_map(decide));
         rooms
@@ -408,7 +417,8 @@ impl Walk<'_> {
 
 /// A singleton's dependency covers only the jobs that had its name when it was submitted.
 fn started_namesake(queue: &Queue, job: &Job, decisions: &[Command]) -> Option<Obstacle> {
-    let own = Some(queue.spec_of(job)).filter(|spec| spec.dependency.singleton)?;
+    let own = Some(queue.spec_of(job))
+        .filter(|spec| spec.dependency.singleton && !spec.dependency.any_of_every_kind)?;
     let starting = decisions
         .iter()
         .filter_map(|it| if let Command::Start(grant) = it { Some(grant.attempt.job) } else { None });

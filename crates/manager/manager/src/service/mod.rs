@@ -190,6 +190,9 @@ impl Monitor {
             Request::NoteProgress { node, attempt, stay, report } => {
                 command(Command::NoteProgress { node, attempt, stay, report }, ROOT).await
             }
+            Request::Requeue { attempt, uid, rerun: Some(rerun), .. } => {
+                command(Command::RequeueEnded { attempt, uid, is_held: rerun.is_held }, uid).await
+            }
             Request::Requeue { attempt, uid, .. } => command(Command::Requeue { attempt, uid }, uid).await,
             Request::Suspend { job, uid, .. } => {
                 self.command_on(job, by, once(Command::Suspend { job, cause: Cause::User(uid) }.into()), uid)

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{JobState, Outcome, Timestamp};
+use sk_protocol::sharing::{HeldBy, JobChange};
 
-use super::queue::{Job, Queue};
+use super::queue::{Job, Queue, ROOT};
 use super::sizes::{charged_bytes, summary};
 use super::stored::Ending;
 
@@ -127,6 +128,38 @@ impl Queue {
         None
     }
 
+    /// What the task's end has decided for its dependents stays so, as under Slurm.
+    pub(super) fn requeue_ended(
+        &mut self,
+        attempt: AttemptId,
+        uid: u32,
+        is_held: bool,
+    ) -> Result<(), String> {
+        let (id, job) = (attempt.job, self.find(attempt.job, uid)?);
+        if job.attempt > attempt.attempt {
+            return Ok(());
+        }
+        let end = job.end.as_deref().filter(|_| job.state.has_ended() && job.start.is_some());
+        let (ended, outcome) = end.cloned().ok_or("it has not run; submit it again")?;
+        let array = job.submission;
+        let submission = self.submissions.get_mut(&array).filter(|it| it.unfinished > 0);
+        let submission =
+            submission.ok_or("its whole array has ended, and its script is gone; submit it again")?;
+        submission.unfinished += 1;
+        submission.failed -= usize::from(outcome.state != JobState::Completed);
+        self.unfinished_jobs += 1;
+        // If the archive has this end already, it must learn that it was not the last.
+        self.unarchived.jobs.remove(&id);
+        self.keep_earlier_attempt(ended, id, &outcome);
+        self.job_mut(id).attempt += 1;
+        self.return_to_queue(id);
+        if is_held {
+            let by = if uid == ROOT { HeldBy::Root } else { HeldBy::Owner };
+            self.update_tasks(&[id], &[JobChange::Hold(Some(by))], uid);
+        }
+        Ok(())
+    }
+
     pub(super) fn return_to_queue(&mut self, id: JobId) {
         let job = self.job_mut(id);
         (job.state, job.start) = (JobState::Pending, None);
@@ -177,10 +210,10 @@ impl Queue {
         let submission = self.submissions.get_mut(&array).expect("only ended submissions are forgotten");
         self.unfinished_jobs -= 1;
         submission.unfinished -= 1;
-        submission.any_failed |= outcome.state != JobState::Completed;
+        submission.failed += usize::from(outcome.state != JobState::Completed);
         submission.held.remove(&id);
         submission.lost_on.merge(&job.lost_on);
-        if let Some(followed) = submission.following.remove(&id) {
+        for followed in submission.following.remove(&id).unwrap_or_default() {
             self.followers.remove(&(followed.job, id));
         }
         let ended = job.start.as_ref().and_then(|start| start.ended_at).unwrap_or(now);

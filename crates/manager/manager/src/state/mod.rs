@@ -248,6 +248,14 @@ pub enum Command {
         stay: u16,
         report: Box<JobReport>,
     },
+    /// Queues the next attempt of a task that has ended, while its array goes on.
+    RequeueEnded {
+        attempt: AttemptId,
+        uid: u32,
+        is_held: bool,
+    },
+    /// Ends the delays after other jobs' starts that are over by the entry's time.
+    EndDelays,
     /// The report of this end has been held up, and follows.
     DateEnd {
         node: NodeId,
@@ -412,6 +420,8 @@ impl RackState {
             Command::Cancel { job, uid } => queue.cancel(now, job, uid)?,
             Command::CancelTask { job, uid } => queue.cancel_task(now, job, uid)?,
             Command::Requeue { attempt, uid } => queue.requeue(attempt, uid)?,
+            Command::RequeueEnded { attempt, uid, is_held } => queue.requeue_ended(attempt, uid, is_held)?,
+            Command::EndDelays => queue.end_delays(now),
             Command::Move { attempt, uid } => queue.move_elsewhere(attempt, uid)?,
             Command::Claim { job, nodes } => queue.claim(job, nodes, members)?,
             Command::PartOutOfMemory { attempt, reason } => queue.part_out_of_memory(attempt, &reason),

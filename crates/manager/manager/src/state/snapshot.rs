@@ -94,7 +94,8 @@ impl Queue {
             node_failures: job.node_failures,
             state: job.state,
             is_held: submission.held.contains(task),
-            following: submission.following.get(task).copied(),
+            following: submission.following.get(task).filter(|it| it.len() == 1).map(|it| it[0]),
+            partners: submission.following.get(task).filter(|it| it.len() != 1).cloned(),
             start: job.start.clone(),
             stop: job.stop.clone(),
             end: job.end.clone(),
@@ -113,6 +114,7 @@ impl Queue {
             requeues_max: submission.requeues_max,
             undecided: submission.awaited.undecided.clone(),
             namesake: submission.awaited.namesake,
+            delayed_until: submission.awaited.until,
             told: submission.told,
             lost_on: submission.lost_on.clone(),
             awaited_lost_on: submission.awaited_lost_on.clone(),
@@ -127,7 +129,7 @@ impl Queue {
         environments: &[Arc<Environment>],
     ) -> Result<()> {
         let (id, jobs) = (stored.id, stored.jobs);
-        let has_failed = |job: &stored::Job| job.state.has_ended() && job.state != JobState::Completed;
+        let has_failed = |job: &&stored::Job| job.state.has_ended() && job.state != JobState::Completed;
         let environment = |place: usize| {
             environments.get(place).cloned().with_context(|| format!("job {id}'s environment is not stored"))
         };
@@ -140,7 +142,11 @@ impl Queue {
             submitted: stored.submitted,
             first_job: stored.first_job,
             tasks: jobs.len(),
-            awaited: Awaited { undecided: stored.undecided, namesake: stored.namesake },
+            awaited: Awaited {
+                undecided: stored.undecided,
+                namesake: stored.namesake,
+                until: stored.delayed_until,
+            },
             held: Default::default(),
             following: Default::default(),
             told: stored.told,
@@ -148,15 +154,15 @@ impl Queue {
             awaited_lost_on: stored.awaited_lost_on,
             token: stored.token,
             unfinished: jobs.iter().filter(|job| !job.state.has_ended()).count(),
-            any_failed: jobs.iter().any(has_failed),
+            failed: jobs.iter().filter(has_failed).count(),
             has_own_terms: jobs.iter().any(|job| job.terms.is_some()),
         };
         ensure!(submission.job_ids().contains(&id), "job {id} is not among its own tasks");
         let mut runnable = Vec::new();
         for (task, job) in (stored.first_job.0..).map(JobId).zip(jobs) {
-            if let Some(condition) = job.following {
-                submission.following.insert(task, condition);
-                self.followers.insert((condition.job, task));
+            if let Some(conditions) = job.following.map(|it| vec![it]).or(job.partners) {
+                self.followers.extend(conditions.iter().map(|condition| (condition.job, task)));
+                submission.following.insert(task, conditions);
             } else if job.is_held {
                 submission.held.insert(task);
             } else if job.state == JobState::Pending {
@@ -179,7 +185,8 @@ impl Queue {
             };
             ensure!(self.jobs.insert(task, job).is_none(), "job {task} is stored twice");
         }
-        let Awaited { undecided, namesake } = &submission.awaited;
+        let Awaited { undecided, namesake, until } = &submission.awaited;
+        self.delayed.extend(until.map(|at| (at, id)));
         let awaited = undecided.iter().map(|condition| condition.job).chain(*namesake);
         self.dependents.extend(awaited.map(|job| (job, id)));
         self.add_submission(id, submission);

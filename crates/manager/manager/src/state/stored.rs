@@ -156,6 +156,9 @@ pub struct Submission {
     pub undecided: BTreeSet<Condition>,
     /// For a singleton, the latest of the earlier submissions with its name that have not ended.
     pub namesake: Option<JobId>,
+    /// The end of a delay after another job's start.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub delayed_until: Option<Timestamp>,
     /// What its dependents last heard: whether all tasks have started, all have ended, and any has failed.
     pub told: [bool; 3],
     /// Where its tasks that have ended were lost, and where those that it depends on were.
@@ -176,6 +179,9 @@ pub struct Job {
     pub is_held: bool,
     /// It waits for its partner in another array, and is held only after that.
     pub following: Option<Condition>,
+    /// In place of that, if it has several partners left, or only alternatives to them.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub partners: Option<Vec<Condition>>,
     pub start: Option<Box<Start>>,
     pub stop: Option<Box<Stop>>,
     /// Of a requeued job, this is how its last attempt ended.

@@ -26,7 +26,7 @@ fn an_array_with_many_dependents_is_cancelled_in_one_pass_over_them() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let job = rack.submit(array(10_000, Some(1)));
     let mut dependent = JobSpec { dependency: after(Milestone::End, [job]), ..batch(|_| ()) };
-    dependent.dependency.conditions.push(Condition { job, task_only: false, must: Milestone::Start });
+    dependent.dependency.conditions.push(Condition::new(job, Milestone::Start));
     (0..14_000).for_each(|_| _ = rack.submit(dependent.clone()));
     let cpu_seconds = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).tv_sec;
     let before = cpu_seconds();

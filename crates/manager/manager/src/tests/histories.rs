@@ -60,6 +60,7 @@ impl History {
                 job: job.attempt.job,
                 task_only: random.random(),
                 must,
+                delay_minutes: 0,
             });
         }
         spec.dependency.corresponding =
@@ -185,7 +186,7 @@ impl History {
         let beginnings = self.begun.keys().filter(|other| other.job == attempt.job).count();
         assert!(has_asked || beginnings == 1, "{attempt:?} runs again unasked");
 
-        let holds = |&Condition { job, task_only, must }: &Condition| {
+        let holds = |&Condition { job, task_only, must, .. }: &Condition| {
             let tasks =
                 self.submissions.get(&job).filter(|_| !task_only).map_or(vec![job], |it| it.1.clone());
             let states: Vec<_> = tasks.into_iter().map(|task| self.rack.state_of(task)).collect();

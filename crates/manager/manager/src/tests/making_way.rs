@@ -42,6 +42,25 @@ fn a_job_resumes_if_it_has_made_way_in_vain_and_one_that_has_refused_is_asked_ag
 }
 
 #[test]
+fn a_job_that_has_made_way_runs_for_as_long_as_the_urgent_job_is_idle() {
+    let mut rack = Rack::new(1, &[32, 32, 32]);
+    let victim = rack.submit(attached(4, 1));
+    rack.apply(Command::Allow { holder: Holder::User(UID), settings: Some(vec![Setting::Privileged(true)]) });
+    let urgent = rack
+        .submit(JobSpec { queueing: Queueing { qos: Qos::Urgent, ..Queueing::default() }, ..attached(4, 1) });
+    let later = rack.submit(batch(|_| ()));
+    for _ in 0..2 {
+        rack.answer_order_to_make_way(victim, None);
+        assert_eq!([victim, urgent, later].map(|job| rack.state_of(job)), [Suspended, Running, Pending]);
+        rack.leader.set_lenders([urgent].into());
+        rack.apply(Command::Members(Vec::new()));
+        assert_eq!([victim, urgent, later].map(|job| rack.state_of(job)), [Running, Running, Pending]);
+        rack.leader.set_lenders([].into());
+        rack.apply(Command::Members(Vec::new()));
+    }
+}
+
+#[test]
 fn a_singleton_waits_for_a_later_namesake_that_has_overtaken_it() {
     let mut rack = Rack::new(1, &[32, 32, 32]);
     let gate = rack.submit(batch(|_| ()));

@@ -72,7 +72,7 @@ fn batch(change: impl FnOnce(&mut Batch)) -> JobSpec {
 }
 
 fn after(must: Milestone, jobs: impl IntoIterator<Item = JobId>) -> Dependency {
-    let conditions = jobs.into_iter().map(|job| Condition { job, task_only: false, must }).collect();
+    let conditions = jobs.into_iter().map(|job| Condition::new(job, must)).collect();
     Dependency { conditions, refuse_if_hopeless: true, ..Dependency::default() }
 }
 

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use sk_membership::ManagerError;
 use sk_protocol::job::{JobInfo, Timestamp};
+use sk_protocol::manager::Rerun;
 use sk_protocol::sharing::{HeldBy, JobChange, TaskUpdate};
 
 use super::selection::{Selection, split_ids};
@@ -36,15 +37,22 @@ pub async fn requeue(rack: &Rack, list: &JobList, hold: Option<HeldBy>) -> Resul
     let queue = Queue::connect(rack)?.with_timeout();
     let (mut tasks, mut result) = (Vec::new(), Ok(()));
     for id in split_ids(&list.jobs) {
-        result = result.and(find(&queue, &id).await.map(|found| tasks.extend(found)));
+        // An array's id alone never runs again what has ended.
+        let is_by_index = id.contains('_');
+        let found = find(&queue, &id).await;
+        result =
+            result.and(found.map(|found| tasks.extend(found.into_iter().map(|task| (task, is_by_index)))));
     }
-    tasks.sort_by_cached_key(is_callers);
-    for task in tasks {
+    tasks.sort_by_cached_key(|(task, _)| is_callers(task));
+    for (task, is_by_index) in tasks {
         let requeued = async {
+            if is_by_index && task.state.has_ended() {
+                return queue.manager.requeue(task.attempt, Some(Rerun { is_held: hold.is_some() })).await;
+            }
             if hold.is_some() {
                 queue.manager.update(task.attempt.job, true, vec![JobChange::Hold(hold)]).await?;
             }
-            let outcome = queue.manager.requeue(task.attempt).await;
+            let outcome = queue.manager.requeue(task.attempt, None).await;
             if hold.is_some() && matches!(outcome, Err(ManagerError::Refused(_))) {
                 _ = queue
                     .manager

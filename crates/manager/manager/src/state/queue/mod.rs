@@ -1,5 +1,6 @@
 //! The record of every job, and how jobs get into it.
 
+mod delays;
 mod dependencies;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,6 +71,8 @@ pub struct Queue {
     pub(crate) dependents: BTreeSet<(JobId, JobId)>,
     /// Pairs of a task or array, and a single task of a later array that waits for it.
     pub(crate) followers: BTreeSet<(JobId, JobId)>,
+    /// The submissions that wait out a delay after another job's start, by its end.
+    pub(super) delayed: BTreeSet<(Timestamp, JobId)>,
     /// The submissions that have not ended, or were lost with a node, by their user and name.
     pub(crate) names: BTreeSet<(u32, String, JobId)>,
     pub(crate) history: History,
@@ -116,8 +119,8 @@ pub(crate) struct Submission {
     pub awaited: Awaited,
     /// The tasks that dependencies or the array's limit keep from being runnable.
     pub held: BTreeSet<JobId>,
-    /// The tasks that each wait for their partner in another array. They are held only after that.
-    pub following: BTreeMap<JobId, Condition>,
+    /// The tasks that each wait for their partners in other arrays, or for an alternative. They are held only after that.
+    pub following: BTreeMap<JobId, Vec<Condition>>,
     /// What its dependents last heard: whether all tasks have started, all have ended, and any has failed.
     pub told: [bool; 3],
     /// Where its tasks that have ended were lost, and where those that it depends on were.
@@ -125,7 +128,8 @@ pub(crate) struct Submission {
     pub awaited_lost_on: LostOn,
     pub token: Token,
     pub unfinished: usize,
-    pub any_failed: bool,
+    /// The tasks that have ended without success.
+    pub failed: usize,
     /// Some of its tasks have been changed, and may differ from the others.
     pub has_own_terms: bool,
 }
@@ -239,7 +243,7 @@ impl Queue {
             awaited_lost_on: LostOn::default(),
             token,
             unfinished: tasks,
-            any_failed: false,
+            failed: 0,
             has_own_terms: false,
         };
         self.add_submission(id, submission);
@@ -400,7 +404,7 @@ impl Queue {
         let most = submission.running_max().map_or(usize::MAX, |most| most as usize);
         let places =
             most.saturating_sub(submission.unfinished - submission.held.len() - submission.following.len());
-        if !submission.awaited.is_empty() || places == 0 {
+        if submission.waits_as_a_whole() || places == 0 {
             return;
         }
         // A task that `scontrol` has held or postponed gets a place only if no task that could start sooner lacks one.
