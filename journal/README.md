@@ -239,6 +239,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
+- [a-new-rack-was-not-ready](bugs/a-new-rack-was-not-ready.md): a new rack refused snapshots, and its tests missed write-behind
 - [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
 - [limits-and-namesakes](bugs/limits-and-namesakes.md): a singleton ran beside its namesake, and limits counted the wrong jobs
 - [figures-of-a-stored-job](bugs/figures-of-a-stored-job.md): a resumed job was told of time that it did not have, and a suspended one had no figures
@@ -360,6 +361,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [protected-process-showed-its-memory](bugs/protected-process-showed-its-memory.md): `inspect --core` copied an execute-only program, and anybody in a job could read a paged process's `smaps`
 - [quotas-counted-too-little](bugs/quotas-counted-too-little.md): attributes, extents and suspended jobs' `/tmp` were free, and a hard link was charged to the file's owner
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
+- [revocations-were-lost](bugs/revocations-were-lost.md): a revoked credential worked again after `recover`
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
 - [a-stalled-listing-locked-a-folder](bugs/a-stalled-listing-locked-a-folder.md): a job that stalled in a listing held up every change to that folder on its node; a slow holder of a lock still can

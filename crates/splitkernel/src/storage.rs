@@ -23,6 +23,10 @@ pub async fn administer(queue: &Queue, change: AdminChange) -> Result<()> {
         "only the rack's administrator may do that, and not in a job"
     );
     let storage = StorageClient::new(queue.endpoint.clone(), &queue.config);
-    let answer = tokio::time::timeout(TIMEOUT, storage.administer(change)).await;
+    let work = async {
+        storage.await_version(SINCE).await?;
+        storage.administer(change).await
+    };
+    let answer = tokio::time::timeout(TIMEOUT, work).await;
     Ok(answer.ok().context("the storage nodes do not answer; `splitkernel status` says why")??)
 }

@@ -12,6 +12,18 @@ use crate::placement::PlacementMap;
 use crate::timestamp::Timestamp;
 use crate::version::Version;
 
+/// For each user, the time up to which the credentials that were issued are void.
+pub type Revocations = BTreeMap<u32, Timestamp>;
+
+/// Those of `heard` that void more than `known` does.
+pub fn new_revocations(known: &Revocations, heard: &Revocations) -> Revocations {
+    heard
+        .iter()
+        .filter(|&(uid, until)| known.get(uid) < Some(until))
+        .map(|(&uid, &until)| (uid, until))
+        .collect()
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RackView {
     pub epoch: Epoch,
@@ -34,7 +46,7 @@ pub struct RackView {
     pub forgotten: BTreeSet<NodeName>,
     /// Every node refuses the credentials of these users that were issued up to that time.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub revoked: BTreeMap<u32, Timestamp>,
+    pub revoked: Revocations,
 }
 
 impl RackView {

@@ -170,7 +170,9 @@ impl Handshaker {
         let caller =
             Caller::authenticate(self.endpoint.tls()?, self.endpoint.versions(), socket.into_std()?).await?;
         if !self.endpoint.can_judge(&caller.peer, caller.issued) {
-            return Ok(caller.reject("serves no user until it has heard from the managers")?);
+            return Ok(
+                caller.reject("serves no user until the managers and the storage nodes have answered it")?
+            );
         }
         if self.endpoint.is_revoked(&caller.peer, caller.issued) {
             return Ok(caller.reject(crate::error::REVOKED)?);

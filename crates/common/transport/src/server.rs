@@ -34,7 +34,10 @@ where
             if frame.is_nudge() {
                 continue;
             }
-            if version < endpoint.versions().oldest || endpoint.is_revoked(&peer, issued) {
+            if version < endpoint.versions().oldest
+                || !endpoint.can_judge(&peer, issued)
+                || endpoint.is_revoked(&peer, issued)
+            {
                 // The handshake would no longer succeed. The caller's next one tells it why.
                 break;
             }

@@ -15,6 +15,7 @@ mod metrics;
 mod monitor;
 mod proposer;
 mod replicated;
+mod revocations;
 mod service;
 mod start;
 pub mod state;

@@ -23,6 +23,7 @@ use crate::status::shown_to;
 
 /// Runs one replica, for ever.
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    context.endpoint.set_awaits_revocations(true);
     let news = Arc::new(News::default());
     let folder = context.data_dir().join(crate::REPLICA_DIR);
     let replicas = || context.config.nodes_of(Role::Manager);
@@ -59,6 +60,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     });
     tokio::spawn(crate::storage_position::keep(monitor.clone()));
     tokio::spawn(monitor.clone().follow_storage_nodes());
+    tokio::spawn(monitor.clone().follow_revocations(context.endpoint.clone()));
     tokio::select! {
         outcome = monitor.do_duties() => outcome,
         refusal = monitor.follow_version(&context.endpoint) => Err(refusal),

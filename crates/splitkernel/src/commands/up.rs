@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::manager::{NodeState, RackStatus};
+use sk_storage_client::StorageClient;
 
 use super::{credentials, recover};
 use crate::host::{self, Disk, Host, Shape, Started};
@@ -114,7 +115,8 @@ async fn start_and_wait(
     }
     started.extend(host.start_mount(config)?);
 
-    let manager = observer(config, &rack.connect()?.1);
+    let endpoint = rack.connect()?.1;
+    let (manager, storage) = (observer(config, &endpoint), StorageClient::new(endpoint.clone(), config));
     let deadline = Instant::now() + TIMEOUT;
     loop {
         tokio::time::sleep(POLL).await;
@@ -122,7 +124,10 @@ async fn start_and_wait(
         let obstacle = match manager.status().await {
             Ok(status) => match recover::lost_changes(&status) {
                 Some(loss) => return Err(LostChanges(loss.into()).into()),
-                None => obstacle(config, &status, is_new),
+                None => match obstacle(config, &status, is_new) {
+                    None => version_obstacle(&storage, &status).await,
+                    obstacle => obstacle,
+                },
             },
             Err(error) => Some(error.to_string()),
         };
@@ -137,6 +142,12 @@ async fn start_and_wait(
         );
         progress.set_message(obstacle);
     }
+}
+
+/// Until the storage nodes know the rack's version, they refuse extended attributes, checkpoints and snapshots.
+async fn version_obstacle(storage: &StorageClient, status: &RackStatus) -> Option<String> {
+    let heard = tokio::time::timeout(Duration::from_secs(5), storage.await_version(status.version)).await;
+    (heard != Ok(Ok(()))).then(|| "the storage nodes have not heard of its version".into())
 }
 
 /// Why jobs cannot run yet. An old rack may have repairs to do, which jobs need not wait for.

@@ -1,7 +1,10 @@
 //! What an operator does when a machine or a user leaves.
 
+use std::io::Write;
+
 use sk_membership::ManagerClient;
-use sk_protocol::manager::JobFilter;
+use sk_protocol::manager::{JobFilter, ManagerRpc};
+use sk_protocol::rpc::Service;
 use sk_testkit::{Rack, finish, wait_until};
 
 use crate::sharing::assert_refused;
@@ -100,6 +103,59 @@ fn a_revoked_user_gets_in_neither_by_a_cancelled_job_nor_by_a_restart_nor_by_rec
     });
     rack.shell("", "true");
     rack.wait_for_state(&idle, "drained");
+    assert_refused(alice.cli("submit --mem 64M -- true"), "revoked");
+}
+
+#[test]
+fn a_revoked_user_gets_no_answer_from_managers_that_restart_or_have_lost_their_disks() {
+    let rack = Rack::up("--compute 1 --memory 2");
+    let (alice, bob) = (rack.account(1001), rack.account(1002));
+    rack.cli("credentials --revoke 1001").succeeded();
+    let (runtime, managers) =
+        (tokio::runtime::Runtime::new().unwrap(), ["manager-0", "manager-1", "manager-2"]);
+    let _inside = runtime.enter();
+    let intrusions = managers.map(|name| {
+        let (endpoint, name) = (alice.endpoint(), name.parse().unwrap());
+        let address = rack.config().nodes[&name].address.clone();
+        runtime.spawn(async move {
+            while endpoint.connect(name, &address, Service::of::<ManagerRpc>()).await.is_err() {
+                tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+            }
+        })
+    });
+    rack.kill("manager-2");
+    rack.start("manager-2");
+    rack.wait_until_replicated();
+    managers.iter().for_each(|node| rack.kill(node));
+    managers.iter().for_each(|node| rack.wipe(node));
+    managers.iter().for_each(|node| rack.start(node));
+    wait_until("others' jobs run", || bob.shell("true").status.success());
+    assert!(!intrusions.iter().any(|intrusion| intrusion.is_finished()));
+    assert_refused(alice.cli("jobs"), "revoked");
+
+    rack.kill("compute-0");
+    rack.start("compute-0");
+    let (endpoint, name) = (alice.endpoint(), "compute-0".parse().unwrap());
+    let address = rack.config().nodes[&name].address.clone();
+    wait_until("a node that has only the new managers' word refuses it", || {
+        let link = runtime.block_on(endpoint.connect(name, &address, sk_protocol::compute::ATTACH_SERVICE));
+        link.is_err_and(|refusal| refusal.is_revocation())
+    });
+}
+
+#[test]
+fn a_new_rack_writes_behind_and_has_its_features_as_soon_as_it_is_up() {
+    let rack = Rack::up("--compute 1 --memory 2");
+    let mut file = std::fs::File::create(rack.files().join("file")).unwrap();
+    rustix::fs::fsetxattr(&file, "user.note", b"x", rustix::fs::XattrFlags::empty()).unwrap();
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    file.write_all(b"x").unwrap();
+    storage.iter().for_each(|node| rack.freeze(node));
+    let (sender, written) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(file.write_all(b"x").map(|()| file)));
+    let outcome = written.recv_timeout(std::time::Duration::from_secs(10));
+    storage.iter().for_each(|node| rack.resume(node));
+    outcome.expect("the write waits for the storage nodes").unwrap();
 }
 
 #[test]

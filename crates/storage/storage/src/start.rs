@@ -19,7 +19,7 @@ use crate::{service, status};
 const VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
-    context.endpoint.refuse_users_until_first_view();
+    context.endpoint.set_awaits_revocations(true);
     let (client, news) =
         (StorageClient::new(context.endpoint.clone(), &context.config), Arc::new(Notify::new()));
     let local = Arc::new(LocalDisk::open(&context, client.clone(), news.clone())?);

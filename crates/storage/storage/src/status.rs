@@ -13,7 +13,7 @@ use sk_protocol::storage::{
 };
 use sk_protocol::version::Version;
 use sk_protocol::view::RackView;
-use sk_transport::NodeContext;
+use sk_transport::{Endpoint, NodeContext};
 
 use crate::leader::Replica;
 use crate::names::Names;
@@ -46,7 +46,7 @@ pub async fn report_to_manager(
         () = follow_view(replica, &membership) => {}
         () = own_up_to_sickness(local, replica, &membership) => {}
         () = keep_measuring(local, replica) => {}
-        () = keep_reporting(local, replica, &membership) => {}
+        () = keep_reporting(&context.endpoint, local, replica, &membership) => {}
     }
     Ok(membership)
 }
@@ -119,7 +119,7 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
     }
 }
 
-async fn keep_reporting(local: &LocalDisk, replica: &Replica, membership: &Membership) {
+async fn keep_reporting(endpoint: &Endpoint, local: &LocalDisk, replica: &Replica, membership: &Membership) {
     let mut group = replica.group.watch();
     let mut standing = None;
     let mut asked = Instant::now();
@@ -129,6 +129,10 @@ async fn keep_reporting(local: &LocalDisk, replica: &Replica, membership: &Membe
         if stale || asked.elapsed() >= ASK_EVERY {
             standing = tokio::time::timeout(ASK_TIMEOUT, ask(local)).await.ok();
             asked = Instant::now();
+            if let Some(standing) = &standing {
+                endpoint.revoke(&standing.revoked);
+                endpoint.set_awaits_revocations(false);
+            }
         }
         let status = describe(local, replica, standing.as_ref());
         let behind = status.epoch < membership.view().epoch;

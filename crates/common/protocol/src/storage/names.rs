@@ -9,6 +9,7 @@ use super::*;
 use crate::ids::{Epoch, GroupId, Incarnation, JobId, LogMark, NodeId, NodeName};
 use crate::rpc::Rpc;
 use crate::version::Version;
+use crate::view::Revocations;
 
 /// The most extents in a [`Layout`], entries in a [`Listing`], or chunks in a request about chunks.
 pub const PAGE_ITEMS_MAX: u32 = 4096;
@@ -95,6 +96,10 @@ pub enum NamesRequest {
     WantQuota {
         uid: u32,
         last_orphan: u64,
+    },
+    /// From a manager, since version 14. Adds these to the revocations that are kept, and is answered with all, in `Revoked`.
+    Revoke {
+        revoked: Revocations,
     },
 }
 
@@ -188,6 +193,7 @@ impl NamesRequest {
             | Self::WantRoom
             | Self::WantQuota { .. }
             | Self::AnnounceJob { .. }
+            | Self::Revoke { .. }
             | Self::PollFeed { .. }
             | Self::QueryCheckpoints(_)
             | Self::ForgetCheckpoints(_)
@@ -254,6 +260,9 @@ pub enum NamesReply {
     /// The highest id that any manager has announced.
     AnnouncedJob {
         highest: JobId,
+    },
+    Revoked {
+        revoked: Revocations,
     },
     FeedNews(FeedNews),
     Checkpoint(Box<CheckpointSpec>),

@@ -65,6 +65,9 @@ pub struct Standing {
     /// What the names take in memory. A spare too keeps room for them.
     pub names_bytes: u64,
     pub map: DiskMap,
+    /// For a node that hears no manager.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub revoked: crate::view::Revocations,
 }
 
 /// This detail of a storage node's status is 1 while it waits for the operator to accept the loss of confirmed changes.

@@ -2,7 +2,6 @@
 
 pub(crate) mod relay;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
@@ -18,7 +17,7 @@ use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Timestamp, User};
 use sk_protocol::rpc::Service;
 use sk_protocol::version::{Version, Versions};
-use sk_protocol::view::RackView;
+use sk_protocol::view::{RackView, Revocations, new_revocations};
 
 use crate::credentials::damaged;
 use crate::handshake::{Dial, Hello};
@@ -41,8 +40,7 @@ pub struct Endpoint {
     /// The rack's version, as far as this process has heard.
     rack_version: Arc<AtomicU32>,
     awaits_revocations: Arc<AtomicBool>,
-    /// As [`RackView::revoked`].
-    revoked: Arc<RwLock<BTreeMap<u32, Timestamp>>>,
+    revoked: Arc<RwLock<Revocations>>,
     trouble_observer: Arc<OnceLock<Observer>>,
 }
 
@@ -134,17 +132,19 @@ impl Endpoint {
     /// Follows the rack's version, and refuses from now on the credentials that it has revoked.
     pub fn follow_view(&self, view: &RackView) {
         self.follow_rack_version(view.version);
-        let mut revoked = self.revoked.write();
-        for (&uid, &issued_until) in &view.revoked {
-            // Views may arrive out of order.
-            revoked.entry(uid).and_modify(|known| *known = issued_until.max(*known)).or_insert(issued_until);
-        }
-        self.awaits_revocations.store(false, SeqCst);
+        self.revoke(&view.revoked);
     }
 
-    /// For a node that serves before it has joined the rack, and so cannot know yet which credentials are revoked.
-    pub fn refuse_users_until_first_view(&self) {
-        self.awaits_revocations.store(true, SeqCst);
+    /// No revocation is ever forgotten, since news of them may arrive out of order.
+    pub fn revoke(&self, heard: &Revocations) {
+        let mut revoked = self.revoked.write();
+        let new = new_revocations(&revoked, heard);
+        revoked.extend(new);
+    }
+
+    /// While a node may have missed a revocation, it refuses all users' credentials.
+    pub fn set_awaits_revocations(&self, awaits: bool) {
+        self.awaits_revocations.store(awaits, SeqCst);
     }
 
     /// Ask this before [`Self::is_revoked`].

@@ -292,7 +292,13 @@ impl Monitor {
             }
             Request::ForgetNode { node, .. } => command(Command::ForgetNode { node }, ROOT).await,
             Request::Revoke { uid, issued_until } => {
-                command(Command::Revoke { uid, issued_until }, ROOT).await
+                Ok(match command(Command::Revoke { uid, issued_until }, ROOT).await? {
+                    Response::Done if !self.copy_revocations().await => Response::Refused(
+                        "the credentials are revoked, but the storage nodes have not saved that; revoke again once they answer"
+                            .into(),
+                    ),
+                    response => response,
+                })
             }
             Request::Drain { node, draining, .. } => command(Command::Drain { node, draining }, ROOT).await,
         }

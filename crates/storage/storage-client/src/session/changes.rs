@@ -148,10 +148,24 @@ impl Session {
 impl StorageClient {
     /// It has a session of its own, after whose end no late copy of the request can take effect.
     pub async fn administer(&self, change: AdminChange) -> Result<(), FileError> {
-        let session =
-            Session::open(self, SessionHolder::Visitor { description: "the administrator".into() }).await?;
+        let session = self.open_administrators_session().await?;
         let outcome = session.administer(change).await;
         session.close().await;
         outcome
+    }
+
+    /// The names group hears of a new version a moment after the managers have raised it.
+    pub async fn await_version(&self, version: Version) -> Result<(), FileError> {
+        let session = self.open_administrators_session().await?;
+        while session.require_version(version).await == Err(FileError::Unsupported) {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        let outcome = session.check_alive();
+        session.close().await;
+        outcome
+    }
+
+    async fn open_administrators_session(&self) -> Result<Session, FileError> {
+        Session::open(self, SessionHolder::Visitor { description: "the administrator".into() }).await
     }
 }

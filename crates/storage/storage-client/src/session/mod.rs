@@ -37,6 +37,9 @@ const OWN_WAITS_MAX: usize = 512;
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Deleted files keep their space until we answer the news of them, so answer it early.
 const HEARTBEAT_PERIOD_AFTER_NEWS: Duration = Duration::from_millis(200);
+/// A new rack opens sessions before its disks have reported, and each write is saved at once until we hear that there is room.
+const HEARTBEAT_PERIOD_AWAITING_DISKS: Duration = Duration::from_millis(10);
+const DISKS_REPORT_WITHIN: Duration = Duration::from_secs(3);
 
 /// Unwraps the one kind of reply that a request can have.
 macro_rules! expect_reply {
@@ -287,6 +290,7 @@ impl Session {
 
     /// Succeeds when the last clone has been dropped.
     async fn keep_alive(shared: Weak<Shared>) -> Result<(), FileError> {
+        let opened_at = Instant::now();
         while let Some(session) = shared.upgrade().map(Self) {
             let (sent_at, wanted) = (Instant::now(), session.0.heartbeat_wanted.clone());
             let heartbeat = SessionHeartbeat {
@@ -312,7 +316,13 @@ impl Session {
                 || leaders_age.is_some_and(|age| age.is_gt())
                 || awaited_snapshot.is_some();
             drop(session);
-            let period = if news { HEARTBEAT_PERIOD_AFTER_NEWS } else { HEARTBEAT_PERIOD };
+            let period = match () {
+                () if !has_room && opened_at.elapsed() < DISKS_REPORT_WITHIN => {
+                    HEARTBEAT_PERIOD_AWAITING_DISKS
+                }
+                () if news => HEARTBEAT_PERIOD_AFTER_NEWS,
+                () => HEARTBEAT_PERIOD,
+            };
             _ = tokio::time::timeout(period, wanted.notified()).await;
         }
         Ok(())

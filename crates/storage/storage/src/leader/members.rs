@@ -150,6 +150,7 @@ pub fn standing(replica: &Replica, names: &Names, disk: Disk) -> Standing {
         voter: replica.group.status().voters.contains(&disk.name()),
         names_bytes: names.bytes(),
         map: map.clone(),
+        revoked: names.revoked().clone(),
     }
 }
 

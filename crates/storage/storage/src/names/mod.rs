@@ -34,6 +34,7 @@ use sk_protocol::storage::{
     FileError, FileTime, HighWater, Identity, InodeId, Introduction, LeaseUpdate, Life, NamesReply, NewChunk,
     Quota, Receipt, Room, SessionHolder, SessionId, Step,
 };
+use sk_protocol::view::{Revocations, new_revocations};
 
 pub use self::catalog::Catalog;
 use self::checkpoints::Checkpoints;
@@ -66,6 +67,8 @@ pub struct Names {
     high_water: HighWater,
     /// The managers may have given out ids up to this one. Unlike `high_water`, it is no proof that they have.
     announced_job: JobId,
+    /// A copy of the managers', which outlasts their disks.
+    revoked: Revocations,
     checkpoints: Checkpoints,
     /// By the stay that is being rehearsed.
     lock_offers: BTreeMap<AttemptId, stored::LockOffer>,
@@ -134,6 +137,10 @@ pub enum Command {
     AnnounceJob {
         last: JobId,
     },
+    /// Since version 14.
+    Revoke {
+        revoked: Revocations,
+    },
     ChangeCheckpoint(ChangeId, CheckpointChange, FileTime),
     ForgetCheckpoints(Vec<CheckpointId>),
     Administer(AdminChange, FileTime),
@@ -170,6 +177,10 @@ impl StateMachine for Names {
             Command::AnnounceJob { last } => {
                 self.announced_job = self.announced_job.max(last);
                 return Ok(NamesReply::AnnouncedJob { highest: self.announced_job });
+            }
+            Command::Revoke { revoked } => {
+                self.revoked.extend(new_revocations(&self.revoked, &revoked));
+                return Ok(NamesReply::Revoked { revoked: self.revoked.clone() });
             }
             Command::Fence(node, now) => self.fence(node, now),
             Command::Change(id, change, user, now) => {
@@ -262,6 +273,7 @@ impl From<Names> for stored::Snapshot {
             managers: names.managers,
             high_water: names.high_water,
             announced_job: names.announced_job,
+            revoked: names.revoked,
             credits: names.credits,
             snapshots: names.snapshots,
             quotas: names.quotas,
@@ -285,6 +297,7 @@ impl From<stored::Snapshot> for Names {
             managers: stored.managers,
             high_water: stored.high_water,
             announced_job: stored.announced_job,
+            revoked: stored.revoked,
             credits: stored.credits,
             snapshots: stored.snapshots,
             quotas: stored.quotas,
@@ -311,6 +324,10 @@ impl Names {
     /// The version rises by an entry of the log, and only when no older build is left. So rules may depend on it.
     pub fn has_version_14(&self) -> bool {
         self.rack_version() >= sk_protocol::version::Version(14)
+    }
+
+    pub fn revoked(&self) -> &Revocations {
+        &self.revoked
     }
 
     pub fn catalog(&self) -> &Catalog {

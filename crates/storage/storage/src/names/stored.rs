@@ -42,6 +42,8 @@ pub struct Snapshot {
     pub quotas: BTreeMap<u32, Quota>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub foreign_links: Vec<ForeignLink>,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub revoked: sk_protocol::view::Revocations,
 }
 
 /// The snapshots of the users' files.

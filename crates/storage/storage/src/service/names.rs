@@ -13,6 +13,7 @@ use sk_protocol::storage::{
     SessionId,
 };
 use sk_protocol::version::Version;
+use sk_protocol::view::new_revocations;
 use sk_transport::Peer;
 use tokio::sync::watch;
 
@@ -68,6 +69,7 @@ fn is_allowed(peer: &Peer, request: &NamesRequest) -> bool {
             NamesRequest::Fence(_)
             | NamesRequest::Introduce(..)
             | NamesRequest::AnnounceJob { .. }
+            | NamesRequest::Revoke { .. }
             | NamesRequest::ForgetCheckpoints(_)
             | NamesRequest::AwaitCopies,
         ) => node.role == Role::Manager,
@@ -121,6 +123,14 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
         NamesRequest::Introduce(introduction) => Command::Introduce(introduction),
         NamesRequest::AnnounceJob { last } => Command::AnnounceJob { last },
+        NamesRequest::Revoke { revoked } => {
+            let kept = replica.group.read(|names| names.revoked().clone()).await?;
+            let revoked = new_revocations(&kept, &revoked);
+            if revoked.is_empty() {
+                return Ok(Ok(NamesReply::Revoked { revoked: kept }));
+            }
+            Command::Revoke { revoked }
+        }
         NamesRequest::Fence(node) => Command::Fence(node, now),
         NamesRequest::Administer(_)
         | NamesRequest::ChangeCheckpoint(..)
