@@ -8,6 +8,6 @@
 
 **Fix.** `up` and the commands for snapshots and quotas wait until the metadata service has the version. For its first 3 s, a session that has heard of no room asks every 10 ms. So the test kit, which runs `up`, needs no wait of its own.
 
-**Test.** `a_new_rack_writes_behind_and_has_its_features_as_soon_as_it_is_up`. It is a race, so it does not fail every time without the fix.
+**Test.** `a_new_rack_writes_behind_and_has_its_features_as_soon_as_it_is_up`. It failed three times of three on 547c64a2. On the commit before the fix it passed five times, so there the race had become rarer. We did not find out why.
 
 **Cost.** On a rack that is nearly full, a new session sends up to 300 more heartbeats.

@@ -2,6 +2,7 @@
 
 pub(crate) mod relay;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::Path;
