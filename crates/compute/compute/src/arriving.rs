@@ -69,9 +69,15 @@ pub async fn take_over(
         job.stop(JobState::Completed, "it can be rebuilt".into());
         bail!("it was only a trial");
     }
-    output::check(job_files, job).await.map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
+    if let Some(progress) = job.earlier.get() {
+        // The job has executed its programs again, so from here on the file client gives it no later version's pages.
+        restoring::check_code(monitor, job, progress).await?;
+    }
+    if output::is_rewritten(job_files, job).await? {
+        return Err(restoring::give_up(job, "its output file has been rewritten since its checkpoint"));
+    }
     // A failure after the manager's answer would cost the job an attempt.
-    init.replay_output().await.map_err(|error| restoring::give_up(job, &format!("{error:#}")))?;
+    init.replay_output().await?;
     if let Some((checkpoint, _)) = &claimed {
         checkpoint.check().await.map_err(|reason| restoring::give_up(job, &reason))?;
     }

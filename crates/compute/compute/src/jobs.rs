@@ -46,6 +46,8 @@ pub struct Job {
     pub presence: tokio::sync::Mutex<Presence>,
     /// What it did before it came here.
     pub earlier: OnceLock<Progress>,
+    /// Why no node can restore it from its checkpoint, once that is proven.
+    pub checkpoint_loss: OnceLock<String>,
     /// `scontrol update` can change it while the job runs.
     pub time_limit: watch::Sender<Option<Duration>>,
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
@@ -176,6 +178,7 @@ impl Job {
             clock: RunClock::default(),
             presence: Presence { is_here: matches!(arrival, Arrival::Start), ..Presence::default() }.into(),
             earlier: OnceLock::new(),
+            checkpoint_loss: OnceLock::new(),
             wanted: watch::Sender::default(),
             time_limit: watch::Sender::new(spec.time_limit()),
             fate: watch::Sender::default(),
@@ -205,6 +208,7 @@ impl Job {
             orphans: Default::default(),
             generation: None,
             made_names: Default::default(),
+            code: Vec::new(),
             was_protected: presence.checkpoint.is_some()
                 || self.earlier.get().is_some_and(|it| it.was_protected),
             output_mark: output_mark.map(|mark| codec::encode(mark).into()),

@@ -13,7 +13,9 @@ use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{Orphans, Progress, User};
 use sk_protocol::manager::Request;
 use sk_protocol::size::GIB;
+use sk_protocol::storage::CodeFile;
 
+use crate::checkpoints::{for_progress, running_code};
 use crate::control::OutputMark;
 use crate::jobs::{Job, Running};
 use crate::monitor::Monitor;
@@ -24,6 +26,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_PER_GIB: Duration = Duration::from_secs(2);
 /// They pass through the manager's log.
 const ORPHANS_MAX: usize = 1024;
+const PROGRAMS_MAX: usize = 256;
 pub const MANIFEST_NAME: &str = "checkpoint";
 static ROOT: User = User { uid: 0, gid: 0, groups: Vec::new() };
 
@@ -45,12 +48,17 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
         let is_understood = monitor.membership.view().version >= checkpoints::SINCE;
         // Should the original be killed meanwhile, its shim would free its live spaces.
         let generation = is_understood.then_some(Generation::PINNED);
-        let (orphans, output_mark) = save(monitor, job, running, folder.name(), generation).await?;
+        let (orphans, code, output_mark) = save(monitor, job, running, folder.name(), generation).await?;
         let output_mark = Some(&output_mark).filter(|_| is_understood);
         let has_standbys = is_understood && job.spec.checkpoint_schedule() != Schedule::Never;
         let made_names = if has_standbys { running.files.made_names() } else { Default::default() };
-        let progress =
-            Progress { orphans, made_names, generation, ..job.progress(running, &presence, output_mark) };
+        let progress = Progress {
+            orphans,
+            code,
+            made_names,
+            generation,
+            ..job.progress(running, &presence, output_mark)
+        };
         presence.offered_for = Some(stay);
         manager.report(Request::Saved { node, attempt, stay, outcome: Ok(progress.into()) }).await;
         anyhow::Ok(manager.may_thaw(&job.node, stay).await)
@@ -123,7 +131,7 @@ async fn save(
     running: &Running,
     checkpoint: AttemptId,
     generation: Option<Generation>,
-) -> anyhow::Result<(Orphans, OutputMark)> {
+) -> anyhow::Result<(Orphans, Vec<CodeFile>, OutputMark)> {
     let (Monitor { files, mounts, .. }, began) = (monitor, Instant::now());
     // A drain asks again and again, so a job that cannot move should be refused before its cache is flushed.
     running.shim.order(FreezerOrder::Describe).await?;
@@ -151,5 +159,12 @@ async fn save(
     files.check_none_awaits_a_name(held.in_rack.iter().chain(&held.in_tmp))?;
     let (in_rack, in_tmp) = tokio::join!(files.orphans_among(held.in_rack), files.orphans_among(held.in_tmp));
     ensure!(in_rack.len() + in_tmp.len() <= ORPHANS_MAX, "it has over {ORPHANS_MAX} removed files open");
-    Ok((Orphans { in_rack, in_tmp }, output_mark))
+    // Libraries are left out, since one that is overwritten changes under a running job too.
+    let programs =
+        running_code(monitor, held.code.into_iter().filter(|file| file.is_program).collect()).await?;
+    ensure!(
+        programs.len() <= PROGRAMS_MAX,
+        "it runs over {PROGRAMS_MAX} different programs from the rack's files"
+    );
+    Ok((Orphans { in_rack, in_tmp }, for_progress(monitor, programs), output_mark))
 }

@@ -29,10 +29,12 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
                 never = running.shim.keep_asking() => match never {},
             };
             match stored {
-                Ok(()) => return,
+                Ok(()) => break,
                 Err(_) if *orders.borrow() != wanted => continue,
                 // In place, it could not delete those files before they were refused for good.
-                Err(error) if error.downcast_ref() == Some(&FileError::OverQuota) => {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(FileError::OverQuota | FileError::NoSpace)) =>
+                {
                     refusal = Some(format!("its /tmp cannot be saved: {error}"))
                 }
                 Err(error) => {
@@ -51,7 +53,7 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
         if let Wanted::Moved { stay } = wanted
             && moving::hand_over(monitor, job, running, stay).await
         {
-            return;
+            break;
         }
         tokio::select! {
             _ = orders.changed() => {}
@@ -60,6 +62,8 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
             never = running.shim.keep_asking(), if is_suspended => match never {},
         }
     }
+    // If the shim has died, so has the job.
+    _ = running.shim.order(FreezerOrder::Abandon).await;
 }
 
 /// For as long as the job's `run` command has not attached.

@@ -21,6 +21,7 @@ mod start;
 pub mod state;
 mod status;
 mod storage_position;
+mod stored_pages;
 #[cfg(test)]
 mod tests;
 mod upgrade;

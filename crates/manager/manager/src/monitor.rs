@@ -13,7 +13,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, LogMark, NodeId, NodeName, Role};
 use sk_protocol::manager::ManagerRelayRpc;
 use sk_storage_client::StorageClient;
-use sk_transport::Client;
+use sk_transport::{Client, Endpoint};
 use tokio::sync::{Notify, watch};
 
 use crate::detector::Detector;
@@ -31,6 +31,7 @@ pub struct Monitor {
     pub news: Arc<News>,
     /// Replicas hear from each other as from any node. They never join, so they have no real incarnation.
     pub heartbeats: Arc<Heartbeats>,
+    pub endpoint: Endpoint,
     pub relays: BTreeMap<NodeName, Client<ManagerRelayRpc>>,
     pub storage: StorageClient,
     pub archive: ArchiveClient,

@@ -36,6 +36,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         group,
         news,
         heartbeats: Heartbeats::start(&context, replica_id(context.name), RackView::default())?,
+        endpoint: context.endpoint.clone(),
         relays: replicas().map(|(name, node)| (name, context.endpoint.client(name, &node.address))).collect(),
         storage: StorageClient::new(context.endpoint.clone(), &context.config),
         archive: ArchiveClient::new(&context.endpoint, &context.config, crate::state::ROOT),
@@ -59,6 +60,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         shown_to(peer.clone(), served.clone().relay(peer, by, call))
     });
     tokio::spawn(crate::storage_position::keep(monitor.clone()));
+    tokio::spawn(crate::stored_pages::watch(monitor.clone()));
     tokio::spawn(monitor.clone().follow_storage_nodes());
     tokio::spawn(monitor.clone().follow_revocations(context.endpoint.clone()));
     tokio::select! {

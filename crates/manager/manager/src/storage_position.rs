@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::monitor::Monitor;
-use crate::state::{Command, RackState};
+use crate::state::Command;
 
 /// The loss of changes that are younger than this can go unnoticed.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -30,9 +30,7 @@ pub async fn keep(monitor: Arc<Monitor>) {
 }
 
 async fn end_jobs_without_checkpoints(monitor: &Monitor) -> Option<()> {
-    let stored: Vec<_> = monitor.read(|RackState { queue, .. }| {
-        queue.stored.iter().filter_map(|&job| Some((job, queue.checkpoints.get(&job)?.key))).collect()
-    });
+    let stored = monitor.read(|state| state.queue.stored_checkpoints());
     if stored.is_empty() {
         return Some(());
     }

@@ -37,17 +37,22 @@ fn a_buffer_can_grow_after_a_part_of_it_was_mapped_anew() {
 }
 
 #[test]
+fn a_moved_job_never_runs_the_new_bytes_of_its_program() {
+    assert_holds("moved_job_runs_the_new_bytes_of_its_program");
+}
+
+#[test]
+fn a_suspended_job_outlives_a_change_to_a_program_that_it_only_reads() {
+    assert_holds("suspended_job_dies_when_a_program_that_it_only_reads_changes");
+}
+
+#[test]
 fn a_job_whose_timer_signals_one_thread_is_moved_and_resumed() {
     assert_holds("job_with_a_timer_thread_cannot_be_resumed");
 }
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    fn a_moved_job_never_runs_the_new_bytes_of_its_program() {
-        must_fail_with("BROKEN:", || assert_holds("moved_job_runs_the_new_bytes_of_its_program"));
-    }
 
     #[test]
     fn a_resume_keeps_output_that_another_machine_has_synced() {
@@ -67,12 +72,5 @@ mod known_issues {
     #[test]
     fn a_job_in_a_step_gets_its_checkpoints() {
         must_fail_with("BROKEN:", || assert_holds("job_in_an_srun_step_gets_no_checkpoint"));
-    }
-
-    #[test]
-    fn a_suspended_job_outlives_a_change_to_a_program_that_it_only_reads() {
-        must_fail_with("BROKEN:", || {
-            assert_holds("suspended_job_dies_when_a_program_that_it_only_reads_changes")
-        });
     }
 }

@@ -88,13 +88,13 @@ fn a_suspended_job_whose_checkpoint_is_lost_fails_when_it_is_resumed() {
     let id = submit(&rack, "", "for _ in 1 2 3 4; do sleep 1000 & done; echo; wait");
     wait_until("it has begun", || !log(&rack, &id).is_empty());
     rack.cli(&format!("suspend {id}")).succeeded();
-    // A power loss of the whole rack can do this, since large scratch chunks are not synced.
-    rack.cli("down --force").succeeded();
+    // A power loss of all storage nodes can do this, since large scratch chunks are not synced.
+    (0..3).for_each(|index| rack.kill(&format!("storage-{index}")));
     let folders = (0..3).map(|index| rack.disk(&format!("storage-{index}")).join("chunks"));
     folders
         .flat_map(|folder| fs::read_dir(folder).unwrap())
         .for_each(|chunk| fs::remove_file(chunk.unwrap().path()).unwrap());
-    rack.cli("up");
+    (0..3).for_each(|index| rack.start(&format!("storage-{index}")));
     rack.cli(&format!("resume {id}"));
     wait_until("it has ended", || field(&rack, &id, "state") == "NODE_FAIL");
     assert!(field(&rack, &id, "reason").contains("lost its checkpoint"), "{}", field(&rack, &id, "reason"));
@@ -132,9 +132,17 @@ fn a_suspended_job_fails_with_the_reason_after_the_whole_rack_has_restarted() {
     assert_eq!(field(&rack, &id, "state"), "SUSPENDED");
     rack.cli("down --force").succeeded();
     rack.cli("up").succeeded();
-    rack.cli(&format!("resume {id}"));
     wait_until("it has ended", || field(&rack, &id, "state") == "NODE_FAIL");
     assert!(field(&rack, &id, "reason").contains("lost"));
+
+    // Each new leader looks into that loss again.
+    let later = start_holder(&rack, "");
+    rack.cli(&format!("suspend {later}")).succeeded();
+    rack.kill(&rack.leader());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    fs::write(rack.files().join("go"), "").unwrap();
+    rack.cli(&format!("resume {later}")).succeeded();
+    rack.cli(&format!("wait {later}")).succeeded();
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::spec::{ArrayTask, JobSpec, Recipients, Resources, User};
 use crate::checkpoints::Generation;
 use crate::ids::{AttemptId, NodeId, NodeName};
 use crate::memory::JobKey;
-use crate::storage::MadeNames;
+use crate::storage::{CodeFile, MadeNames};
 
 /// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +106,9 @@ pub struct Progress {
     /// For its later checkpoints. In a checkpoint's own note this is empty.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub made_names: MadeNames,
+    /// It may go on only while these are unchanged. This needs [`CodeFile::SINCE`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub code: Vec<CodeFile>,
 }
 
 /// The files that a job has open or mapped, and that have no name.

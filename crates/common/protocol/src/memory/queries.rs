@@ -29,6 +29,8 @@ pub enum Query {
     Describe { job: JobKey, groups: Vec<GroupId> },
     /// From the administrator: a space's current pages in one region. Answered with `Pages`.
     Peek { job: JobKey, space: SpaceId, region: u64 },
+    /// From a manager: whether this group has a part of a suspended job's checkpoint. Answered with `IsKept`.
+    FindPinned { job: JobKey, group: GroupId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +42,7 @@ pub enum Answer {
     },
     Checked,
     Usage(Usage),
+    IsKept(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,21 @@ pub struct CheckpointSpec {
     pub note: Bytes,
 }
 
+/// A program or a library among the shared files, whose code a job has mapped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodeFile {
+    pub inode: InodeId,
+    pub version: DataVersion,
+    /// For messages to users.
+    pub name: String,
+    /// Otherwise it is a library.
+    pub is_program: bool,
+}
+
+impl CodeFile {
+    pub const SINCE: Version = Version(14);
+}
+
 /// The names that a job has made among the shared files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MadeNames {

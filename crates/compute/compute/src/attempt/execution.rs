@@ -15,7 +15,7 @@ use sk_protocol::storage::FileError;
 use super::{Attempt, Wiring};
 use crate::bounds::Bounds;
 use crate::bounds::cgroup::JobGroup;
-use crate::checkpoints::{self, output, standby};
+use crate::checkpoints::{self, output, restoring, standby};
 use crate::control::Launch;
 use crate::jobs::{Arrival, Running};
 use crate::monitor::Monitor;
@@ -253,6 +253,7 @@ impl Attempt {
         let (job, membership) = (Arc::downgrade(&self.job), self.monitor.membership.clone());
         move |notice| match notice {
             Notice::Stop(Stop { state, reason }) => _ = job.upgrade().inspect(|job| job.stop(state, reason)),
+            Notice::PagesLost(reason) => _ = job.upgrade().map(|job| restoring::give_up(&job, &reason)),
             Notice::MustVoid { number, reason } => {
                 let Some(job) = job.upgrade() else { return };
                 // It must not wait for a checkpoint that is being taken, which waits for the parked thread.

@@ -138,9 +138,10 @@ impl Attempt {
         // The manager may start the same attempt here again as soon as it has heard.
         _ = monitor.files.remove_scratch(attempt).await;
         monitor.jobs.remove(attempt);
-        let refusal = outcome.reason.clone().unwrap_or("it ended".into());
-        let is_lost =
-            matches!(self.job.arrival, Arrival::Restore { .. }) && outcome.state == JobState::NodeFail;
+        let loss =
+            self.job.checkpoint_loss.get().filter(|_| matches!(self.job.arrival, Arrival::Restore { .. }));
+        let (refusal, is_lost) =
+            (loss.or(outcome.reason.as_ref()).cloned().unwrap_or("it ended".into()), loss.is_some());
         tracing::info!(job = %attempt.job, reason = refusal, "a job does not run here");
         monitor.membership.manager().rehearsed(&self.job.node, Some(refusal), is_lost).await
     }

@@ -18,6 +18,7 @@ use sk_protocol::codec;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::Progress;
 use sk_protocol::memory::JobKey;
+use sk_protocol::storage::CodeFile;
 
 use crate::jobs::{Job, Presence, Running};
 use crate::monitor::Monitor;
@@ -76,8 +77,9 @@ async fn save(
         // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
         job.drain_output().await;
         let saved = running.shim.save(folder.path(monitor)).await??;
-        if let Some(obstacle) = saved.standby_obstacle.clone().filter(|_| purpose == Purpose::Standby) {
-            bail!(obstacle);
+        let obstacle = if purpose == Purpose::Standby { &saved.standby_obstacle } else { &saved.tie_to_node };
+        if let Some(obstacle) = obstacle {
+            bail!(obstacle.clone());
         }
         let (kept, mut output_mark) =
             tokio::join!(running.shim.order(FreezerOrder::Keep(generation)), job.drain_output());
@@ -89,10 +91,12 @@ async fn save(
     let (saved, output_mark) = unless_ended(job, freeze).await?;
     let flushed = began.elapsed();
     running.shim.refresh().await?;
+    let code = running_code(monitor, saved.code).await?;
     let was_protected = purpose == Purpose::Standby || presence.checkpoint.is_some();
     let progress = Progress {
         was_protected,
         generation: Some(generation),
+        code: for_progress(monitor, code.clone()),
         ..job.progress(running, presence, Some(&output_mark))
     };
     let plan = CheckpointPlan {
@@ -100,6 +104,7 @@ async fn save(
         folders: vec![attempt, folder.name()],
         in_rack: saved.in_rack,
         in_tmp: saved.in_tmp,
+        code,
         outputs: if purpose == Purpose::Standby {
             output::files_to_watch(job, &output_mark)
         } else {
@@ -111,6 +116,17 @@ async fn save(
     presence.checkpoint = Some((files.save_checkpoint(mounts, &running.files, plan).await?, generation));
     tracing::info!(job = %attempt.job, ?purpose, ?flushed, paused = ?began.elapsed(), "a checkpoint was taken");
     Ok((folder, progress))
+}
+
+/// Adds the versions that a frozen job runs, and fails if no node could give it those again.
+pub async fn running_code(monitor: &Monitor, files: Vec<CodeFile>) -> anyhow::Result<Vec<CodeFile>> {
+    let files = monitor.files.with_running_versions(files).await?;
+    monitor.files.find_overwritten(&files).await?.map_or(Ok(files), |reason| bail!(reason))
+}
+
+/// Gives nothing while a node of the rack may not know that part of a [`Progress`].
+pub fn for_progress(monitor: &Monitor, files: Vec<CodeFile>) -> Vec<CodeFile> {
+    if monitor.membership.view().version >= CodeFile::SINCE { files } else { Vec::new() }
 }
 
 /// Frees the pages of all checkpoints but the present one, and lets the job run.

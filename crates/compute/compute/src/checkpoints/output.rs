@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use sk_file_client::{JobFiles, PrintedFile, ShownOrphan};
 use sk_protocol::codec;
 use sk_protocol::storage::FileError;
@@ -65,12 +65,8 @@ pub async fn fingerprint(files: &JobFiles, mark: &OutputMark) -> anyhow::Result<
 }
 
 /// Call it once pid 1 has opened the files again.
-pub async fn check(files: &JobFiles, job: &Job) -> anyhow::Result<()> {
-    let Some(mark) = earlier_mark(job)? else { return Ok(()) };
-    let Some(earlier) = mark.fingerprint else { return Ok(()) };
-    ensure!(
-        fingerprint(files, &mark).await? == earlier,
-        "its output file has been rewritten since its checkpoint"
-    );
-    Ok(())
+pub async fn is_rewritten(files: &JobFiles, job: &Job) -> anyhow::Result<bool> {
+    let Some(mark) = earlier_mark(job)? else { return Ok(false) };
+    let Some(earlier) = mark.fingerprint else { return Ok(false) };
+    Ok(fingerprint(files, &mark).await? != earlier)
 }

@@ -1,6 +1,6 @@
 //! Takes over the checkpoint of a job that has no original any more.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use sk_protocol::checkpoints::Generation;
@@ -13,6 +13,7 @@ use super::{Note, fresh_folder_name, output};
 use crate::jobs::Job;
 use crate::monitor::Monitor;
 use crate::moving::{CheckpointFolder, MANIFEST_NAME};
+use crate::shim::inheritance_path;
 
 /// The job's last node leaves the checkpoint within moments, or else is fenced.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(20);
@@ -21,9 +22,9 @@ const IS_VOID: &str = "it has no valid checkpoint";
 /// Gives the folder with the manifest.
 pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result<CheckpointFolder> {
     let (files, attempt) = (&monitor.files, job.node.attempt);
-    let Some(found) = files.find_checkpoint(attempt.job).await else {
-        // A node that is fenced finds nothing either.
-        monitor.publish_files().await;
+    let Some(found) =
+        files.find_checkpoint(attempt.job).await.context("its checkpoint could not be looked up")?
+    else {
         return Err(give_up(job, IS_VOID));
     };
     let Note { attempt: saver, key, progress } =
@@ -33,6 +34,7 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
     if key != from || is_unguarded {
         return Err(give_up(job, IS_VOID));
     }
+    check_code(monitor, job, &progress).await?;
     let generation = progress.generation.context("its checkpoint names no pages")?;
     let name = fresh_folder_name(attempt.job);
     let checkpoint = match files.claim_checkpoint(&found, vec![attempt, name], CLAIM_PATIENCE).await {
@@ -40,14 +42,21 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
         claimed => claimed.context("its checkpoint could not be claimed")?,
     };
     job.presence.lock().await.checkpoint = Some((checkpoint.clone(), generation));
+    let folder = CheckpointFolder::adopt(files, name);
     // The shim could only die of that, which says nothing of whether another try would help.
-    if files.check_readable(name, MANIFEST_NAME).await == Err(FileError::Unreadable) {
-        return Err(give_up(job, "the storage nodes have lost its checkpoint"));
+    for file in [MANIFEST_NAME.into(), inheritance_path(MANIFEST_NAME.as_ref())] {
+        let (began, grace) = (Instant::now(), Duration::from_secs(monitor.context.config.grace_seconds));
+        match files.check_readable(name, &file).await {
+            // A read gives up on copies that are merely out of reach only after the grace time.
+            Err(FileError::Unreadable) if began.elapsed() < grace => {
+                return Err(give_up(job, "the storage nodes have lost its checkpoint"));
+            }
+            read => read.context("its checkpoint is out of this node's reach")?,
+        }
     }
     let (in_rack, in_tmp) =
         tokio::join!(files.orphans_among(found.in_rack), files.orphans_among(found.in_tmp));
     job.go_on_from(Progress { orphans: Orphans { in_rack, in_tmp }, ..progress });
-    let folder = CheckpointFolder::adopt(files, name);
     if let Some((mark, batch)) =
         output::earlier_mark(job)?.zip(job.spec.batch.as_ref()).filter(|_| saver != attempt)
     {
@@ -63,8 +72,15 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
     Ok(folder)
 }
 
-/// Stops the rehearsal in the way that tells the manager that no other node need try.
+/// Gives up if a program or a library has been overwritten since the job began to run it.
+pub async fn check_code(monitor: &Monitor, job: &Job, progress: &Progress) -> anyhow::Result<()> {
+    monitor.files.find_overwritten(&progress.code).await?.map_or(Ok(()), |reason| Err(give_up(job, &reason)))
+}
+
+/// Stops the job, and has the manager told that no other node need try to restore it. That ends a suspended job, so call it
+/// only with proof. After any other failure, the checkpoint is kept.
 pub fn give_up(job: &Job, reason: &str) -> anyhow::Error {
+    _ = job.checkpoint_loss.set(reason.into());
     job.stop(JobState::NodeFail, reason.into());
     anyhow!("{reason}")
 }

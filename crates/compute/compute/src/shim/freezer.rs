@@ -111,6 +111,9 @@ impl State {
                 self.await_memory().await?
             }
             FreezerOrder::Forget { except } => self.memory.pages().forget_checkpoints(except),
+            FreezerOrder::Abandon => {
+                tokio::task::spawn_blocking(super::holdings::reset_connections_on_close).await?
+            }
             FreezerOrder::AwaitMemory => self.await_memory().await?,
             FreezerOrder::AwaitRebuilding => {
                 tokio::task::spawn_blocking(move || supervisor.await_rebuilding())

@@ -82,6 +82,8 @@ pub enum FreezerOrder {
     AwaitRebuilding,
     /// Let that job run.
     Release,
+    /// The job has been saved and goes on elsewhere, so it is about to be killed here.
+    Abandon,
     /// Write a core file of this process, by its pid in the job, and leave the job as it was.
     DumpCore(i32),
 }
@@ -140,6 +142,8 @@ pub enum Answer {
 pub enum Notice {
     /// The job cannot go on.
     Stop(Stop),
+    /// The same, because some of its pages are gone for good, and not merely out of reach.
+    PagesLost(String),
     Unreachable(NodeId, CallError),
     /// A thread is about to do what others could see. It waits until no checkpoint that the job has had can be used.
     MustVoid {
@@ -172,4 +176,7 @@ pub struct Saved {
     pub in_tmp: Vec<u64>,
     /// Why this checkpoint must not be kept once the job runs on, if there is a reason.
     pub standby_obstacle: Option<String>,
+    /// Why the job must not leave this node while it is suspended, if there is a reason.
+    pub tie_to_node: Option<String>,
+    pub code: Vec<sk_protocol::storage::CodeFile>,
 }

@@ -13,6 +13,7 @@
 
 mod container_image;
 mod freezer;
+mod holdings;
 mod inspection;
 mod link;
 mod messages;
@@ -22,6 +23,7 @@ mod serve;
 mod start;
 mod zygote;
 
+pub use self::saving::inheritance_path;
 pub use link::Shim;
 pub use messages::{Admission, FreezerOrder, Notice, Source, Status};
 pub use process::{ShimProcess, Spare, Spares};

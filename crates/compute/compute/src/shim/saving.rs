@@ -12,6 +12,7 @@ use sk_protocol::codec;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Description, Hold, Supervisor};
 
+use super::holdings;
 use super::messages::{Saved, Source};
 
 pub const FREEZE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,7 +72,9 @@ pub fn write(
         [Volume::Rack, Volume::Tmp].map(|it| description.manifest.held_inodes(it).collect());
     let standby_obstacle =
         description.manifest.has_datagram_socket().then(|| "it has a datagram socket".into());
-    Ok(Saved { in_rack, in_tmp, standby_obstacle })
+    let (code, tie_to_node) =
+        (holdings::code_files(&description.manifest), holdings::tie_to_node(&description.manifest));
+    Ok(Saved { in_rack, in_tmp, code, standby_obstacle, tie_to_node })
 }
 
 /// Asks the memory nodes for the pages of a saved job.
@@ -80,6 +83,6 @@ pub fn inherit(memory: &JobMemory, Source { path, generation, .. }: &Source) -> 
     Ok(())
 }
 
-fn inheritance_path(checkpoint: &Path) -> PathBuf {
+pub fn inheritance_path(checkpoint: &Path) -> PathBuf {
     checkpoint.with_extension("pages")
 }

@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, WaitOptions};
 use sk_manifest::Reader;
 use sk_membership::Observer;
-use sk_memory_client::MemoryClient;
+use sk_memory_client::{MemoryClient, MemoryLost};
 use sk_pager::{Account, JobMemory, KillReason, Pager, Usage};
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::view::RackView;
@@ -25,8 +26,9 @@ use tokio::net::unix::OwnedReadHalf;
 use tokio::sync::{mpsc, watch};
 
 use super::freezer::Freezer;
+use super::holdings;
 use super::inspection::{admit_visitor, answer_later};
-use super::messages::{Admission, Answer, FromShim, Notice, Question, Status, ToShim};
+use super::messages::{Admission, Answer, FromShim, Notice, Question, Source, Status, ToShim};
 use super::{container_image, saving};
 use crate::announcements::Announcements;
 use crate::bounds::process_table;
@@ -108,14 +110,20 @@ pub fn run(prepared: Prepared, monitor: UnixStream) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the last answer: that to `Finish`, or the refusal of the job.
+/// Returns the last answer, which is that to `Finish`.
 async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox) -> anyhow::Result<FromShim> {
     let ToShim::Ask(number, Question::Admit(admission)) = control::receive_async(&mut monitor).await? else {
         bail!("a shim's first order must be its job")
     };
     let mut tenant = match Tenant::admit(prepared, *admission, &outbox) {
         Ok(tenant) => ManuallyDrop::new(tenant),
-        Err(error) => return Ok(FromShim::Answer(number, Err(format!("{error:#}")))),
+        Err(error) => {
+            _ = outbox.send(FromShim::Answer(number, Err(format!("{error:#}")))).await;
+            // The monitor kills us. It would take an exit for a crash, and report that in place of the reason.
+            loop {
+                control::receive_async::<ToShim>(&mut monitor).await?;
+            }
+        }
     };
     let admitted = Answer::Admitted { shared_memory: tenant.shared_memory.path().into() };
     _ = outbox.send(FromShim::Answer(number, Ok(admitted))).await;
@@ -205,10 +213,11 @@ impl Tenant {
             }),
         };
         let client = MemoryClient::start(prepared.endpoint.clone(), observer, &prepared.config);
-        let stop = Arc::new(stopper(outbox)?);
+        let stop_for_pager = Arc::new(stopper(outbox)?);
+        let notify = stop_for_pager.clone();
+        let stop = Arc::new(move |stop| notify(Notice::Stop(stop)));
         let deadline = Arc::new(Mutex::new(Instant::now() + prepared.config.isolation_limit()));
         tokio::spawn(kill_job_at(deadline.clone(), stop.clone()));
-        let stop_for_pager = stop.clone();
         let kill = Box::new(move |reason| stop_for_pager(stop_for(&reason)));
         let memory =
             Pager::start(client).admit(&node, cache_bytes, checkpoint.as_ref().map(|it| it.pager), kill);
@@ -224,6 +233,10 @@ impl Tenant {
             checkpoint.restore_shared_tree(&shared_memory.files())?;
             // Pid 1 reads this only once it is launched, which waits for our answer.
             let (init, mut seed) = (prepared.pid_requests.try_clone()?, checkpoint.manifest.seed());
+            // After a refusal, any other job is tried again later. This one would begin again.
+            let is_standby = |it: &Source| it.generation.is_some_and(|it| it != Generation::PINNED);
+            let awaits_ports = source.as_ref().is_some_and(|it| is_standby(it) && !it.has_private_network);
+            let ports = if awaits_ports { holdings::own_ports(&checkpoint.manifest) } else { Vec::new() };
             if let Some(trial) = source.filter(|it| it.is_trial) {
                 checkpoint.manifest.reduce_for_trial(trial.has_private_network);
                 // The original holds them in the node's table.
@@ -232,6 +245,7 @@ impl Tenant {
             tokio::task::spawn_blocking(move || {
                 // After a failure, pid 1 may still find it by its path.
                 _ = seed.container_image.map(|number| container_image::look_up(&files, number));
+                holdings::await_ports(&ports);
                 control::send(init, &seed)
             });
         }
@@ -330,9 +344,9 @@ impl Tenant {
 }
 
 /// Tells the monitor the first reason that it is given. It never waits, since its place in the outbox is kept for it.
-fn stopper(outbox: &Outbox) -> anyhow::Result<impl Fn(Stop) + Send + Sync + use<>> {
+fn stopper(outbox: &Outbox) -> anyhow::Result<impl Fn(Notice) + Send + Sync + use<>> {
     let place = Mutex::new(Some(outbox.clone().try_reserve_owned().ok().context("the outbox is full")?));
-    Ok(move |stop| _ = place.lock().take().map(|place| place.send(FromShim::Notice(Notice::Stop(stop)))))
+    Ok(move |notice| _ = place.lock().take().map(|place| place.send(FromShim::Notice(notice))))
 }
 
 /// Has the monitor void the job's checkpoint, for a thread outside the runtime.
@@ -353,13 +367,16 @@ async fn kill_job_at(deadline: Arc<Mutex<Instant>>, stop: Arc<impl Fn(Stop)>) {
     self_fence::kill_own_job().await;
 }
 
-fn stop_for(reason: &KillReason) -> Stop {
+fn stop_for(reason: &KillReason) -> Notice {
     let state = match reason {
         KillReason::OutOfMemory { .. } => JobState::OutOfMemory,
+        KillReason::MemoryLost(MemoryLost::Failed(_) | MemoryLost::Corrupt(_) | MemoryLost::NotKept) => {
+            return Notice::PagesLost(reason.to_string());
+        }
         KillReason::MemoryLost(_) => JobState::NodeFail,
         KillReason::Supervision(_) => JobState::Failed,
     };
-    Stop { state, reason: reason.to_string() }
+    Notice::Stop(Stop { state, reason: reason.to_string() })
 }
 
 fn name_job_in_panics(job: sk_protocol::ids::JobId) {

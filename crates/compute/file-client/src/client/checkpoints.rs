@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{
-    CheckpointChange, CheckpointId, CheckpointSpec, DataVersion, FileError, FileKind, InodeId, scratch_name,
+    CheckpointChange, CheckpointId, CheckpointSpec, CodeFile, FileError, FileKind, InodeId, scratch_name,
 };
 
 use crate::callers::standbys::{Output, Standby};
@@ -30,6 +30,7 @@ pub struct CheckpointPlan {
     pub in_rack: Vec<u64>,
     /// The same in its `/tmp`.
     pub in_tmp: Vec<u64>,
+    pub code: Vec<CodeFile>,
     pub outputs: Vec<PrintedFile>,
     /// See [`CheckpointSpec::is_only_copy`].
     pub is_only_copy: bool,
@@ -105,7 +106,7 @@ impl FileClient {
         let spec = CheckpointSpec {
             id: CheckpointId { job: plan.job, token: rand::random() },
             folders: folders.clone(),
-            programs: self.programs_among(&in_rack).await?,
+            programs: plan.code.iter().map(|file| (file.inode, file.version)).collect(),
             in_rack,
             in_tmp,
             locks,
@@ -137,32 +138,15 @@ impl FileClient {
         Ok(checkpoint)
     }
 
-    /// The ELF programs, each with the version that is being run.
-    async fn programs_among(&self, inodes: &[InodeId]) -> Result<Vec<(InodeId, DataVersion)>> {
-        let mut programs = Vec::new();
-        for inode in inodes.iter().filter_map(|&id| self.0.inodes.get(id).ok()) {
-            let (is_program, running) = {
-                let state = inode.state.lock();
-                let is_executable =
-                    state.attributes().kind == FileKind::Regular && state.attributes().mode & 0o111 != 0;
-                (is_executable && !state.handles.has_writer(), state.runners.first_version())
-            };
-            match running {
-                Some(version) => programs.push((inode.id, version)),
-                None if is_program && !self.0.files.is_interpreted(&inode).await => {
-                    programs.push((inode.id, self.0.session.attributes(inode.id).await?.version))
-                }
-                None => {}
-            }
-        }
-        Ok(programs)
-    }
-
-    pub async fn find_checkpoint(&self, job: JobId) -> Option<FoundCheckpoint> {
-        self.0.session.check_has_checkpoints().await.ok()?;
-        let spec = self.0.session.find_checkpoint(job).await.ok()?;
+    /// Gives nothing only if the metadata service has said that there is none.
+    pub async fn find_checkpoint(&self, job: JobId) -> Result<Option<FoundCheckpoint>> {
+        self.0.session.check_has_checkpoints().await?;
+        let spec = match self.0.session.find_checkpoint(job).await {
+            Err(FileError::NotFound) => return Ok(None),
+            found => found?,
+        };
         let [in_rack, in_tmp] = [&spec.in_rack, &spec.in_tmp].map(|ids| ids.iter().map(|id| id.0).collect());
-        Some(FoundCheckpoint { note: spec.note.to_vec(), in_rack, in_tmp, spec })
+        Ok(Some(FoundCheckpoint { note: spec.note.to_vec(), in_rack, in_tmp, spec }))
     }
 
     /// Undoes the job's writes since the checkpoint, and shows its folders at [`Mounts::scratch`] under these names.
@@ -197,8 +181,8 @@ impl FileClient {
         }
     }
 
-    /// Reads a whole file of a scratch folder. Fails with `Unreadable` if every copy of a part is lost.
-    pub async fn check_readable(&self, folder: AttemptId, name: &str) -> Result<()> {
+    /// Reads a whole file of a scratch folder. Fails with `Unreadable` if every copy of a part is lost, or stays out of reach for the grace time.
+    pub async fn check_readable(&self, folder: AttemptId, name: &Path) -> Result<()> {
         let (path, mut offset) = (Path::new(&scratch_name(folder)).join(name), 0);
         loop {
             match self.0.namespace.read_path(InodeId::SCRATCH, &path, offset, CHECKED_BYTES).await?.1.len() {

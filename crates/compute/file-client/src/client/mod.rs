@@ -1,6 +1,7 @@
 //! Puts together the parts that all mounts of one session share. Each part uses only those made before it.
 
 pub mod checkpoints;
+mod code_files;
 mod effects;
 pub mod hand_over;
 pub mod housekeeping;

@@ -417,7 +417,8 @@ impl Leader {
 
 fn needs_strict_queue(command: &Command) -> bool {
     use Command::{
-        CancelTasks, CheckpointLost, DateEnd, NoteProgress, PartOutOfMemory, RequeueEnded, UpdateTasks,
+        CancelTasks, CheckpointLost, DateEnd, NoteProgress, PagesLost, PartOutOfMemory, RequeueEnded,
+        UpdateTasks,
     };
     matches!(
         command,
@@ -426,6 +427,7 @@ fn needs_strict_queue(command: &Command) -> bool {
             | NoteProgress { .. }
             | DateEnd { .. }
             | CheckpointLost { .. }
+            | PagesLost { .. }
             | PartOutOfMemory { .. }
             | RequeueEnded { .. }
     )

@@ -110,9 +110,24 @@ impl Queue {
         }
     }
 
+    pub(crate) fn stored_checkpoints(&self) -> Vec<(JobId, JobKey)> {
+        self.stored.iter().filter_map(|&job| Some((job, self.checkpoints.get(&job)?.key))).collect()
+    }
+
+    fn is_stored_under(&self, id: JobId, key: JobKey) -> bool {
+        self.stored.contains(&id) && self.checkpoints.get(&id).is_some_and(|listing| listing.key == key)
+    }
+
     pub(super) fn lose_checkpoint(&mut self, id: JobId, key: JobKey) {
-        if self.stored.contains(&id) && self.checkpoints.get(&id).is_some_and(|listing| listing.key == key) {
+        if self.is_stored_under(id, key) {
             self.set_listing(id, None);
+        }
+    }
+
+    pub(super) fn lose_pages(&mut self, now: Timestamp, id: JobId, key: JobKey) {
+        if self.is_stored_under(id, key) {
+            let reason = "it was suspended, and the memory nodes have lost both copies of its pages";
+            self.end_stored_job(now, id, Outcome::killed(JobState::NodeFail, reason));
         }
     }
 
@@ -286,11 +301,15 @@ impl Queue {
                     "it was suspended, and `recover` has made its checkpoint void",
                 ),
             };
-            let start = job.start.as_ref().expect("it was started");
-            let (node, outcome) =
-                (start.node, Outcome { report: start.report.as_deref().cloned(), ..outcome });
-            self.program_ended(now, node, AttemptId { job: id, attempt: job.attempt }, outcome);
+            self.end_stored_job(now, id, outcome);
         }
+    }
+
+    fn end_stored_job(&mut self, now: Timestamp, id: JobId, outcome: Outcome) {
+        let job = &self.jobs[&id];
+        let start = job.start.as_ref().expect("it was started");
+        let (node, outcome) = (start.node, Outcome { report: start.report.as_deref().cloned(), ..outcome });
+        self.program_ended(now, node, AttemptId { job: id, attempt: job.attempt }, outcome);
     }
 
     fn start_of_stay(&self, (node, attempt, stay): Stay, members: &Members) -> Result<&Start, String> {

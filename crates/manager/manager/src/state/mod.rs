@@ -272,6 +272,11 @@ pub enum Command {
         job: JobId,
         key: JobKey,
     },
+    /// A stored job's pages are gone from the memory nodes.
+    PagesLost {
+        job: JobId,
+        key: JobKey,
+    },
     /// Keeps the answer to a request that had a ticket, and forgets so many of the oldest.
     KeepReceipt {
         token: Token,
@@ -488,6 +493,7 @@ impl RackState {
             }
             Command::DateEnd { node, .. } if members.view.is_fenced(node) => {}
             Command::DateEnd { node, attempt, at } => queue.date_end(node, attempt, at),
+            Command::PagesLost { job, key } => queue.lose_pages(now, job, key),
             Command::CheckpointLost { job, key } => queue.lose_checkpoint(job, key),
             Command::KeepReceipt { token, refusal, forget } => {
                 receipts.forgotten += receipts.kept.drain(..forget.min(receipts.kept.len())).count() as u64;

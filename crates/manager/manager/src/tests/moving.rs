@@ -28,6 +28,7 @@ impl Parties {
             output_mark: None,
             generation: None,
             made_names: Default::default(),
+            code: Vec::new(),
             report,
             orphans: Default::default(),
         };

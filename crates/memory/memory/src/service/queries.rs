@@ -33,6 +33,10 @@ fn answer(monitor: &Monitor, peer: &Peer, query: Query) -> Result<Answer, String
         }
         (Peer::Admin, Query::Describe { job, groups }) => describe(monitor, job, &groups),
         (Peer::Admin, Query::Peek { job, space, region }) => peek(monitor, job, space, region),
+        (Peer::Node(name), Query::FindPinned { job, group }) if name.role == Role::Manager => {
+            check_holds(monitor, group)?;
+            Ok(Answer::IsKept(monitor.store.shards(group).contains_key(&job)))
+        }
         _ => Err(format!("{peer} may not ask that of a memory node")),
     }
 }

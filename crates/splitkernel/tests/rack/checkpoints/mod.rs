@@ -2,6 +2,7 @@
 
 mod files;
 mod output;
+mod stored;
 mod unharmed;
 
 use std::fs;
@@ -12,6 +13,14 @@ use sk_testkit::{Rack, procfs, wait_for, wait_until};
 use crate::batch::{field, submit};
 use crate::moving::hold_up_a_move;
 use crate::suspending::{log, start_holder};
+
+const AWAIT_GO: &str = "until [ -e /rack/go ]; do sleep 0.05; done; echo done";
+
+fn start(rack: &Rack, options: &str, script: &str) -> String {
+    let id = submit(rack, options, script);
+    wait_until("it is ready", || log(rack, &id) == "ready\n");
+    id
+}
 
 /// A node that comes back at its address ends the wait for its fence.
 fn crash_node_of(rack: &Rack, id: &str) {
@@ -198,4 +207,26 @@ fn checkpoints_go_on_while_the_managers_have_no_quorum() {
     ["manager-0", "manager-1", "compute-0"].iter().for_each(|node| rack.start(node));
     assert!(finish(&rack, &id).1);
     assert!(fs::read_to_string(rack.files().join("out")).unwrap().ends_with("acted\n"));
+}
+
+#[test]
+fn a_resume_waits_for_a_port_that_is_taken_for_some_seconds() {
+    let rack = Rack::up("--compute 1");
+    let listen = r#"python3 -uc 'import socket, time
+it = socket.create_server(("127.0.0.1", 0))
+with open("/rack/port", "w") as file: file.write(str(it.getsockname()[1]))
+print("ready"); time.sleep(1000)'"#;
+    let id = start(&rack, "--requeue", &format!("{listen} & {AWAIT_GO}"));
+    let address = format!("127.0.0.1:{}", fs::read_to_string(rack.files().join("port")).unwrap());
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    rack.kill("compute-0");
+    let taken = wait_for("its port is free", || std::net::TcpListener::bind(&address).ok());
+    rack.start("compute-0");
+    wait_until("it has a node again", || {
+        let job = &rack.json(&format!("jobs {id}"))[0];
+        job["attempt"] == 1 && job["state"] == "RUNNING"
+    });
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(taken);
+    assert_eq!(finish(&rack, &id), ("ready\ndone\n".into(), true));
 }

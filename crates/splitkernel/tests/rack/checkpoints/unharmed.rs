@@ -1,17 +1,11 @@
 //! Saving a job takes memory, processes and other machines. If it cannot have them it is refused, and the job runs on.
 
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::Rack;
 
-use super::finish;
-use crate::batch::submit;
-use crate::suspending::log;
-
-const AWAIT_GO: &str = "until [ -e /rack/go ]; do sleep 0.05; done; echo done";
+use super::{AWAIT_GO, finish};
 
 fn start(rack: &Rack, options: &str, script: &str) -> String {
-    let id = submit(rack, &format!("--requeue {options}"), script);
-    wait_until("it is ready", || log(rack, &id) == "ready\n");
-    id
+    super::start(rack, &format!("--requeue {options}"), script)
 }
 
 fn assert_unharmed(rack: &Rack, id: &str) {

@@ -72,7 +72,12 @@ impl Names {
             CheckpointQuery::List => {
                 NamesReply::Checkpoints(self.checkpoints.iter().map(|found| found.saved.spec.id).collect())
             }
-            CheckpointQuery::Find(job) => NamesReply::Checkpoint(spec_of(job)?.clone().into()),
+            CheckpointQuery::Find(job) => {
+                // A suspended job's is found in any case, so that its user can be told which program has changed.
+                let only_copy =
+                    self.checkpoints.of_job(job).map(|it| &it.saved.spec).filter(|it| it.is_only_copy);
+                NamesReply::Checkpoint(only_copy.map_or_else(|| spec_of(job), Ok)?.clone().into())
+            }
             CheckpointQuery::Check(id) if spec_of(id.job)?.id == id => NamesReply::Done,
             CheckpointQuery::Check(_) => return Err(FileError::NotFound),
             CheckpointQuery::Locks { session, inode } => {

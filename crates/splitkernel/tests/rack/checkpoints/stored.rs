@@ -1,0 +1,90 @@
+//! A job leaves its node only if it can go on elsewhere as it was, and is then given up only if that is proven impossible.
+
+use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use sk_testkit::{Rack, procfs, wait_for, wait_until};
+
+use super::{AWAIT_GO, finish, start};
+use crate::batch::field;
+
+#[test]
+fn a_suspended_job_outlives_a_node_that_loses_touch_while_it_restores_the_job() {
+    let rack = Rack::up("--compute 1");
+    let id = start(&rack, "", &format!("echo ready; {AWAIT_GO}"));
+    rack.cli(&format!("suspend {id}")).succeeded();
+    // A new monitor has no spare shim but the one that is stopped here.
+    rack.kill("compute-0");
+    rack.start("compute-0");
+    let shim = wait_for("a shim is spare", || procfs::spare_shim(rack.pid("compute-0")));
+    procfs::signal(shim, Signal::STOP);
+    let _resume = sk_testkit::start(&mut rack.command(&format!("resume {id}")));
+    wait_until("it has a node", || rack.cli("jobs").succeeded().contains("being resumed"));
+    let others = ["manager", "storage"].map(|role| [0, 1, 2].map(|index| format!("{role}-{index}"))).concat();
+    others.iter().for_each(|node| rack.freeze(node));
+    std::thread::sleep(rack.config().isolation_limit() + Duration::from_secs(2));
+    others.iter().for_each(|node| rack.resume(node));
+    procfs::signal(shim, Signal::CONT);
+    assert_eq!(finish(&rack, &id).0, "ready\ndone\n");
+}
+
+#[test]
+fn a_job_is_suspended_in_place_if_it_holds_something_of_its_nodes() {
+    let rack = Rack::up("--compute 1");
+    for hold in ["exec 3< /usr/bin/tsort; flock -s 3", "exec 3< /etc/hosts"] {
+        let id = start(&rack, "", &format!("{hold}; echo ready; {AWAIT_GO}"));
+        rack.cli(&format!("suspend {id}")).succeeded();
+        assert_eq!(rack.json(&format!("jobs {id}"))[0]["node"], "compute-0", "{hold}");
+    }
+}
+
+#[test]
+fn a_suspended_job_does_not_wait_for_the_ports_of_its_own_connections() {
+    let rack = Rack::up("--compute 1");
+    let connect = r#"python3 -uc 'import socket, time
+it = socket.socket(); it.bind(("127.0.0.1", 0)); it.listen()
+ends = [socket.create_connection(it.getsockname()), it.accept(), socket.create_connection(it.getsockname()), it.accept()]
+ends[2] = ends[2].dup(); print("ready"); time.sleep(1000)'"#;
+    let id = start(&rack, "", &format!("{connect} & {AWAIT_GO}"));
+    rack.cli(&format!("suspend {id}")).succeeded();
+    let began = Instant::now();
+    rack.cli(&format!("resume {id}")).succeeded();
+    finish(&rack, &id);
+    assert!(began.elapsed().as_secs() < 45, "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_job_never_goes_on_in_an_overwritten_program_but_may_read_one() {
+    let rack = Rack::up("--compute 2");
+    let install = |from: &str| _ = fs::copy(from, rack.files().join("tool")).unwrap();
+    install("/bin/dash");
+    let run = format!("exec /rack/tool -c 'echo ready; sleep 1000; {AWAIT_GO}'");
+    let [moved, suspended] = [(); 2].map(|()| start(&rack, "", &run));
+    let reader = start(&rack, "", &format!("exec 3< /rack/tool; echo ready; {AWAIT_GO}"));
+    rack.cli(&format!("suspend {suspended} {reader}")).succeeded();
+    rack.cli(&format!("move {moved}")).succeeded();
+    install("/bin/dash");
+
+    let reason = r#""tool", whose code it runs, has been overwritten"#;
+    assert!(rack.cli(&format!("move {moved}")).refusal().contains(reason));
+    rack.cli(&format!("cancel {moved}")).succeeded();
+    rack.cli(&format!("wait {moved}"));
+    rack.cli(&format!("resume {suspended} {reader}"));
+    assert_eq!(finish(&rack, &reader).0, "ready\ndone\n");
+    wait_until("it has ended", || field(&rack, &suspended, "state") == "NODE_FAIL");
+    assert!(field(&rack, &suspended, "reason").contains(reason));
+}
+
+#[test]
+fn a_node_that_declines_a_job_says_why_and_reports_no_crash() {
+    let rack = Rack::up("--compute 2");
+    let id = start(&rack, "-w compute-0", &format!("echo ready; {AWAIT_GO}"));
+    let shim = wait_for("a shim is spare", || procfs::spare_shim(rack.pid("compute-1")));
+    // It then cannot open the checkpoint.
+    sk_testkit::finish(Command::new("prlimit").args(["--nofile=3", "--pid", &shim.to_string()])).succeeded();
+    let refusal = rack.cli(&format!("move {id} --to compute-1")).refusal();
+    assert!(refusal.contains("Too many open files"), "{refusal}");
+    finish(&rack, &id);
+}
