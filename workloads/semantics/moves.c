@@ -76,6 +76,27 @@ PROMISE(a_move_keeps_private_memory_and_what_was_asked_for_it) {
     CHECK(holds(wiped, MIB, 3) && status_of(IN_CHILD(CHECK(is_zero(wiped, MIB)))) == 0 && status_of(child) == 0);
 }
 
+// A rebuilt child begins as a copy of its parent or its last sibling, and must keep none of their stores.
+PROMISE(a_move_gives_no_process_the_private_stores_of_its_relatives) {
+    enum { CHILDREN = 4 };
+    int file = filled_file(8 * PAGE, 1);
+    char *pages = mmap(NULL, 8 * PAGE, READ_WRITE, MAP_PRIVATE, file, 0);
+    CHECK(pages != MAP_FAILED && close(file) == 0);
+    fill(pages + 7 * PAGE, PAGE, 2);
+    pid_t children[CHILDREN];
+    int own = 0;
+    while (own < CHILDREN && (children[own] = fork()) != 0) own++;
+    fill(pages + own * PAGE, PAGE, 10 + own);
+    if (own == 1) fill(pages + 7 * PAGE, PAGE, 3), CHECK(setsid() > 0);
+    pid_t session = getsid(0), parent = getppid();
+    await_moves();
+    for (int page = 0; page < 7; page++)
+        CHECK(page == own ? holds(pages + page * PAGE, PAGE, 10 + own) : holds_at(pages + page * PAGE, PAGE, 1, page * PAGE));
+    CHECK(holds(pages + 7 * PAGE, PAGE, own == 1 ? 3 : 2) && getsid(0) == session && getppid() == parent);
+    if (own < CHILDREN) _exit(0);
+    for (int child = 0; child < CHILDREN; child++) CHECK(status_of(children[child]) == 0);
+}
+
 PROMISE(a_move_keeps_shared_memory_shared) {
     int sealed = memfd_create("sealed", MFD_ALLOW_SEALING), go[2];
     int segments[] = {shmget(IPC_PRIVATE, 24 * MIB, 0600), shmget(IPC_PRIVATE, PAGE, 0600)};

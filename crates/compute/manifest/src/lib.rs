@@ -25,7 +25,7 @@ pub use self::check::Invalid;
 pub use self::files::*;
 pub use self::memory::*;
 pub use self::processes::*;
-pub use self::stream::{Reader, Writer};
+pub use self::stream::{Place, Reader, Writer};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {

@@ -3,7 +3,7 @@
 //! The values are, in order: the `PagerState`, the `Manifest`, the `SharedTree`, the table of the shared objects, and
 //! for each live process the contents of its unpaged ranges and then its table.
 
-use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, Write};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -41,10 +41,18 @@ impl Writer {
     }
 }
 
-pub struct Reader(BufReader<Box<dyn Read + Send>>);
+trait Source: Read + Seek + Send {}
+
+impl<T: Read + Seek + Send> Source for T {}
+
+pub struct Reader(BufReader<Box<dyn Source>>);
+
+/// Where a frame begins.
+#[derive(Clone, Copy)]
+pub struct Place(u64);
 
 impl Reader {
-    pub fn new(source: impl Read + Send + 'static) -> io::Result<Self> {
+    pub fn new(source: impl Read + Seek + Send + 'static) -> io::Result<Self> {
         let mut reader = Self(BufReader::with_capacity(BUFFER_BYTES, Box::new(source)));
         match reader.read()? {
             OLDEST_VERSION..=VERSION => Ok(reader),
@@ -64,11 +72,30 @@ impl Reader {
         Ok(manifest)
     }
 
-    pub fn read_bytes(&mut self) -> io::Result<Vec<u8>> {
+    pub fn place(&mut self) -> io::Result<Place> {
+        self.0.stream_position().map(Place)
+    }
+
+    pub fn go_to(&mut self, Place(offset): Place) -> io::Result<()> {
+        let Place(present) = self.place()?;
+        self.0.seek_relative(offset as i64 - present as i64)
+    }
+
+    pub fn skip(&mut self, frames: u64) -> io::Result<()> {
+        (0..frames)
+            .try_for_each(|_| self.read_header().and_then(|[length, _]| self.0.seek_relative(length as i64)))
+    }
+
+    /// Gives a frame's length and checksum.
+    fn read_header(&mut self) -> io::Result<[u64; 2]> {
         let mut header = [[0; 8]; 2];
         self.0.read_exact(header.as_flattened_mut())?;
-        let [length, checksum] = header.map(u64::from_le_bytes);
-        check_length(length)?;
+        let header @ [length, _] = header.map(u64::from_le_bytes);
+        check_length(length).map(|()| header)
+    }
+
+    pub fn read_bytes(&mut self) -> io::Result<Vec<u8>> {
+        let [length, checksum] = self.read_header()?;
         let mut bytes = vec![0; length as usize];
         self.0.read_exact(&mut bytes)?;
         if hash(&bytes) == checksum { Ok(bytes) } else { Err(invalid("the checkpoint is damaged".into())) }

@@ -55,6 +55,7 @@ macro_rules! promises {
 
 promises! {
     a_move_keeps_private_memory_and_what_was_asked_for_it,
+    a_move_gives_no_process_the_private_stores_of_its_relatives,
     a_move_keeps_shared_memory_shared,
     a_move_keeps_open_files_with_their_offsets_and_locks,
     a_move_keeps_locks_on_the_racks_files_with_their_owners,

@@ -17,6 +17,7 @@ use super::adopt::start_agent;
 use super::attachments::Attachment;
 use super::heap::Heap;
 use super::layout::{Layout, Traits};
+use super::unpaged::Unpaged;
 use crate::addresses::ALL_ADDRESSES;
 use crate::batch::Workspace;
 use crate::inject::Borrowed;
@@ -56,6 +57,7 @@ impl Paged {
         thread: &mut Borrowed,
         saved: &Paging,
         ranges: &[Range<u64>],
+        is_forked: bool,
         from: &mut Reader,
         file: impl Fn(FileIndex) -> Arc<File>,
     ) -> io::Result<Self> {
@@ -77,8 +79,12 @@ impl Paged {
         let origin_at = |address| layout.at(address).map_or(Origin::Zero, |traits| traits.origin_at(address));
         let space = job.memory.restore_space(userfaultfd.into(), agent.clone(), from, origin_at)?;
 
-        let mut paged =
-            Self { layout, heap: Heap::restore(saved.heap), ..Self::empty(space, agent, anchor)? };
+        let mut paged = Self {
+            layout,
+            heap: Heap::restore(saved.heap),
+            unpaged: Unpaged::new(is_forked).into(),
+            ..Self::empty(space, agent, anchor)?
+        };
         for range in ranges {
             registrar.register(range.clone())?;
         }

@@ -59,3 +59,22 @@ fn a_checkpoint_adds_nothing_to_the_memory_of_many_small_processes() {
     });
     assert!(saved < plain + plain / 20, "its peak went from {plain} to {saved}");
 }
+
+#[test]
+fn forked_workers_still_share_their_libraries_data_after_a_move_and_a_suspension() {
+    let rack = Rack::up("--compute 2");
+    let script = r#"exec /usr/bin/python3 -uc 'import os, random, time, zlib
+table, (go, opener) = random.randbytes(1 << 20), os.pipe()
+checksum = zlib.crc32(table)
+for _ in range(100):
+    if os.fork() == 0: os.read(go, 1); os._exit(zlib.crc32(table) != checksum)
+print("ready")
+while not os.path.exists("/rack/go"): time.sleep(0.05)
+for _ in range(100): os.write(opener, b"."); assert os.wait()[1] == 0
+print("done")'"#;
+    let id = start(&rack, "--mem 112M", script);
+    for order in ["move", "suspend", "resume"] {
+        rack.cli(&format!("{order} {id}")).succeeded();
+    }
+    assert_unharmed(&rack, &id);
+}

@@ -12,8 +12,10 @@ use sk_manifest::{INIT_GROUP, INIT_SESSION, Live, Manifest, PeerCredentials, Pid
 use sk_sys::agent::FINAL_CALL;
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
+use super::spaces::Spaces;
 use super::stash::Stash;
 use super::thread::set_credentials;
+use crate::addresses::overlap;
 use crate::batch::{Caller, Workspace};
 use crate::inject::syscall_instruction_in_vdso;
 use crate::job::Job;
@@ -94,12 +96,13 @@ impl Family {
         tracees: &mut Tracees,
         manifest: &Manifest,
         stash: &Stash,
+        spaces: &mut Spaces,
         seed: (Tracee, Workspace),
     ) -> Result<Self> {
         let family = Self([(manifest.processes[0].pid, seed)].into());
         let continued = manifest.live_processes().flat_map(|live| live.continued_children.clone()).collect();
         let mut builder = Builder { job, stops, tracees, family, helpers: Vec::new(), continued };
-        builder.fork_all(&manifest.processes, stash)?;
+        builder.fork_all(&manifest.processes, stash, spaces)?;
         builder.join_groups(&manifest.processes)?;
         builder.listen_again(manifest, stash)?;
         while !builder.helpers.is_empty() {
@@ -138,7 +141,7 @@ impl Builder<'_> {
         self.family.caller(self.stops, thread)
     }
 
-    fn fork_all(&mut self, processes: &[Process], stash: &Stash) -> Result<()> {
+    fn fork_all(&mut self, processes: &[Process], stash: &Stash, spaces: &mut Spaces) -> Result<()> {
         let first = processes[0].pid;
         ensure!(
             self.job.pids.borrow().own_pid(self.family.0[&first].0)? == first,
@@ -165,6 +168,8 @@ impl Builder<'_> {
         }
 
         let mut waiting: Vec<_> = processes.iter().collect();
+        // By thread: its own process, and the child that it has last forked without an `execve`.
+        let (mut owners, mut last_children) = (HashMap::new(), HashMap::new());
         while !waiting.is_empty() {
             let parent_of = |it: &Process| match origin(it) {
                 Some(session) => foster_parents.get(&session).copied(),
@@ -176,8 +181,16 @@ impl Builder<'_> {
                 bail!("an orphan's session has a leader that descends from it");
             };
             let process @ &Process { pid, session, .. } = waiting.remove(place);
-            let only_forked = process.live().filter(|live| live.is_only_forked && process.parent.is_some());
-            if let Some(live) = only_forked {
+            let only_forked = process.live().filter(|live| live.is_only_forked && pid != first);
+            let relatives = [last_children.get(&parent), process.parent.and(owners.get(&parent))];
+            let model = only_forked
+                .and_then(|_| relatives.into_iter().flatten().copied().find(|it| self.can_fork(it, process)));
+            if let Some(model) = model {
+                match model.live().is_some_and(|it| it.threads.iter().any(|thread| thread.tid == parent)) {
+                    true => self.fork(parent, pid, SIGCHLD)?,
+                    false => self.fork_for(parent, model.pid, pid, CLONE_PARENT)?,
+                }
+            } else if let Some(live) = only_forked {
                 self.fork_with_program(parent, pid, live, stash)?;
             } else if pid != first {
                 self.fork(parent, pid, SIGCHLD)?;
@@ -193,10 +206,26 @@ impl Builder<'_> {
             if only_forked.is_none() {
                 self.execute(pid, live, stash)
                     .with_context(|| format!("process {pid} cannot execute its program"))?;
+            } else {
+                last_children.insert(parent, process);
             }
+            spaces
+                .lay_out(self.job, &mut self.caller(pid), live, model.and_then(Process::live))
+                .with_context(|| format!("cannot rebuild process {pid}"))?;
+            owners.extend(live.threads.iter().map(|thread| (thread.tid, process)));
             live.threads[1..].iter().try_for_each(|thread| self.fork(pid, thread.tid, AS_THREAD))?;
         }
         Ok(())
+    }
+
+    /// Whether a copy of the `model` has the program and the session that the `process` needs, and room for its mappings.
+    fn can_fork(&self, model: &Process, process: &Process) -> bool {
+        let workspace = self.family.0[&model.pid].1.range();
+        model.live().zip(process.live()).is_some_and(|(its, own)| {
+            its.program == own.program
+                && [model.session, process.pid].contains(&process.session)
+                && own.space.mappings.iter().all(|it| overlap(&it.range, &workspace).is_none())
+        })
     }
 
     /// A parent may change its child's group only until that has called `execve`. So a helper does, and then forks a sibling.

@@ -1,18 +1,16 @@
-//! Gives a process that has just executed its program its old mappings in place of the new ones.
+//! Gives a process its old mappings in place of those that its `execve` or `fork` has left.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 use libc::*;
-use sk_manifest::{AddressSpace, Backing, Manifest, Mapping, Reader, Segment};
+use rangemap::RangeSet;
+use sk_manifest::{AddressSpace, Backing, Manifest, Mapping, Segment};
 
 use super::stash::Stash;
 use crate::addresses::PAGE;
 use crate::batch::{Batch, Caller};
-use crate::description::unpaged_pieces;
 use crate::job::Job;
 use crate::procfs;
 use crate::segments::SHM_DEST;
@@ -21,7 +19,14 @@ const LAST_ADDRESS: u64 = (1 << 47) - PAGE;
 /// The end of the workspace, where the kernel's own mappings wait while all else is unmapped.
 const PARKING_BYTES: u64 = 1 << 20;
 
-pub fn map_all(job: &Job, leader: &mut Caller, space: &AddressSpace, stash: &Stash) -> Result<()> {
+/// The process has the mappings at the `kept` addresses already.
+pub fn map_all(
+    job: &Job,
+    leader: &mut Caller,
+    space: &AddressSpace,
+    stash: &Stash,
+    kept: &RangeSet<u64>,
+) -> Result<()> {
     let (workspace, mut batch) = (leader.workspace.range(), leader.batch());
     let (mut parked, mut next) = (HashMap::new(), workspace.end - PARKING_BYTES);
     for own in procfs::mappings(leader.tracee.0)?.into_iter().filter(|it| it.name.starts_with("[v")) {
@@ -29,8 +34,9 @@ pub fn map_all(job: &Job, leader: &mut Caller, space: &AddressSpace, stash: &Sta
         parked.insert((own.name.clone(), own.bytes()), next);
         next += own.bytes();
     }
-    batch.call(SYS_munmap, &[0, workspace.start]);
-    batch.call(SYS_munmap, &[workspace.end, LAST_ADDRESS - workspace.end]);
+    for outside in [0..workspace.start, workspace.end..LAST_ADDRESS] {
+        kept.gaps(&outside).for_each(|gap| _ = batch.call(SYS_munmap, &[gap.start, gap.end - gap.start]));
+    }
     leader.run(batch)?;
 
     // These come first, since the kernel attaches a segment whole, and there must be room for that.
@@ -40,7 +46,9 @@ pub fn map_all(job: &Job, leader: &mut Caller, space: &AddressSpace, stash: &Sta
         }
     }
     let mut batch = leader.batch();
-    for Mapping { range, protection, flags, advice, backing, .. } in &space.mappings {
+    for Mapping { range, protection, flags, advice, backing, .. } in
+        space.mappings.iter().filter(|it| !kept.contains(&it.range.start))
+    {
         let bytes = range.end - range.start;
         let flags = flags & (MAP_SHARED | MAP_PRIVATE | MAP_GROWSDOWN | MAP_NORESERVE) | MAP_FIXED_NOREPLACE;
         let mut map = |flags: i32, descriptor, offset| {
@@ -89,45 +97,6 @@ fn attach_first_page(
         }
         batch.call(SYS_mprotect, &[mapping.range.start, PAGE, mapping.protection as u64]);
     })
-}
-
-/// Their contents come next in `from`.
-pub fn write_unpaged_pages(
-    leader: &Caller,
-    space: &AddressSpace,
-    stash: &Stash,
-    from: &mut Reader,
-) -> Result<()> {
-    let memory = File::options().write(true).open(format!("/proc/{}/mem", leader.tracee.0))?;
-    for (address, bytes) in unpaged_pieces(space) {
-        let piece = from.read_bytes()?;
-        ensure!(piece.len() == bytes, "its checkpoint has other pages than its manifest names");
-        if memory.write_all_at(&piece, address).is_ok() {
-            continue;
-        }
-        // A file has been shortened since, which on Linux drops even the private copies of the pages beyond its end.
-        for (page, address) in piece.chunks(PAGE as usize).zip((address..).step_by(PAGE as usize)) {
-            if !is_beyond_its_file(leader, space, stash, address)? {
-                memory.write_all_at(page, address).context("a file that it has mapped cannot be read")?;
-            }
-        }
-    }
-    Ok(())
-}
-
-fn is_beyond_its_file(
-    leader: &Caller,
-    space: &AddressSpace,
-    stash: &Stash,
-    address: u64,
-) -> io::Result<bool> {
-    let Some(Mapping { range, backing: Backing::File { file, offset }, .. }) =
-        space.mappings.iter().find(|it| it.range.contains(&address))
-    else {
-        return Ok(false);
-    };
-    let link = procfs::descriptor_path(leader.tracee.0, stash.file(*file) as i32);
-    Ok(offset.saturating_add(address - range.start) >= std::fs::metadata(link)?.len())
 }
 
 pub fn create_segments(job: &Job, seed: &mut Caller, manifest: &Manifest) -> Result<()> {

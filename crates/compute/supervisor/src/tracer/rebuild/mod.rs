@@ -4,8 +4,8 @@
 //! about to execute its program. The seed and its descendants make all the calls, so a manifest can give no privilege.
 //!
 //! 1. The seed opens every file, under a number that no process uses: the `stash`.
-//! 2. The `family` is forked with its old pids. Each process executes its old program, and is stopped at once.
-//! 3. Each `process` replaces its `memory`, takes its descriptors from the stash, is adopted, and sets the rest.
+//! 2. The `family` is forked with its old pids. Each process gets its old program and its mappings: see `spaces`.
+//! 3. Each `process` takes its descriptors from the stash, is adopted, and sets the rest.
 
 mod continuity;
 mod family;
@@ -15,6 +15,7 @@ mod memory;
 mod names;
 mod process;
 mod sockets;
+mod spaces;
 mod stash;
 mod tcp;
 mod thread;
@@ -24,6 +25,7 @@ use anyhow::{Context, Result};
 use sk_sys::ptrace::Tracee;
 
 use self::family::Family;
+use self::spaces::Spaces;
 use self::stash::Stash;
 use super::tracees::Tracees;
 use crate::description::Checkpoint;
@@ -49,10 +51,9 @@ pub fn rebuild(
     let (workspace, resumed) = (caller.workspace, continuity::plan(&manifest, seed, &stash, &inodes)?);
     job.sizes.borrow_mut().counters.note_clock_of(seed)?;
 
-    let family = Family::grow(job, stops, tracees, &manifest, &stash, (seed, workspace))
+    let mut spaces = Spaces::new(rest, &manifest, &stash)?;
+    let family = Family::grow(job, stops, tracees, &manifest, &stash, &mut spaces, (seed, workspace))
         .context("cannot fork its processes")?;
-    let is_new_kernel = manifest.class.vdso != sk_manifest::hash(&crate::vdso::contents()?);
-    let old_vdso = is_new_kernel.then_some(&manifest.vdso[..]);
     let mut filled_epolls = Default::default();
     for (pid, live) in manifest.processes.iter().filter_map(|it| Some((it.pid, it.live()?))) {
         let mut process = process::Rebuilt {
@@ -63,10 +64,9 @@ pub fn rebuild(
             stash: &stash,
             family: &family,
             live,
-            old_vdso,
         };
         process
-            .rebuild(&mut rest, &mut filled_epolls)
+            .rebuild(spaces.table_of(live)?, &mut filled_epolls)
             .with_context(|| format!("cannot rebuild process {pid}"))?;
     }
     memory::finish_segments(&manifest.segments)?;

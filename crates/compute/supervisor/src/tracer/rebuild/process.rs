@@ -1,6 +1,5 @@
 //! Turns a member of the family into the process that it was, but for its threads' own state.
 
-use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
@@ -14,7 +13,7 @@ use sk_manifest::{
 
 use super::family::Family;
 use super::stash::Stash;
-use super::{memory, thread, timers};
+use super::{thread, timers};
 use crate::addresses::pages_touched;
 use crate::batch::{Batch, Caller};
 use crate::inject::{Borrowed, Position};
@@ -24,7 +23,6 @@ use crate::sizes::Subject;
 use crate::stops::Stops;
 use crate::tracer::adoption;
 use crate::tracer::tracees::{Memory, Tracees};
-use crate::vdso;
 
 const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
 /// The only registers that a process must ask for: those of AMX.
@@ -38,19 +36,12 @@ pub struct Rebuilt<'a> {
     pub stash: &'a Stash,
     pub family: &'a Family,
     pub live: &'a Live,
-    /// The job's vDSO, if this kernel has another.
-    pub old_vdso: Option<&'a [u8]>,
 }
 
 impl Rebuilt<'_> {
-    /// Its unpaged pages and its table come next in `from`.
+    /// Its page table comes next in `from`.
     pub fn rebuild(&mut self, from: &mut Reader, filled_epolls: &mut HashSet<FileIndex>) -> Result<()> {
         let (job, live, stash) = (self.job, self.live, self.stash);
-        let mut space = Cow::Borrowed(&live.space);
-        let old_vdso = self.old_vdso.map(|old| vdso::replace(space.to_mut(), old)).transpose()?.flatten();
-        memory::map_all(job, &mut self.leader(), &space, stash)?;
-        old_vdso.map(|(address, contents)| self.leader().tracee.patch(address, &contents)).transpose()?;
-        memory::write_unpaged_pages(&self.leader(), &live.space, stash, from)?;
         let paged_files = self.paged_files()?;
         self.leader()
             .call(SYS_fchdir, &[stash.inode(live.directory)])
@@ -139,9 +130,15 @@ impl Rebuilt<'_> {
         let paged = space.mappings.iter().filter(|it| it.backing == Backing::Anonymous { is_paged: true });
         let ranges: Vec<_> = paged.map(|mapping| mapping.range.clone()).collect();
         let mut thread = Borrowed::new(self.stops, process, Position::Trapped)?;
-        let paged = Paged::restore(self.job, &mut thread, &space.paging, &ranges, from, |index| {
-            files[&index].clone()
-        })?;
+        let paged = Paged::restore(
+            self.job,
+            &mut thread,
+            &space.paging,
+            &ranges,
+            self.live.is_only_forked,
+            from,
+            |index| files[&index].clone(),
+        )?;
         self.tracees.space_of_mut(process).memory = Memory::Paged(paged);
         self.job.sizes.borrow_mut().peaks.carry_over(process, usage.peak_bytes, usage_of_children.peak_bytes);
         if let Some(counters) = self.live.counters {
