@@ -240,6 +240,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [a-new-rack-was-not-ready](bugs/a-new-rack-was-not-ready.md): a new rack refused snapshots, and its tests missed write-behind
+- [moved-into-a-new-program](bugs/moved-into-a-new-program.md): a moved job went on in the code that had overwritten its program
 - [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
 - [limits-and-namesakes](bugs/limits-and-namesakes.md): a singleton ran beside its namesake, and limits counted the wrong jobs
 - [figures-of-a-stored-job](bugs/figures-of-a-stored-job.md): a resumed job was told of time that it did not have, and a suspended one had no figures
@@ -401,6 +402,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
 - [chattr-waited-for-its-own-lock](bugs/chattr-waited-for-its-own-lock.md): `chattr` on a changed file hung a node's files
 - [operators-commands-did-harm](bugs/operators-commands-did-harm.md): settings that cannot work, and commands that undid or killed something unasked
+- [rebuild-copied-shared-pages](bugs/rebuild-copied-shared-pages.md): a move gave each forked worker its own copy of its libraries' data
+- [suspended-job-needed-its-node](bugs/suspended-job-needed-its-node.md): a suspended job left a node whose address or locks it had, and waited for its own ports
+- [only-copy-was-given-up](bugs/only-copy-was-given-up.md): a suspended job was destroyed by any failure of the node that was resuming it
 - [drain-took-the-spare-room](bugs/drain-took-the-spare-room.md): one crash after a drain killed an admitted job
 - [slow-repair-never-ended](bugs/slow-repair-never-ended.md): repair over a slow link never ended
 - [busy-nodes-lost-their-copies](bugs/busy-nodes-lost-their-copies.md): overload left pages with one copy, and one crash then killed jobs

@@ -11,5 +11,3 @@
 **Test.** `a_buffer_can_grow_after_a_part_of_it_was_mapped_anew`, `a_job_whose_timer_signals_one_thread_is_moved_and_resumed` and `a_checkpoint_adds_nothing_to_the_memory_of_many_small_processes`. The deadlock and the suspension have only their reproductions.
 
 **Cost.** None.
-
-**Unfinished work.** [A patch](../suspended-jobs-only-copy.patch) gives up a suspended job only on proof of a loss, and bounds the freezes beside a silent machine. It does not compile as it stands, and is only partly tested.

@@ -84,7 +84,7 @@ fn a_node_that_declines_a_job_says_why_and_reports_no_crash() {
     let shim = wait_for("a shim is spare", || procfs::spare_shim(rack.pid("compute-1")));
     // It then cannot open the checkpoint.
     sk_testkit::finish(Command::new("prlimit").args(["--nofile=3", "--pid", &shim.to_string()])).succeeded();
-    let refusal = rack.cli(&format!("move {id} --to compute-1")).refusal();
+    let refusal = rack.cli(&format!("move {id} --to compute-1")).refusal().to_owned();
     assert!(refusal.contains("Too many open files"), "{refusal}");
     finish(&rack, &id);
 }

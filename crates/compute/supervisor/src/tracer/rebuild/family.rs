@@ -169,7 +169,7 @@ impl Builder<'_> {
 
         let mut waiting: Vec<_> = processes.iter().collect();
         // By thread: its own process, and the child that it has last forked without an `execve`.
-        let (mut owners, mut last_children) = (HashMap::new(), HashMap::new());
+        let (mut owners, mut last_children) = (HashMap::<Pid, &Process>::new(), HashMap::new());
         while !waiting.is_empty() {
             let parent_of = |it: &Process| match origin(it) {
                 Some(session) => foster_parents.get(&session).copied(),
