@@ -7,7 +7,7 @@ use sk_protocol::codec;
 
 #[test]
 fn a_checkpoint_of_the_last_release_is_read_to_its_end() {
-    let mut file = Reader::new(&include_bytes!("version-1.checkpoint")[..]).unwrap();
+    let mut file = Reader::new(std::io::Cursor::new(include_bytes!("version-1.checkpoint"))).unwrap();
     file.read::<PagerState>().unwrap();
     let manifest = file.read_manifest().unwrap();
     assert_eq!((manifest.processes.len(), manifest.held_inodes(Volume::Rack).count()), (2, 1));
