@@ -64,6 +64,8 @@ pub struct Cache {
     /// Copies of what others own, so that a miss need not take their locks.
     pub(crate) is_in_force: AtomicBool,
     pub(crate) stream_life: AtomicU64,
+    /// The job is too large unless it has just freed shared objects, and its faults wait until we know.
+    pub(crate) is_in_doubt: AtomicBool,
     /// Dirty shared pages are waiting to be saved, perhaps for a buffer.
     pub(crate) must_save: Arc<AtomicBool>,
     prefetches: Queue<Prefetch>,
@@ -139,6 +141,7 @@ impl Cache {
             active: SpinLock::default(),
             is_in_force: false.into(),
             stream_life: u64::MAX.into(),
+            is_in_doubt: false.into(),
             must_save: Arc::default(),
             prefetches: Queue::default(),
             waiting_for_room: Queue::default(),
@@ -290,8 +293,20 @@ impl Cache {
         self.pools().iter().for_each(|pool| pool.free_idle());
     }
 
+    pub(crate) fn must_be_judged(&self) -> bool {
+        self.budget.may_be_outgrown() || self.withholds_room()
+    }
+
+    pub(crate) fn withholds_room(&self) -> bool {
+        self.is_in_doubt.load(SeqCst) && !self.host.is_killed()
+    }
+
+    pub(crate) fn has_room_for_batch(&self) -> bool {
+        self.budget.room() >= self.budget.geometry().batch as i64 && !self.withholds_room()
+    }
+
     pub(crate) fn release_if_there_is_room(&self) {
-        if self.is_short_of_room() && self.budget.room() >= self.budget.geometry().batch as i64 {
+        if self.is_short_of_room() && self.has_room_for_batch() {
             let waiters = self.waiting_for_room.edit(&*self.host, std::mem::take);
             self.resume(waiters);
         }

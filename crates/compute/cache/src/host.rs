@@ -62,6 +62,13 @@ pub trait Host: Send + Sync {
     /// `event` need be made only if the job is being recorded.
     fn record(&self, _space: SpaceId, _event: &dyn Fn() -> Event) {}
 
+    /// Whether the job may have freed a shared object that is still charged. It is asked again and again until it says no.
+    ///
+    /// `is_new` begins a series of such questions. `is_discarding` says that some object's pages are being taken off the books.
+    fn awaits_frees(&self, _is_new: bool, _is_discarding: bool) -> bool {
+        false
+    }
+
     fn kill(&self, reason: Fatal);
 
     fn is_killed(&self) -> bool;

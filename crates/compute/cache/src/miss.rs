@@ -133,9 +133,11 @@ impl Planner<'_, '_> {
         }
         part.doubted = (0, 0);
         if let FaultKind::Asked { is_urgent, .. } = self.fault.kind {
+            if !is_urgent && cache.withholds_room() {
+                return Plan::WaitForRoom(1);
+            }
             // It is never held by load control, as it keeps its pages locked for all processes.
-            let is_short = cache.budget.room() < cache.budget.geometry().batch as i64;
-            return self.missing(space, is_urgent && is_short, Admission::AsUsual);
+            return self.missing(space, is_urgent && !cache.has_room_for_batch(), Admission::AsUsual);
         }
         // The thread that forks takes no fault until its child is born, and eviction goes on from then.
         if space.is_forking() && cache.budget.room() < 1 && !space.is_in_hand(&here) && !is_last_access {
@@ -143,6 +145,9 @@ impl Planner<'_, '_> {
         }
         // Neither can evict yet, and what they wait for is needed before they can.
         let is_urgent = space.is_forking() || !space.is_attached || space.is_in_hand(&here) || is_last_access;
+        if !is_urgent && cache.withholds_room() {
+            return Plan::WaitForRoom(1);
+        }
         match if is_urgent { Admission::AsUsual } else { self.admit(space) } {
             Admission::Later => Plan::Wait,
             admission if is_protected => self.unprotect(space, is_urgent, admission),

@@ -28,6 +28,12 @@ impl Account {
         self.replace(usage, 0);
     }
 
+    /// Counts so much less against the reservation, until the next [`Self::set`].
+    pub fn free(&self, bytes: u64) {
+        let usage = *self.usage.lock();
+        self.set(Usage { total_bytes: usage.total_bytes.saturating_sub(bytes), ..usage });
+    }
+
     /// For a holder that has yet to grow: waits until the cache has room for `usage`.
     pub fn set_when_there_is_room(&self, usage: Usage) {
         let pages = usage.local_bytes.saturating_sub(self.usage.lock().local_bytes).div_ceil(PAGE);

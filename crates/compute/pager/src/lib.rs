@@ -21,6 +21,7 @@ mod housekeeping;
 mod job;
 mod kill;
 mod lanes;
+mod late_frees;
 mod memory;
 mod meter;
 mod poller;

@@ -19,6 +19,7 @@ use sk_protocol::size::ByteSize;
 
 use crate::KillReason;
 use crate::bell::Bell;
+use crate::late_frees::{self, LateFrees};
 use crate::poller::Poller;
 use crate::spins::Spins;
 use crate::statistics::Statistics;
@@ -60,6 +61,7 @@ pub struct Signals {
     on_kill: Box<dyn Fn(KillReason) + Send + Sync>,
     reservation: ByteSize,
     unsent: Mutex<Vec<Arc<Outgoing>>>,
+    late_frees: Mutex<LateFrees>,
 }
 
 impl Signals {
@@ -102,6 +104,7 @@ impl Signals {
             on_kill,
             reservation,
             unsent,
+            late_frees: Mutex::new(LateFrees::new(Instant::now())),
         })
     }
 
@@ -237,6 +240,14 @@ impl Host for Signals {
 
     fn record(&self, space: SpaceId, event: &dyn Fn() -> Event) {
         self.recorder.iter().for_each(|recorder| recorder.record(space, &event()));
+    }
+
+    fn awaits_frees(&self, is_new: bool, is_discarding: bool) -> bool {
+        let (mut frees, now) = (self.late_frees.lock(), Instant::now());
+        if is_new {
+            *frees = LateFrees::new(now);
+        }
+        frees.may_come(now, || is_discarding || late_frees::is_mount_busy())
     }
 
     fn kill(&self, reason: Fatal) {

@@ -116,6 +116,30 @@ fn a_removed_segment_is_charged_no_longer() {
     succeeds(&Rack::up(""), "-c 2 --mem 128M", MAIN);
 }
 
+#[test]
+fn memory_that_has_just_been_freed_or_paged_is_not_charged_twice() {
+    const START: &str = "
+        char *fill(long mebibytes, int flags, int file) {
+            return memset(mmap(0, mebibytes << 20, PROT_READ | PROT_WRITE, flags, file, 0), 1, mebibytes << 20);
+        }
+        enum { OWN = MAP_PRIVATE | MAP_ANONYMOUS };";
+    let cases = [
+        "for (int round = 0; round < 12; round++) if (fork()) wait(0); else fill(50, OWN, -1), usleep(40000), mmap(0, 1 << 30, PROT_WRITE, OWN, -1, 0), _exit(0)",
+        "char *table = mmap(0, 1 << 30, PROT_WRITE, OWN, -1, 0);
+        for (int round = 0; round < 12; round++) {
+            system(\"exec dd if=/dev/zero of=/dev/null bs=52M count=8 status=none\");
+            madvise(memset(table, 1, 52 << 20), 52 << 20, MADV_DONTNEED);
+        }",
+        "for (int round = 0; round < 6; round++) {
+            int file = memfd_create(\"table\", 0);
+            ftruncate(file, 56 << 20), munmap(fill(56, MAP_SHARED, file), 56 << 20), close(file);
+            munmap(fill(56, OWN, -1), 56 << 20);
+        }",
+    ];
+    let rack = Rack::up("");
+    cases.iter().for_each(|case| _ = succeeds(&rack, "-c 2 --mem 64M", &format!("{START} {case};")));
+}
+
 /// The kernel refuses to reserve more than the machine has, and the job touches none of it.
 #[test]
 fn a_buffer_from_before_a_process_was_paged_can_outgrow_its_node() {

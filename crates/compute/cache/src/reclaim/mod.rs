@@ -5,18 +5,20 @@
 
 mod detach;
 mod evict;
+mod overdraft;
 mod ranking;
 mod sharers;
 mod sweep;
 mod victims;
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use sk_protocol::page::SpaceId;
 
 use self::evict::Eviction;
+use self::overdraft::{Holdings, Overdraft, Verdict};
 use self::sweep::{Aim, Sweep};
 use crate::cache::{Cache, Queue};
 use crate::fill;
@@ -38,6 +40,7 @@ pub struct Reclaimer {
     detaching: AtomicU64,
     /// The total at the last recount.
     recounted: AtomicU64,
+    overdraft: SpinLock<Overdraft>,
     has_probe: AtomicBool,
 }
 
@@ -62,7 +65,7 @@ impl Reclaimer {
     /// Whether a step may have anything to do.
     pub fn is_due(&self, cache: &Cache) -> bool {
         let budget = &cache.budget;
-        (budget.shortfall() > 0 || budget.may_be_outgrown() || self.has_probe.load(Relaxed))
+        (budget.shortfall() > 0 || cache.must_be_judged() || self.has_probe.load(Relaxed))
             && !cache.host.is_killed()
             || self.has_unfinished()
     }
@@ -186,7 +189,7 @@ impl Reclaimer {
             return false;
         }
         // Pages that turn out to be shared make room at no cost to the job, so they come before any eviction.
-        let (counts, is_outgrown) = (budget.counts(), budget.may_be_outgrown());
+        let (counts, is_outgrown) = (budget.counts(), cache.must_be_judged());
         // But while runners move in, a census would only protect again what they are about to copy.
         let has_leavers = || cache.is_in_force.load(Relaxed) && cache.active.lock(&*cache.host).has_leavers;
         if (counts.inherited > limit / 64 && !has_leavers()) || (is_outgrown && counts.inherited > 0) {
@@ -208,7 +211,7 @@ impl Reclaimer {
         self.evict(cache, aim, pace) || (budget.leaving.get() == 0 && land_forgotten(cache, Tick(u64::MAX)))
     }
 
-    /// For a job that seems to have outgrown its reservation. Says whether it recounted, or killed the job.
+    /// For a job that seems to have outgrown its reservation. Says whether it recounted, let the job go on, or killed it.
     fn judge_growth(&self, cache: &Cache) -> bool {
         let budget = &cache.budget;
         let slack = if budget.spaces.get() > 1 { budget.reservation() / 128 } else { 0 };
@@ -217,16 +220,29 @@ impl Reclaimer {
             self.recounted.store(budget.total_pages(), Relaxed);
             return true;
         }
+        let mut overdraft = self.overdraft.lock(&*cache.host);
         // What is doubted is given the benefit: what an eviction or a recount might yet find. Behind the barrier
         // no shard's change is half published.
-        let is_outgrown = cache.shards.with_all(|_| {
+        let (holdings, is_discarding) = cache.shards.with_all(|all| {
             let counts = budget.counts();
-            budget.total_pages() > budget.reservation() + counts.fresh + counts.inherited + slack
+            let sure = budget.total_pages().saturating_sub(counts.fresh + counts.inherited);
+            let regions = all.parts(SHARED_SPACE).flat_map(|(part, _)| part.table.regions.values());
+            let shared = regions.map(|region| region.stored() + 1).sum::<u64>().min(sure);
+            let is_discarding = all.spaces.get(&SHARED_SPACE).is_some_and(|space| space.change.is_some());
+            (Holdings { private: sure - shared, shared }, is_discarding)
         });
+        let verdict = overdraft.judge(holdings, budget.reservation() + slack);
+        let was_in_doubt = cache.is_in_doubt.swap(matches!(verdict, Verdict::InDoubt { .. }), SeqCst);
+        let is_outgrown = match verdict {
+            Verdict::Fits => false,
+            Verdict::InDoubt { is_new } => !cache.host.awaits_frees(is_new, is_discarding),
+            Verdict::Outgrown => true,
+        };
+        drop(overdraft);
         if is_outgrown {
             cache.host.kill(Fatal::OutOfMemory);
         }
-        is_outgrown
+        is_outgrown || was_in_doubt && verdict == Verdict::Fits
     }
 
     fn evict(&self, cache: &Cache, aim: Aim, pace: Pace) -> bool {

@@ -114,7 +114,12 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
                     area.map_or(Ok(()), |area| thread.remove_agent_code(area))?;
                     return give_back(tracees, thread);
                 }
-                agent => agent.and_then(|agent| Paged::adopt(job, &mut thread, agent, light.is_fresh)),
+                agent => {
+                    // The pager is about to count the same pages against the reservation. They keep their room in the cache.
+                    *memory = Memory::Light(Light { resident_bytes: light.resident_bytes, ..Light::default() });
+                    charges.update(tracees);
+                    agent.and_then(|agent| Paged::adopt(job, &mut thread, agent, light.is_fresh))
+                }
             }
         }
         Memory::Forked(forked) => {

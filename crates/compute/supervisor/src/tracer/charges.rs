@@ -6,7 +6,7 @@ use std::time::Instant;
 use sk_pager::{Account, Usage};
 use sk_sys::ptrace::Tracee;
 
-use super::tracees::{Memory, Tracees};
+use super::tracees::{AddressSpace, Memory, Tracees};
 use crate::call::LayoutCall;
 use crate::job::Job;
 use crate::paged::{Paged, WORTH_PAGING};
@@ -68,6 +68,20 @@ impl Charges {
         }
     }
 
+    /// Has `part` take a thread out of its space. If that ends the space, others may use its memory before the next scan.
+    pub fn follow_parting(&self, tracees: &mut Tracees, tracee: Tracee, part: impl FnOnce(&mut Tracees)) {
+        let (key, space) = (tracees.task(tracee).space, tracees.space_of(tracee));
+        let (bytes, is_last) = (sure_bytes(space), space.users.len() == 1);
+        part(tracees);
+        let is_gone = is_last && !tracees.contains(tracee);
+        if is_gone {
+            self.job.segments.borrow_mut().note_detaching();
+        }
+        if bytes > 0 && (is_gone || sure_bytes(tracees.space(key)) == 0) {
+            self.account.free(bytes);
+        }
+    }
+
     /// Each Python has 2 MiB of libraries' data, so a dozen of them would leave a small cache no room for anything else.
     pub fn is_crowded(&self, tracees: &Tracees) -> bool {
         unpaged_bytes(tracees) > self.job.memory.cache_bytes() / 8 && !self.job.has_cache_to_spare()
@@ -95,13 +109,15 @@ impl Charges {
         let bytes = tracees.light_bytes() + unpaged_bytes(tracees) + shared_bytes;
         let free_bytes = tracees.paged().count() as u64 * FREE_TABLE_BYTES;
         // A guess makes room in the cache, but must get no job killed.
-        let light = tracees.spaces().filter_map(|space| Some(space.light()?.sure_bytes));
-        let sure_bytes =
-            light.chain(tracees.paged().map(Paged::sure_unpaged_bytes)).sum::<u64>() + shared_bytes;
+        let sure_bytes = tracees.spaces().map(sure_bytes).sum::<u64>() + shared_bytes;
         Usage { local_bytes: bytes, total_bytes: sure_bytes.saturating_sub(free_bytes) }
     }
 }
 
 fn unpaged_bytes(tracees: &Tracees) -> u64 {
     tracees.paged().map(Paged::unpaged_bytes).sum()
+}
+
+fn sure_bytes(space: &AddressSpace) -> u64 {
+    space.light().map_or(0, |light| light.sure_bytes) + space.paged().map_or(0, Paged::sure_unpaged_bytes)
 }

@@ -74,7 +74,8 @@ impl Tracer {
         if self.crashes.hold_if_crashed(&mut self.tracees, tracee)? {
             return Ok(());
         }
-        self.tracees.retire_if_ending(self.tracees.task(tracee).space);
+        let space = self.tracees.task(tracee).space;
+        self.charges.follow_parting(&mut self.tracees, tracee, |tracees| tracees.retire_if_ending(space));
         tracee.resume(Resume::Freely, 0)
     }
 
@@ -91,7 +92,7 @@ impl Tracer {
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
         self.errands.forget(tracee);
-        self.tracees.remove(tracee);
+        self.charges.follow_parting(&mut self.tracees, tracee, |tracees| tracees.remove(tracee));
         ended
     }
 
