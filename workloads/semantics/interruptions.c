@@ -215,6 +215,12 @@ PROMISE(ignored_signals_cost_no_bytes_that_came_before_a_reset) {
     FAILS(recv(ends[0], bytes, 2, MSG_WAITALL), ECONNRESET);
 }
 
+static void reset_once_bytes_have_come(int end) {
+    CHECK(setsockopt(end, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)) == 0);
+    IN_CHILD(CHECK(recv(end, &(char){0}, 1, MSG_PEEK) == 1); usleep(300000));
+    close(end);
+}
+
 static void write_until_reset(int ends[2]) {
     char *data = map(64 * MIB, 0);
     reset_soon(ends[1]);
@@ -461,4 +467,55 @@ PROMISE(a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread)
         pid_t pid = IN_CHILD(usleep(200000));
         CHECK(sigtimedwait(&child, NULL, &(struct timespec){10, 0}) == SIGCHLD && status_of(pid) == 0);
     }
+}
+
+// The other thread blocks nothing, and would die of the signal. A child's end pauses both.
+PROMISE(an_awaited_signal_goes_to_its_waiter_whatever_pauses_the_process) {
+    sigset_t set;
+    siginfo_t information;
+    pid_t waiter = getpid();
+    start_thread(wait_until_over, NULL);
+    CHECK(sigemptyset(&set) == 0 && sigaddset(&set, SIGUSR2) == 0 && pthread_sigmask(SIG_BLOCK, &set, NULL) == 0);
+    for (int round = 0; round < 10; round++) {
+        pid_t sender = IN_CHILD({
+            char path[64], place[64] = "";
+            sprintf(path, "/proc/%d/wchan", waiter);
+            for (int file; !strstr(place, "sigtimedwait"); close(file), usleep(1000))
+                CHECK(read(file = open(path, O_RDONLY), place, sizeof place - 1) >= 0);
+            CHECK(sigqueue(waiter, SIGUSR2, (union sigval){round}) == 0);
+        });
+        CHECK(sigwaitinfo(&set, &information) == SIGUSR2 && status_of(sender) == 0);
+        CHECK(information.si_pid == sender && information.si_value.sival_int == round);
+    }
+}
+
+PROMISE(ignored_signals_cut_no_batch_of_messages_short) {
+    enum { COUNT = 60 };
+    int ends[2], numbers[COUNT];
+    struct iovec parts[COUNT];
+    struct mmsghdr messages[COUNT] = {0};
+    for (int i = 0; i < COUNT; i++) {
+        numbers[i] = i, parts[i] = (struct iovec){&numbers[i], sizeof i};
+        messages[i].msg_hdr = (struct msghdr){.msg_iov = &parts[i], .msg_iovlen = 1};
+    }
+    CHECK(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends) == 0 && setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){1}, sizeof(int)) == 0);
+    be_pestered();
+    pid_t echo = IN_CHILD({
+        for (int i = 0, got; i < COUNT; i++, usleep(3000)) CHECK(read(ends[1], &got, sizeof got) == sizeof got && got == i);
+        for (int i = COUNT; i >= 0; i--, usleep(3000)) CHECK(write(ends[1], &i, sizeof i) == sizeof i);
+    });
+    CHECK(sendmmsg(ends[0], messages, COUNT, 0) == COUNT);
+    CHECK(recvmmsg(ends[0], messages, COUNT, 0, NULL) == COUNT);
+    for (int i = 0; i < COUNT; i++) CHECK(numbers[i] == COUNT - i && messages[i].msg_len == sizeof i);
+    CHECK(read(ends[0], numbers, sizeof numbers) == sizeof(int) && status_of(echo) == 0);
+}
+
+PROMISE(ignored_signals_cost_no_count_of_bytes_when_a_waiting_sendfile_is_reset) {
+    int ends[2], file = filled_file(4 * MIB, 1);
+    be_pestered();
+    connect_by_tcp(ends);
+    CHECK(setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &(int){4096}, sizeof(int)) == 0 && signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+    reset_once_bytes_have_come(ends[1]);
+    CHECK(sendfile(ends[0], file, &(off_t){0}, 4 * MIB) > 0);
+    CHECK(write(ends[0], "", 1) == -1);
 }

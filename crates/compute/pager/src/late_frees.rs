@@ -35,5 +35,6 @@ impl LateFrees {
 
 pub fn is_mount_busy() -> bool {
     let mut stats = procfs::numbers_in("/proc/self/task").flat_map(|it| procfs::read_of_thread(it, "stat"));
-    stats.any(|it| (it.contains("(fuser-") || it.contains("(shm-")) && procfs::stat_field(&it, 3) != Some("S"))
+    stats
+        .any(|it| (it.contains("(fuser-") || it.contains("(shm-")) && procfs::stat_field(&it, 3) != Some("S"))
 }

@@ -8,39 +8,60 @@ use sk_cache::shared::{Object, SharedObjects};
 
 /// All ranges count pages from their object's start.
 #[derive(Default)]
-pub struct Allocations(HashMap<Object, RangeSet<u64>>);
+pub struct Allocations {
+    promised: HashMap<Object, RangeSet<u64>>,
+    /// The promised pages that were unused at the last count, and those that have been promised since.
+    most_unused: u64,
+}
 
 impl Allocations {
     /// Says whether they fit in a volume of so many pages.
     pub fn add(&mut self, objects: &SharedObjects, object: Object, pages: Range<u64>, capacity: u64) -> bool {
-        let new: u64 =
-            self.0.entry(object).or_default().gaps(&pages).map(|gap| unused(objects, object, &gap)).sum();
-        let fits = new == 0 || self.taken_pages(objects) + new <= capacity;
+        let new: u64 = self
+            .promised
+            .entry(object)
+            .or_default()
+            .gaps(&pages)
+            .map(|gap| unused(objects, object, &gap))
+            .sum();
+        let left = capacity.saturating_sub(objects.used_pages());
+        // A count takes time for every promise, so it is made only if it could change the answer.
+        if new > 0 && self.most_unused + new > left {
+            self.most_unused = self.unused_pages(objects);
+        }
+        let fits = new == 0 || self.most_unused + new <= left;
         if fits && !pages.is_empty() {
-            self.0.entry(object).or_default().insert(pages);
+            self.most_unused += new;
+            self.promised.entry(object).or_default().insert(pages);
         }
         fits
     }
 
     pub fn remove(&mut self, object: Object, pages: Range<u64>) {
-        if let Some(its) = self.0.get_mut(&object).filter(|_| !pages.is_empty()) {
+        if let Some(its) = self.promised.get_mut(&object).filter(|_| !pages.is_empty()) {
             its.remove(pages);
         }
     }
 
     pub fn forget(&mut self, object: Object) {
-        self.0.remove(&object);
+        self.promised.remove(&object);
     }
 
     pub fn pages_of(&self, object: Object) -> u64 {
-        self.0.get(&object).map_or(0, |its| its.iter().map(|run| run.end - run.start).sum())
+        self.promised.get(&object).map_or(0, |its| its.iter().map(|run| run.end - run.start).sum())
     }
 
     /// Those that are in use or promised.
     pub fn taken_pages(&self, objects: &SharedObjects) -> u64 {
-        let runs =
-            self.0.iter().flat_map(|(&object, its)| its.iter().map(move |run| unused(objects, object, run)));
-        objects.used_pages() + runs.sum::<u64>()
+        objects.used_pages() + self.unused_pages(objects)
+    }
+
+    fn unused_pages(&self, objects: &SharedObjects) -> u64 {
+        let runs = self
+            .promised
+            .iter()
+            .flat_map(|(&object, its)| its.iter().map(move |run| unused(objects, object, run)));
+        runs.sum()
     }
 }
 

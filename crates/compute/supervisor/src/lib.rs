@@ -43,6 +43,7 @@ mod standby;
 mod stops;
 mod subreapers;
 mod thread_memory;
+mod timers;
 mod tracer;
 mod uncached_mounts;
 mod vdso;

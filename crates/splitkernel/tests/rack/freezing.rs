@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, NodeName, Role};
-use sk_testkit::{Finished, Rack, Running, TIMEOUT, procfs, wait_for};
+use sk_testkit::{Finished, Rack, Running, TIMEOUT, procfs, wait_for, wait_until};
 use sk_transport::{Client, Peer};
 use tokio::runtime::Runtime;
 
@@ -74,11 +74,16 @@ fn threads_of(rack: &Rack, name: &str) -> Vec<String> {
     let processes = procfs::descendants(rack.pid("compute-0")).into_iter();
     let folders =
         processes.filter(|&pid| procfs::name_of(pid) == name).map(|pid| format!("/proc/{pid}/task"));
-    let threads = folders.flat_map(|folder| std::fs::read_dir(folder).unwrap().flatten());
-    let describe = |status: String| {
-        status.lines().filter(|line| line.starts_with("State:") || line.contains("ctxt_switches")).collect()
+    let threads = folders.flat_map(std::fs::read_dir).flatten().flatten();
+    let describe = |thread: std::fs::DirEntry| {
+        // A thread reports its stop before it leaves its CPU. Reading this file waits for that last switch.
+        _ = std::fs::read(thread.path().join("syscall"));
+        let status = std::fs::read_to_string(thread.path().join("status")).ok()?;
+        // A zombie may still be on its way out, but can run none of its own code.
+        let counts = |line: &str| line.contains("ctxt_switches") && !status.contains("zombie");
+        Some(status.lines().filter(|line| line.starts_with("State:") || counts(line)).collect())
     };
-    threads.map(|thread| describe(std::fs::read_to_string(thread.path().join("status")).unwrap())).collect()
+    threads.filter_map(describe).collect()
 }
 
 fn start_spawner(rack: &Rack, freezer: &Freezer) -> (Running, String, AttemptId) {
@@ -102,6 +107,7 @@ fn no_thread_of_a_frozen_job_runs_whatever_it_was_starting() {
         earlier = threads;
         assert_eq!(freezer.ask(Request::Thaw { attempt }), Ok(Response::Thawed));
         std::thread::sleep(Duration::from_millis(20));
+        wait_until("the job runs again", || threads_of(&rack, "signals") != earlier);
     }
 }
 

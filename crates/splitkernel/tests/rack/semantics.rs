@@ -78,11 +78,6 @@ macro_rules! promises {
 }
 
 unfrozen_promises! {
-    // A freeze interrupts these two calls for good, as `SIGSTOP` does on Linux.
-    interruptions: [
-        a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
-        ignored_signals_cut_no_local_message_short_that_names_its_sender,
-    ],
     // Each thaw fetches the mutexes, or has a waiter read again the word, that these wait to see evicted.
     kernel_access: [
         evicted_robust_mutexes_report_their_owners_death,
@@ -206,6 +201,13 @@ promises! {
         a_child_that_stops_and_continues_cuts_no_call_short_beside_another_thread,
         an_ignored_timer_that_has_fired_before_cuts_no_call_short_beside_another_thread,
         a_signal_that_gets_a_handler_during_a_receive_ends_it_and_the_mask_is_as_before,
+        a_thread_that_waits_for_an_ignored_signal_gets_it_beside_another_thread,
+        an_awaited_signal_goes_to_its_waiter_whatever_pauses_the_process,
+        ignored_signals_cut_no_local_message_short_that_names_its_sender,
+        ignored_signals_cut_no_batch_of_messages_short,
+        ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset,
+        ignored_signals_cost_no_count_of_bytes_when_a_waiting_sendfile_is_reset,
+        an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread,
     ],
     signals: [
         no_thread_runs_on_once_a_fatal_signal_has_been_sent,
@@ -488,24 +490,6 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
 
 mod known_issues {
     use super::*;
-
-    /// Freezes widen the moment between our look at the socket and the rest of the `write`.
-    #[test]
-    fn a_reset_just_as_a_write_is_carried_on_costs_no_count_of_bytes() {
-        sk_testkit::may_fail_with("64 * MIB) > 0 does not hold (errno: Connection reset by peer)", || {
-            holds_while_freezing(
-                "interruptions",
-                "ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset",
-            )
-        });
-    }
-
-    #[test]
-    fn an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread() {
-        sk_testkit::may_fail_with("1, 3) == 0 does not hold (errno: Interrupted system call)", || {
-            holds("interruptions", "an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread")
-        });
-    }
 
     #[test]
     fn a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory() {

@@ -14,7 +14,9 @@ pub struct Holdings {
 pub enum Verdict {
     Fits,
     /// It is too large, unless it has freed shared objects. `is_new` says that it fitted at the last look.
-    InDoubt { is_new: bool },
+    InDoubt {
+        is_new: bool,
+    },
     Outgrown,
 }
 

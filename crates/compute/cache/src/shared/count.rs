@@ -14,6 +14,9 @@ pub(super) fn within(cache: &Cache, copies: &Copies, run: &Range<Page>, flags: u
         for (&index, region) in locked.shard.part(SHARED_SPACE).0.table.regions.range(regions_of(run)) {
             count += match overlap(&region_pages(index), run) {
                 pages if pages == region_pages(index) && flags == Entry::STORED => region.stored(),
+                pages if pages == region_pages(index) && flags == Entry::STORED | Entry::CACHED => {
+                    region.cached() + region.evicted()
+                }
                 pages => pages.filter(|&page| region.entry(page).has(flags)).count() as u64,
             };
         }

@@ -104,7 +104,8 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         }
         libc::SYS_clock_gettime | libc::SYS_times => Call::Continued,
         libc::SYS_getsockopt => Call::AskOfSocket,
-        libc::SYS_timer_settime => Call::SetDatedTimer,
+        libc::SYS_alarm | libc::SYS_setitimer => Call::SetTimer { is_dated: false },
+        libc::SYS_timer_settime => Call::SetTimer { is_dated: b as i32 & TIMER_ABSTIME != 0 },
         libc::SYS_timer_create => Call::CreateOwnTimer(c),
         libc::SYS_semget | libc::SYS_msgget => Call::CreateIpcObject,
         libc::SYS_setsockopt => Call::SetUnsavedOption { descriptor: a as i32, option: [b as i32, c as i32] },

@@ -100,8 +100,10 @@ pub enum Call {
     AskOfSocket,
     /// `F_SETLEASE` with `F_WRLCK`.
     TakeWriteLease(i32),
-    /// `timer_settime` with `TIMER_ABSTIME`.
-    SetDatedTimer,
+    /// `alarm`, `setitimer` or `timer_settime`. It `is_dated` with `TIMER_ABSTIME`.
+    SetTimer {
+        is_dated: bool,
+    },
     /// `timer_create` for the calling thread's CPU time. The timer's id will be at this address.
     CreateOwnTimer(u64),
     /// `semget` or `msgget`.

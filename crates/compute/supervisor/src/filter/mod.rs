@@ -51,6 +51,7 @@ pub fn program(Extras { is_resumed, has_standbys }: Extras) -> Vec<Instruction> 
     rules.extend(process_rules());
     rules.extend(shared_futex_rules());
     rules.extend(timed_wait_rules());
+    rules.extend([SYS_alarm, SYS_setitimer, SYS_timer_settime].map(|call| (call, always(Trap))));
     rules.push((SYS_recvmsg, receiving_clauses()));
     rules.extend(pinning_rules());
     rules.extend(file_rules());
@@ -218,7 +219,8 @@ fn timed_wait_rules() -> Rules {
         (SYS_epoll_wait, epoll.clone()),
         (SYS_epoll_pwait, epoll),
         (SYS_epoll_pwait2, trap_if_not_null(3)),
-        (SYS_rt_sigtimedwait, trap_if_not_null(2)),
+        // The tracer must also know who waits for which signals.
+        (SYS_rt_sigtimedwait, always(Trap)),
         (SYS_semtimedop, trap_if_not_null(3)),
         (SYS_io_getevents, trap_if_not_null(4)),
     ]

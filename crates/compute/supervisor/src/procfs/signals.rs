@@ -16,6 +16,8 @@ const DUMPING: [i32; 10] =
 pub struct Signals {
     /// For the thread or for its process.
     pub pending: u64,
+    /// For the thread alone.
+    pub own_pending: u64,
     pub blocked: u64,
     /// With `SIG_IGN`.
     pub ignored: u64,
@@ -26,8 +28,15 @@ impl Signals {
     pub fn of(pid: i32) -> io::Result<Self> {
         let status = super::read(pid, "status")?;
         let set = |label| sk_sys::procfs::mask(&status, label).ok_or_else(malformed);
-        let pending = set("SigPnd:")? | set("ShdPnd:")?;
-        Ok(Self { pending, blocked: set("SigBlk:")?, ignored: set("SigIgn:")?, caught: set("SigCgt:")? })
+        let own_pending = set("SigPnd:")?;
+        let pending = own_pending | set("ShdPnd:")?;
+        Ok(Self {
+            pending,
+            own_pending,
+            blocked: set("SigBlk:")?,
+            ignored: set("SigIgn:")?,
+            caught: set("SigCgt:")?,
+        })
     }
 
     /// Those whose delivery would do nothing at all.

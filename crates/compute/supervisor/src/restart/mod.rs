@@ -6,6 +6,7 @@
 
 mod deadlines;
 mod messages;
+mod owed_errors;
 mod readiness;
 mod saved;
 mod shield;
@@ -19,10 +20,11 @@ use sk_sys::ptrace::{Registers, Tracee};
 
 pub use self::deadlines::{Finding, find as find_deadline};
 use self::messages::Overwritten;
+use self::owed_errors::OwedError;
 use self::readiness::Lent;
 use self::saved::Sleep;
 pub use self::saved::clock_of_sleep;
-pub use self::shield::Shield;
+pub use self::shield::{Approach, Shield};
 use crate::filter::SHORTEST_TIMED_EPOLL_MS;
 use crate::procfs;
 use crate::registers::{answered, arguments, call_site};
@@ -51,6 +53,9 @@ pub struct Restart {
     lent: Option<Lent>,
     /// The latest call that the kernel was to restart by itself, with the time that is left.
     sleep: Option<Box<Sleep>>,
+    /// The signals of the latest `sigwait` that was followed.
+    awaited: u64,
+    owed_error: Option<Box<OwedError>>,
 }
 
 /// A call that we have set going again, and follow to its end.
@@ -92,6 +97,35 @@ impl Restart {
     /// Whether the thread must stop at the entry to and exit from calls.
     pub fn is_following(&self) -> bool {
         self.followed.is_some()
+    }
+
+    /// It must also stop there while this holds.
+    pub fn is_owed_an_error(&self) -> bool {
+        self.owed_error.is_some()
+    }
+
+    /// For each of those stops.
+    pub fn give_owed_error(&mut self, tracee: Tracee) -> io::Result<()> {
+        self.owed_error = self.owed_error.take().map_or(Ok(None), |owed| owed.follow(tracee))?;
+        Ok(())
+    }
+
+    /// For a `sigwait` that has just been trapped.
+    pub fn follow_signal_wait(&mut self, thread: &ThreadMemory, entry: &Registers) {
+        self.awaited = thread.read_words(entry.rdi).map_or(0, |[set]| set);
+        self.followed.get_or_insert(Followed {
+            registers: *entry,
+            number: entry.orig_rax,
+            phase: Phase::Running,
+            kind: Kind::Wait,
+            deadline: self.trapped_deadline,
+        });
+    }
+
+    /// The signals that the program takes the thread to be waiting for, even if an interruption has taken it out of the call.
+    pub fn awaited_signals(&self) -> u64 {
+        let wait = self.followed.as_ref().filter(|it| it.number as i64 == libc::SYS_rt_sigtimedwait);
+        wait.map_or(0, |_| self.awaited)
     }
 
     /// When to interrupt the thread, because its wait has then lasted as long as it asked for.
@@ -137,6 +171,11 @@ impl Restart {
         let tracee = thread.tracee;
         let mut registers = tracee.registers()?;
         self.note_sleep(thread, &registers, now);
+        if let Some(signal) = signal.filter(|_| self.awaited_signals() != 0)
+            && procfs::catches(tracee.0, signal)?
+        {
+            self.awaited = 0;
+        }
         let earlier = self.followed.take();
         if let Some(earlier) = earlier.as_ref().filter(|earlier| earlier.has_yet_to_restart(&registers)) {
             registers = earlier.registers;
@@ -204,9 +243,16 @@ impl Restart {
                     let _ = overwritten.restore(thread, registers.rax as i64);
                 }
                 let written = (registers.rax as i64).max(0) as u64;
-                // Linux would keep such an error for the next call. We cannot put it back, and without it a broken stream would seem whole.
-                let is_broken = sockets::is_only_report(tracee, &followed.registers, registers.rax as i64);
-                let rax = if is_broken { registers.rax } else { followed.registers.rax + written };
+                // Linux would keep such an error for the next call. A receiver gets it at once, since to another thread
+                // a broken stream would seem whole. Whole messages are never given up for it.
+                let is_broken = sockets::is_only_report(tracee, &followed.registers, registers.rax as i64)
+                    && !transfers::counts_messages(&followed.registers);
+                let mut rax = followed.registers.rax + written;
+                match is_broken.then(|| OwedError::new(tracee, &followed.registers, registers.rax)) {
+                    Some(None) => rax = registers.rax,
+                    Some(owed) => self.owed_error = owed,
+                    None => {}
+                }
                 tracee.set_registers(&Registers { rax, ..followed.registers })?;
                 // Only a socket with a timeout fails so. After progress, that starts afresh.
                 followed.phase = Phase::InterruptedAgain;

@@ -80,6 +80,26 @@ pub fn would_wait_for_network(tracee: Tracee, descriptor: u64, events: PollFlags
     })
 }
 
+pub fn is_readable(tracee: Tracee, descriptor: u64) -> bool {
+    socket(tracee, descriptor).and_then(|it| state(&it, PollFlags::IN)).is_none_or(|it| !it.is_empty())
+}
+
+/// The place among the arguments of the socket that a call sends on, and that socket's inode.
+pub fn sending_socket(tracee: Tracee, registers: &Registers) -> Option<(usize, u64)> {
+    let mut places = places(registers).iter().filter(|(_, kind)| *kind == Timeout::Send);
+    places.find_map(|&(index, _)| Some((index, inode(tracee, arguments(registers)[index])?)))
+}
+
+/// The place among a call's arguments of this descriptor, if the call sends or receives on it.
+pub fn place_of(registers: &Registers, descriptor: u64) -> Option<usize> {
+    let mut places = places(registers).iter().map(|&(index, _)| index);
+    places.find(|&index| arguments(registers)[index] as i32 == descriptor as i32)
+}
+
+pub fn inode(tracee: Tracee, descriptor: u64) -> Option<u64> {
+    rustix::fs::fstat(socket(tracee, descriptor)?).ok().map(|it| it.st_ino)
+}
+
 fn state(socket: &OwnedFd, events: PollFlags) -> Option<PollFlags> {
     let mut polled = [PollFd::new(socket, events)];
     poll(&mut polled, Some(&Timespec::default())).ok().map(|_| polled[0].revents())

@@ -86,8 +86,33 @@ fn next_call(thread: &ThreadMemory, registers: &Registers) -> Option<Registers> 
             let (_, [start, left]) = next_part(thread, vectors, count, done)?;
             Some(replaced(registers, simpler, &[descriptor, start, left, flags, 0, 0]))
         }
+        libc::SYS_sendmmsg | libc::SYS_recvmmsg => rest_of_messages(thread, registers, done),
         _ => None,
     }
+}
+
+pub fn counts_messages(registers: &Registers) -> bool {
+    [SYS_sendmmsg, SYS_recvmmsg].contains(&(registers.orig_rax as i64))
+}
+
+/// An interrupted `recvmmsg` also leaves `ERESTARTSYS` as its socket's error, which the call for the rest takes away.
+fn rest_of_messages(thread: &ThreadMemory, registers: &Registers, done: u64) -> Option<Registers> {
+    const HEADER_BYTES: u64 = size_of::<mmsghdr>() as u64;
+    let (number, [descriptor, headers, count, mut flags, timeout, _]) =
+        (registers.orig_rax as i64, arguments(registers));
+    let (mut count, next) = (u64::from(count as u32), headers.checked_add(done.checked_mul(HEADER_BYTES)?)?);
+    let has_rightly_ended = if number == SYS_sendmmsg {
+        (count, flags) = (count.min(UIO_MAXIOV as u64), flags | MSG_NOSIGNAL as u64);
+        // On a stream, the last message may have gone only in part.
+        let [_, _, vectors, parts, _, _, _, sent] = thread.read_words(next - HEADER_BYTES).ok()?;
+        let length = |index| thread.read_words(vectors.wrapping_add(16 * index)).map(|[_, length]| length);
+        (0..parts.min(UIO_MAXIOV as u64)).try_fold(0u64, |sum, index| sum.checked_add(length(index).ok()?))?
+            != u64::from(sent as u32)
+    } else {
+        flags as i32 & MSG_WAITFORONE != 0 || timeout != 0 && thread.read_words(timeout).ok()? == [0, 0]
+    };
+    (done < count && !has_rightly_ended && flags as i32 & MSG_DONTWAIT == 0)
+        .then(|| replaced(registers, number, &[descriptor, next, count - done, flags]))
 }
 
 /// The kernel has moved these calls' offsets on. They also end early, and rightly, at a pipe that is full or empty.

@@ -116,7 +116,8 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
                 }
                 agent => {
                     // The pager is about to count the same pages against the reservation. They keep their room in the cache.
-                    *memory = Memory::Light(Light { resident_bytes: light.resident_bytes, ..Light::default() });
+                    *memory =
+                        Memory::Light(Light { resident_bytes: light.resident_bytes, ..Light::default() });
                     charges.update(tracees);
                     agent.and_then(|agent| Paged::adopt(job, &mut thread, agent, light.is_fresh))
                 }

@@ -45,6 +45,7 @@ impl Tracer {
 
     /// A thread that we follow call by call is entering or leaving one.
     pub(super) fn on_syscall(&mut self, tracee: Tracee) -> io::Result<()> {
+        self.tracees.task_mut(tracee).restart.give_owed_error(tracee)?;
         if !effects::admit_exit(&self.job, &mut self.errands, &mut self.tracees, tracee)? {
             return Ok(());
         }
@@ -70,6 +71,14 @@ impl Tracer {
         let exit = tracee.registers()?;
         match exit_action {
             ExitAction::Restore(entry) => tracee.set_registers(&Registers { rax: exit.rax, ..*entry })?,
+            ExitAction::RepeatUnlessFailed(entry) if exit.rax as i64 >= 0 => {
+                tracee.set_registers(&postponed(&entry))?
+            }
+            ExitAction::RepeatUnlessFailed(entry) => {
+                tracee.set_registers(&Registers { rax: exit.rax, ..*entry })?;
+                // Another thread may take the ignored signal that has ended the wait.
+                task.must_pause |= task.restart.may_be_cut_short(&thread)?;
+            }
             ExitAction::RestoreWait(entry) => crate::restart::end_replaced_wait(tracee, &entry, exit.rax)?,
             ExitAction::Open { entry, flags }
                 if flags & libc::O_ASYNC == 0 && output_files::must_be_repeated(&entry, exit.rax) =>

@@ -36,6 +36,10 @@ impl Freeze {
         matches!(self, Self::Frozen(_) | Self::Rebuilt)
     }
 
+    pub fn has_lapsed(&self) -> bool {
+        matches!(self, Self::Freezing(claim, _) | Self::Frozen(claim) if !claim.is_held())
+    }
+
     pub fn next_look(&self) -> Option<Instant> {
         matches!(self, Self::Freezing(..)).then(|| Instant::now() + LOOK_INTERVAL)
     }
@@ -52,7 +56,7 @@ impl Freeze {
     /// Signals that were sent before the freeze are delivered before it is complete, so it waits while `has_signals`.
     pub fn advance(&mut self, tracees: &mut Tracees, has_signals: bool) {
         match self {
-            Self::Freezing(claim, _) | Self::Frozen(claim) if !claim.is_held() => *self = Self::Thawed,
+            _ if self.has_lapsed() => *self = Self::Thawed,
             Self::Thawed => {}
             Self::Frozen(_) | Self::Rebuilt => pause_the_rest(tracees),
             Self::Freezing(claim, granted) => {

@@ -8,12 +8,13 @@
 //! | A call of the job's, or its pid 1 | `kills` pauses the threads first |
 //! | A child's end, of which the kernel tells when we reap it | We pause them first |
 //! | A child that stops or continues | They are *watched* from before it stops: each stops at the end of every call |
-//! | Any other, such as a timer | They are watched for a while after each such signal, so only the first is a risk |
+//! | A timer | They are watched from shortly before it fires |
+//! | Any other, such as a terminal | They are watched for a while after each such signal, so only the first is a risk |
 
 use std::io;
 use std::time::{Duration, Instant};
 
-use sk_sys::ptrace::Tracee;
+use sk_sys::ptrace::{Registers, Tracee};
 
 use super::tracees::{ExitAction, Task, Tracees};
 use crate::procfs::{self, Signals, signal_set};
@@ -87,6 +88,23 @@ pub fn on_signal(tracees: &mut Tracees, thread: Tracee, signal: i32) -> io::Resu
     Ok(())
 }
 
+/// For a thread at the entry to a call that sets a timer.
+pub fn on_set_timer(tracees: &mut Tracees, thread: Tracee, entry: &Registers) {
+    let (process, memory) = (tracees.task(thread).process, tracees.memory_of(thread));
+    tracees.task_mut(process).timers.note(&memory, entry, Instant::now());
+    foresee_timers(tracees, process);
+}
+
+/// Watches the process if one of its timers is about to send a signal that it ignores.
+pub fn foresee_timers(tracees: &mut Tracees, process: Tracee) {
+    if tracees.has_threads(process) {
+        let signals = tracees.task_mut(process).timers.imminent_signals(process, Instant::now());
+        if signals != 0 && Signals::of(process.0).is_ok_and(|it| it.discarded() & signals != 0) {
+            watch(tracees, process);
+        }
+    }
+}
+
 /// Whether it is of a kind that we pause threads for, or that goes to one thread alone.
 fn is_foreseen(thread: Tracee, signal: i32) -> io::Result<bool> {
     let code = thread.signal_information()?[1] as i32;
@@ -99,6 +117,8 @@ fn is_foreseen(thread: Tracee, signal: i32) -> io::Result<bool> {
 
 /// Ends the watches that have run out, but not those on parents whose children may be continued at any time.
 pub fn review_watches(tracees: &mut Tracees, now: Instant) {
+    let timed = tracees.tasks().filter(|(_, task)| !task.timers.is_empty()).map(|(leader, _)| leader);
+    Vec::from_iter(timed).into_iter().for_each(|process| foresee_timers(tracees, process));
     let is_due = |task: &Task| task.watched_until.is_some_and(|until| until <= now);
     let due: Vec<_> = tracees.tasks().filter(|(_, task)| is_due(task)).map(|(leader, _)| leader).collect();
     let stopped: Vec<_> =

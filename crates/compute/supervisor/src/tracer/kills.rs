@@ -173,6 +173,10 @@ impl Kills {
             let (held, coming): (Vec<_>, Vec<_>) =
                 tracees.threads_of(process).partition(|&it| tracees.paused_stop(it).is_some());
             *taker = held.into_iter().find(|&it| would_take(it, *signals));
+            // It would put back a signal for a thread in `sigwait` again and again, while that thread stayed paused.
+            if taker.is_some_and(|it| would_take(it, tracees.awaited_signals(process))) {
+                return false;
+            }
             takers.extend(*taker);
             taker.is_some() || coming.into_iter().any(|it| would_take(it, *signals))
         });
@@ -270,7 +274,7 @@ pub fn is_stopped(tracees: &Tracees, process: Tracee) -> bool {
 }
 
 fn would_take(thread: Tracee, signals: u64) -> bool {
-    Signals::of(thread.0).is_ok_and(|it| it.pending & !it.blocked & signals != 0)
+    signals != 0 && Signals::of(thread.0).is_ok_and(|it| it.pending & !it.blocked & signals != 0)
 }
 
 fn other_threads_of(tracees: &Tracees, process: Tracee, maker: Tracee) -> impl Iterator<Item = Tracee> {

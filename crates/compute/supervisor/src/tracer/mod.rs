@@ -171,7 +171,10 @@ impl Tracer {
                 self.handle_overlooked()?;
             }
             let was_frozen = self.freeze.is_on();
-            self.take_requests()?;
+            // The next freeze must not take over from one that has just ended, or the job would not run in between.
+            if !self.freeze.has_lapsed() {
+                self.take_requests()?;
+            }
             self.freeze.advance(&mut self.tracees, !self.kills.is_idle());
             if was_frozen && !self.freeze.is_on() {
                 self.restart_signal_waits()?;
@@ -264,6 +267,10 @@ impl Tracer {
             Reason::RemoteWrite => self.remote_writes.is_taken(),
             Reason::Sealing => self.sealing.is_under_way(),
             Reason::Pause(process) => self.kills.is_victim(process) || self.freeze.is_on(),
+            Reason::ReturnedSignal(thread, signal) => {
+                !self.holds(Reason::Pause(self.tracees.task(thread).process))
+                    && signal_waits::is_left_for_waiter(&self.tracees, thread, signal)
+            }
             Reason::OwnCall => true,
         }
     }
@@ -332,9 +339,11 @@ impl Tracer {
         if stop == Stop::Trapped && traps::refuse_if_not_ours(&self.job, tracee)? {
             return self.tracees.resume(tracee, 0);
         }
-        if self.remote_writes.defer(&mut self.tracees, tracee, stop)
+        if signal_waits::return_signal(&mut self.tracees, tracee, stop)?
+            || self.remote_writes.defer(&mut self.tracees, tracee, stop)
             || self.kills.defer(&mut self.tracees, tracee, stop)?
             || self.freeze.defer(&mut self.tracees, tracee, stop)
+            || !self.freeze.is_on() && signal_waits::defer(&mut self.tracees, tracee, stop)
         {
             return Ok(());
         }

@@ -18,6 +18,8 @@ impl Tracer {
             return Ok(());
         }
         self.claim(parent, child, &registers)?;
+        let process = self.tracees.task(child).process;
+        ignored_signals::foresee_timers(&mut self.tracees, process);
         self.tracees.resume(parent, 0)
     }
 

@@ -30,7 +30,7 @@ use crate::procfs;
 use crate::punch::Punch;
 use crate::registers::{answered, failure, postponed, replaced};
 use crate::remote_write::RemoteWrite;
-use crate::restart::Shield;
+use crate::restart::{Approach, Shield};
 use crate::stops::Stops;
 
 /// One thread's call, and the parts that it may concern.
@@ -234,8 +234,9 @@ impl Trap<'_> {
             Call::TakeWriteLease(descriptor) => {
                 seals::get(job, tracee, descriptor).map(|_| failure(libc::EAGAIN))
             }
-            Call::SetDatedTimer => {
-                job.has_dated_timers.set(true);
+            Call::SetTimer { is_dated } => {
+                job.has_dated_timers.update(|had| had || is_dated);
+                ignored_signals::on_set_timer(self.tracees, tracee, &self.entry);
                 None
             }
             Call::Continued => self.run_then(ExitAction::CorrectUsage),
@@ -251,8 +252,13 @@ impl Trap<'_> {
             }
             Call::Usage => self.follow_usage(),
             Call::TimedWait => {
-                let thread = self.tracees.memory_of(tracee);
-                self.tracees.task_mut(tracee).restart.on_timed_wait(&thread, &self.entry, Instant::now());
+                let (thread, process) = (self.tracees.memory_of(tracee), self.tracees.task(tracee).process);
+                let has_siblings = self.tracees.has_threads(process);
+                let restart = &mut self.tracees.task_mut(tracee).restart;
+                restart.on_timed_wait(&thread, &self.entry, Instant::now());
+                if has_siblings && self.entry.orig_rax as i64 == libc::SYS_rt_sigtimedwait {
+                    restart.follow_signal_wait(&thread, &self.entry);
+                }
                 None
             }
             Call::ReceiveAll => self.begin_receive()?,
@@ -351,8 +357,15 @@ impl Trap<'_> {
         if !task.restart.needs_shield() {
             return Ok(None);
         }
+        let is_firm = match Shield::approach(&thread, &self.entry) {
+            Approach::Wait(wait) => {
+                tracee.set_registers(&wait)?;
+                return Ok(self.run_then(ExitAction::RepeatUnlessFailed(Box::new(self.entry))));
+            }
+            Approach::Receive { is_firm } => is_firm,
+        };
         // A pause or signal that is due already would interrupt the call, so that comes first.
-        match if task.must_pause { None } else { Shield::raise(tracee)? } {
+        match if task.must_pause { None } else { Shield::raise(tracee, is_firm)? } {
             Some(shield) => Ok(self.run_then(ExitAction::EndShield(shield))),
             None => tracee.set_registers(&postponed(&self.entry)).map(|()| None),
         }

@@ -97,6 +97,9 @@ fn save_call(
     let memory = tracees.memory_of(thread);
     loop {
         let restart = &mut tracees.task_mut(thread).restart;
+        if restart.is_owed_an_error() {
+            return not_now("has yet to hear that a connection has broken");
+        }
         let Some((registers, call)) = restart.save(&memory, thread.registers()?, Instant::now()) else {
             return not_now("is in a sleep whose beginning was not seen");
         };

@@ -14,7 +14,7 @@ pub use self::light::Light;
 use self::parking::Parking;
 pub use self::parking::Reason;
 pub use self::space::{AddressSpace, CallInProgress, Memory, SpaceKey};
-pub use self::task::{ExitAction, Task};
+pub use self::task::{ExitAction, ReturnedSignal, Task};
 use crate::futex_words::FutexWords;
 use crate::paged::{OrphanedSpace, Paged};
 use crate::procfs;
@@ -153,6 +153,12 @@ impl Tracees {
         self.threads_of(process).nth(1).is_some()
     }
 
+    /// The signals that the process's threads wait for in `sigwait`, or will again once we let them go on.
+    pub fn awaited_signals(&self, process: Tracee) -> u64 {
+        let threads = self.threads_of(process).map(|it| self.task(it)).filter(|task| !task.is_stopped);
+        threads.fold(0, |all, task| all | task.restart.awaited_signals())
+    }
+
     /// Whether the thread is to stop at every call, because of its process's ignored signals.
     pub fn is_watched(&self, tracee: Tracee) -> bool {
         self.find(self.task(tracee).process).is_some_and(|leader| leader.watched_until.is_some())
@@ -208,7 +214,9 @@ impl Tracees {
     /// Asks the thread to stop. If it stops for something else first the kernel forgets that we asked, so we remember.
     pub fn pause(&mut self, tracee: Tracee) {
         self.task_mut(tracee).must_pause = true;
-        let _ = tracee.interrupt();
+        if !self.task(tracee).shield().is_some_and(|shield| shield.is_firm && !shield.is_outdated(tracee)) {
+            let _ = tracee.interrupt();
+        }
     }
 
     /// The same, before `signals` are sent. If it is shielded from them it pauses only after its call, and this gives false.
@@ -232,6 +240,7 @@ impl Tracees {
             || task.exit_action.is_some()
             || task.may_reach_out
             || task.restart.is_following()
+            || task.restart.is_owed_an_error()
             || self.is_watched(tracee);
         let how = if is_followed { Resume::ToSyscall } else { Resume::Freely };
         self.ready_for_exit(tracee, || tracee.resume_unless_killed(how, signal))

@@ -22,6 +22,8 @@ pub enum Reason {
     Sealing,
     /// The delivery of a signal to this process, which is the thread's own, and the end of a freeze.
     Pause(Tracee),
+    /// Another thread's taking of the signal that this one has put back.
+    ReturnedSignal(Tracee, i32),
     /// Work that is done for this thread alone. The part that does it unparks the thread by name.
     OwnCall,
 }

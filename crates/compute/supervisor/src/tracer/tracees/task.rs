@@ -12,6 +12,7 @@ use crate::remote_write::RemoteWrite;
 use crate::restart::{Restart, Shield};
 use crate::shared_futex::SharedFutex;
 use crate::subreapers::Wait;
+use crate::timers::Timers;
 
 const MOST_OWN_TIMERS: usize = 64;
 
@@ -36,6 +37,10 @@ pub struct Task {
     pub may_reach_out: bool,
     /// The arguments of an open that it is to make again. See `output_files`.
     pub refused_open: Option<[u64; 6]>,
+    /// The signal that it has put back for another thread. See `signal_waits`.
+    pub returned_signal: Option<ReturnedSignal>,
+    /// In a leader: its process's timers that are set.
+    pub timers: Timers,
     /// Job control has stopped it.
     pub is_stopped: bool,
     /// In a leader: its process's threads stop at every call until then. See `ignored_signals`.
@@ -54,12 +59,20 @@ pub struct Task {
     pub is_held_for_core: bool,
 }
 
+pub struct ReturnedSignal {
+    pub signal: i32,
+    /// The signals that the program has the thread block, while we have it block this one too.
+    pub own_mask: Option<u64>,
+}
+
 /// What is left to do at the exit from a call, other than a layout call.
 pub enum ExitAction {
     /// Put back the registers as the program set them.
     Restore(Box<Registers>),
     /// The same, for a call that a signal should restart.
     RestoreWait(Box<Registers>),
+    /// Have it make its own call again, for which it has waited in another.
+    RepeatUnlessFailed(Box<Registers>),
     /// Look at the file that it has opened, perhaps with these flags.
     Open { entry: Box<Registers>, flags: i32 },
     /// Follow a call that we have sent it to make after its own.
@@ -103,6 +116,8 @@ impl Task {
             must_pause: false,
             may_reach_out: false,
             refused_open: None,
+            returned_signal: None,
+            timers: Timers::default(),
             is_stopped: false,
             watched_until: None,
             is_vfork_child: false,
