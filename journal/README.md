@@ -238,6 +238,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [store-left-the-mtime](bugs/store-left-the-mtime.md): `make` missed a store to a mapping
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
+- [pauses-showed-in-calls](bugs/pauses-showed-in-calls.md): a pause or an ignored signal showed in `sigwait`, batches of messages, credentials and resets.
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [a-new-rack-was-not-ready](bugs/a-new-rack-was-not-ready.md): a new rack refused snapshots, and its tests missed write-behind
 - [moved-into-a-new-program](bugs/moved-into-a-new-program.md): a moved job went on in the code that had overwritten its program
@@ -400,6 +401,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
+- [thaw-was-skipped](bugs/thaw-was-skipped.md): a job that was frozen again at once did not run in between.
+- [fallocate-was-quadratic](bugs/fallocate-was-quadratic.md): each `fallocate` in `/dev/shm` took longer than the last.
+- [killed-for-freed-memory](bugs/killed-for-freed-memory.md): a job was killed for memory that it had just freed.
 - [chattr-waited-for-its-own-lock](bugs/chattr-waited-for-its-own-lock.md): `chattr` on a changed file hung a node's files
 - [operators-commands-did-harm](bugs/operators-commands-did-harm.md): settings that cannot work, and commands that undid or killed something unasked
 - [rebuild-copied-shared-pages](bugs/rebuild-copied-shared-pages.md): a move gave each forked worker its own copy of its libraries' data

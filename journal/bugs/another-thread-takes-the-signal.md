@@ -46,3 +46,5 @@ and `a_signal_that_its_sender_ignores_is_gone_when_kill_returns` failed.
 **Still open.** The first signal in 10 s from a source that we cannot foresee: a timer, `O_ASYNC`, urgent data, a terminal's keys or hang-up, or a parent's death.
 The watch begins only when that has been taken, and `an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread` fails as before.
 From reading, the same goes for each `SIGCHLD` that an agent's end sends to a subreaper with threads, since we do not trace agents.
+
+Timers [have since been foreseen](pauses-showed-in-calls.md).

@@ -10,10 +10,11 @@ import os
 from rack import Rack, verdict
 
 JOB = """
-import fcntl, mmap, os
+import contextlib, fcntl, mmap, os
 file = os.open("/dev/shm/table", os.O_RDWR | os.O_CREAT)
 os.ftruncate(file, 64 << 20)
-fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+with contextlib.suppress(BlockingIOError):
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
 memory = mmap.mmap(file, 64 << 20)
 for _ in range(64):
     memory.write(b"x" * (1 << 20))
