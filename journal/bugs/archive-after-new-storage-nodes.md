@@ -11,3 +11,5 @@
 **Test.** `the_archive_is_found_on_storage_nodes_that_only_the_view_names`. It cannot run on the old code.
 
 **Cost.** None.
+
+**Commands had the same flaw.** An independent test of the operator's tools, by a model, found that `sacct` and `quota` failed inside jobs, whose copy of rack.toml is as old as their node. They now ask the managers too, without waiting for them (`sacct_works_in_a_job_after_the_storage_nodes_are_replaced`).

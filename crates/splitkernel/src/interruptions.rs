@@ -7,19 +7,28 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub struct Interruptions {
     interrupt: Signal,
     terminate: Signal,
+    /// Absent under `nohup`.
+    hangup: Option<Signal>,
 }
 
 impl Interruptions {
-    /// From now on `SIGINT` and `SIGTERM` do not end the process.
+    /// From now on `SIGINT`, `SIGTERM` and `SIGHUP` do not end the process.
     pub fn catch() -> io::Result<Self> {
-        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+        let heeds_hangups =
+            sk_sys::launch::ignored_signals() & (1 << (SignalKind::hangup().as_raw_value() - 1)) == 0;
+        Ok(Self {
+            hangup: heeds_hangups.then(|| signal(SignalKind::hangup())).transpose()?,
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+        })
     }
 
-    /// Waits for either, and gives the word for what happened. Safe to cancel.
+    /// Waits for any, and gives the word for what happened. Safe to cancel.
     pub async fn next(&mut self) -> &'static str {
         tokio::select! {
             _ = self.interrupt.recv() => "interrupted",
             _ = self.terminate.recv() => "terminated",
+            Some(()) = async { self.hangup.as_mut()?.recv().await } => "hung up",
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::trust;
 
 const INSTALLED_RACK: &str = "/etc/splitkernel";
 const HOST_RACK: &str = "/var/lib/splitkernel/rack";
-const CONFIG_FILE: &str = "rack.toml";
+pub const CONFIG_FILE: &str = "rack.toml";
 const TRUSTED_PARTS: [&str; 8] = [
     CONFIG_FILE,
     "rack.toml.new",
@@ -210,6 +210,9 @@ fn parse_config(text: &str) -> Result<RackConfig> {
     let most = sk_protocol::storage::SNAPSHOTS_MAX / 10 * 9;
     let scheduled = usize::from(config.snapshots.hourly) + usize::from(config.snapshots.daily);
     ensure!(scheduled <= most, "[snapshots] may keep at most {most} hourly and daily ones together");
+    if let Some(folder) = config.mounts.values().find(|folder| folder.starts_with("/rack")) {
+        bail!("[mounts] names folders within /rack, so leave `/rack/` out of {}", folder.display());
+    }
     for (name, node) in &config.nodes {
         let port = node.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
         ensure!(port.is_some_and(|port| port > 0), "the address of {name} must be written as host:port");

@@ -14,3 +14,5 @@ mod status;
 pub mod store;
 
 pub use start::run;
+
+pub const CAPACITY_BYTES_MIN: u64 = budget::Budget::CAPACITY_BYTES_MIN;

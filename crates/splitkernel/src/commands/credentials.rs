@@ -1,19 +1,19 @@
 //! `splitkernel credentials`
 
-use std::fs::{self, Permissions};
+use std::fs::{self, DirBuilder, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{Timestamp, User};
 use sk_transport::{Authority, Credential, Peer};
 
 use crate::host::Disk;
 use crate::job::Queue;
-use crate::rack::Rack;
+use crate::rack::{CONFIG_FILE, Rack};
 use crate::{output, users};
 
 /// A certificate names them all, and must fit in a handshake.
@@ -45,7 +45,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     rack.check_trust()?;
     let users: Vec<_> = arguments.user.iter().map(|user| look_up(user)).collect::<Result<_>>()?;
     if arguments.copy {
-        remove_all(rack)?;
+        check_is_a_copy(rack, &config)?;
+        set_all_aside(rack).context("cannot set the old credentials aside")?;
     }
     let mut written = issue_missing(rack, &config)?;
     // A machine without the authority has only a copy of the rack's file.
@@ -79,12 +80,40 @@ async fn revoke(rack: &Rack, uid: u32) -> Result<()> {
     Ok(())
 }
 
-fn remove_all(rack: &Rack) -> Result<()> {
-    let folder = rack.dir().join("credentials");
-    match fs::remove_dir_all(&folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        outcome => outcome.with_context(|| format!("cannot remove {}", folder.display())),
+/// Nothing proves that, so this looks for signs of the original.
+fn check_is_a_copy(rack: &Rack, config: &RackConfig) -> Result<()> {
+    let (dir, here) = (rack.dir().display(), std::env::current_dir().unwrap_or_default());
+    ensure!(
+        here == rack.dir() || !here.join(CONFIG_FILE).exists(),
+        "this would change the rack in {dir}, and not the one in this folder; name the copy with --rack, from outside other racks' folders"
+    );
+    if let Some((name, node)) = config.nodes.iter().find(|(_, node)| Disk::is_claimed(&node.data_dir)) {
+        bail!(
+            "{dir} is no copy, since {name} runs on {}; check --rack and each data_dir",
+            node.data_dir.display()
+        );
     }
+    Ok(())
+}
+
+/// They may be the only ones of a rack that was taken for its copy.
+fn set_all_aside(rack: &Rack) -> Result<()> {
+    let folder = rack.dir().join("credentials");
+    let entries: Vec<_> = match fs::read_dir(&folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        entries => entries?.collect::<Result<_, _>>()?,
+    };
+    if folder.is_symlink() {
+        return Ok(fs::remove_file(&folder)?);
+    }
+    let aside = folder.join(format!("replaced-{}", Timestamp::now().0));
+    DirBuilder::new().mode(0o700).create(&aside)?;
+    entries.iter().try_for_each(|entry| fs::rename(entry.path(), aside.join(entry.file_name())))?;
+    output::notice(format_args!(
+        "moved the original's credentials to {}; delete it if this is the copy",
+        aside.display()
+    ));
+    Ok(())
 }
 
 /// Makes the authority on first use, and credentials for the administrator and each node that has none.

@@ -34,6 +34,10 @@ impl Disk {
         }
     }
 
+    pub fn is_claimed(dir: &Path) -> bool {
+        File::open(dir).is_ok_and(|folder| folder.try_lock_shared().is_err())
+    }
+
     /// The ids on those managers' and storage nodes' disks that are on this machine.
     pub fn rack_ids(config: &RackConfig) -> Result<Vec<RackId>> {
         let mut ids = Vec::new();

@@ -12,7 +12,8 @@ use super::{ports, total_memory};
 use crate::cpus::Cpus;
 
 const MAX_NODES_OF_A_ROLE: i64 = 512;
-const SMALLEST_NODE: ByteSize = ByteSize(8 * MIB);
+const SMALLEST_CACHE: ByteSize = ByteSize(8 * MIB);
+const SMALLEST_MEMORY: ByteSize = ByteSize(sk_memory::CAPACITY_BYTES_MIN);
 /// Nodes take memory only as jobs use it, so one may promise somewhat more than the host has.
 const MAX_OVERCOMMIT: u64 = 8;
 
@@ -70,9 +71,12 @@ impl Shape {
             "every page has two copies; use --memory 2 or more"
         );
         let host = total_memory();
-        for (option, size) in [("--node-memory", self.node_memory), ("--node-cache", self.node_cache)] {
+        for (option, size, least) in [
+            ("--node-memory", self.node_memory, SMALLEST_MEMORY),
+            ("--node-cache", self.node_cache, SMALLEST_CACHE),
+        ] {
             let Some(size) = size else { continue };
-            ensure!(size >= SMALLEST_NODE, "{option} {size} is too small; use at least {SMALLEST_NODE}");
+            ensure!(size >= least, "{option} {size} is too small; use at least {least}");
             ensure!(
                 size.0 <= host.0 * MAX_OVERCOMMIT,
                 "{option} {size} is far more than this host's {host} of memory; use a smaller size"

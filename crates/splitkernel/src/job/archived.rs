@@ -27,7 +27,11 @@ impl std::fmt::Display for NoRecord {
 
 impl Queue {
     pub fn archive(&self) -> Result<ArchiveClient> {
-        Ok(ArchiveClient::new(&self.endpoint, &self.config, caller()?.uid))
+        let archive = ArchiveClient::new(&self.endpoint, &self.config, caller()?.uid);
+        // The rack's file may list only retired nodes, as a job's copy does until its node restarts.
+        let (follower, manager) = (archive.clone(), self.manager.clone().on_wait(|_| ()));
+        tokio::spawn(async move { manager.view().await.map(|view| follower.follow(&view)) });
+        Ok(archive)
     }
 
     /// Like [`Queue::find`], but it also gives jobs that ended long ago.

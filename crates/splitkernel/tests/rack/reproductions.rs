@@ -32,6 +32,26 @@ fn the_managers_can_be_moved_one_by_one() {
 }
 
 #[test]
+fn making_a_copy_harms_no_running_original() {
+    assert_holds("copying_a_rack_by_the_manual_destroys_the_originals_credentials");
+}
+
+#[test]
+fn new_jobs_see_changes_beside_a_mount_point() {
+    assert_holds("jobs_see_old_files_beside_a_mount_point");
+}
+
+#[test]
+fn bad_input_is_refused_and_a_hangup_ends_a_mount_cleanly() {
+    assert_holds("commands_accept_what_cannot_work");
+}
+
+#[test]
+fn sacct_works_in_a_job_after_the_storage_nodes_are_replaced() {
+    assert_holds("sacct_in_a_job_fails_after_storage_nodes_are_replaced");
+}
+
+#[test]
 fn a_buffer_can_grow_after_a_part_of_it_was_mapped_anew() {
     assert_holds("mremap_fails_after_a_part_was_mapped_anew");
 }

@@ -1,14 +1,14 @@
-//! The read-only root that all of a node's jobs start from. It is built again when the host's mounts change.
+//! The read-only root that all of a node's jobs start from. It is built again when the host changes.
 //!
 //! It is a small tmpfs with the host's folders bound into it, so that `/rack` and the configured mount
 //! points exist without anything being written to the host.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+use std::os::unix::fs::{DirEntryExt, MetadataExt, PermissionsExt, chown, symlink};
 use std::os::unix::net::UnixListener;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
@@ -36,6 +36,7 @@ const DEVICE_LINKS: [(&str, &str); 5] = [
     ("ptmx", "pts/ptmx"),
 ];
 
+const ACL: &str = "system.posix_acl_access";
 const RESOLVER: &str = "/etc/resolv.conf";
 /// Outside the image, since what they hold must outlast each build.
 const OWN_RACK_DIR: &str = "/tmp/job-rack";
@@ -55,8 +56,22 @@ pub struct Image {
 #[derive(PartialEq)]
 struct Host {
     mounts: Vec<Vec<u8>>,
-    top_level: BTreeSet<PathBuf>,
+    /// Each folder comes before what it holds.
+    parts: BTreeMap<PathBuf, Part>,
     resolver: Vec<u8>,
+}
+
+/// Something of the host's that is put into the image by itself.
+#[derive(PartialEq)]
+enum Part {
+    /// A folder above a mount point, with its owner, group, mode and ACL.
+    CopiedFolder(u32, u32, u32, Vec<u8>),
+    Link(PathBuf),
+    /// The image keeps this inode alive, so no replacement can have its number.
+    Bound {
+        is_folder: bool,
+        inode: u64,
+    },
 }
 
 impl Image {
@@ -77,12 +92,13 @@ impl Image {
     /// Builds it again if the host has changed, and returns the number of the build. Running jobs keep the image that
     /// they have. The host's mounts cannot simply propagate, since they would be writable.
     pub fn refresh(&mut self) -> anyhow::Result<u64> {
-        let host = Host::read()?;
+        let empty = mount_points(&self.config)?;
+        let host = Host::read(&empty)?;
         if self.built_from.as_ref() != Some(&host) {
             self.built_from = None;
             _ = rustix::mount::unmount(IMAGE_DIR, UnmountFlags::DETACH);
             super::unmount_racks(|point| !point.starts_with(super::STAGE_DIR))?;
-            build(&self.config, &self.secrets).context("cannot build the jobs' system image")?;
+            build(&host, &empty, &self.secrets).context("cannot build the jobs' system image")?;
             (self.built_from, self.builds) = (Some(host), self.builds + 1);
         }
         Ok(self.builds)
@@ -90,7 +106,7 @@ impl Image {
 }
 
 impl Host {
-    fn read() -> std::io::Result<Self> {
+    fn read(empty: &BTreeSet<PathBuf>) -> anyhow::Result<Self> {
         let table = fs::read("/proc/thread-self/mountinfo")?;
         // The fifth field is the mount point: proc_pid_mountinfo(5).
         let is_shown = |line: &&[u8]| {
@@ -99,21 +115,33 @@ impl Host {
         };
         Ok(Self {
             mounts: table.split(|&byte| byte == b'\n').filter(is_shown).map(Vec::from).collect(),
-            top_level: fs::read_dir("/")?.flatten().map(|entry| entry.path()).collect(),
+            parts: parts_of(Path::new("/"), empty)?,
             resolver: fs::read(RESOLVER).unwrap_or_default(),
         })
     }
 }
 
-fn build(config: &RackConfig, secrets: &[PathBuf]) -> anyhow::Result<()> {
-    rustix::mount::mount("image", IMAGE_DIR, "tmpfs", MountFlags::NOSUID, c"mode=0755")?;
-    let mut empty: BTreeSet<PathBuf> = NOT_FROM_HOST.iter().map(PathBuf::from).collect();
+fn mount_points(config: &RackConfig) -> anyhow::Result<BTreeSet<PathBuf>> {
+    let mut points: BTreeSet<PathBuf> = NOT_FROM_HOST.iter().map(PathBuf::from).collect();
     for path in config.mounts.keys() {
-        check_mount_point(path, &empty)?;
-        empty.insert(path.clone());
+        check_mount_point(path, &points)?;
+        points.insert(path.clone());
     }
-    mirror(Path::new("/"), &empty)?;
-    for path in &empty {
+    Ok(points)
+}
+
+fn build(host: &Host, empty: &BTreeSet<PathBuf>, secrets: &[PathBuf]) -> anyhow::Result<()> {
+    rustix::mount::mount("image", IMAGE_DIR, "tmpfs", MountFlags::NOSUID, c"mode=0755")?;
+    for (source, part) in &host.parts {
+        match add_part(source, part) {
+            // It was removed a moment ago.
+            Err(_) if !source.exists() => {
+                _ = fs::remove_file(in_image(source)).or(fs::remove_dir(in_image(source)))
+            }
+            outcome => outcome.with_context(|| format!("cannot add {}", source.display()))?,
+        }
+    }
+    for path in empty {
         fs::create_dir_all(in_image(path))?;
     }
     make_devices()?;
@@ -161,42 +189,55 @@ fn check_mount_point(path: &Path, taken: &BTreeSet<PathBuf>) -> anyhow::Result<(
     Ok(())
 }
 
-/// Binds what a host folder holds, entry by entry where one of the `empty` folders must be made below.
-fn mirror(folder: &Path, empty: &BTreeSet<PathBuf>) -> anyhow::Result<()> {
+/// What a host folder holds, entry by entry where one of the `empty` folders must be made below.
+fn parts_of(folder: &Path, empty: &BTreeSet<PathBuf>) -> anyhow::Result<BTreeMap<PathBuf, Part>> {
+    let mut parts = BTreeMap::new();
     for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
         let entry = entry?;
         let (source, kind) = (entry.path(), entry.file_type()?);
-        let target = in_image(&source);
-        if empty.contains(&source) {
-            continue;
+        let part = if empty.contains(&source) {
+            None
         } else if empty.iter().any(|path| path.starts_with(&source)) {
-            fs::create_dir(&target)?;
-            copy_rights(&source, &target)
-                .with_context(|| format!("cannot copy the rights of {}", source.display()))?;
-            mirror(&source, empty)?;
+            parts.append(&mut parts_of(&source, empty)?);
+            let (host, mut acl) = (fs::metadata(&source)?, vec![0; 64 << 10]);
+            let length = match rustix::fs::getxattr(&source, ACL, &mut acl) {
+                Err(Errno::NODATA | Errno::OPNOTSUPP) => 0,
+                length => length?,
+            };
+            Some(Part::CopiedFolder(host.uid(), host.gid(), host.mode(), acl[..length].into()))
         } else if kind.is_symlink() {
-            symlink(fs::read_link(&source)?, target)?;
-        } else if kind.is_dir() {
+            fs::read_link(&source).ok().map(Part::Link)
+        } else {
+            (kind.is_dir() || kind.is_file())
+                .then(|| Part::Bound { is_folder: kind.is_dir(), inode: entry.ino() })
+        };
+        parts.extend(part.map(|part| (source, part)));
+    }
+    Ok(parts)
+}
+
+fn add_part(source: &Path, part: &Part) -> anyhow::Result<()> {
+    let target = in_image(source);
+    match part {
+        Part::CopiedFolder(uid, gid, mode, acl) => {
             fs::create_dir(&target)?;
-            bind(&source, &target, Access::ReadOnlyTree)?;
-        } else if kind.is_file() {
+            chown(&target, Some(*uid), Some(*gid))?;
+            fs::set_permissions(&target, PermissionsExt::from_mode(*mode))?;
+            if !acl.is_empty() {
+                rustix::fs::setxattr(&target, ACL, acl, XattrFlags::empty())?;
+            }
+        }
+        Part::Link(text) => symlink(text, target)?,
+        Part::Bound { is_folder: true, .. } => {
+            fs::create_dir(&target)?;
+            bind(source, &target, Access::ReadOnlyTree)?;
+        }
+        Part::Bound { .. } => {
             File::create(&target)?;
-            bind(&source, &target, Access::ReadOnly)?;
+            bind(source, &target, Access::ReadOnly)?;
         }
     }
     Ok(())
-}
-
-fn copy_rights(source: &Path, target: &Path) -> std::io::Result<()> {
-    const ACL: &str = "system.posix_acl_access";
-    let host = fs::metadata(source)?;
-    chown(target, Some(host.uid()), Some(host.gid()))?;
-    fs::set_permissions(target, host.permissions())?;
-    let mut acl = vec![0; 64 << 10];
-    match rustix::fs::getxattr(source, ACL, &mut acl) {
-        Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(()),
-        length => Ok(rustix::fs::setxattr(target, ACL, &acl[..length?], XattrFlags::empty())?),
-    }
 }
 
 fn make_devices() -> anyhow::Result<()> {

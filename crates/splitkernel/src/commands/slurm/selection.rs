@@ -37,7 +37,9 @@ pub struct Found {
 
 impl Selection {
     pub fn and_me(mut self, me: bool) -> Self {
-        self.users.extend(me.then(|| rustix::process::getuid().as_raw().to_string()));
+        if me {
+            self.users = vec![rustix::process::getuid().as_raw().to_string()];
+        }
         self
     }
 

@@ -32,7 +32,7 @@ pub struct Arguments {
     #[arg(short, long = "user", alias = "users", env = "SQUEUE_USERS", value_delimiter = ',')]
     users: Vec<String>,
     /// Only yours
-    #[arg(long)]
+    #[arg(long, overrides_with = "users")]
     me: bool,
     /// Only those with these names
     #[arg(
