@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [nested-step-took-an-old-number](bugs/nested-step-took-an-old-number.md): a step that began on a job's second node was numbered 0 again, and emptied step 0's file.
 - [copy-took-the-originals-credentials](bugs/copy-took-the-originals-credentials.md): `credentials --copy`, run as the manual said, deleted the original's authority.
 - [read-from-an-uncached-mount](bugs/read-from-an-uncached-mount.md): a `read` from mergerfs or the like succeeded, and left zeros in the buffer
 - [patches-changed-other-bytes](bugs/patches-changed-other-bytes.md): a mapping's patch changed sizes, missed races and filled the room for names
@@ -234,6 +235,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.
 - [small-flaws-in-commands](bugs/small-flaws-in-commands.md): a hangup skipped a mount's last flush, and three bad inputs were accepted.
 - [old-files-beside-a-mount-point](bugs/old-files-beside-a-mount-point.md): new jobs saw replaced files and links as they were when the node started.
 - [refused-dependencies-and-requeues](bugs/refused-dependencies-and-requeues.md): five documented forms of dependency, and the requeue of a failed task, were refused.

@@ -204,25 +204,41 @@ fn go_on_from_the_disk_of_manager_2(rack: &Rack) {
     });
 }
 
+/// How manager-2 comes to lack a job's start.
+#[derive(Clone, Copy, PartialEq)]
+enum Gap {
+    /// The leader then has the job's record stored at once.
+    WasAway,
+    GotAnOldDisk,
+}
+
+const GAPS: [Gap; 2] = [Gap::WasAway, Gap::GotAnOldDisk];
+
 #[test]
 fn a_job_does_not_run_twice_when_an_override_loses_its_start() {
-    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), false, |_, _| {});
+    for gap in GAPS {
+        check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), gap, false, |_, _| {});
+    }
 }
 
 #[test]
 fn a_job_whose_log_was_removed_at_once_does_not_run_twice_when_an_override_loses_its_start() {
-    check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), false, |rack, job| {
-        assert!(rack.cli(&format!("logs --remove {job}")).succeeded().contains("removed: 1"));
-    });
+    for gap in GAPS {
+        check_that_a_lost_start_is_not_repeated(&Rack::up("--compute 3"), gap, false, |rack, job| {
+            assert!(rack.cli(&format!("logs --remove {job}")).succeeded().contains("removed: 1"));
+        });
+    }
 }
 
 #[test]
 fn a_job_whose_log_has_expired_does_not_run_twice_when_an_override_loses_its_start() {
-    let rack = Rack::up("--compute 3");
-    rack.reconfigure(|config| config.keep_logs_days = sk_protocol::archive::Days(1.0 / 86_400.0));
-    check_that_a_lost_start_is_not_repeated(&rack, true, |rack, job| {
-        wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
-    });
+    for gap in GAPS {
+        let rack = Rack::up("--compute 3");
+        rack.reconfigure(|config| config.keep_logs_days = sk_protocol::archive::Days(1.0 / 86_400.0));
+        check_that_a_lost_start_is_not_repeated(&rack, gap, true, |rack, job| {
+            wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
+        });
+    }
 }
 
 /// No commit can do without manager-2 meanwhile, and what it commits it has saved.
@@ -260,6 +276,7 @@ fn jobs_that_end_while_a_manager_is_away_keep_their_ends_when_the_rack_goes_on_f
 /// `after_its_end` is given the job that has run, before the managers forget that.
 fn check_that_a_lost_start_is_not_repeated(
     rack: &Rack,
+    gap: Gap,
     has_record: bool,
     after_its_end: impl Fn(&Rack, &str),
 ) {
@@ -270,14 +287,19 @@ fn check_that_a_lost_start_is_not_repeated(
     };
     let (ran, queued) = (submit("compute-1"), submit("compute-2"));
     await_manager_2(rack);
-    // It stays up meanwhile, or the leader would have the job's record stored at once.
-    back_up_frozen(rack, &["manager-2"]);
-    rack.wait_until_replicated();
+    if gap == Gap::WasAway {
+        rack.kill("manager-2");
+    } else {
+        back_up_frozen(rack, &["manager-2"]);
+        rack.wait_until_replicated();
+    }
     rack.cli("drain --undo compute-1").succeeded();
     rack.cli(&format!("wait {ran}")).succeeded();
     after_its_end(rack, &ran);
-    rack.kill("manager-2");
-    rack.restore("manager-2");
+    if gap == Gap::GotAnOldDisk {
+        rack.kill("manager-2");
+        rack.restore("manager-2");
+    }
     go_on_from_the_disk_of_manager_2(rack);
     for node in ["compute-1", "compute-2"] {
         wait_until("the node has joined again", || {
@@ -286,7 +308,7 @@ fn check_that_a_lost_start_is_not_repeated(
     }
 
     rack.cli(&format!("wait {queued}")).succeeded();
-    assert_eq!(rack.cli(&format!("wait {ran}")).status.success(), has_record);
+    assert_eq!(rack.cli(&format!("wait {ran}")).status.success(), has_record || gap == Gap::WasAway);
     for node in ["compute-1", "compute-2"] {
         assert_eq!(rack.shell("", &format!("cat /rack/{node}")), "ran\n");
     }

@@ -27,6 +27,16 @@ fn an_urgent_job_gets_the_lock_file_of_the_job_that_made_way() {
 }
 
 #[test]
+fn a_nested_step_on_another_node_gets_a_number_of_its_own() {
+    assert_holds("nested_step_on_another_node_erases_an_earlier_steps_output");
+}
+
+#[test]
+fn tasks_on_all_nodes_have_the_scripts_home() {
+    assert_holds("tasks_on_other_nodes_lose_the_scripts_home");
+}
+
+#[test]
 fn the_managers_can_be_moved_one_by_one() {
     assert_holds("moving_the_managers_one_by_one_stops_the_rack");
 }

@@ -196,9 +196,12 @@ impl ArchiveClient {
     async fn ask(&self, request: Request) -> Result<Response> {
         let (began, mut timeout) = (Instant::now(), FIRST_TIMEOUT);
         let mut index = self.preferred.load(Ordering::Relaxed);
-        let nodes = self.nodes.lock().clone();
-        while began.elapsed() < GIVE_UP_AFTER && !nodes.is_empty() {
-            match nodes[index % nodes.len()].call(request.clone(), timeout).await {
+        let node_at = |index: usize| {
+            let nodes = self.nodes.lock();
+            Some(nodes[index.checked_rem(nodes.len())?].clone())
+        };
+        while let Some(node) = node_at(index).filter(|_| began.elapsed() < GIVE_UP_AFTER) {
+            match node.call(request.clone(), timeout).await {
                 Err(CallError::TimedOut) => timeout += FIRST_TIMEOUT,
                 Err(_)
                 | Ok(Err(ArchiveError::Unreachable | ArchiveError::Storage(FileError::SessionEnded))) => {

@@ -1,7 +1,7 @@
 //! How the steps of one job share its CPUs. They have no server, so they agree by locks on files in the job's `/tmp`.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
@@ -76,16 +76,7 @@ pub fn confined_to<T>(cpus: Option<CpuSet>, start: impl FnOnce() -> T) -> io::Re
     Ok(started)
 }
 
-/// The file has a byte for each step so far.
-pub fn next_step_number() -> io::Result<u32> {
-    let mut steps = open("steps")?;
-    steps.lock()?;
-    let number = steps.metadata()?.len();
-    steps.write_all(b".")?;
-    Ok(number as u32)
-}
-
-fn open(name: &str) -> io::Result<File> {
+pub fn open(name: &str) -> io::Result<File> {
     fs::create_dir_all(LOCKS_DIR)?;
-    File::options().create(true).append(true).open(Path::new(LOCKS_DIR).join(name))
+    File::options().create(true).read(true).append(true).open(Path::new(LOCKS_DIR).join(name))
 }

@@ -6,6 +6,7 @@
 
 mod cpus;
 mod defaults;
+mod numbers;
 mod step;
 
 use std::ffi::OsString;

@@ -4,7 +4,7 @@ mod streams;
 mod tasks;
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use self::streams::Streams;
 use self::tasks::Children;
 use super::cpus::{self, Claim};
+use super::numbers;
 use crate::commands::slurm::fields::nodes_of;
 use crate::job::Queue;
 use crate::job::syntax::NodeList;
@@ -63,8 +64,9 @@ pub struct Step {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
     number: u32,
+    head: Option<JobId>,
     nodes: Vec<NodeName>,
-    /// The `SLURM_` variables of the step's own job, and ours about its array, which its child job has replaced.
+    /// The variables of the step's own job that its child job has replaced.
     variables: Vec<(String, String)>,
 }
 
@@ -147,6 +149,14 @@ impl Step {
         program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_"));
         part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
         program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
+        if !is_first {
+            part.head.map(numbers::note_head).transpose()?;
+            // This node has a `/tmp` of its own.
+            _ = program
+                .variable("TMPDIR")
+                .filter(|it| Path::new(it).starts_with("/tmp"))
+                .map(std::fs::create_dir_all);
+        }
         let own = part.nodes.iter().position(|&node| node == job.node).map(|number| number as u32);
         let ranks = own.map_or(0..0, |number| ranks_on(self.tasks, number));
         let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;
@@ -188,13 +198,18 @@ impl Step {
     async fn plan(&mut self, rack: &Rack, job: &ThisJob, program: &Program) -> Result<Part> {
         let nodes = self.claim_nodes(rack, job).await?;
         self.tasks.nodes = nodes.len() as u32;
-        let (number, Tasks { count, cpus_each, .. }) = (cpus::next_step_number()?, self.tasks);
+        let (number, Tasks { count, cpus_each, .. }) = (numbers::next()?, self.tasks);
         let list = NodeList(nodes.clone()).to_string();
         let text = |(key, value): &(std::ffi::OsString, std::ffi::OsString)| {
             Some((key.to_str()?.to_owned(), value.to_str()?.to_owned()))
         };
         let mut variables: Vec<_> = program.environment.iter().filter_map(text).collect();
-        variables.retain(|(key, _)| key.starts_with("SLURM_") || key.starts_with("SPLITKERNEL_ARRAY_"));
+        variables.retain(|(key, _)| {
+            key.starts_with("SLURM_")
+                || key.starts_with("SPLITKERNEL_ARRAY_")
+                || key == "HOME"
+                || key == "TMPDIR"
+        });
         let mut set = |keys: &[&str], value: &dyn ToString| {
             variables.extend(keys.iter().map(|key| (format!("SLURM_{key}"), value.to_string())));
         };
@@ -211,7 +226,7 @@ impl Step {
             set(&["JOB_NODELIST", "NODELIST"], &list);
             set(&["JOB_NUM_NODES"], &nodes.len());
         }
-        Ok(Part { number, nodes, variables })
+        Ok(Part { number, head: numbers::head()?.or(Some(job.id)), nodes, variables })
     }
 
     /// Chooses again if a node's drain has begun meanwhile. The job's own nodes need no claim.

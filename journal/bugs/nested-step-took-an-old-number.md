@@ -1,0 +1,13 @@
+# A nested step erased an earlier step's output
+
+**Found by.** An independent test of Slurm's commands, by a model.
+
+**How it showed.** An `srun -o step-%J.out` that a task started on the job's second node emptied the synced file of step 0.
+
+**Cause.** Steps were counted in `/tmp`, and each node has its own.
+
+**Fix.** On other nodes, `srun` takes its number by running an empty step on the first, as `srun --jobid` does. That needs no new message.
+
+**Test.** `a_nested_step_on_another_node_gets_a_number_of_its_own`, whose script failed before.
+
+**Cost.** Such a step starts some tens of milliseconds later (not measured). A script that deletes `/tmp/.srun` still restarts the count.

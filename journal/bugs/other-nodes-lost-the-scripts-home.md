@@ -1,0 +1,13 @@
+# Tasks on other nodes lost the script's `HOME`
+
+**Found by.** An independent test of Slurm's commands, by a model.
+
+**How it showed.** After `export HOME=/rack/project`, only the first node's tasks read their settings from there.
+
+**Cause.** The other nodes' tasks run in a child job, whose node sets both variables anew.
+
+**Fix.** The step carries both, and makes a `TMPDIR` that is below `/tmp`.
+
+**Test.** `tasks_on_all_nodes_have_the_scripts_home`, whose script failed before.
+
+**Cost.** None.
