@@ -147,6 +147,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [interrupted-backup](bugs/interrupted-backup.md): one interrupted run of the manual's backup stopped all later ones.
 - [nested-step-took-an-old-number](bugs/nested-step-took-an-old-number.md): a step that began on a job's second node was numbered 0 again, and emptied step 0's file.
 - [copy-took-the-originals-credentials](bugs/copy-took-the-originals-credentials.md): `credentials --copy`, run as the manual said, deleted the original's authority.
 - [read-from-an-uncached-mount](bugs/read-from-an-uncached-mount.md): a `read` from mergerfs or the like succeeded, and left zeros in the buffer
@@ -401,6 +402,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [three-flaws-in-steps](bugs/three-flaws-in-steps.md): `srun` died over a quota, hung on unread input, and lacked some variables.
+- [blame-for-two-more-cuts](bugs/blame-for-two-more-cuts.md): a fourth sick memory node, or a cut domain of compute nodes, hung jobs.
 - [urgent-job-waited-for-its-victim](bugs/urgent-job-waited-for-its-victim.md): an urgent job waited for ever for a lock file of the job that had made way.
 - [moved-manager-was-never-found](bugs/moved-manager-was-never-found.md): nodes kept a manager's old address for as long as they ran.
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found

@@ -8,7 +8,7 @@ use rustix::fs::Mode;
 use rustix::process::Resource;
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{
-    ArrayTask, CLUSTER_NAME, DEFAULT_PARTITION, JobSpec, Limit, Program, Tasks, VirtualNode,
+    ArrayTask, CLUSTER_NAME, DEFAULT_PARTITION, JobSpec, Limit, Program, Tasks, Timestamp, VirtualNode,
 };
 
 pub const LIMITS: [(Limit, Resource); 5] = [
@@ -60,6 +60,9 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         ("ARRAY_TASK_ID", task.map(|task| task.index.to_string())),
         ("ARRAY_TASK_COUNT", indexes.map(|indexes| indexes.len().to_string())),
     ];
+    let started = Timestamp::now().0 / 1000;
+    // Slurm gives a job with no limit a year.
+    let ends = started.saturating_add(spec.time_limit_seconds.unwrap_or(365 * 86_400));
     let only_slurms = [
         ("SLURM_JOBID", text(&id)),
         ("SLURM_NODELIST", text(&nodes)),
@@ -69,6 +72,11 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         ("SLURM_TASKS_PER_NODE", Some(tasks_per_node(tasks))),
         ("SLURM_JOB_CPUS_PER_NODE", Some(cpus_per_node)),
         ("SLURM_JOB_UID", text(&node.user.uid)),
+        ("SLURM_JOB_GID", text(&node.user.gid)),
+        ("SLURM_JOB_QOS", text(&spec.queueing.qos)),
+        ("SLURM_JOB_START_TIME", text(&started)),
+        ("SLURM_JOB_END_TIME", text(&ends)),
+        ("SLURM_GTIDS", text(&0)),
         ("SLURM_JOB_PARTITION", spec.labels.partition.clone().or(text(&DEFAULT_PARTITION))),
         ("SLURM_JOB_ACCOUNT", spec.labels.account.clone()),
         ("SLURM_CLUSTER_NAME", text(&CLUSTER_NAME)),

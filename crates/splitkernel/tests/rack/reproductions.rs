@@ -37,6 +37,26 @@ fn tasks_on_all_nodes_have_the_scripts_home() {
 }
 
 #[test]
+fn srun_needs_no_quota() {
+    assert_holds("sruns_own_file_kills_a_job_over_its_quota");
+}
+
+#[test]
+fn a_step_goes_on_when_only_one_task_reads_its_input() {
+    assert_holds("step_hangs_when_only_one_task_reads_its_input");
+}
+
+#[test]
+fn a_job_knows_when_its_time_is_up() {
+    assert_holds("slurms_variables_for_time_and_tasks_are_unset");
+}
+
+#[test]
+fn a_backup_works_after_an_interrupted_one() {
+    assert_holds("interrupted_backup_stops_all_later_backups");
+}
+
+#[test]
 fn the_managers_can_be_moved_one_by_one() {
     assert_holds("moving_the_managers_one_by_one_stops_the_rack");
 }

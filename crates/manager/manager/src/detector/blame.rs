@@ -13,6 +13,7 @@ use sk_protocol::placement::COPIES;
 use sk_protocol::view::{MemberState, RackView};
 
 /// If it takes more failure domains of one role to explain the bad links, the network is at fault, and none is blamed.
+/// Memory nodes that the rack does without already are not counted.
 const BLAMED_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,8 +37,13 @@ impl BadLink {
 pub type Blame = BTreeMap<NodeName, Vec<BadLink>>;
 
 /// `silent` are the members that are not heard, and so have no links to judge.
-pub fn assign(links: &[BadLink], view: &RackView, silent: &BTreeSet<NodeName>) -> Blame {
-    let mut blame = compute_nodes_at_fault(links, view);
+pub fn assign(
+    links: &[BadLink],
+    view: &RackView,
+    silent: &BTreeSet<NodeName>,
+    compute_domains: &Domains,
+) -> Blame {
+    let mut blame = compute_nodes_at_fault(links, view, compute_domains);
     for role in [Role::Memory, Role::Storage] {
         let left =
             links.iter().filter(|link| link.accused.role == role && !blame.contains_key(&link.reporter));
@@ -60,11 +66,20 @@ pub fn assign(links: &[BadLink], view: &RackView, silent: &BTreeSet<NodeName>) -
             at_fault = cover(left, role, view);
         }
         let blamed = domains.count(at_fault.keys().copied());
-        if blamed <= count.div_ceil(2).min(BLAMED_MAX) && blamed < count {
+        if needed_domains(&at_fault, role, view) <= BLAMED_MAX
+            && blamed <= count.div_ceil(2)
+            && blamed < count
+        {
             blame.extend(at_fault);
         }
     }
     blame
+}
+
+fn needed_domains(blame: &Blame, role: Role, view: &RackView) -> usize {
+    let is_spared =
+        |name: NodeName| role == Role::Memory && view.is_suspected(name) && !view.placement.uses(name);
+    domains_of(role, view).count(blame.keys().copied().filter(|&name| !is_spared(name)))
 }
 
 /// The units in which a role's nodes fail. If all share one domain, nothing outlives that, so each node counts by itself.
@@ -85,8 +100,8 @@ pub fn detours<'a>(links: &'a [BadLink], blame: &'a Blame) -> impl Iterator<Item
     })
 }
 
-/// Those that miss nodes of one role in two domains, which no other compute node misses. One sick peer cannot cause that.
-fn compute_nodes_at_fault(links: &[BadLink], view: &RackView) -> Blame {
+/// Those that miss nodes of one role in two domains, which no other domain's compute nodes miss. One sick peer cannot cause that.
+fn compute_nodes_at_fault(links: &[BadLink], view: &RackView, compute_domains: &Domains) -> Blame {
     let mut by_accused = BTreeMap::<NodeName, Vec<BadLink>>::new();
     let is_telling =
         |link: &&BadLink| link.reporter.role == Role::Compute && link.accused.role != Role::Compute;
@@ -95,8 +110,10 @@ fn compute_nodes_at_fault(links: &[BadLink], view: &RackView) -> Blame {
     }
     let mut lone = BTreeMap::<(NodeName, Role), Vec<BadLink>>::new();
     for links in by_accused.into_values() {
-        if let [link] = links[..] {
-            lone.entry((link.reporter, link.accused.role)).or_default().push(link);
+        if compute_domains.count(links.iter().map(|link| link.reporter)) == 1 {
+            links
+                .into_iter()
+                .for_each(|link| lone.entry((link.reporter, link.accused.role)).or_default().push(link));
         }
     }
     let mut blame = Blame::new();
@@ -130,7 +147,7 @@ fn cover(mut links: Vec<BadLink>, role: Role, view: &RackView) -> Blame {
     // Pages pass along fixed chains, which one bad link stops. Files go round it.
     let peers_min = if role == Role::Memory { 1 } else { 2 };
     let (mut blame, domains) = (Blame::new(), domains_of(role, view));
-    while domains.count(blame.keys().copied()) <= BLAMED_MAX {
+    while needed_domains(&blame, role, view) <= BLAMED_MAX {
         let mut peers = BTreeMap::<NodeName, (BTreeSet<NodeName>, usize)>::new();
         for link in &links {
             let (of_accused, accusations) = peers.entry(link.accused).or_default();

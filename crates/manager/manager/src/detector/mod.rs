@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sk_protocol::config::RackConfig;
+use sk_protocol::domains::Domains;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::manager::{Heartbeat, NodeStatus, Unheard};
 use sk_protocol::placement::{COPIES, Room};
@@ -107,7 +108,16 @@ impl Detector {
 
     fn assign_blame(&self, links: &[BadLink], view: &RackView) -> Blame {
         let silent = self.hearing.members(view).filter(|&node| self.status(node).is_none());
-        blame::assign(links, view, &silent.map(|node| node.name).collect())
+        // The view has no compute node's domain. If all share one, nothing shows that the fault is on their side.
+        let compute =
+            self.hearing.members(view).filter(|node| node.name.role == Role::Compute && !links.is_empty());
+        let mut domains = Domains(
+            compute.filter_map(|node| Some((node.name, self.status(node)?.domain.clone()?))).collect(),
+        );
+        if domains.count(domains.0.keys().copied()) == 1 {
+            domains.0.clear();
+        }
+        blame::assign(links, view, &silent.map(|node| node.name).collect(), &domains)
     }
 
     pub fn heard(&mut self, beat: Heartbeat) {

@@ -326,3 +326,25 @@ fn all_the_memory_nodes_of_a_machine_that_is_cut_off_leave_service() {
     watched.run(1500);
     assert_eq!(watched.out(), [4, 5, 6, 7].map(|index| (format!("memory-{index}"), Suspected)));
 }
+
+#[test]
+fn sick_memory_nodes_that_hold_nothing_keep_no_other_from_going_out() {
+    let mut watched = Watched::of(Rack::new(1, &[4; 10]), 3);
+    for cut in 0..4 {
+        watched.cut(&format!("memory-{cut}"), &format!("memory-{}", 9 - cut));
+        watched.run(2000);
+        assert_eq!(watched.out().len(), cut + 1);
+        watched.rack.finish_copying();
+    }
+}
+
+#[test]
+fn a_domain_of_compute_nodes_that_is_cut_from_memory_nodes_is_the_one_that_goes() {
+    let mut watched = watched();
+    for node in ["compute-0", "compute-1"] {
+        watched.domains.insert(name(node), "shelf".into());
+        ["memory-0", "memory-1"].into_iter().for_each(|peer| watched.cut(node, peer));
+    }
+    watched.run(1000);
+    assert_eq!(watched.out(), [only("compute-0", Suspected), only("compute-1", Suspected)].concat());
+}

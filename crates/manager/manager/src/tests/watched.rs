@@ -22,6 +22,7 @@ pub struct Watched {
     pub unheard_by_leader: BTreeSet<NodeName>,
     pub cuts: Vec<(NodeName, NodeId, Unreachable)>,
     pub has_leader: bool,
+    pub domains: std::collections::BTreeMap<NodeName, String>,
     /// The storage nodes that say that they are not in the names group.
     pub spares: BTreeSet<NodeName>,
 }
@@ -46,6 +47,7 @@ impl Watched {
             unheard_by_leader: BTreeSet::new(),
             cuts: Vec::new(),
             has_leader: true,
+            domains: Default::default(),
             spares: BTreeSet::new(),
         };
         watched.run(1000);
@@ -78,6 +80,7 @@ impl Watched {
                 let cuts = self.cuts.iter().filter(|(from, ..)| *from == name).map(|&(_, to, how)| (to, how));
                 let mut beat =
                     beat(NodeId { name, incarnation: member.incarnation }, cuts.collect(), Vec::new());
+                beat.status.domain = self.domains.get(&name).cloned();
                 beat.status.details.extend(self.spares.contains(&name).then(|| ("names_member".into(), 0)));
                 self.witnesses.iter_mut().for_each(|(_, witness)| witness.heard(beat.clone()));
                 if !self.unheard_by_leader.contains(&name) {

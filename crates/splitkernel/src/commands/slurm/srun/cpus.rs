@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -77,6 +77,9 @@ pub fn confined_to<T>(cpus: Option<CpuSet>, start: impl FnOnce() -> T) -> io::Re
 }
 
 pub fn open(name: &str) -> io::Result<File> {
-    fs::create_dir_all(LOCKS_DIR)?;
-    File::options().create(true).read(true).append(true).open(Path::new(LOCKS_DIR).join(name))
+    File::options().create(true).append(true).open(path_of(name)?)
+}
+
+pub fn path_of(name: &str) -> io::Result<PathBuf> {
+    fs::create_dir_all(LOCKS_DIR).map(|()| Path::new(LOCKS_DIR).join(name))
 }

@@ -1,26 +1,29 @@
 //! Numbers a job's steps. The count is kept on its first node.
 
-use std::io::{self, Write};
+use std::io;
 use std::process::Command;
 
 use anyhow::{Context, Result};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::JobId;
 
-use super::cpus::open;
+use super::cpus::{open, path_of};
 
-/// It has a byte for each step so far.
+/// Its length is the number of steps so far. Neither file has data, so a job whose user is over a quota can make them.
 const COUNT_FILE: &str = "steps";
-/// On a job's other nodes, where its tasks run as child jobs, this has its id.
+/// On a job's other nodes, where its tasks run as child jobs, this link has its id.
 const HEAD_FILE: &str = "head";
 
 pub fn note_head(job: JobId) -> io::Result<()> {
-    write!(open(HEAD_FILE)?, "{job}")
+    std::os::unix::fs::symlink(job.to_string(), path_of(HEAD_FILE)?)
 }
 
 /// The job of whose step this one is a part, if any.
 pub fn head() -> io::Result<Option<JobId>> {
-    Ok(io::read_to_string(open(HEAD_FILE)?)?.parse().ok().map(JobId))
+    match path_of(HEAD_FILE)?.read_link() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        target => Ok(target?.to_string_lossy().parse().ok().map(JobId)),
+    }
 }
 
 pub fn next() -> Result<u32> {
@@ -42,6 +45,6 @@ pub fn next() -> Result<u32> {
     let mut steps = open(COUNT_FILE)?;
     steps.lock()?;
     let number = steps.metadata()?.len();
-    steps.write_all(b".")?;
+    steps.set_len(number + 1)?;
     Ok(number as u32)
 }

@@ -159,6 +159,10 @@ impl Step {
         }
         let own = part.nodes.iter().position(|&node| node == job.node).map(|number| number as u32);
         let ranks = own.map_or(0..0, |number| ranks_on(self.tasks, number));
+        program.set_variable(
+            "SLURM_GTIDS",
+            Some(Vec::from_iter(ranks.clone().map(|rank| rank.to_string())).join(",")),
+        );
         let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;
         // Every step takes its job's nodes in the same order, so that no two wait for each other.
         let claim_on = |&node: &NodeName| {

@@ -11,12 +11,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::future::{FutureExt, join_all};
 use sk_compute::{FileNaming, check_outlasts_job};
 use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
 use sk_sys::tripwire::Tripwire;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::unix::pipe;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 use super::{OWN_ERRORS, Step};
 use crate::job::stdio;
@@ -24,6 +26,9 @@ use crate::output;
 
 /// A longer line is passed on in pieces.
 const LINE_BYTES_MAX: usize = 64 << 10;
+/// A task that does not read its input holds up the others only once it is this far behind.
+const QUEUED_PIECES_MAX: usize = 1024;
+const PIECE_BYTES_MAX: usize = 4096;
 
 pub struct Streams {
     step: Step,
@@ -118,19 +123,32 @@ impl Streams {
     }
 
     /// Gives every task all the input, and then its end. After an error, their tripwires keep the pipes open.
-    pub async fn broadcast(self, mut tasks: Vec<(pipe::Sender, Arc<Tripwire>)>) -> io::Result<()> {
-        let input = Arc::new(self.input);
-        while !tasks.is_empty() {
-            let piece = stdio::read_piece(input.clone()).await?;
-            for (mut pipe, tripwire) in std::mem::take(&mut tasks) {
-                if piece.is_empty() {
-                    tripwire.release_input();
-                } else if pipe.write_all(&piece).await.is_ok() {
-                    tasks.push((pipe, tripwire));
+    pub async fn broadcast(self, tasks: Vec<(pipe::Sender, Arc<Tripwire>)>) -> io::Result<()> {
+        let feed = |(mut pipe, tripwire): (pipe::Sender, Arc<Tripwire>)| {
+            let (queue, mut pieces) = mpsc::channel::<Bytes>(QUEUED_PIECES_MAX);
+            let feeding = async move {
+                while let Some(piece) = pieces.recv().await {
+                    if pipe.write_all(&piece).await.is_err() {
+                        return;
+                    }
                 }
+                tripwire.release_input();
+            };
+            (queue, feeding)
+        };
+        let (mut queues, feedings): (Vec<_>, Vec<_>) = tasks.into_iter().map(feed).unzip();
+        let input = Arc::new(self.input);
+        let reading = async {
+            while !queues.is_empty() {
+                let read = stdio::read_piece(input.clone()).await?;
+                for piece in read.chunks(PIECE_BYTES_MAX).map(Bytes::copy_from_slice) {
+                    join_all(queues.iter().map(|queue| queue.send(piece.clone()))).await;
+                }
+                queues.retain(|queue| !read.is_empty() && !queue.is_closed());
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        tokio::try_join!(reading, join_all(feedings).map(Ok)).map(drop)
     }
 }
 
