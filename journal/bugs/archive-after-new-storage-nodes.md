@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Commands had the same flaw.** An independent test of the operator's tools, by a model, found that `sacct` and `quota` failed inside jobs, whose copy of rack.toml is as old as their node. They now ask the managers too, without waiting for them (`sacct_works_in_a_job_after_the_storage_nodes_are_replaced`).
+A compute node that started again with its old rack.toml stayed `joining` for the same reason, and now goes by the view too (`a_node_rejoins_after_the_storage_nodes_are_replaced`).

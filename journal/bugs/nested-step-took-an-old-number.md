@@ -10,4 +10,6 @@
 
 **Test.** `a_nested_step_on_another_node_gets_a_number_of_its_own`, whose script failed before.
 
-**Cost.** Such a step starts some tens of milliseconds later (not measured). A script that deletes `/tmp/.srun` still restarts the count.
+**Cost.** Such a step starts some tens of milliseconds later (not measured). 
+
+**Emptying `/tmp` did the same,** so the count has a copy in `/var/tmp` (`emptying_tmp_makes_no_step_take_an_earlier_number`). A script that empties both between two steps still restarts it. A job has no other place that a checkpoint keeps, and a count in the managers would make every step wait for them.

@@ -79,6 +79,7 @@ async fn open_files(context: &NodeContext, membership: &Membership) -> anyhow::R
     let NodeContext { endpoint, config, name, .. } = context;
     loop {
         let storage = StorageClient::new(endpoint.clone(), config);
+        storage.learn_addresses(&membership.view());
         match FileClient::start(&storage, config, SessionHolder::Node(membership.id())).await {
             Err(error) if error.downcast_ref() == Some(&FileError::SessionEnded) => {
                 let first = storage.first_allowed(*name).await?;

@@ -8,7 +8,7 @@ use sk_protocol::checkpoints;
 use sk_protocol::ids::{JobId, LogMark, NodeId, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::NodeStatus;
-use sk_protocol::storage::{Disk, HighWater, Introduction, NamesReply, NamesRequest};
+use sk_protocol::storage::{HighWater, Introduction, NamesReply, NamesRequest};
 use sk_protocol::view::RackView;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -178,9 +178,7 @@ impl Monitor {
         let mut under_way = BTreeMap::<NodeId, AbortHandle>::new();
         loop {
             let wanted = self.read(|state| {
-                for (node, member) in state.members.of_role(Role::Storage) {
-                    self.storage.learn_address(Disk(node.name.index), &member.address);
-                }
+                self.storage.learn_addresses(&state.members.view);
                 state.members.unconfirmed_fences.clone()
             });
             // A later incarnation's fence covers the earlier ones.

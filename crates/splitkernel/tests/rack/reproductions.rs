@@ -57,6 +57,16 @@ fn a_backup_works_after_an_interrupted_one() {
 }
 
 #[test]
+fn emptying_tmp_makes_no_step_take_an_earlier_number() {
+    assert_holds("emptying_tmp_makes_steps_erase_each_others_output");
+}
+
+#[test]
+fn a_node_rejoins_after_the_storage_nodes_are_replaced() {
+    assert_holds("paused_node_never_rejoins_after_storage_nodes_are_replaced");
+}
+
+#[test]
 fn the_managers_can_be_moved_one_by_one() {
     assert_holds("moving_the_managers_one_by_one_stops_the_rack");
 }

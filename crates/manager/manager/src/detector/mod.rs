@@ -112,7 +112,11 @@ impl Detector {
         let compute =
             self.hearing.members(view).filter(|node| node.name.role == Role::Compute && !links.is_empty());
         let mut domains = Domains(
-            compute.filter_map(|node| Some((node.name, self.status(node)?.domain.clone()?))).collect(),
+            compute
+                .filter_map(|node| {
+                    Some((node.name, self.status(node)?.domain.clone().unwrap_or(node.name.to_string())))
+                })
+                .collect(),
         );
         if domains.count(domains.0.keys().copied()) == 1 {
             domains.0.clear();

@@ -123,6 +123,15 @@ impl StorageClient {
         self.0.nodes.write().entry(disk).or_insert_with(new).learn_address(endpoint, address);
     }
 
+    /// The rack's file may list none of the storage nodes that there are now.
+    pub fn learn_addresses(&self, view: &sk_protocol::view::RackView) {
+        for (name, member) in &view.members {
+            if name.role == Role::Storage && !view.forgotten.contains(name) {
+                self.learn_address(Disk(name.index), &member.address);
+            }
+        }
+    }
+
     pub fn address(&self, disk: Disk) -> Option<String> {
         self.node(disk).map(|node| node.address())
     }

@@ -1,5 +1,6 @@
 //! Numbers a job's steps. The count is kept on its first node.
 
+use std::fs::File;
 use std::io;
 use std::process::Command;
 
@@ -11,6 +12,8 @@ use super::cpus::{open, path_of};
 
 /// Its length is the number of steps so far. Neither file has data, so a job whose user is over a quota can make them.
 const COUNT_FILE: &str = "steps";
+/// For scripts that empty `/tmp` between their steps.
+const COPY_OF_COUNT: &str = "/var/tmp/.srun-steps";
 /// On a job's other nodes, where its tasks run as child jobs, this link has its id.
 const HEAD_FILE: &str = "head";
 
@@ -42,9 +45,10 @@ pub fn next() -> Result<u32> {
             )
         });
     }
-    let mut steps = open(COUNT_FILE)?;
+    let steps = open(COUNT_FILE)?;
     steps.lock()?;
-    let number = steps.metadata()?.len();
-    steps.set_len(number + 1)?;
+    let copy = File::options().create(true).append(true).open(COPY_OF_COUNT)?;
+    let number = steps.metadata()?.len().max(copy.metadata()?.len());
+    [copy, steps].iter().try_for_each(|file| file.set_len(number + 1))?;
     Ok(number as u32)
 }
