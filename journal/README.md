@@ -155,6 +155,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [changes-that-missed-mappings](bugs/changes-that-missed-mappings.md): unlocks, truncations, holes and synced appends did not reach other nodes' mappings
 - [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
 - [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment
+- [restart-hid-a-lost-copy](bugs/restart-hid-a-lost-copy.md): a restarted mount with `--write-behind` confirmed files that the last one had lost
+- [racing-resizes-missed-mappings](bugs/racing-resizes-missed-mappings.md): two nodes that resized a mapped file at once did not wait for each other's mappings
 - [joined-append-kept-an-old-layout](bugs/joined-append-kept-an-old-layout.md): a reader of a log got zeros, and a patch saved them
 - [old-racks-jobs-were-dropped](bugs/old-racks-jobs-were-dropped.md): copying a rack of format 3 or 4 dropped its queue, history and logs
 - [backup-kept-old-bytes](bugs/backup-kept-old-bytes.md): the manual's backup kept old contents and links
@@ -245,6 +247,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
 - [pauses-showed-in-calls](bugs/pauses-showed-in-calls.md): a pause or an ignored signal showed in `sigwait`, batches of messages, credentials and resets.
+- [lmdb-reader-let-in](bugs/lmdb-reader-let-in.md): an LMDB reader on a login machine was let into a database that another machine had mapped
+- [login-munmap-returned-early](bugs/login-munmap-returned-early.md): on a login machine, other machines read a file's old bytes after its `munmap`
+- [contended-create-gave-estale](bugs/contended-create-gave-estale.md): `open` with `O_CREAT` gave `ESTALE` while other nodes made and removed the name
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [a-new-rack-was-not-ready](bugs/a-new-rack-was-not-ready.md): a new rack refused snapshots, and its tests missed write-behind
 - [moved-into-a-new-program](bugs/moved-into-a-new-program.md): a moved job went on in the code that had overwritten its program
@@ -369,6 +374,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [protected-process-showed-its-memory](bugs/protected-process-showed-its-memory.md): `inspect --core` copied an execute-only program, and anybody in a job could read a paged process's `smaps`
 - [quotas-counted-too-little](bugs/quotas-counted-too-little.md): attributes, extents and suspended jobs' `/tmp` were free, and a hard link was charged to the file's owner
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
+- [set-id-bits-outlived-a-write](bugs/set-id-bits-outlived-a-write.md): a write left set-id bits that another machine had set, and so did `fallocate` in `/tmp`
 - [revocations-were-lost](bugs/revocations-were-lost.md): a revoked credential worked again after `recover`
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
@@ -412,6 +418,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [thaw-was-skipped](bugs/thaw-was-skipped.md): a job that was frozen again at once did not run in between.
 - [fallocate-was-quadratic](bugs/fallocate-was-quadratic.md): each `fallocate` in `/dev/shm` took longer than the last.
 - [killed-for-freed-memory](bugs/killed-for-freed-memory.md): a job was killed for memory that it had just freed.
+- [silent-mount-holds-up-writers](bugs/silent-mount-holds-up-writers.md): why a silent login machine that only has a file open holds up its writers
 - [chattr-waited-for-its-own-lock](bugs/chattr-waited-for-its-own-lock.md): `chattr` on a changed file hung a node's files
 - [operators-commands-did-harm](bugs/operators-commands-did-harm.md): settings that cannot work, and commands that undid or killed something unasked
 - [rebuild-copied-shared-pages](bugs/rebuild-copied-shared-pages.md): a move gave each forked worker its own copy of its libraries' data

@@ -20,7 +20,7 @@ Stores from before a truncation or a hole came back on top of it. A mapper also 
 **Cost.** A truncation, a `fallocate` or a hole asks two more questions, unless the file is delegated. If another node maps the file, they wait for its next poll, which comes every 40 ms, and a hole waits twice. So does an unlock after an unsynced write.
 A mapper makes two commits for each version, where it made one. These figures are from the design, and were not measured.
 
-**Left.** The kernel writes no page back and takes no size while its own truncation is unanswered. So two nodes that resize one file at the same moment would wait for each other for ever, and each tells the other not to wait.
-An `O_SYNC` append of over 1 MiB waits only until another node asks for its turn to append, since that node's pages may be waiting for the turn. In both cases the mapping follows a moment later.
+**Left.** The kernel writes no page back and takes no size while its own truncation is unanswered. So two nodes that resize one file at the same moment would wait for each other for ever, and each told the other not to wait. [They now take turns](racing-resizes-missed-mappings.md).
+An `O_SYNC` append of over 1 MiB waits only until another node asks for its turn to append, since that node's pages may be waiting for the turn. The mapping follows a moment later.
 
 **Not chosen.** A timeout for the truncation's wait, which would pass a slow mapper for a current one. Committing stores at once after any change: two nodes that keep storing would then drop each other's pages at every poll.

@@ -12,3 +12,6 @@
 **Tests.** `setting_the_flags_of_a_file_that_another_machine_has_changed_is_refused_at_once`. It was not run without the fix, which leaves a process that cannot be killed.
 
 **Cost.** A login mount that cannot see its callers' pids takes a 32-bit `open` for reading without `O_LARGEFILE` for such a handle. Other machines' writes then show in it within a second, and not at once.
+
+**Later.** With that fix, the `ioctl`'s open no longer asked for the file's attributes. A read just after it could then still find the file empty, from another machine's truncation a moment before. That is within the second that an open file may lag, but the
+first script relied on it. The open now asks again, and still leaves the kernel's copy alone.

@@ -12,4 +12,7 @@
 
 **Cost.** It comes back up to 2 s later. A program that runs from the old mount gets `SIGBUS` at once, and no longer only at its next miss.
 
-**What is left.** While the mount is still paused or cut off, it does not know that it was given up, and cached pages are read as before. Any file that is already open may be that old.
+**Later.** A mount that is cut off does not hear that it was given up. So if it holds a lock and has not been answered for a second less than the grace time, it now drops those pages by itself, and reads wait until it is answered.
+The test is `a_mount_that_has_been_cut_off_for_the_grace_time_serves_no_cached_bytes_to_a_holder_of_a_lock`. The cost is that such a machine's cached files also wait through a long outage of all storage nodes.
+
+**What is left.** While the mount's process alone is stopped, its kernel serves cached pages as before. FUSE gives pages no lifetime, so nothing but that process can take them back.

@@ -10,4 +10,7 @@
 
 **Test.** `a_process_is_paged_while_a_silent_machine_holds_up_a_file_that_it_has_open`.
 
-**Cost.** One read in `/proc` at each `close` of a file that is writable or locked. A program that calls itself `sk-agent` has its files saved later than its `close`.
+**Cost.** One read in `/proc` at each `close` of a file that is writable or locked.
+
+**A flaw in that fix,** found by an independent test of the file client, by a model. A program's own thread could take the name, and its `close` then freed no lock. An agent is now also known by having no tracer,
+which no thread of a job can bring about: the supervisor takes `CLONE_UNTRACED` from their calls. The test is `a_close_frees_a_lock_whatever_its_thread_is_called`, which failed before.

@@ -12,6 +12,6 @@ The other way round, root's `chown` kept set-id bits that the file had got withi
 Also by reading: an `open` with `O_CREAT` that lost a race with another node opened the winner's file unseen by the kernel, and so in spite of `fs.protected_regular`.
 In a sticky folder the kernel now judges another user's file itself.
 
-**Tests.** `clearing_a_set_id_bit_brings_no_old_mode_back`, `a_file_that_is_given_away_keeps_no_set_id_bit_that_it_has_just_got`, `the_kernel_judges_a_strangers_file_that_has_just_appeared_in_a_sticky_folder`.
+**Tests.** `clearing_a_set_id_bit_brings_no_old_mode_back`, `a_file_that_is_given_away_keeps_no_set_id_bit_that_it_has_just_got`, `a_strangers_file_that_has_just_appeared_in_a_sticky_folder_is_judged_as_by_the_kernel`.
 
 **Cost.** One more byte in each change of attributes, in the protocol and in the names group's log.

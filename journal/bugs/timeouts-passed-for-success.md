@@ -18,8 +18,10 @@
 | For our own commit, before pages are dropped | Unchanged. It only saves a needless comparison or drop |
 | For a drop that needs a `write`'s locked page | Unchanged. A drop that is still under way keeps the next reads suspect |
 | For a stuck truncation, before the guard is taken again | Unchanged. That truncation is then refused, and asks again |
-| For an earlier cut, in a `write` (50 ms) or a truncation (3 s), and for the inode's lock before a guard makes way (3 s) | Still open. Each may be waiting for the very call that waits, whose change has been made by then |
+| For the inode's lock, and then for pending commits, before a guard makes way (3 s each) | No limit. The circle that these broke no longer forms, since [a mapper's truncation waits for the guards before the kernel begins it](racing-resizes-missed-mappings.md). One that could not do so gives `EBUSY` after 10 s |
+| For an earlier cut, in a truncation (3 s) | It comes before the change, and gives `EBUSY` after 10 s. The kernel ignores a cut that begins during the truncation |
+| For an earlier cut, in a `write` (50 ms) | Unchanged. Its answer makes void a cut that the kernel has yet to take. Any other needed a guard that had made way too early, or a loss of writes, which fails that `write` |
 
-**Tests.** None for the first two: no test has made either time run out with a wrong result.
+**Tests.** `the_file_client_ignores_no_timeout_without_saying_what_follows` reads the code. `no_two_changes_of_a_mapped_files_size_stall_each_other` made the guard's time run out. No test has got a wrong result from that, from the cuts or from the first two.
 
-**Cost.** A reader that is starved of CPU now holds up that file's changes of size on its machine for as long as it starves.
+**Cost.** A reader that is starved of CPU now holds up that file's changes of size on its machine for as long as it starves. Any stuck call on a guarded file now holds up other nodes' truncations, as only a `write` did.

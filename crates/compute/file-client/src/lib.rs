@@ -18,10 +18,12 @@ mod lending;
 mod names;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
@@ -37,10 +39,13 @@ pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint
 pub use crate::client::hand_over::ShownOrphan;
 pub use crate::client::job_files::{CachedFiles, JobFiles};
 use crate::client::{Client, housekeeping, inquiries};
+use crate::inode::Inode;
 pub use crate::inode::lease_state;
 use crate::kernel::Volume;
 use crate::kernel_cache::WHOLE_FILE;
 use crate::kernel_cache::prober::Prober;
+
+const CUT_OFF_MARGIN: Duration = Duration::from_secs(1);
 
 type Result<T, E = FileError> = std::result::Result<T, E>;
 
@@ -179,9 +184,32 @@ impl FileClient {
     ///
     /// A drop that waits for one of the kernel's requests goes on when the mount has been dropped.
     pub async fn drop_cached_pages(&self) {
+        join_all(self.open_inodes().iter().map(|inode| self.0.kernel_cache.drop_pages(inode, WHOLE_FILE)))
+            .await;
+    }
+
+    /// For a login machine, whose locks the rack frees after this long without a word. While it is cut off it cannot hear of that,
+    /// so from just before then, if it has locks, no cached byte is read until the storage monitors answer.
+    pub async fn stop_reads_when_cut_off(&self, grace: Duration) -> Infallible {
+        loop {
+            tokio::time::sleep(CUT_OFF_MARGIN / 4).await;
+            let has_locks =
+                || self.0.files.all().iter().any(|file| !file.inode.state.lock().lock_owners.is_empty());
+            if self.last_heard().elapsed() + CUT_OFF_MARGIN > grace && has_locks() {
+                let _no_reads = self.0.reader.hold_answers().await;
+                for inode in self.open_inodes() {
+                    let kernel_cache = self.0.kernel_cache.clone();
+                    tokio::spawn(async move { kernel_cache.drop_around_reads(&inode).await });
+                }
+                self.confirm_session().await;
+            }
+        }
+    }
+
+    fn open_inodes(&self) -> Vec<Arc<Inode>> {
         let open: BTreeMap<_, _> =
             self.0.files.all().iter().map(|file| (file.inode.id, file.inode.clone())).collect();
-        join_all(open.values().map(|inode| self.0.kernel_cache.drop_pages(inode, WHOLE_FILE))).await;
+        open.into_values().collect()
     }
 
     /// When the storage monitors last took the session to be alive.

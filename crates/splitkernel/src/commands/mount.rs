@@ -21,7 +21,7 @@ const UNMOUNT_POLL: Duration = Duration::from_millis(250);
 const CONFIG_POLL: Duration = Duration::from_secs(2);
 /// Nothing is lost after this: a session that we fail to end runs out, and a drop of pages goes on once the mount is gone.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
-const LOSS: &str = "this mount has lost the rack, so its last changes may not have been saved; mount again, and repeat the copy";
+const LOSS: &str = "this mount has lost the rack, so its last changes may not have been saved; unmount it, mount again, and repeat the copy";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,6 +37,12 @@ pub struct Arguments {
 
 pub fn execute(rack: &Rack, Arguments { directory, write_behind }: Arguments) -> Result<()> {
     sk_fuse::free_killed_servers();
+    // Otherwise a restart would let the `sync` at the end of a copy succeed.
+    ensure!(
+        !write_behind || !sk_fuse::is_dead_mount(&directory),
+        "the last mount on {0} has failed, so its last changes may not have been saved; run `umount -l {0}`, mount again, and repeat the copy",
+        directory.display()
+    );
     crate::trust::make_mount_point(&directory).with_context(|| {
         format!("cannot mount on {}; it takes root and a folder of root's", directory.display())
     })?;
@@ -89,6 +95,7 @@ async fn serve(rack: &Rack, directory: &Path, write_behind: bool) -> Result<()> 
                 continue;
             }
             never = &mut following => match never {},
+            never = client.stop_reads_when_cut_off(Duration::from_secs(config.grace_seconds)) => match never {},
             () = unmounted => {}
             _ = interruptions.next() => {}
         }

@@ -120,16 +120,6 @@ mod known_issues {
     }
 
     #[test]
-    fn fallocate_in_tmp_clears_set_id_bits() {
-        must_fail_with("BROKEN:", || assert_holds("fallocate_in_tmp_leaves_set_id_bits"));
-    }
-
-    #[test]
-    fn a_write_clears_set_id_bits_that_another_machine_has_set() {
-        must_fail_with("BROKEN:", || assert_holds("write_leaves_set_id_bits_that_another_machine_set"));
-    }
-
-    #[test]
     fn a_job_in_a_step_gets_its_checkpoints() {
         must_fail_with("BROKEN:", || assert_holds("job_in_an_srun_step_gets_no_checkpoint"));
     }

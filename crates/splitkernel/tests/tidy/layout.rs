@@ -99,3 +99,20 @@ fn every_source_file_is_short_and_says_what_it_is_for() {
     }
     assert_none(&complaints);
 }
+
+/// Most of its waits protect data, and must end in the event or in an error.
+#[test]
+fn the_file_client_ignores_no_timeout_without_saying_what_follows() {
+    let mut complaints = Vec::new();
+    let folder = &crates()["file-client"];
+    for file in files_ending_in("rs").into_iter().filter(|file| file.starts_with(folder)) {
+        let text = read(&file);
+        for (before, line) in text.lines().zip(text.lines().skip(1)) {
+            let is_ignored = line.split_once("_ = ").is_some_and(|(_, value)| value.contains("timeout"));
+            if is_ignored && !before.contains("After a timeout") {
+                complaints.push(format!("{}: {}", file.display(), line.trim()));
+            }
+        }
+    }
+    assert_none(&complaints);
+}

@@ -113,7 +113,7 @@ impl Folder {
         let inode = self.create(&unfinished, FileKind::Regular).await?;
         let extents = vec![Extent { offset: 0, length, chunk: chunk.id(), chunk_offset: 0 }];
         self.session
-            .commit(inode, CommitMode::Overwrite, extents, &[chunk], SystemTime::now().into())
+            .commit(inode, CommitMode::Overwrite, extents, &[chunk], SystemTime::now().into(), false)
             .await?;
         self.rename(&unfinished, name).await
     }

@@ -36,7 +36,11 @@ impl Tree {
 }
 
 impl Inode {
-    fn commit(&mut self, Commit { mode, extents, written_at, .. }: Commit, now: FileTime) -> Outcome<()> {
+    fn commit(
+        &mut self,
+        Commit { mode, extents, written_at, clears_set_id, .. }: Commit,
+        now: FileTime,
+    ) -> Outcome<()> {
         self.file()?;
         let base = if mode == CommitMode::Append { self.attributes.size } else { 0 };
         let end = |extent: &Extent| base.saturating_add(extent.offset).saturating_add(extent.length.into());
@@ -49,7 +53,7 @@ impl Inode {
             self.edit_extents(|map| map.overlay(Extent { offset: base + extent.offset, ..extent }));
         }
         self.attributes.size = size;
-        self.mark_written(written_at, now);
+        self.mark_written(written_at, clears_set_id, now);
         Ok(())
     }
 

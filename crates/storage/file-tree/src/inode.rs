@@ -101,7 +101,10 @@ impl Inode {
 
     /// The file gets the time of the write, and not that of its commit, unless the writer's clock would take it back
     /// before its last change or into the future.
-    pub fn mark_written(&mut self, written_at: FileTime, now: FileTime) {
+    pub fn mark_written(&mut self, written_at: FileTime, clears_set_id: bool, now: FileTime) {
+        if clears_set_id {
+            self.attributes.mode = self.attributes.mode_without_set_id();
+        }
         let earliest = self.attributes.modified.min(self.attributes.changed);
         self.mark_modified(if (earliest..=now).contains(&written_at) { written_at } else { now });
     }

@@ -281,6 +281,9 @@ pub struct Commit {
     pub chunks: Vec<NewChunk>,
     /// When the program wrote the last of these bytes, by its own machine's clock.
     pub written_at: FileTime,
+    /// The writer is an ordinary user, so the file loses whatever set-id bits it has by now. Since version 14.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub clears_set_id: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

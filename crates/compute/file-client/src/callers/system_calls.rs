@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use sk_protocol::storage::{FileError, Name};
+use sk_sys::procfs;
 
 use crate::Result;
 
@@ -125,13 +126,31 @@ pub async fn is_seeking(thread: u32) -> bool {
     is_in(thread, &[libc::SYS_lseek]).await
 }
 
-pub async fn is_truncating(thread: u32) -> bool {
-    is_in(thread, &[libc::SYS_truncate, libc::SYS_ftruncate]).await
+/// The size that the thread's call gives a file, if that is a truncation.
+pub async fn truncates_to(thread: u32) -> Option<u64> {
+    let flags = match call_of(thread).await? {
+        (libc::SYS_truncate | libc::SYS_ftruncate, [_, size, ..]) => return Some(size),
+        (libc::SYS_creat, _) => return Some(0),
+        (libc::SYS_open, [_, flags, ..]) | (libc::SYS_openat, [_, _, flags, ..]) => flags,
+        (libc::SYS_openat2, [_, _, how, ..]) => {
+            let look = move || {
+                let mut flags = [0; 8];
+                File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut flags, how).ok()?;
+                Some(u64::from_ne_bytes(flags))
+            };
+            tokio::task::spawn_blocking(look).await.ok()??
+        }
+        _ => return None,
+    };
+    (flags as i32 & libc::O_TRUNC != 0).then_some(0)
 }
 
-/// Unlike the other questions, this one waits for nothing.
+/// Any thread can take an agent's name, but only an agent can escape its supervisor's trace. Unlike the other questions, this one
+/// waits for nothing.
 pub fn is_agent(thread: u32) -> bool {
-    std::fs::read(format!("/proc/{thread}/comm")).is_ok_and(|name| name == b"sk-agent\n")
+    let is_untraced = |status: String| procfs::field(&status, "TracerPid:") == Some("0");
+    procfs::read(thread, "comm").is_ok_and(|name| name == "sk-agent\n")
+        && procfs::read(thread, "status").is_ok_and(is_untraced)
 }
 
 /// As the read-ahead thread is.

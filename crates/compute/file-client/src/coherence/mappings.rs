@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_protocol::storage::{DataVersion, FileError, Lock, LockMode};
+use sk_protocol::storage::{DataVersion, FileError, LockMode};
 use sk_storage_client::Session;
 use tokio::sync::watch;
 
@@ -14,7 +14,7 @@ use crate::Result;
 use crate::coherence::pace::Paces;
 use crate::coherence::revalidator::Revalidator;
 use crate::commit::Committer;
-use crate::commit::announcements::{SAVED, demand_for_stores, lock_on};
+use crate::commit::announcements::{NEXT_TURN, SAVED, demand_for_stores, lock_on};
 use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, MappingClaim};
 use crate::kernel_cache::KernelCache;
@@ -67,13 +67,21 @@ impl Mappings {
             return Ok(());
         }
         match wanted {
-            MappingClaim::Alone => self.take(inode, lock_on(0..=0, LockMode::Exclusive), patience).await?,
-            _ => self.take(inode, lock_on(0..=u64::MAX, LockMode::Shared), patience).await?,
+            MappingClaim::Alone => {
+                self.committer.take_lock(inode, lock_on(0..=0, LockMode::Exclusive), patience).await?
+            }
+            _ => {
+                self.committer
+                    .take_lock(inode, lock_on(0..=NEXT_TURN - 1, LockMode::Shared), patience)
+                    .await?
+            }
         }
         if std::mem::replace(&mut *claim, wanted) == MappingClaim::None {
             tokio::spawn(self.clone().follow(inode.clone()));
             if wanted == MappingClaim::Alone {
-                self.take(inode, lock_on(1..=u64::MAX, LockMode::Shared), patience).await?;
+                self.committer
+                    .take_lock(inode, lock_on(1..=NEXT_TURN - 1, LockMode::Shared), patience)
+                    .await?;
             }
         }
         Ok(())
@@ -113,17 +121,6 @@ impl Mappings {
     /// Whether another node has the file to itself.
     pub async fn is_claimed_elsewhere(&self, inode: &Inode) -> Result<bool> {
         self.committer.is_in_conflict(inode, lock_on(0..=0, LockMode::Shared)).await
-    }
-
-    async fn take(&self, inode: &Inode, lock: Lock, patience: Duration) -> Result<()> {
-        let began = Instant::now();
-        loop {
-            match self.committer.set_lock(inode, lock).await {
-                Err(FileError::Locked) if began.elapsed() >= patience => return Err(FileError::Mapped),
-                Err(FileError::Locked) => self.session.await_lock(inode.id, lock, Duration::ZERO).await?,
-                outcome => return outcome,
-            }
-        }
     }
 
     /// Until no handle is left that could back a mapping.

@@ -15,24 +15,28 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sk_protocol::storage::FileError;
 use sk_sys::measuring::has_unsaved_pages;
 use tokio::time::{sleep, timeout};
 
 use super::resizer::Resizer;
-use crate::callers::system_calls;
+use crate::Result;
 use crate::inode::{Inode, State};
 use crate::kernel_cache::KernelCache;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(2);
-/// A truncation holds write-backs up, and an earlier cut may be waiting for one. After this long we go on beside that cut.
-const CUT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A truncation holds write-backs up, and an earlier cut may be waiting for one. After this long the truncation fails.
+const CUT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// For the question that comes before a write or a truncation. During a truncation no dirty page can be dropped.
-pub async fn prepare_truncation(kernel_cache: &KernelCache, inode: &Arc<Inode>, thread: u32) {
-    if kernel_cache.may_have_pinned_pages(inode) && system_calls::is_truncating(thread).await {
-        kernel_cache.write_back(inode).await;
+/// Call it before a truncation changes anything. Once the kernel's size has fallen, our thread removes the pages beyond it, which
+/// must not be new ones. The kernel ignores any cut that begins later.
+pub async fn outwait_cut(kernel_cache: &KernelCache, inode: &Inode) -> Result<()> {
+    let is_falling = inode.state.lock().ceiling.is_falling();
+    if is_falling && let Some(present) = kernel_cache.prober().kernel_size(inode.id).await {
+        timeout(CUT_TIMEOUT, await_cut(inode, present)).await.map_err(|_| FileError::Mapped)?;
     }
+    Ok(())
 }
 
 /// Gives the size for the answer to a truncation to `size`, or nothing if the kernel must drop all pages.
@@ -45,7 +49,6 @@ pub async fn size_for_truncation(kernel_cache: &KernelCache, inode: &Arc<Inode>,
     if size < present && !may_be_pinned {
         return None;
     }
-    _ = timeout(CUT_TIMEOUT, await_cut(inode, present)).await;
     if size < present {
         cut_off(kernel_cache, inode, present, size).await.then_some(present)
     } else {
@@ -81,7 +84,6 @@ async fn raise(kernel_cache: &KernelCache, inode: &Inode, present: u64, size: u6
     present.max(size)
 }
 
-/// Once the kernel's size has fallen to `present`, our thread removes the pages beyond it, which must not be new ones.
 async fn await_cut(inode: &Inode, present: u64) {
     let is_cutting = |state: &State| state.ceiling.is_falling() && present <= state.ceiling.limit_of_reads();
     while is_cutting(&inode.state.lock()) {

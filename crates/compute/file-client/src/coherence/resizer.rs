@@ -14,7 +14,8 @@ const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
 /// A thread that has not run for this long is either starved, or dead but not yet reaped.
 const STARVATION_TIME: Duration = Duration::from_secs(2);
-/// A `write` through the cache waits no longer for a cut, which may be waiting for a page that it has locked.
+/// A `write` through the cache waits no longer for a cut, which may be waiting for a page that it has locked. Its answer
+/// makes void a descent that the kernel has yet to take. The [guard](super::truncations) lets no other fall within the write.
 const CUT_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// What an answer to a thread that holds the inode's lock will make of the kernel's size.
@@ -37,7 +38,7 @@ pub struct Resizer {
 }
 
 /// Until each is asleep, or has run for long enough to have left its call. Such a thread waits for nothing but a CPU.
-async fn outwait(threads: impl IntoIterator<Item = u32>) {
+pub(super) async fn outwait(threads: impl IntoIterator<Item = u32>) {
     let (mut threads, began) = (Readers::new(threads), Instant::now());
     while !threads.have_let_go() {
         if began.elapsed() > STARVATION_TIME {
@@ -134,6 +135,14 @@ impl Resizer {
             }
             Self::outwait_stragglers(inode).await;
         }
+    }
+
+    /// Returns once the thread has taken the size that it has just been promised.
+    pub async fn outwait_promise(inode: &Inode, thread: u32) {
+        while inode.state.lock().ceiling.has_unsent_promise() {
+            tokio::time::sleep(LOOK_PERIOD).await;
+        }
+        outwait([thread]).await;
     }
 
     /// Brings the kernel's size down to the file's. That fails during a truncation, or a `write` through the cache that

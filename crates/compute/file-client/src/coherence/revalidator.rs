@@ -50,6 +50,10 @@ fn within_ceiling(state: &State, attributes: Attributes) -> Attributes {
     Attributes { size: attributes.size.min(state.ceiling.size()), ..attributes }
 }
 
+fn may_raise_by_notice(state: &State, size: u64) -> bool {
+    !state.ceiling.is_falling() && size <= state.ceiling.size().min(state.size())
+}
+
 impl Revalidator {
     pub fn new(
         inodes: Arc<Inodes>,
@@ -130,6 +134,7 @@ impl Revalidator {
         }
         // With no writer, an ordinary answer can neither be overtaken nor cut off a write.
         if !names_a_handle || inode.state.lock().handles.has_writer() {
+            // After a timeout we do without the inode's lock.
             _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
             if inode.state.lock().kernel_is_current() {
                 return self.for_show(inode);
@@ -146,6 +151,7 @@ impl Revalidator {
             }
             true => {
                 // The kernel drops all pages when an answer changes its size, and would not wait for a write.
+                // After a timeout it keeps its old size until that write has ended. An `open` or a lock waits for that.
                 _ = tokio::time::timeout(
                     GATE_TIMEOUT,
                     tokio::spawn(self.clone().grow_between_writes(inode.clone())),
@@ -172,6 +178,7 @@ impl Revalidator {
     /// lock, whose holder may be waiting for another node.
     pub async fn refresh_pages(self: &Arc<Self>, inode: &Arc<Inode>) {
         if !inode.state.lock().kernel_is_current() {
+            // After a timeout we do without the inode's lock.
             _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
         }
         if !inode.state.lock().kernel_is_current() {
@@ -187,7 +194,8 @@ impl Revalidator {
                 tokio::time::sleep(LOCK_TIMEOUT).await;
                 let is_resizing = inode.state.lock().mapping.is_resizing();
                 let grow = || tokio::spawn(self.clone().grow_between_writes(inode.clone()));
-                if !is_resizing && grow().await.is_ok_and(|has_grown| has_grown) {
+                let is_truncating = is_resizing && !*inode.is_extending.lock().await;
+                if !is_truncating && grow().await.is_ok_and(|has_grown| has_grown) {
                     return;
                 }
             }
@@ -206,6 +214,16 @@ impl Revalidator {
         let prober = self.kernel_cache.prober();
         if prober.kernel_size(inode.id).await >= Some(size) {
             return true;
+        }
+        if let is_extending = inode.is_extending.lock().await
+            && *is_extending
+        {
+            // The kernel ignores the answer to a `getattr` meanwhile.
+            let is_safe = may_raise_by_notice(&inode.state.lock(), size);
+            if is_safe {
+                pinned_pages::size_for_change(&self.kernel_cache, &inode, size).await;
+            }
+            return is_safe;
         }
         let _pass = self.kernel_cache.gate().pass(&inode, WHOLE_FILE).await;
         prober.grow_to(inode.id, size).await
@@ -329,12 +347,10 @@ impl Revalidator {
             // If a `setattr` makes the file longer, the kernel takes the new part for a hole, and zeroes it in its old
             // last page. That may have been read again by now.
             let has_grown = self.kernel_cache.prober().grow_to(inode.id, attributes.size).await;
-            let needs_notice = |state: &State| {
-                state.mapping.is_claimed()
-                    && !state.ceiling.is_falling()
-                    && attributes.size <= state.ceiling.size().min(state.size())
+            let would_be_zeroed = !has_grown && {
+                let state = inode.state.lock();
+                state.mapping.is_claimed() && may_raise_by_notice(&state, attributes.size)
             };
-            let would_be_zeroed = !has_grown && needs_notice(&inode.state.lock());
             if would_be_zeroed || self.kernel_cache.may_have_pinned_pages(inode) {
                 attributes.size =
                     pinned_pages::size_for_change(&self.kernel_cache, inode, attributes.size).await;

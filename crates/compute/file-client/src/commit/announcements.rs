@@ -23,9 +23,24 @@ use crate::inode::{Inode, MappingClaim, Resizing};
 
 /// The number in the second set that stands for version 0.
 pub const SAVED: u64 = 1 << 63;
-/// Older builds lock the second set too, but never free it.
-const SAVED_SINCE: Version = Version(14);
+/// No claim to map a file covers these two. They are the [turn to truncate](crate::coherence::truncations::turns), and
+/// the lock that those share who wait for it.
+pub const TURN: u64 = u64::MAX;
+pub const NEXT_TURN: u64 = TURN - 1;
+/// Older builds lock the second set and the turn too, but never free them.
+pub const SAVED_SINCE: Version = Version(14);
 const GIVING_WAY_PERIOD: Duration = Duration::from_millis(40);
+
+/// A call that changes a file's size, by what its node's own mapping can do meanwhile.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Resize {
+    /// During a truncation the kernel writes no page back. Others wait for its end, since it waits for no other truncation.
+    InTurn,
+    /// A truncation that does not have the turn to itself. Others must not wait for it, or two could wait for each other.
+    OutOfTurn,
+    /// A `fallocate`. The mapping follows the file, but the kernel takes no smaller size.
+    Extension,
+}
 
 pub fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
     Lock {
@@ -69,23 +84,45 @@ impl Committer {
         join_all(inodes.iter().map(publish)).await.into_iter().collect()
     }
 
-    /// Makes a change of size, and returns once other nodes' mappings have it, and none of their earlier stores can undo it.
-    ///
-    /// Until the caller answers, this node's own mapping cannot follow the file. So other nodes' changes of size are told not to
-    /// wait for it, or two of them could wait for each other.
-    pub async fn resize<T>(&self, inode: &Inode, change: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Does the `work` of a call that changes the size, and keeps other nodes' calls from waiting for it in a circle.
+    pub async fn resize<T>(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        kind: Resize,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         if !inode.is_shared() {
-            return change.await;
+            return work.await;
         }
         let (_resizing, end) = (Resizing::begin(inode), Notify::new());
+        *inode.is_extending.lock().await = kind == Resize::Extension;
+        if kind == Resize::Extension && inode.state.lock().mapping.is_claimed() {
+            // The kernel lacks even this call's own size until it has the answer.
+            inode.state.lock().kernel_copy.forget();
+        }
         let giving_way = async {
             while timeout(GIVING_WAY_PERIOD, end.notified()).await.is_err() {
-                let version = inode.state.lock().attributes().version;
-                // Its answer tells of the next version. It fails only if the file or the session is gone.
-                _ = self.free_versions(inode, SAVED..=SAVED + version.0).await;
+                self.give_way(inode, kind).await;
             }
         };
-        join(self.with_stores_saved(inode, change).inspect(|_| end.notify_one()), giving_way).await.0
+        let outcome = join(work.inspect(|_| end.notify_one()), giving_way).await.0;
+        *inode.is_extending.lock().await = false;
+        outcome
+    }
+
+    async fn give_way(self: &Arc<Self>, inode: &Arc<Inode>, kind: Resize) {
+        let version = inode.state.lock().attributes().version;
+        match kind {
+            Resize::OutOfTurn => {}
+            // A read of what another node has cut off waits for our end. So does the drop, but only beyond the file's end.
+            Resize::Extension if !inode.state.lock().short_reads().is_empty() => {
+                self.kernel_cache.try_to_write_back(inode).await;
+                self.commit_all(inode).await;
+            }
+            Resize::Extension | Resize::InTurn => return,
+        }
+        // Its answer tells of the next version. It fails only if the file or the session is gone.
+        _ = self.free_versions(inode, SAVED..=SAVED + version.0).await;
     }
 
     /// Returns once other nodes have saved what they had stored to the file before the call.
@@ -104,13 +141,14 @@ impl Committer {
         self.with_stores_saved(inode, new_version).await
     }
 
-    pub async fn is_mapped_elsewhere(&self, inode: &Inode) -> Result<bool> {
+    async fn is_mapped_elsewhere(&self, inode: &Inode) -> Result<bool> {
         Ok(inode.is_shared()
             && self.is_in_conflict(inode, lock_on(0..=0, LockMode::Exclusive)).await?
             && self.session.has_version(SAVED_SINCE).await?)
     }
 
-    async fn with_stores_saved<T>(
+    /// Makes a change, and returns once other nodes' mappings have it, and none of their earlier stores can undo it.
+    pub async fn with_stores_saved<T>(
         &self,
         inode: &Inode,
         change: impl Future<Output = Result<T>>,
@@ -154,6 +192,18 @@ impl Committer {
             self.session.await_lock(inode.id, lock, Duration::ZERO).await?;
         }
         Ok(())
+    }
+
+    /// Fails with `Mapped` if other nodes keep it for longer than `patience`.
+    pub async fn take_lock(&self, inode: &Inode, lock: Lock, patience: Duration) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.set_lock(inode, lock).await {
+                Err(FileError::Locked) if began.elapsed() >= patience => return Err(FileError::Mapped),
+                Err(FileError::Locked) => self.session.await_lock(inode.id, lock, Duration::ZERO).await?,
+                outcome => return outcome,
+            }
+        }
     }
 
     pub async fn set_lock(&self, inode: &Inode, lock: Lock) -> Result<()> {

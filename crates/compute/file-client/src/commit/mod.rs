@@ -55,7 +55,8 @@ impl Committer {
         }
         let upload = (batch.kind != BatchKind::Patch).then(|| {
             let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
-            let will_be_a_step = !is_part && can_be_a_step(&batch) && session.is_delegated(inode.id);
+            let will_be_a_step =
+                !is_part && self.can_be_a_step(inode, &batch) && session.is_delegated(inode.id);
             self.runtime.spawn(async move {
                 match (is_shared, will_be_a_step) {
                     (false, _) => session.store_scratch(data).await,
@@ -76,7 +77,7 @@ impl Committer {
         written_at: FileTime,
     ) -> bool {
         let is_next = state.pending.sealed().is_empty() && !state.pending.has_part();
-        let is_small = batch.len() <= CREDITED_BYTES_MAX && can_be_a_step(batch);
+        let is_small = batch.len() <= CREDITED_BYTES_MAX && self.can_be_a_step(inode, batch);
         let Some(mode) = batch.kind.commit_mode().filter(|_| is_next && is_small && inode.is_shared()) else {
             return false;
         };
@@ -196,7 +197,7 @@ impl Committer {
             chunks.push(chunk);
         }
         let written_at = inode.state.lock().pending.sealed()[chunks.len() - 1].written_at;
-        if chunks.len() == 1 && !is_part && can_be_a_step(&oldest) {
+        if chunks.len() == 1 && !is_part && self.can_be_a_step(inode, &oldest) {
             let asked_at = Instant::now();
             match self.session.commit_later(
                 inode.id,
@@ -224,10 +225,13 @@ impl Committer {
             }
         }
     }
-}
 
-fn can_be_a_step(batch: &Batch) -> bool {
-    batch.len() <= DEFERRED_BYTES_MAX && batch.piece_count() <= DEFERRED_PIECES_MAX
+    fn can_be_a_step(&self, inode: &Inode, batch: &Batch) -> bool {
+        let is_set_id = || self.session.leased(inode.id).is_none_or(|it| it.mode != it.mode_without_set_id());
+        batch.len() <= DEFERRED_BYTES_MAX
+            && batch.piece_count() <= DEFERRED_PIECES_MAX
+            && !(batch.clears_set_id && is_set_id())
+    }
 }
 
 async fn commit(
@@ -239,7 +243,9 @@ async fn commit(
     written_at: FileTime,
 ) -> Result<()> {
     let asked_at = Instant::now();
-    let attributes = session.commit(inode.id, mode, extents, chunks, written_at).await?;
+    let clears_set_id =
+        inode.state.lock().pending.sealed().iter().take(chunks.len()).any(|it| it.batch.clears_set_id);
+    let attributes = session.commit(inode.id, mode, extents, chunks, written_at, clears_set_id).await?;
     inode.state.lock().learn_own_commit(attributes, asked_at);
     Ok(())
 }

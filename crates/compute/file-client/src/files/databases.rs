@@ -126,7 +126,14 @@ impl Databases {
                 .any(|held| matches!(held.index_sign, Some(IndexSign::Joiner | IndexSign::User)));
             (state.mapping.is_own_index(), is_founder, has_users)
         };
-        if !file.is_mappable() || is_own || lock.mode == LockMode::Unlocked || !may_be_on_an_index(lock) {
+        if !file.is_mappable() || is_own || lock.mode == LockMode::Unlocked {
+            return Ok(None);
+        }
+        if !may_be_on_an_index(lock) {
+            // A reader of an LMDB opens nothing for writing after its index, but locks the byte that has its pid's number.
+            if let Some(thread) = unsupervised.filter(|_| has_users) {
+                self.claim_joined(thread).await?;
+            }
             return Ok(None);
         }
         let sign = match lock.mode {

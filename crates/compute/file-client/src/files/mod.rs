@@ -22,6 +22,7 @@ use crate::Result;
 use crate::coherence::mappings::Mappings;
 use crate::coherence::revalidator::Revalidator;
 use crate::coherence::truncations::Truncations;
+use crate::coherence::truncations::turns::Turn;
 use crate::coherence::watcher::Watcher;
 use crate::commit::Committer;
 use crate::files::locks::Locks;
@@ -95,10 +96,11 @@ impl OpenFiles {
         id: InodeId,
         changes: AttributeChanges,
         user: Option<&Identity>,
+        turn: Option<&mut Turn>,
     ) -> Result<Attributes> {
         let change = self.namespace.set_attributes(id, changes, user);
         match changes.size {
-            Some(_) => self.committer.resize(&*self.inodes.get(id)?, change).await,
+            Some(_) => self.truncations.truncate(&self.inodes.get(id)?, turn, change).await,
             None => change.await,
         }
     }

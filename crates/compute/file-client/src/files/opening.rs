@@ -1,6 +1,6 @@
 //! Opening and creating files.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use fuser::{OpenAccMode, OpenFlags};
@@ -13,12 +13,18 @@ use sk_storage_client::Hold;
 use super::OpenFiles;
 use crate::Result;
 use crate::callers::identity::is_for_running;
+use crate::coherence::resizer::Resizer;
 use crate::coherence::revalidator::Answer;
 use crate::inode::handles::OpenFile;
 use crate::inode::range_reader::RangeReader;
-use crate::inode::{Inode, Layouts, Sharing};
+use crate::inode::{HeldLock, Inode, Layouts, Sharing};
 
 const ELF_MAGIC: &[u8] = b"\x7fELF";
+
+static PROTECTED_REGULAR: LazyLock<u8> = LazyLock::new(|| {
+    let text = std::fs::read_to_string("/proc/sys/fs/protected_regular").unwrap_or_default();
+    text.trim().parse().unwrap_or(u8::MAX)
+});
 
 type Opened = (Answer, Arc<OpenFile>);
 
@@ -157,7 +163,10 @@ impl OpenFiles {
             match self.namespace.lookup(parent, &name).await {
                 Ok(found) => {
                     let opened = self.open_existing(parent, found, &new, flags, user, thread).await;
-                    return opened.inspect_err(|_| self.kernel_cache.forget(found.inode, 1));
+                    match opened.inspect_err(|_| self.kernel_cache.forget(found.inode, 1)) {
+                        Err(FileError::InodeGone) if found.kind == FileKind::Regular => {}
+                        opened => return opened,
+                    }
                 }
                 Err(FileError::NotFound) => {}
                 Err(error) => return Err(error),
@@ -208,15 +217,16 @@ impl OpenFiles {
         user: Option<&Identity>,
         thread: u32,
     ) -> Result<Opened> {
-        // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
-        let is_being_written = self.inodes.get(found.inode)?.state.lock().handles.has_writer();
-        let folder = self.inodes.get(parent)?.state.lock().attributes();
-        if found.kind != FileKind::Regular
-            || is_being_written
-            || !needs_only_permission(&folder, &found, caller)
-        {
-            // This has the kernel start again, with all its checks.
-            return Err(FileError::InodeGone);
+        match found.kind {
+            FileKind::Regular => {}
+            FileKind::Directory => return Err(FileError::IsDirectory),
+            // Only the kernel can follow a link or open a FIFO. This has it start again.
+            _ => return Err(FileError::InodeGone),
+        }
+        let (inode, folder) =
+            (self.inodes.get(found.inode)?, self.inodes.get(parent)?.state.lock().attributes());
+        if may_be_planted(&folder, &found, caller, *PROTECTED_REGULAR) {
+            return Err(FileError::AccessDenied);
         }
         if let Some(user) = user {
             let wanted = match flags.acc_mode() {
@@ -227,19 +237,34 @@ impl OpenFiles {
             sk_file_tree::check_access(user, &found, &self.namespace.xattrs(found.inode).await?, wanted)?;
         }
         if flags.0 & libc::O_TRUNC != 0 {
-            self.set_attributes(found.inode, AttributeChanges { size: Some(0), ..Default::default() }, user)
-                .await?;
+            let _no_writes = self.keep_writes_out(&inode).await;
+            let changes =
+                AttributeChanges { size: Some(0), clears_set_id: user.is_some(), ..Default::default() };
+            self.set_attributes(found.inode, changes, user, None).await?;
         }
         let file = self.open(found.inode, flags, |_, _| Ok(())).await?;
-        Ok((self.revalidator.for_change(found, false, thread).await?, file))
+        // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
+        let no_writes = self.keep_writes_out(&inode).await;
+        let answer = self.revalidator.for_change(found, false, thread).await?;
+        if no_writes.is_some() {
+            self.runtime.spawn(async move {
+                Resizer::outwait_promise(&inode, thread).await;
+                drop(no_writes);
+            });
+        }
+        Ok((answer, file))
+    }
+
+    async fn keep_writes_out(&self, inode: &Arc<Inode>) -> Option<HeldLock> {
+        let has_writer = inode.state.lock().handles.has_writer();
+        if has_writer { self.kernel_cache.hold_lock(inode).await } else { None }
     }
 }
 
-fn needs_only_permission(folder: &Attributes, file: &Attributes, caller: &NewInode) -> bool {
-    let is_set_id = file.mode & 0o6000 != 0;
-    // The kernel refuses this if `fs.protected_regular` is set: see proc_sys_fs(5).
-    let may_be_planted = folder.mode & 0o1000 != 0 && ![caller.uid, folder.uid].contains(&file.uid);
-    !is_set_id && !may_be_planted
+/// Whether this value of `fs.protected_regular` forbids `O_CREAT` for the file: see proc_sys_fs(5).
+fn may_be_planted(folder: &Attributes, file: &Attributes, caller: &NewInode, protection: u8) -> bool {
+    let writers = [0, 0o002, 0o022][usize::from(protection.min(2))];
+    folder.mode & 0o1000 != 0 && folder.mode & writers != 0 && ![caller.uid, folder.uid].contains(&file.uid)
 }
 
 #[cfg(test)]
@@ -248,13 +273,14 @@ mod tests {
     use crate::inode::directory;
 
     #[test]
-    fn the_kernel_judges_a_strangers_file_that_has_just_appeared_in_a_sticky_folder() {
-        let opens = |folder_mode, uid| {
+    fn a_strangers_file_that_has_just_appeared_in_a_sticky_folder_is_judged_as_by_the_kernel() {
+        let opens = |folder_mode, uid, protection| {
             let file = Attributes { kind: FileKind::Regular, uid, ..directory(InodeId(9), 0o666) };
             let (folder, caller) =
                 (directory(InodeId(8), folder_mode), NewInode::new(file.kind, 0o600, 1, 1));
-            needs_only_permission(&folder, &file, &caller)
+            !may_be_planted(&folder, &file, &caller, protection)
         };
-        assert_eq!([opens(0o1777, 2), opens(0o1777, 1), opens(0o777, 2)], [false, true, true]);
+        assert_eq!([opens(0o1777, 2, 1), opens(0o1777, 1, 2), opens(0o777, 2, 2)], [false, true, true]);
+        assert_eq!([opens(0o1777, 2, 0), opens(0o1770, 2, 1), opens(0o1770, 2, 2)], [true, true, false]);
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use sk_protocol::storage::FileError;
 use sk_storage_client::Session;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, RwLockWriteGuard, Semaphore};
 
 use crate::Result;
 use crate::coherence::revalidator::Revalidator;
@@ -47,6 +47,7 @@ pub struct Reader {
     /// A permit is a byte.
     in_flight: Semaphore,
     prefetched_bytes_max: usize,
+    answering: RwLock<()>,
 }
 
 impl Reader {
@@ -64,7 +65,13 @@ impl Reader {
             revalidator,
             in_flight: Semaphore::new(budget.reads_in_flight_bytes as usize),
             prefetched_bytes_max: budget.prefetched_bytes as usize,
+            answering: RwLock::default(),
         }
+    }
+
+    /// No new read is answered until this is dropped.
+    pub async fn hold_answers(&self) -> RwLockWriteGuard<'_, ()> {
+        self.answering.write().await
     }
 
     /// Calls `answer` with consecutive pieces, which are short only at the end of the file.
@@ -87,6 +94,7 @@ impl Reader {
                 state.exposure.note_read(&range);
             }
         }
+        drop(self.answering.read().await);
         self.place_appends(inode).await;
         if range.start == 0 && inode.is_shared() {
             self.session.prefetch_neighbours(inode.id, self.prefetched_bytes_max);

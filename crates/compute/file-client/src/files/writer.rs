@@ -42,6 +42,8 @@ pub struct Write {
     pub append: bool,
     /// Its bytes are in the file already, so only the records of the kernel's cache must follow.
     pub is_committed: bool,
+    /// It is an ordinary user's. Its kernel has cleared only the set-id bits that it knows of.
+    pub clears_set_id: bool,
     /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
     pub sequence: u64,
     pub thread: u32,
@@ -230,7 +232,7 @@ impl Writer {
         let segment = Segment { offset, after: data, before: before.as_deref() };
         state.note_write();
         if !write.is_committed
-            && let Err(needs) = self.push(inode, &mut state, (kind, write.thread), segment, spare)
+            && let Err(needs) = self.push(inode, &mut state, (kind, write), segment, spare)
         {
             return Ok(Err(needs));
         }
@@ -281,7 +283,7 @@ impl Writer {
         &self,
         inode: &Arc<Inode>,
         state: &mut State,
-        (kind, thread): (BatchKind, u32),
+        (kind, write): (BatchKind, Write),
         segment: Segment<&[u8]>,
         spare: Option<Buffer>,
     ) -> Result<(), NeedsBuffer> {
@@ -296,9 +298,9 @@ impl Writer {
             self.inodes.mark_unsettled(inode);
         }
         let unchecked = segment.before.map(|_| state.twins.unchecked(&segment.range()));
-        state.pending.push(segment, unchecked.unwrap_or_default());
+        state.pending.push(segment, unchecked.unwrap_or_default(), write.clears_set_id && inode.is_shared());
         if kind == BatchKind::Append && inode.is_shared() {
-            state.pending.note_appender(thread);
+            state.pending.note_appender(write.thread);
         }
         if needed == LARGE_BYTES {
             self.committer.seal(inode, state);
@@ -358,6 +360,8 @@ impl Writer {
         let (offset, length) = (range.start, range.end - range.start);
         self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
         file.inode.state.lock().twins.zero(range);
-        self.committer.announce(&file.inode).await
+        // A change of size that follows in the same call waits for the mappings itself.
+        let is_resizing = file.inode.state.lock().mapping.is_resizing();
+        if is_resizing { Ok(()) } else { self.committer.announce(&file.inode).await }
     }
 }

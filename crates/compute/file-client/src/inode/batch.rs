@@ -54,6 +54,8 @@ pub struct Batch<Data = Bytes> {
     /// The bytes of a patch whose twins were missing, or lacked one of this machine's own writes. If the file differs from
     /// their twins, that shows no race.
     pub unchecked: Vec<Range<u64>>,
+    /// An ordinary user has made one of its writes.
+    pub clears_set_id: bool,
 }
 
 /// Part of a write. With `before`, only the bytes that differ from it count.
@@ -111,7 +113,7 @@ impl<Data: AsRef<[u8]>> Batch<Data> {
 
 impl Batch<Buffer> {
     pub fn new(kind: BatchKind, data: Buffer) -> Self {
-        Self { kind, pieces: Vec::new(), end: 0, data, unchecked: Vec::new() }
+        Self { kind, pieces: Vec::new(), end: 0, data, unchecked: Vec::new(), clears_set_id: false }
     }
 
     /// Whether a write could join, given a large enough buffer. It is never split, so appends stay whole.
@@ -140,7 +142,17 @@ impl Batch<Buffer> {
 
     pub fn freeze(self) -> (Batch, Room) {
         let (data, room) = self.data.freeze();
-        (Batch { kind: self.kind, pieces: self.pieces, end: self.end, data, unchecked: self.unchecked }, room)
+        (
+            Batch {
+                kind: self.kind,
+                pieces: self.pieces,
+                end: self.end,
+                data,
+                unchecked: self.unchecked,
+                clears_set_id: self.clears_set_id,
+            },
+            room,
+        )
     }
 }
 
@@ -152,6 +164,7 @@ impl Batch {
             end: 0,
             data: Bytes::new(),
             unchecked: Vec::new(),
+            clears_set_id: false,
         }
     }
 

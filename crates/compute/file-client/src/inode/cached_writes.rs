@@ -42,10 +42,6 @@ impl CachedWrites {
         self.pause.flatten()
     }
 
-    pub fn may_be_under_way(&self) -> bool {
-        self.is_announced && self.lock_holders == 0
-    }
-
     pub fn is_idle(&self) -> bool {
         !self.is_announced
     }

@@ -92,6 +92,10 @@ impl Ceiling {
         self.promise.iter_mut().for_each(|promise| promise.is_sent |= promise.at == ticket);
     }
 
+    pub fn has_unsent_promise(&self) -> bool {
+        self.promise.is_some_and(|promise| !promise.is_sent)
+    }
+
     /// Call it while the kernel holds the inode's lock for a request that we have not answered.
     pub fn note_promises_kept(&mut self) {
         self.promise = None;

@@ -106,6 +106,10 @@ pub struct Inode {
     pub mapping_claim: tokio::sync::Mutex<MappingClaim>,
     /// Whether other nodes tell us before they truncate the file.
     pub is_guarded: tokio::sync::Mutex<bool>,
+    /// Held by the truncation that has this node's [turn](crate::coherence::truncations::turns).
+    pub truncating: Arc<tokio::sync::Mutex<()>>,
+    /// Whether a `fallocate` that may extend the file has the inode's lock. It keeps that while this is locked.
+    pub is_extending: tokio::sync::Mutex<bool>,
     pub drops: watch::Sender<Drops>,
     pub fetching_layout: tokio::sync::Mutex<()>,
     /// Held while the lease ends, so that no lock is noted too late.
@@ -129,6 +133,8 @@ impl Inode {
             touching: Default::default(),
             mapping_claim: Default::default(),
             is_guarded: Default::default(),
+            truncating: Default::default(),
+            is_extending: Default::default(),
             drops: Default::default(),
             fetching_layout: Default::default(),
             noted_locks: Default::default(),
@@ -153,6 +159,7 @@ impl Inode {
             (self.state.lock().pending.sealed_count(), self.settled_batches.subscribe());
         let is_outdated = self.state.lock().has_outdated_pages();
         let is_known = |&count: &u64| count >= sealed || !is_outdated;
+        // After a timeout the pages still count as outdated, and are compared or dropped.
         _ = tokio::time::timeout(OWN_COMMIT_TIMEOUT, settled.wait_for(is_known)).await;
     }
 

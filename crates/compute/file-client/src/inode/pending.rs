@@ -86,10 +86,11 @@ impl Pending {
     }
 
     /// `unchecked` is for a patch: see [`Batch::unchecked`].
-    pub fn push(&mut self, segment: Segment<&[u8]>, unchecked: Vec<Range<u64>>) {
+    pub fn push(&mut self, segment: Segment<&[u8]>, unchecked: Vec<Range<u64>>, clears_set_id: bool) {
         let (batch, _) = self.open.as_mut().expect("it has been given a buffer");
         batch.push(segment);
         batch.unchecked.extend(unchecked);
+        batch.clears_set_id |= clears_set_id;
     }
 
     /// The caller must then [queue](Pending::enqueue) the batch, or [say that it is committed](Pending::note_committed_at_once).

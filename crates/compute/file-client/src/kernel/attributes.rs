@@ -8,6 +8,7 @@ use sk_protocol::storage::{AttributeChanges, FileKind, InodeId};
 use super::Volume;
 use crate::callers::jobs::Effect;
 use crate::client::Client;
+use crate::coherence::pinned_pages;
 use crate::inode::{Inode, directory};
 use crate::kernel::placement;
 use crate::kernel_cache::gate::Gate;
@@ -94,7 +95,11 @@ impl Volume {
             caller = caller.with_effect(Effect::Write(inode));
         }
         let job = caller.job().cloned();
+        let mut turn = self.client.truncations.turn_of(inode, thread);
         self.serve_attr(caller, reply, async move |client| {
+            if changes.size.is_some() {
+                pinned_pages::outwait_cut(&client.kernel_cache, &*client.inodes.get(inode)?).await?;
+            }
             if let Some(size) = changes.size.filter(|_| handle.is_some()) {
                 placement::refuse_rollback(&client, &*client.inodes.get(inode)?, size, thread).await?;
             }
@@ -118,7 +123,7 @@ impl Volume {
                     && client.session.leased(inode) == Some(state.attributes())
             };
             let current = client.inodes.get(inode).ok().filter(is_sole_change);
-            let changed = client.files.set_attributes(inode, changes, user.as_ref()).await?;
+            let changed = client.files.set_attributes(inode, changes, user.as_ref(), turn.as_mut()).await?;
             client.standbys.before_showing(inode, job.as_ref()).await?;
             if let Some(known) = current.filter(|_| client.session.is_delegated(inode)) {
                 // Only this call has changed the permissions, and the kernel takes them before it returns.

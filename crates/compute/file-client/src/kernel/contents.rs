@@ -13,13 +13,14 @@ use fuser::{
 use futures::FutureExt;
 use sk_protocol::storage::{AttributeChanges, InodeId};
 
-use super::Volume;
 use super::replies::fail;
+use super::{Volume, is_by_ordinary_user};
 use crate::Result;
 use crate::callers::jobs::{Caller, Effect};
 use crate::client::Client;
 use crate::coherence::pinned_pages;
 use crate::coherence::resizer::{Growth, Resizer};
+use crate::commit::announcements::Resize;
 use crate::files::writer::{Source, Write};
 use crate::inode::buffers::Parked;
 use crate::inode::handles::OpenFile;
@@ -58,6 +59,7 @@ impl IncomingWrite {
                 source,
                 append: flags.0 & libc::O_APPEND != 0,
                 is_committed: false,
+                clears_set_id: source != Source::WriteBack && is_by_ordinary_user(request),
                 sequence: request.request_id().0,
                 thread: request.pid(),
             },
@@ -71,6 +73,13 @@ impl IncomingWrite {
 fn pause(file: &OpenFile, write: Write, length: u32) -> Option<Paused> {
     let bytes = write.offset..write.offset + u64::from(length);
     (write.source == Source::WriteThrough && file.inode.is_shared()).then(|| Gate::pause(&file.inode, bytes))
+}
+
+async fn clear_set_id(client: &Client, inode: &Inode) -> Result<()> {
+    let changes = AttributeChanges { clears_set_id: true, ..Default::default() };
+    client.namespace.set_attributes(inode.id, changes, None).await?;
+    client.kernel_cache.drop_attributes(inode);
+    Ok(())
 }
 
 async fn prepare_answer(
@@ -157,6 +166,11 @@ impl Volume {
                 || self.client.session.is_short_of_room()
                 || self.client.session.awaited_snapshot().is_some()
                 || self.client.session.is_near_quota(known.uid));
+        // Nobody tells a login machine of a `munmap`, but that waits for its write-backs. So does a `sync` on some kernels.
+        let saves_stores = write.source == Source::WriteBack
+            && self.root.is_unsupervised()
+            && (self.misses_syncs || file.inode.state.lock().handles.may_be_mapped_after_close());
+        let waits = waits || saves_stores;
         let clears_set_id = clears_set_id && known.mode != known.mode_without_set_id();
 
         let job = caller.job().cloned().or_else(|| file.job());
@@ -217,15 +231,7 @@ impl Volume {
             let _charge = charge;
             let _locked = (write.source == Source::Direct).then(|| Gate::note_locked(&file.inode));
             if clears_set_id {
-                client
-                    .namespace
-                    .set_attributes(
-                        file.inode.id,
-                        AttributeChanges { clears_set_id, ..Default::default() },
-                        None,
-                    )
-                    .await?;
-                client.kernel_cache.drop_attributes(&file.inode);
+                clear_set_id(&client, &file.inode).await?;
             }
             if is_new_appender {
                 client.truncations.guard(&file.inode).await?;
@@ -244,6 +250,8 @@ impl Volume {
                     client.prepare_for_sync(&file).await?;
                     client.files.sync_write(&file, write.thread, length).await?
                 }
+                // We would never learn whether the kernel passed an error on, so a loss is left to the next call.
+                (false, true) if saves_stores => client.committer.commit_all(&file.inode).await,
                 (false, true) => client.committer.finish_write(&file).await?,
                 (false, false) => {}
             }
@@ -266,7 +274,9 @@ impl Volume {
                 let work = async move |client: Arc<Client>| {
                     // Neighbours can read the bytes before we get them. Only the write itself says where they go.
                     client.prepare_for(Effect::Append(id), job.as_ref()).await?;
-                    pinned_pages::prepare_truncation(&client.kernel_cache, &inode, thread).await;
+                    if client.truncations.prepare(&inode, thread).await {
+                        return Ok(());
+                    }
                     // The kernel ignores our error. Whatever caused it will fail the write's commit too.
                     _ = client.truncations.guard_cached_write(&inode).await;
                     client.resizer.outwait_kernels_drops(&inode, thread).await;
@@ -281,32 +291,41 @@ impl Volume {
 
     pub(super) fn serve_fallocate(
         &self,
-        caller: Caller,
+        request: &Request,
         file: Arc<OpenFile>,
         range: Range<u64>,
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        self.client.files.end_writes_to(file.inode.id);
+        let caller = self.changing(request).with_effect(Effect::Write(file.inode.id));
+        let clears_set_id = is_by_ordinary_user(request);
+        let punches =
+            mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
         let growth = Growth { size: range.end, thread: caller.thread, cached_from: None };
         let growth = (!mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).then_some(growth);
         let work = async move |client: Arc<Client>| {
             let _locked = Gate::note_locked(&file.inode);
-            if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
-                let punching = client.writer.punch(&file, range.clone());
-                // It may be waiting for the mapping of a node whose change of size waits for this lock.
-                match growth {
-                    None => KernelCache::lend_lock_during(&file.inode, punching).await?,
-                    // Two such calls would wait for each other. Callers must expect this error, which tmpfs always gives.
-                    Some(_) if client.committer.is_mapped_elsewhere(&file.inode).await? => {
-                        return Err(sk_protocol::storage::FileError::Unsupported);
-                    }
-                    Some(_) => punching.await?,
-                }
+            if clears_set_id
+                && let known = client.namespace.fetch_attributes(&file.inode).await?
+                && known.mode != known.mode_without_set_id()
+            {
+                clear_set_id(&client, &file.inode).await?;
             }
+            let punching =
+                async { if punches { client.writer.punch(&file, range.clone()).await } else { Ok(()) } };
             if growth.is_some() {
-                client.committer.sync(&file).await?;
-                file.inode.state.lock().kernel_size.let_grow(range.end);
-                client.committer.resize(&file.inode, client.namespace.extend(&file.inode, range.end)).await?;
+                let extension = async {
+                    punching.await?;
+                    client.committer.sync(&file).await?;
+                    file.inode.state.lock().kernel_size.let_grow(range.end);
+                    let change = client.namespace.extend(&file.inode, range.end);
+                    client.committer.with_stores_saved(&file.inode, change).await
+                };
+                client.committer.resize(&file.inode, Resize::Extension, extension).await?;
+            } else {
+                // It may be waiting for the mapping of a node whose change of size waits for this lock.
+                KernelCache::lend_lock_during(&file.inode, punching).await?;
             }
             let promise = prepare_answer(&client, &file, None, growth).await;
             if growth.is_some() {

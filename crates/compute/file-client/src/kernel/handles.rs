@@ -38,6 +38,9 @@ impl Volume {
         let work = async move |client: Arc<Client>| {
             // The kernel opens a file anew to ask about its flags, with the inode's lock held if they are to be set.
             if is_probe || (flags.0 == libc::O_RDONLY && !system_calls::is_opening_in_32_bits(thread).await) {
+                if !is_probe {
+                    client.namespace.fetch_attributes(&*client.inodes.get(inode)?).await?;
+                }
                 return client
                     .files
                     .open_for_probe(inode)
@@ -187,7 +190,7 @@ impl Volume {
             (sk_sys::write_back::DROP_PAGES, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
                 let file = self.file(handle);
                 let work = async move |client: Arc<Client>| {
-                    // Another thread's write may be waiting for the supervisor that asks.
+                    // Another thread's write may be waiting for the supervisor that asks. After a timeout the drop goes on.
                     _ = tokio::time::timeout(WRITE_TIMEOUT, client.kernel_cache.drop_all_pages(&file.inode))
                         .await;
                     Ok(())

@@ -109,6 +109,11 @@ impl Root {
     }
 }
 
+/// Such a user's change to a file's contents clears its set-id bits. A write-back has no user.
+fn is_by_ordinary_user(request: &Request) -> bool {
+    request.uid().is_some_and(|uid| uid != 0)
+}
+
 impl Volume {
     pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path) -> io::Result<Mount> {
         let root = Root(root);

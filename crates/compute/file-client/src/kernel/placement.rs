@@ -46,7 +46,7 @@ pub async fn place(
     match (write.append, may_append) {
         (true, false) => Err(FileError::Invalid),
         (false, true) => {
-            commit_at_end(client, file, write.offset, data).await?;
+            commit_at_end(client, file, write, data).await?;
             Ok(Write { is_committed: true, ..write })
         }
         _ => Ok(write),
@@ -76,9 +76,10 @@ pub async fn refuse_rollback(client: &Client, inode: &Inode, size: u64, thread: 
     if is_rollback { Err(FileError::Invalid) } else { Ok(()) }
 }
 
-/// An append and an ordinary write mean the same only if the file really ends at `offset`, so the bytes are committed on that
+/// An append and an ordinary write mean the same only if the file really ends at their offset, so the bytes are committed on that
 /// condition.
-async fn commit_at_end(client: &Client, file: &OpenFile, offset: u64, data: &[u8]) -> Result<()> {
+async fn commit_at_end(client: &Client, file: &OpenFile, write: Write, data: &[u8]) -> Result<()> {
+    let Write { offset, clears_set_id, .. } = write;
     let (session, inode) = (&client.session, &file.inode);
     client.committer.finish_write(file).await?;
     let chunks = [session.store_or_inline(Bytes::copy_from_slice(data)).await?];
@@ -87,7 +88,10 @@ async fn commit_at_end(client: &Client, file: &OpenFile, offset: u64, data: &[u8
     for _ in 0..ATTEMPTS_MAX {
         if attributes.size == offset {
             let (mode, asked_at) = (CommitMode::IfUnchanged(attributes.version), Instant::now());
-            match session.commit(inode.id, mode, vec![extent], &chunks, SystemTime::now().into()).await {
+            match session
+                .commit(inode.id, mode, vec![extent], &chunks, SystemTime::now().into(), clears_set_id)
+                .await
+            {
                 Err(FileError::ChunkGone) => {}
                 outcome => return outcome.map(|it| inode.state.lock().learn_own_commit(it, asked_at)),
             }

@@ -13,7 +13,7 @@ use sk_sys::stand_in::{self, Role};
 
 use super::contents::IncomingWrite;
 use super::replies::answer_statfs;
-use super::{Volume, convert};
+use super::{Volume, convert, is_by_ordinary_user};
 use crate::callers::jobs::Effect;
 use crate::callers::system_calls;
 use crate::client::Client;
@@ -56,7 +56,10 @@ impl Filesystem for Volume {
         reply: ReplyAttr,
     ) {
         let mut changes = convert::attribute_changes(changes);
-        changes.clears_set_id |= clears_set_id;
+        // The kernel clears only the set-id bits that it knows of.
+        let is_users_truncation =
+            changes.size.is_some() && is_by_ordinary_user(request) && !self.root.is_scratch();
+        changes.clears_set_id |= clears_set_id || is_users_truncation;
         self.serve_setattr(request, self.root.inode(ino), changes, handle, reply);
     }
 
@@ -346,9 +349,7 @@ impl Filesystem for Volume {
         reply: ReplyEmpty,
     ) {
         let file = self.file(handle);
-        self.client.files.end_writes_to(file.inode.id);
-        let caller = self.changing(request).with_effect(Effect::Write(file.inode.id));
-        self.serve_fallocate(caller, file, offset..offset + length, mode, reply);
+        self.serve_fallocate(request, file, offset..offset + length, mode, reply);
     }
 
     fn lseek(

@@ -45,6 +45,7 @@ impl Paused {
         let awaits_us = |pages: &Range<u64>| locked_page.is_some_and(|page| pages.contains(&page));
         let mut drops = inode.drops.subscribe();
         _ = drops.wait_for(|drops| drops.passes.iter().all(awaits_us)).await;
+        // After a timeout the drop is still under way, which keeps the next reads suspect.
         _ = tokio::time::timeout(LOCKED_PAGE_TIMEOUT, drops.wait_for(|drops| drops.passes.is_empty())).await;
         inode.state.lock().exposure.settle();
     }

@@ -116,6 +116,7 @@ impl MappedPages {
     async fn run(pages: Weak<Self>) {
         let (mut spared, mut sweep_at) = (Blocks::default(), Instant::now());
         while let Some(pages) = pages.upgrade() {
+            // After a timeout a sweep is due.
             _ = tokio::time::timeout_at(sweep_at.into(), pages.wake.notified()).await;
             let due = std::mem::take(&mut *pages.due.lock());
             pages.evict_blocks(due, &mut spared).await;

@@ -16,6 +16,7 @@ use std::time::Duration;
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::join;
+use rustix::fs::{Advice, fadvise};
 use sk_fuse::{Mount, PageCache, PageCacheLimits, ProbeState};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{FileKind, InodeId};
@@ -91,6 +92,7 @@ fn evict(
             runtime.spawn(drop_between_writes(gate.clone(), notifiers.clone(), inode.clone(), range));
         let (tell, dropped) = std::sync::mpsc::channel();
         runtime.spawn(async move { tell.send(dropping.await.is_ok()) });
+        // After a timeout the drop goes on.
         _ = dropped.recv_timeout(timeout);
     }
 }
@@ -184,6 +186,12 @@ impl KernelCache {
         let (gate, notifiers) = (self.gate.clone(), self.notifiers.clone());
         sk_colocation::unpin();
         _ = self.runtime.spawn(drop_between_writes(gate, notifiers, inode.clone(), WHOLE_FILE)).await;
+    }
+
+    /// The same. A drop stops at each page that is being read, so the pages that nobody maps are evicted first.
+    pub async fn drop_around_reads(&self, inode: &Arc<Inode>) {
+        self.prober.with_file(inode.id, |file| Ok(fadvise(file, 0, None, Advice::DontNeed)?)).await;
+        self.drop_all_pages(inode).await;
     }
 
     /// Returns once the kernel has sent us all that has been stored to the file's mappings.

@@ -98,9 +98,11 @@ impl MovedFolders {
         let prober = self.kernel_cache.prober();
         self.note_question(thread, inode.id);
         while let Some(Sighting { folder, place: (parent, name), goal, .. }) = self.take_sighting(thread) {
+            // After a timeout the thread's own lookup moves the folder, or its call fails with `ESTALE`.
             _ = timeout(LOOKUP_TIMEOUT, prober.look_up(parent, vec![name])).await;
             self.note_parent(folder, parent);
             if let Some(goal) = goal {
+                // After a timeout the same holds for the new name.
                 _ = timeout(LOOKUP_TIMEOUT, self.look_up_new_name(thread, goal)).await;
             }
         }

@@ -119,6 +119,15 @@ impl Namespace {
         Ok(())
     }
 
+    /// Gives attributes that no other machine had changed by the time of the call.
+    pub async fn fetch_attributes(&self, inode: &Inode) -> Result<Attributes> {
+        if !inode.is_shared() {
+            return Ok(inode.state.lock().visible_attributes());
+        }
+        let asked_at = Instant::now();
+        Ok(inode.learn(self.session.attributes(inode.id).await?, asked_at))
+    }
+
     pub async fn xattrs(&self, id: InodeId) -> Result<Xattrs> {
         let Ok(inode) = self.inodes.get(id) else { return Ok(Xattrs::new()) };
         self.refresh_attributes(&inode).await?;
@@ -146,7 +155,9 @@ impl Namespace {
         if let Some(attributes) = self.defer_times(&inode, changes) {
             return Ok(attributes);
         }
-        if changes.size.is_some() || changes.modified.is_some() {
+        // An earlier write's commit must not clear the set-id bits that are set now.
+        let sets_id = changes.mode.is_some_and(|mode| mode & 0o6000 != 0);
+        if changes.size.is_some() || changes.modified.is_some() || sets_id {
             self.committer.commit_all(&inode).await;
         }
         if changes.size.is_some_and(|size| size < inode.state.lock().size()) {

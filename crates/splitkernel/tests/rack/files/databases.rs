@@ -111,6 +111,16 @@ fn two_login_machines_that_both_join_an_index_late_do_not_both_commit() {
     assert_eq!(second.ask("open('index', O_RDWR)"), "EBUSY");
 }
 
+/// These are the calls of an LMDB that is opened only for reading, up to its first transaction.
+#[test]
+fn a_reader_on_a_login_machine_is_refused_an_index_that_another_machine_has_mapped() {
+    let rack = Rack::up("");
+    let (mut job, mut reader) = (Puppet::on(&rack, "compute-0"), user_in(rack.files()));
+    job.run("f = open('index', O_CREAT | O_RDWR); ftruncate(f, 8192); m = mmap.mmap(f, 0)");
+    reader.run("f = open('index', O_RDWR); lockf(f, LOCK_SH, 1); m = mmap.mmap(f, 0)");
+    assert_eq!(reader.ask("lockf(f, LOCK_EX | LOCK_NB, 1, 54321)"), "EBUSY");
+}
+
 #[test]
 fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
     let (rack, job, mut other_node) = Puppet::pair();

@@ -5,6 +5,16 @@ use sk_testkit::{CuttableLink, Rack, wait_until};
 use super::Puppet;
 
 #[test]
+fn a_close_frees_a_lock_whatever_its_thread_is_called() {
+    let (_rack, mut holder, mut other) = Puppet::pair();
+    holder.run("import ctypes, threading; f = open('file', O_CREAT | O_WRONLY); dup(f); lockf(f, LOCK_EX)");
+    holder
+        .run("thread = threading.Thread(None, lambda: (ctypes.CDLL(None).prctl(15, b'sk-agent'), close(f)))");
+    holder.run("thread.start(); thread.join()");
+    other.run("lockf(open('file', O_WRONLY), LOCK_EX | LOCK_NB)");
+}
+
+#[test]
 fn a_lock_revalidates_and_an_unlock_publishes() {
     let (_rack, mut first, mut second) = Puppet::pair();
     for lock in ["flock", "lockf"] {

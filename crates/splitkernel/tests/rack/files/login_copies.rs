@@ -29,6 +29,11 @@ fn a_login_machine_copies_a_tree_in_and_out_in_fewer_requests_than_it_has_files(
     login.run("[(makedirs(f'tree/{n // 50}', exist_ok=True), Path(f'tree/{n // 50}/{n}').write_text(str(n) * n)) for n in range(1500)]");
     let entries = log_entries_for(&rack, &mut login, "sh('rsync -a --inplace tree other')");
     assert!(entries < 1500, "{entries} log entries for 1,500 files");
+    let entries = log_entries_for(&rack, &mut login, "sh('rsync -a tree/ other/renamed')");
+    assert!(
+        entries < 1500 + 1500,
+        "{entries} log entries for 1,500 files, and their renames, which are each saved"
+    );
 
     rack.shell("", "cp -a /rack/tree /rack/copy");
     let before = names_requests(&rack);
@@ -80,5 +85,7 @@ fn a_mount_with_write_behind_that_goes_silent_is_soon_given_up_and_confirms_noth
     mount.signal(Signal::CONT);
     wait_until("the mount has failed", || !sk_testkit::procfs::is_alive(mount.process.pid()));
     assert_eq!(login.ask(&format!("fsync(open({:?}, O_RDONLY))", mount.folder)), "ENOTCONN");
+    let restart = sk_testkit::finish(rack.command("mount --write-behind").arg(&mount.folder));
+    assert!(restart.stderr.contains("may not have been saved; run `umount"), "{restart:?}");
     rustix::mount::unmount(&mount.folder, rustix::mount::UnmountFlags::DETACH).unwrap();
 }

@@ -120,7 +120,7 @@ fn a_mount_that_is_stopped_while_the_storage_nodes_pause_saves_the_stores_to_its
     user.run("a.raw = b.raw = b'x' * 8192");
     let storage = ["storage-0", "storage-1", "storage-2"];
     storage.iter().for_each(|node| rack.freeze(node));
-    user.run("unmap(a)");
+    user.run("import threading; thread = threading.Thread(None, unmap, None, [a]); thread.start(); thread.join(0.5)");
     mount.signal(Signal::TERM);
     std::thread::sleep(std::time::Duration::from_secs(3));
     storage.iter().for_each(|node| rack.resume(node));

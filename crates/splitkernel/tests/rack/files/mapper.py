@@ -29,3 +29,7 @@ def unmap(mapping):
 
 def punch(file, offset, length):
     checked(libc.fallocate(file, 3, c.c_long(offset), c.c_long(length)))
+
+
+def zero(file, offset, length):
+    checked(libc.fallocate(file, 16, c.c_long(offset), c.c_long(length)))

@@ -384,6 +384,18 @@ while time.monotonic() < end:
     assert_eq!(puppets.each_mut().map(Puppet::outcome), ["None"; 3]);
 }
 
+/// Nobody tells a login machine's mount of the `munmap`.
+#[test]
+fn a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_read_elsewhere_at_once() {
+    let rack = Rack::up("");
+    let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    user.run(&format!("chdir({:?})", rack.files()));
+    for byte in 1..=200 {
+        user.run(&fill_after_close(byte));
+        assert_eq!(reader.ask(LAST_BYTE), byte.to_string(), "it was read too soon");
+    }
+}
+
 mod known_issues {
     use std::time::Instant;
 
@@ -410,34 +422,20 @@ mod known_issues {
         let mut user = Puppet::on_login_machine();
         user.run(&format!("chdir({:?}); Path('file').write_bytes(bytes(1 << 18))", rack.files()));
         let mut puppets = [first, second, user];
-        sk_testkit::may_fail_with("a machine stalled", || {
-            for (index, puppet) in puppets.iter_mut().enumerate() {
-                puppet.run(&format!("index, longest = {index}, 0"));
-                puppet.begin(&format!("exec({:?}); longest < 3", include_str!("map_and_truncate.py")));
-            }
-            let outcomes = puppets.each_mut().map(Puppet::outcome);
-            assert!(outcomes.iter().all(|it| it == "True" || it == "False"), "{outcomes:?}");
-            assert_eq!(outcomes, ["True"; 3], "a machine stalled");
+        for (index, puppet) in puppets.iter_mut().enumerate() {
+            puppet.run(&format!("index, longest = {index}, 0"));
+            puppet.begin(&format!("exec({:?}); longest < 3", include_str!("map_and_truncate.py")));
+        }
+        let outcomes = puppets.each_mut().map(Puppet::outcome);
+        assert!(outcomes.iter().all(|it| it == "True" || it == "False"), "{outcomes:?}");
+        sk_testkit::must_fail_with("a machine stalled", || {
+            assert_eq!(outcomes, ["True"; 3], "a machine stalled")
         });
     }
 }
 
 mod limits {
     use super::*;
-
-    /// Nobody tells a login machine's mount of the `munmap`.
-    #[test]
-    fn a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_read_elsewhere_at_once() {
-        let rack = Rack::up("");
-        let (mut user, mut reader) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
-        user.run(&format!("chdir({:?})", rack.files()));
-        sk_testkit::must_fail_with("it was read too soon", || {
-            for byte in 1..=200 {
-                user.run(&fill_after_close(byte));
-                assert_eq!(reader.ask(LAST_BYTE), byte.to_string(), "it was read too soon");
-            }
-        });
-    }
 
     #[test]
     fn a_write_to_a_file_that_was_seen_is_kept_though_a_timer_kills_its_thread() {

@@ -21,6 +21,7 @@ mod model;
 mod permissions;
 mod quotas;
 mod racing_names;
+mod racing_resizes;
 mod remount;
 mod scratch;
 mod sharing;

@@ -155,3 +155,28 @@ fn a_folder_that_was_closed_is_closed_to_whoever_is_busy_inside() {
         assert_eq!([guest.ask("open('secret', O_RDONLY)"), guest.ask("listdir()")], ["EACCES"; 2]);
     }
 }
+
+#[test]
+fn an_ordinary_users_change_clears_the_set_id_bits_that_were_set_before_it() {
+    let rack = Rack::up("");
+    let mut user = puppet_of(&rack.account(USER), "compute-0");
+    let changes = ["write(f, b'x')", "ftruncate(f, 1)", "posix_fallocate(f, 0, 9999)"];
+    for (number, change) in changes.into_iter().enumerate() {
+        for access in ["O_WRONLY", "O_RDWR"] {
+            let (name, mode) = (format!("{number}{access}"), "oct(fstat(f).st_mode & 0o7777)");
+            let path = rack.files().join(&name);
+            user.run(&format!("f = open('{name}', O_CREAT | {access})"));
+            fs::set_permissions(&path, Permissions::from_mode(0o6755)).unwrap();
+            user.run(&format!("{change}; fsync(f)"));
+            assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o755, "{change} by {access}");
+            assert_eq!(
+                user.ask(&format!("{change}; fchmod(f, 0o4755); fsync(f); {mode}")),
+                "'0o4755'",
+                "{change}"
+            );
+
+            user.run(&format!("f = open('/tmp/{name}', O_CREAT | {access}); fchmod(f, 0o4755)"));
+            assert_eq!(user.ask(&format!("{change}; {mode}")), "'0o755'", "{change} by {access} in /tmp");
+        }
+    }
+}

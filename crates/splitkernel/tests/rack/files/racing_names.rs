@@ -47,6 +47,19 @@ fn a_lock_file_with_an_acl_opens_while_another_node_makes_and_removes_it() {
 }
 
 #[test]
+fn a_file_that_is_being_written_opens_while_another_node_makes_and_removes_its_name() {
+    let rack = Rack::up("--compute 2");
+    let (mut first, mut second) = (Puppet::on(&rack, "compute-0"), Puppet::on(&rack, "compute-1"));
+    // The name keeps coming back for a file that the other node has open for writing.
+    second.run("held = open('file', O_CREAT | O_RDWR, 0o4755); import ctypes; libc = ctypes.CDLL(None)");
+    first.run("import ctypes; libc = ctypes.CDLL(None)");
+    super::coherence::keep_doing(&mut first, "libc.link(b'file', b'lock'), libc.unlink(b'lock')");
+    super::coherence::keep_doing(&mut first, "libc.link(b'file', b'lock'), libc.unlink(b'lock')");
+    super::coherence::keep_doing(&mut second, "pwrite(held, b'x', 0)");
+    second.run("[close(open('lock', O_CREAT | O_WRONLY | n % 2 * O_TRUNC)) for n in range(1000)]");
+}
+
+#[test]
 fn dot_dot_is_right_after_a_rename_has_raced_a_swap() {
     let (_rack, mut job, mut swapper) = Puppet::pair();
     swapper.run("import ctypes; libc = ctypes.CDLL(None)");

@@ -58,3 +58,18 @@ fn binds_of_a_mount_come_back_with_it_and_keep_their_restrictions() {
         fs::remove_file(file).unwrap();
     });
 }
+
+#[test]
+fn a_mount_that_has_been_cut_off_for_the_grace_time_serves_no_cached_bytes_to_a_holder_of_a_lock() {
+    let (rack, mut user) = (impatient_rack(), Puppet::on_login_machine());
+    fs::write(rack.files().join("file"), "old").unwrap();
+    user.run(&format!("f = open({:?}, O_RDONLY); flock(f, LOCK_SH); read(f, 3)", rack.files().join("file")));
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    user.run("import threading, time; time.sleep(6); seen = []");
+    user.run("thread = threading.Thread(None, lambda: seen.append(pread(f, 3, 0))); thread.start()");
+    let seen = user.ask("thread.join(1); seen");
+    storage.iter().for_each(|node| rack.resume(node));
+    assert_eq!(seen, "[]");
+    user.run("thread.join()");
+}

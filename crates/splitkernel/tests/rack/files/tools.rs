@@ -73,3 +73,22 @@ fn going_back_in_a_listing_skips_no_name_after_others_are_removed() {
         rack.run(&format!("-D {folder}"), &["perl", "-e", include_str!("seekdir.pl")]).succeeded();
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_file_that_another_node_has_cached_has_the_time_of_its_last_write() {
+        let (_rack, mut writer, mut other) = Puppet::pair();
+        writer.run("Path('target').touch()");
+        sk_testkit::must_fail_with("its time has moved", || {
+            for _ in 0..20 {
+                other.run("[Path('target').read_bytes() for _ in range(200)]");
+                let written_at =
+                    writer.ask("f = open('target', O_WRONLY); write(f, b'x'); fstat(f).st_mtime_ns");
+                writer.run("close(f)");
+                assert_eq!(other.ask("stat('target').st_mtime_ns"), written_at, "its time has moved");
+            }
+        });
+    }
+}

@@ -140,3 +140,20 @@ fn a_file_that_was_written_a_while_ago_is_truncated_without_asking_its_writer() 
         waits == "False"
     });
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_file_that_was_written_a_while_ago_is_truncated_without_asking_a_login_machine() {
+        let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+        let (mount, mut job) = (SecondMount::of(&rack), Puppet::on(&rack, "compute-0"));
+        std::fs::write(rack.files().join("file"), [b'o'; 1000]).unwrap();
+        user.run(&format!("f = open({:?}, O_RDWR); write(f, b'n'); fsync(f)", mount.folder.join("file")));
+        job.run(&format!("{THREADS}; import time; time.sleep(3)"));
+        mount.signal(Signal::STOP);
+        let waits = job.ask("start(1, lambda: truncate('file', 999)).is_alive()");
+        mount.signal(Signal::CONT);
+        sk_testkit::must_fail_with("it waits", || assert_eq!(waits, "False", "it waits"));
+    }
+}

@@ -53,10 +53,19 @@ impl Session {
         extents: Vec<Extent>,
         chunks: &[StoredChunk],
         written_at: FileTime,
+        clears_set_id: bool,
     ) -> Result<Attributes, FileError> {
+        let clears_set_id = clears_set_id && self.has_version(Version(14)).await?;
         self.change_naming(chunks, || {
             let chunks = chunks.iter().map(StoredChunk::describe).collect();
-            Change::Commit(Commit { inode, mode: mode.clone(), extents: extents.clone(), chunks, written_at })
+            Change::Commit(Commit {
+                inode,
+                mode: mode.clone(),
+                extents: extents.clone(),
+                chunks,
+                written_at,
+                clears_set_id,
+            })
         })
         .await
     }

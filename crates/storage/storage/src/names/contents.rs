@@ -25,7 +25,7 @@ impl Names {
         room: InlineRoom,
         now: FileTime,
     ) -> Outcome<InodeId> {
-        let Commit { inode: id, mode, mut extents, chunks, written_at } = commit;
+        let Commit { inode: id, mode, mut extents, chunks, written_at, clears_set_id } = commit;
         let inode = self.tree.inode(id)?;
         let file = inode.file()?;
         let is_overtaken = match &mode {
@@ -56,7 +56,7 @@ impl Names {
         }
         let inode = self.tree.inode_mut(id)?;
         inode.attributes.size = size;
-        inode.mark_written(written_at, now);
+        inode.mark_written(written_at, clears_set_id, now);
         Ok(id)
     }
 

@@ -129,6 +129,7 @@ fn commit(inode: InodeId, mode: CommitMode, offset: u64, chunk: &NewChunk) -> Ch
         extents,
         chunks: vec![chunk.clone()],
         written_at: FileTime::default(),
+        clears_set_id: false,
     })
 }
 

@@ -84,6 +84,7 @@ impl CachedListings {
 
     /// For the end of the lease, since an open handle may be rewound.
     pub async fn invalidate(&self, inode: &Arc<Inode>) {
+        // After a timeout the drop goes on, and no new handle uses the listing.
         _ = tokio::time::timeout(DROP_TIMEOUT, self.kernel_cache.drop_all_pages(inode)).await;
     }
 }

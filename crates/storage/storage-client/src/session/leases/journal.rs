@@ -132,6 +132,7 @@ mod tests {
             extents: Vec::new(),
             chunks,
             written_at: Default::default(),
+            clears_set_id: false,
         };
         let link = Change::Link { inode, parent: InodeId::FILES, name: "name".into() };
         for (change, most) in [(Change::Commit(commit), 128), (link, 8192)] {

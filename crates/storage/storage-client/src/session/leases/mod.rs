@@ -247,8 +247,14 @@ impl Session {
         may_join: bool,
     ) -> std::result::Result<Attributes, Box<StoredChunk>> {
         let Some(leases) = self.leases() else { return Err(chunk.into()) };
-        let commit =
-            Commit { inode, mode, extents: extents.into(), chunks: vec![chunk.describe()], written_at };
+        let commit = Commit {
+            inode,
+            mode,
+            extents: extents.into(),
+            chunks: vec![chunk.describe()],
+            written_at,
+            clears_set_id: false,
+        };
         let step =
             Step { change: Change::Commit(commit), number: None, at: sk_sys::clock::file_time().into() };
         let mut state = leases.state.lock();

@@ -8,27 +8,32 @@
 //! [`LockFamily::Size`]. A truncation is then refused, and takes a second lock. The guard sees that, keeps its writers
 //! out by the inode's lock, and makes way until the truncation is over and its kernel has the new size.
 
+pub mod turns;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_protocol::storage::{Change, FileError, GUARDING, Lock, LockFamily, LockMode, TRUNCATING};
 use sk_storage_client::Session;
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use self::turns::Turns;
 use crate::Result;
 use crate::coherence::pace::Paces;
 use crate::coherence::resizer::Resizer;
 use crate::commit::Committer;
-use crate::inode::{HeldLock, Inode};
+use crate::inode::Inode;
 use crate::kernel_cache::KernelCache;
 
-/// No call but a `write` through the cache holds another node's truncation up for longer than this.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Nor does a truncation that is stuck hold writers up for longer.
+/// A truncation that is stuck holds other nodes' writers up for no longer than this.
 const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A truncation then fails. An honest `write` waits for its memory no longer than the grace time.
 const GUARD_TIMEOUT: Duration = Duration::from_secs(120);
+/// It fails sooner if it could not wait before its turn, and the guard's node may be waiting for this one's mapping.
+const LATE_GUARD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A recall waits until these are stored, one commit each.
 const NOTED_GUARDS_MAX: usize = 32;
 /// Each file that a job guards makes a truncation of its others wait longer.
@@ -42,6 +47,8 @@ pub struct Truncations {
     resizer: Arc<Resizer>,
     paces: Paces,
     places_for_notes: Arc<Semaphore>,
+    turns: Mutex<Turns>,
+    runtime: Handle,
 }
 
 fn lock_on(purpose: u64, mode: LockMode) -> Lock {
@@ -60,15 +67,25 @@ impl Truncations {
         resizer: Arc<Resizer>,
     ) -> Self {
         let places_for_notes = Semaphore::new(NOTED_GUARDS_MAX).into();
-        Self { session, kernel_cache, committer, resizer, paces: Paces::default(), places_for_notes }
+        Self {
+            session,
+            kernel_cache,
+            committer,
+            resizer,
+            paces: Paces::default(),
+            places_for_notes,
+            turns: Mutex::default(),
+            runtime: Handle::current(),
+        }
     }
 
     /// Call it when the file has a new handle or a new kind of writer, and then bring the kernel's size down.
     pub async fn guard(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         if needs_guard(inode) {
             let mut is_guarded = inode.is_guarded.lock().await;
-            if !*is_guarded && !self.note_under_lease(inode) {
+            if !*is_guarded && !self.is_guarded_by_lease(inode).await? {
                 self.store_guard(inode, &mut is_guarded).await?;
+                self.let_truncations_pass(inode).await?;
             }
         }
         Ok(())
@@ -80,6 +97,12 @@ impl Truncations {
         let outcome = self.guard(inode).await;
         self.resizer.finish_shrinking(inode).await;
         outcome
+    }
+
+    /// A truncation that has asked for the way may have recalled the leases before this one was granted.
+    async fn is_guarded_by_lease(&self, inode: &Inode) -> Result<bool> {
+        let is_in_time = inode.state.lock().guard.is_noted() || self.session.is_delegated(inode.id);
+        Ok(self.note_under_lease(inode) && (is_in_time || !self.is_held_elsewhere(inode, TRUNCATING).await?))
     }
 
     /// Says whether a lease keeps truncations out. Its end then finds the note.
@@ -172,7 +195,7 @@ impl Truncations {
     /// Its next `write` takes the guard again.
     async fn forget_idle_writer(&self, inode: &Arc<Inode>) {
         let is_idle = inode.state.lock().guard.time_since_cached_write() > Some(IDLE_TIME);
-        if is_idle && let Some(_no_writes) = self.keep_writes_out(inode).await {
+        if is_idle && let Some(_no_writes) = self.kernel_cache.hold_lock(inode).await {
             inode.state.lock().guard.forget_cached_writes();
         }
     }
@@ -181,28 +204,28 @@ impl Truncations {
         if self.session.is_delegated(inode.id) || !self.is_held_elsewhere(inode, TRUNCATING).await? {
             return Ok(());
         }
-        let no_writes = self.keep_writes_out(inode).await;
-        _ = timeout(WRITE_TIMEOUT, self.committer.commit_all(inode)).await;
+        let no_writes = self.kernel_cache.hold_lock(inode).await;
+        self.committer.commit_all(inode).await;
         let _turn = inode.is_guarded.lock().await;
-        self.set(inode, GUARDING, LockMode::Unlocked).await?;
-        _ = timeout(TRUNCATION_TIMEOUT, self.await_free(inode, TRUNCATING)).await;
-        self.set(inode, GUARDING, LockMode::Shared).await?;
+        self.let_truncations_pass(inode).await?;
         if no_writes.is_some() {
             self.resizer.finish_shrinking(inode).await;
         }
         Ok(())
     }
 
-    /// Gives up on any other holder of the inode's lock, which may be waiting for the truncating node.
-    async fn keep_writes_out(&self, inode: &Arc<Inode>) -> Option<HeldLock> {
-        let mut holding = std::pin::pin!(self.kernel_cache.hold_lock(inode));
-        loop {
-            match timeout(WRITE_TIMEOUT, &mut holding).await {
-                Ok(held) => return held,
-                Err(_) if inode.state.lock().cached_writes.may_be_under_way() => {}
-                Err(_) => return None,
-            }
+    /// Gives up the guard while another node wants to truncate. Each side locks before it looks, so one of them sees the other.
+    async fn let_truncations_pass(&self, inode: &Inode) -> Result<()> {
+        let began = Instant::now();
+        while let Some(patience) = TRUNCATION_TIMEOUT.checked_sub(began.elapsed())
+            && self.is_held_elsewhere(inode, TRUNCATING).await?
+        {
+            self.set(inode, GUARDING, LockMode::Unlocked).await?;
+            // After a timeout the guard is back, so that truncation is refused and asks again.
+            _ = timeout(patience, self.await_free(inode, TRUNCATING)).await;
+            self.set(inode, GUARDING, LockMode::Shared).await?;
         }
+        Ok(())
     }
 
     /// For a truncation that was refused with `Locked`. No `write` to the file may be under way on this node.
@@ -227,21 +250,28 @@ impl Truncations {
         outcome
     }
 
+    async fn ask_for_way(&self, inode: &Inode) -> Result<()> {
+        loop {
+            match self.set(inode, TRUNCATING, LockMode::Exclusive).await {
+                Err(FileError::Locked) => self.await_free(inode, TRUNCATING).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn await_way(&self, inode: &Inode, patience: Duration) -> Result<()> {
+        timeout(patience, self.await_free(inode, GUARDING)).await.map_err(|_| FileError::Mapped)?
+    }
+
     async fn take_turn<T, Attempt: Future<Output = Result<T>>>(
         &self,
         inode: &Inode,
         truncate: impl Fn() -> Attempt,
     ) -> Result<T> {
-        while let Err(error) = self.set(inode, TRUNCATING, LockMode::Exclusive).await {
-            match error {
-                FileError::Locked => self.await_free(inode, TRUNCATING).await?,
-                error => return Err(error),
-            }
-        }
+        self.ask_for_way(inode).await?;
+        let may_be_awaited = inode.state.lock().mapping.is_claimed();
         loop {
-            timeout(GUARD_TIMEOUT, self.await_free(inode, GUARDING))
-                .await
-                .map_err(|_| FileError::Mapped)??;
+            self.await_way(inode, if may_be_awaited { LATE_GUARD_TIMEOUT } else { GUARD_TIMEOUT }).await?;
             match truncate().await {
                 Err(FileError::Locked) => {}
                 outcome => return outcome,

@@ -1,0 +1,70 @@
+//! Two nodes that map a file change its size at the same moment.
+
+use sk_testkit::Rack;
+
+use super::Puppet;
+use super::mapped_turns::mapper;
+
+/// Each has its number as `me`, and a file of 1 MiB as `f` and `m`.
+fn resizers() -> (Rack, [Puppet; 2]) {
+    let rack = Rack::up("--compute 2");
+    std::fs::write(rack.files().join("file"), vec![0; 1 << 20]).unwrap();
+    let mut puppets = [0, 1].map(|index| {
+        let mut puppet = mapper(&rack, &format!("compute-{index}"));
+        puppet.run(&format!("exec({:?}); me = {index}", include_str!("resizer.py")));
+        puppet.run("m, f = mapped('file', 64 << 20), open('file', O_RDWR)");
+        puppet
+    });
+    ask_both(&mut puppets, [&format!("link = connect({:?}, me)", rack.dir()); 2]);
+    (rack, puppets)
+}
+
+fn ask_both(puppets: &mut [Puppet; 2], lines: [impl AsRef<str>; 2]) -> [String; 2] {
+    puppets.iter_mut().zip(lines).for_each(|(puppet, line)| puppet.begin(line.as_ref()));
+    puppets.each_mut().map(Puppet::outcome)
+}
+
+#[test]
+fn an_extension_has_reached_the_mapping_of_a_node_that_is_extending_the_file_too() {
+    let (_rack, mut puppets) = resizers();
+    for (number, call) in ["posix_fallocate", "zero"].into_iter().enumerate() {
+        let line = format!(
+            "page = lambda n, node: (300 + {number} * 50 + 2 * n + node) << 12; \
+             sum(at_once(link, lambda: {call}(f, page(n, me), 4096), lambda: reaches(m, page(n, 1 - me))) for n in range(20))"
+        );
+        assert_eq!(ask_both(&mut puppets, [&line; 2]), ["20"; 2], "{call}");
+    }
+}
+
+#[test]
+fn a_truncation_has_reached_the_mapping_of_a_node_that_is_truncating_the_file_too() {
+    let (_rack, mut puppets) = resizers();
+    // Whichever call comes last, the first node's leaves a zero in the place of the second node's store.
+    let line = r"sum(at_once(link, lambda: ftruncate(f, 9000 + n if me else 100), lambda: m[200] == b'\0' or not me) for n in range(20) if not (me and m.__setitem__(200, 1)))";
+    assert_eq!(ask_both(&mut puppets, [line; 2]), ["20"; 2]);
+}
+
+#[test]
+fn no_two_changes_of_a_mapped_files_size_stall_each_other() {
+    let (_rack, mut puppets) = resizers();
+    let (zero, truncate) = ("zero(f, fstat(f).st_size, 4096)", "ftruncate(f, (1 << 20) + n % 3 * 50000)");
+    let mut assert_brisk = |calls: [&str; 2]| {
+        let lines = calls.map(|call| format!("slowest(lambda n: {call}, m, me * 8192) < 3"));
+        assert_eq!(ask_both(&mut puppets, lines), ["True"; 2], "{calls:?}");
+    };
+    assert_brisk([
+        truncate,
+        "write(log if n else globals().setdefault('log', open('file', O_WRONLY | O_APPEND | O_SYNC)), b'x')",
+    ]);
+    assert_brisk([zero, zero]);
+    assert_brisk([truncate, zero]);
+}
+
+#[test]
+fn a_truncation_that_the_kernel_refuses_holds_up_no_other_node() {
+    let (_rack, [mut refused, mut other]) = resizers();
+    refused.run("import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))");
+    assert_eq!(refused.ask("ftruncate(f, 3 << 20)"), "EFBIG");
+    other.run("ftruncate(f, 100)");
+    refused.run("ftruncate(f, 50)");
+}

@@ -1,0 +1,15 @@
+# A contended `O_CREAT` gave `ESTALE`
+
+**Found by.** An independent test of the file client, by a model.
+
+**How it showed.** Nodes kept making and removing one name. An `open` with `O_CREAT` gave `ESTALE` if the file had a writer on its node, was set-id, or was a stranger's in a sticky folder.
+
+**Cause.** When another node had made the name first, we left those cases to the kernel's retry, of which there is one.
+
+**Fix.** The file client opens every regular file itself, and goes on until it has made or opened one. It applies `fs.protected_regular`, and clears set-id bits for `O_TRUNC`. Beside a writer, it holds the inode's lock until the kernel has taken the answer's size.
+
+**Test.** `a_file_that_is_being_written_opens_while_another_node_makes_and_removes_its_name`, which failed before.
+
+**Cost.** Such an `open` waits for a `write` under way, with its folder locked.
+
+**Left.** A symbolic link or a FIFO at that name is still left to the retry, since the answer to a creation must be a regular file. [Moved folders](moved-folder-is-stale.md) give `ESTALE` inside the kernel, after our answer.

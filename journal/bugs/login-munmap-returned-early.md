@@ -1,0 +1,15 @@
+# `munmap` on a login machine returned before its stores were saved
+
+**Found by.** A review of the manual's limits, by a model.
+
+**How it showed.** A program mapped a file, closed it, filled it and unmapped it. A job that was then told to read it got the old bytes.
+
+**Cause.** Nobody tells a login mount of a `munmap`, so we took this for incurable. But the kernel writes the file back in that call, and from Linux 6.16 waits for our answers (`fuse_vma_close`). We gave those as soon as the bytes were in a buffer.
+
+**Fix.** Once a descriptor that could back a mapping has been closed, a write-back is answered when it is committed. So is every write-back on a mount that hears of no `sync`.
+
+**Test.** `a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_read_elsewhere_at_once`, which failed in its first round before.
+
+**Cost.** A store to a page that is being written back waits for that commit, and `munmap` waits for the storage nodes.
+
+**Left.** `munmap` cannot report a loss: the kernel only records the error for a later `fsync` or `close`, and a store makes no request that could be refused. A program that calls neither is not told, as on NFS or a full local disk.
