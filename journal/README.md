@@ -250,6 +250,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lmdb-reader-let-in](bugs/lmdb-reader-let-in.md): an LMDB reader on a login machine was let into a database that another machine had mapped
 - [login-munmap-returned-early](bugs/login-munmap-returned-early.md): on a login machine, other machines read a file's old bytes after its `munmap`
 - [contended-create-gave-estale](bugs/contended-create-gave-estale.md): `open` with `O_CREAT` gave `ESTALE` while other nodes made and removed the name
+- [sampled-output-fingerprint](bugs/sampled-output-fingerprint.md): a resume replayed what another had written in the middle of a job's output
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [a-new-rack-was-not-ready](bugs/a-new-rack-was-not-ready.md): a new rack refused snapshots, and its tests missed write-behind
 - [moved-into-a-new-program](bugs/moved-into-a-new-program.md): a moved job went on in the code that had overwritten its program
@@ -419,6 +420,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [fallocate-was-quadratic](bugs/fallocate-was-quadratic.md): each `fallocate` in `/dev/shm` took longer than the last.
 - [killed-for-freed-memory](bugs/killed-for-freed-memory.md): a job was killed for memory that it had just freed.
 - [silent-mount-holds-up-writers](bugs/silent-mount-holds-up-writers.md): why a silent login machine that only has a file open holds up its writers
+- [frozen-for-a-silent-machine](bugs/frozen-for-a-silent-machine.md): a checkpoint or a move froze a job for as long as another machine was silent
+- [no-checkpoint-in-a-step](bugs/no-checkpoint-in-a-step.md): a job got no checkpoint, and could not move, while an `srun` step ran
 - [chattr-waited-for-its-own-lock](bugs/chattr-waited-for-its-own-lock.md): `chattr` on a changed file hung a node's files
 - [operators-commands-did-harm](bugs/operators-commands-did-harm.md): settings that cannot work, and commands that undid or killed something unasked
 - [rebuild-copied-shared-pages](bugs/rebuild-copied-shared-pages.md): a move gave each forked worker its own copy of its libraries' data

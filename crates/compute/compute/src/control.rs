@@ -108,6 +108,9 @@ pub struct OutputMark {
     /// Of a standby checkpoint's output files. It shows whether somebody has rewritten one since.
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub fingerprint: Option<u64>,
+    /// Since version 14. It also shows a change in the middle.
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub digest: Option<u64>,
 }
 
 /// The part of a log or an output file that has been added since the program began.

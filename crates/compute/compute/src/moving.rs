@@ -125,6 +125,22 @@ impl Drop for CheckpointFolder {
     }
 }
 
+/// Call it before the job is first frozen, so that it runs on while a silent machine holds up its files.
+pub async fn save_ahead(
+    monitor: &Monitor,
+    job: &Job,
+    running: &Running,
+    with_neighbours: bool,
+) -> anyhow::Result<()> {
+    monitor.files.save_shared_files(&running.files, with_neighbours).await?;
+    job.drain_output().await;
+    Ok(())
+}
+
+pub async fn drain_frozen_output(job: &Job) -> anyhow::Result<OutputMark> {
+    FileClient::unless_held_up(async { Ok(job.drain_output().await) }).await
+}
+
 async fn save(
     monitor: &Monitor,
     job: &Job,
@@ -133,6 +149,7 @@ async fn save(
     generation: Option<Generation>,
 ) -> anyhow::Result<(Orphans, Vec<CodeFile>, OutputMark)> {
     let (Monitor { files, mounts, .. }, began) = (monitor, Instant::now());
+    save_ahead(monitor, job, running, false).await?;
     // A drain asks again and again, so a job that cannot move should be refused before its cache is flushed.
     running.shim.order(FreezerOrder::Describe).await?;
     files.create_scratch(checkpoint, &ROOT).await?;
@@ -146,13 +163,11 @@ async fn save(
     }
     job.clock.set_running(false);
     let saved = began.elapsed();
-    let output_mark = job.drain_output().await;
-    let publish = async {
-        running.files.check_saved().await?;
-        files.publish().await
-    };
+    let output_mark = drain_frozen_output(job).await?;
+    let shared = FileClient::unless_held_up(files.save_shared_files(&running.files, false));
     let (tmp, own) = (files.offer_scratch(mounts, job.node.attempt), files.offer_scratch(mounts, checkpoint));
-    tokio::try_join!(publish, tmp, own).context("its files could not be saved")?;
+    tokio::try_join!(shared, async { Ok(tokio::try_join!(tmp, own)?) })
+        .context("its files could not be saved")?;
     tracing::info!(job = %checkpoint.job, ?flushed, ?saved, settled = ?began.elapsed(), "a job is ready to move");
     running.shim.refresh().await?;
     running.files.offer_locks(checkpoint).await?;

@@ -154,6 +154,7 @@ pub mod tests {
                 file: FileIndex(0),
                 closes_on_exec: false,
                 locks: vec![],
+                killed_group: None,
             }],
             space: AddressSpace { mappings: vec![mapping], ..AddressSpace::default() },
             ..Live::default()

@@ -20,6 +20,10 @@ pub struct Descriptor {
     pub file: FileIndex,
     pub closes_on_exec: bool,
     pub locks: Vec<Lock>,
+    /// For a Unix socket that is a tripwire, by which `srun` ties a task to itself: the process group that gets `SIGKILL` when
+    /// its peer is closed, or zero if that group has ended.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub killed_group: Option<crate::Pid>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

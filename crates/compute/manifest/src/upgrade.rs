@@ -7,6 +7,9 @@ use crate::{FileKind, Inode, Manifest, Refusal, Setting, Socket, SocketState, St
 impl Manifest {
     /// Leaves out the fields that a rack of this `version` may not know, or refuses if the job cannot do without one.
     pub fn reduce_for_rack(&mut self, version: Version) -> Result<(), Refusal> {
+        if self.live_processes().flat_map(|live| &live.descriptors).any(|it| it.killed_group.is_some()) {
+            version.require(Version(14), "saving a step of `srun`").map_err(Refusal::Lasting)?;
+        }
         let Err(refusal) =
             version.require(Version(14), "saving a restriction that one of its processes has set")
         else {

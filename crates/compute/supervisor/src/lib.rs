@@ -45,6 +45,7 @@ mod subreapers;
 mod thread_memory;
 mod timers;
 mod tracer;
+mod tripwires;
 mod uncached_mounts;
 mod vdso;
 

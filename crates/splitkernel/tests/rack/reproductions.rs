@@ -111,16 +111,16 @@ fn a_job_whose_timer_signals_one_thread_is_moved_and_resumed() {
     assert_holds("job_with_a_timer_thread_cannot_be_resumed");
 }
 
+#[test]
+fn a_job_in_a_step_gets_its_checkpoints() {
+    assert_holds("job_in_an_srun_step_gets_no_checkpoint");
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     fn a_resume_keeps_output_that_another_machine_has_synced() {
         must_fail_with("BROKEN:", || assert_holds("resume_cuts_output_that_another_machine_synced"));
-    }
-
-    #[test]
-    fn a_job_in_a_step_gets_its_checkpoints() {
-        must_fail_with("BROKEN:", || assert_holds("job_in_an_srun_step_gets_no_checkpoint"));
     }
 }

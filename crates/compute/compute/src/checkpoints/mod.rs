@@ -19,10 +19,11 @@ use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::Progress;
 use sk_protocol::memory::JobKey;
 use sk_protocol::storage::CodeFile;
+use sk_protocol::storage::TAILS_SINCE;
 
 use crate::jobs::{Job, Presence, Running};
 use crate::monitor::Monitor;
-use crate::moving::{CheckpointFolder, time_allowed};
+use crate::moving::{CheckpointFolder, drain_frozen_output, time_allowed};
 use crate::shim::FreezerOrder;
 
 /// What the node that resumes a job needs, besides its manifest. A later release must be able to read it.
@@ -81,10 +82,14 @@ async fn save(
         if let Some(obstacle) = obstacle {
             bail!(obstacle.clone());
         }
-        let (kept, mut output_mark) =
-            tokio::join!(running.shim.order(FreezerOrder::Keep(generation)), job.drain_output());
+        let (kept, output_mark) =
+            tokio::join!(running.shim.order(FreezerOrder::Keep(generation)), drain_frozen_output(job));
+        let mut output_mark = output_mark?;
         if purpose == Purpose::Standby {
             output_mark.fingerprint = Some(output::fingerprint(&running.files, &output_mark).await?);
+            if monitor.membership.view().version >= TAILS_SINCE {
+                output_mark.digest = Some(output::digest(&running.files, &output_mark).await?);
+            }
         }
         kept.map(|()| (saved, output_mark))
     };

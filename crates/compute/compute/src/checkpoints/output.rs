@@ -13,6 +13,8 @@ use crate::monitor::Monitor;
 
 /// So much is read at each end of what the job has printed.
 const SAMPLE_BYTES: u64 = 64 << 10;
+const DIGESTED_BYTES_MAX: u64 = 64 << 20;
+const PIECE_BYTES: u64 = 2 << 20;
 
 /// That of the checkpoint from which the job goes on.
 pub fn earlier_mark(job: &Job) -> anyhow::Result<Option<OutputMark>> {
@@ -64,9 +66,22 @@ pub async fn fingerprint(files: &JobFiles, mark: &OutputMark) -> anyhow::Result<
     Ok(sk_manifest::hash(&samples))
 }
 
+/// Unlike the fingerprint, it covers every byte. It leaves out a span that would take too long to read.
+pub async fn digest(files: &JobFiles, mark: &OutputMark) -> anyhow::Result<u64> {
+    let mut hashes = Vec::new();
+    for span in Vec::from_iter(mark.files().filter(|it| it.end <= it.start + DIGESTED_BYTES_MAX)) {
+        for start in (span.start..span.end).step_by(PIECE_BYTES as usize) {
+            let piece = files.read_committed(span.inode, start..span.end.min(start + PIECE_BYTES)).await?;
+            hashes.extend(sk_manifest::hash(&piece).to_le_bytes());
+        }
+    }
+    Ok(sk_manifest::hash(&hashes))
+}
+
 /// Call it once pid 1 has opened the files again.
 pub async fn is_rewritten(files: &JobFiles, job: &Job) -> anyhow::Result<bool> {
     let Some(mark) = earlier_mark(job)? else { return Ok(false) };
     let Some(earlier) = mark.fingerprint else { return Ok(false) };
-    Ok(fingerprint(files, &mark).await? != earlier)
+    Ok(fingerprint(files, &mark).await? != earlier
+        || mark.digest.is_some() && Some(digest(files, &mark).await?) != mark.digest)
 }

@@ -12,6 +12,7 @@ use sk_protocol::size::GIB;
 use super::{Purpose, list, save, thaw, unless_ended};
 use crate::jobs::{Job, Presence};
 use crate::monitor::Monitor;
+use crate::moving::save_ahead;
 use crate::shim::FreezerOrder;
 
 const DEFAULT_INTERVAL: Duration = Duration::from_secs(600);
@@ -90,6 +91,7 @@ pub async fn take(monitor: Arc<Monitor>, job: Arc<Job>) -> anyhow::Result<()> {
         if presence.listed_since.is_none() {
             list(&monitor, &job, &mut presence).await?;
         }
+        save_ahead(&monitor, &job, running, true).await?;
         // A job that has been refused probably will be again, and should be spared the flush.
         if presence.checkpoint.is_none() || presence.tries.setbacks > 0 {
             running.shim.order(FreezerOrder::Describe).await?;

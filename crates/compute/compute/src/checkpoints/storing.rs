@@ -8,6 +8,7 @@ use tokio::task::JoinHandle;
 use super::{Purpose, list, save, thaw, unless_ended};
 use crate::jobs::{Arrival, Job, Running};
 use crate::monitor::Monitor;
+use crate::moving::save_ahead;
 
 /// Rebuilds a job in another shim of this node, runs none of it, and removes it again.
 pub type Rehearse<'a> = &'a (dyn Fn(Job) -> JoinHandle<Outcome> + Sync);
@@ -24,6 +25,7 @@ pub async fn store(
     running.check_holds_no_locks()?;
     let (Monitor { files, mounts, .. }, attempt) = (monitor, job.node.attempt);
     let (mut presence, mut is_saved) = (job.presence.lock().await, false);
+    unless_ended(job, save_ahead(monitor, job, running, true)).await?;
     let stay = unless_ended(job, list(monitor, job, &mut presence)).await?;
     let outcome = async {
         let (folder, progress) = save(monitor, job, running, &mut presence, Purpose::Suspension).await?;

@@ -216,7 +216,7 @@ impl Init {
                         let (log, spans) = (self.log_path.clone(), self.outputs.spans(&printed_bytes));
                         control::send(
                             monitor,
-                            &FromInit::Drained(OutputMark { log, spans, fingerprint: None }),
+                            &FromInit::Drained(OutputMark { log, spans, ..Default::default() }),
                         )?;
                     }
                     ToInit::Replay => {

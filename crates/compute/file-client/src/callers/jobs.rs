@@ -86,13 +86,13 @@ impl JobRecord {
     /// For whatever may build on the job's earlier changes, its exit included. If it takes some for saved that are
     /// not, this fails, and so does the job.
     pub fn check_losses(&self) -> Result<(), FileError> {
+        self.loss().inspect(|&error| self.fail(error)).map_or(Ok(()), Err)
+    }
+
+    /// The same, but the job runs on, and may yet hear of the loss from one of its calls.
+    pub fn loss(&self) -> Option<FileError> {
         let activity = self.activity.lock();
-        let Some(error) = activity.loss.or(activity.unheard.map(|unheard| unheard.error)) else {
-            return Ok(());
-        };
-        drop(activity);
-        self.fail(error);
-        Err(error)
+        activity.loss.or(activity.unheard.map(|unheard| unheard.error))
     }
 
     fn fail(&self, error: FileError) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{
     CheckpointChange, CheckpointId, CheckpointSpec, CodeFile, FileError, FileKind, InodeId, scratch_name,
@@ -20,6 +21,8 @@ const CHECKED_BYTES: u32 = 4 << 20;
 /// Earlier output is copied only if that takes no more than this, and this share of the rack's free room.
 const COPIED_BYTES_MAX: u64 = 64 << 20;
 const COPIED_SHARE: u64 = 16;
+/// It is long enough for the storage nodes to replace their leader, or to fence a compute node.
+const SAVING_TIMEOUT: Duration = Duration::from_secs(7);
 const CLAIM_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct CheckpointPlan {
@@ -63,6 +66,33 @@ pub struct FoundCheckpoint {
 }
 
 impl FileClient {
+    /// Bounds the time for which saving a job waits for writes to the shared files, which other machines can hold up.
+    pub async fn unless_held_up<T>(saving: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+        tokio::time::timeout(SAVING_TIMEOUT, saving).await.unwrap_or_else(|_| {
+            anyhow::bail!(
+                "writes to the rack's files have waited for {SAVING_TIMEOUT:?}, perhaps for a silent machine"
+            )
+        })
+    }
+
+    /// Makes durable all that a job has written to the shared files. It harms no job, even if it fails or is cancelled.
+    ///
+    /// A checkpoint is saved `with_neighbours`, since the job may have read what they have yet to save.
+    pub async fn save_shared_files(&self, job: &JobFiles, with_neighbours: bool) -> anyhow::Result<()> {
+        let Client { files, session, .. } = &*self.0;
+        // A loss is for the jobs that it hits.
+        if with_neighbours {
+            _ = files.commit_every_file().await;
+        }
+        files.commit_writes_of(job.record()).await;
+        _ = session.flush().await;
+        Self::unless_held_up(files.announce_stores_of(job.record()).map(Ok)).await?;
+        self.publish().await?;
+        job.record()
+            .loss()
+            .map_or(Ok(()), |error| anyhow::bail!("some of its writes could not be saved: {error}"))
+    }
+
     /// Replaces the job's last checkpoint, unless it fails. The job must stay frozen until it returns, so never cancel it.
     pub async fn save_checkpoint(
         &self,
@@ -73,17 +103,12 @@ impl FileClient {
         let CheckpointPlan { folders, in_rack, in_tmp, outputs, is_only_copy, note, .. } = plan;
         let Client { session, standbys, .. } = &*self.0;
         session.check_has_checkpoints().await?;
-        let shared = async {
-            // The job may have read what its neighbours have yet to save. A loss is for the jobs that it hits.
-            _ = self.0.files.save_all().await;
-            job.check_saved().await?;
-            self.publish().await
-        };
+        let shared = Self::unless_held_up(self.save_shared_files(job, true));
         let scratch = folders.iter().map(async |&folder| {
             self.settle_scratch(mounts, folder).await?;
             self.0.scratch.send_steps(folder).await
         });
-        tokio::try_join!(shared, try_join_all(scratch.collect::<Vec<_>>()))?;
+        tokio::try_join!(shared, try_join_all(scratch.collect::<Vec<_>>()).err_into())?;
         self.check_none_awaits_a_name(in_rack.iter().chain(&in_tmp))?;
         let locks = job.described_locks().await?;
         anyhow::ensure!(locks.is_empty() || !is_only_copy, "it holds a lock on one of the rack's files");

@@ -8,6 +8,7 @@ mod unharmed;
 use std::fs;
 
 use rustix::process::Signal;
+use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_testkit::{Rack, procfs, wait_for, wait_until};
 
 use crate::batch::{field, submit};
@@ -229,4 +230,22 @@ print("ready"); time.sleep(1000)'"#;
     std::thread::sleep(std::time::Duration::from_secs(3));
     drop(taken);
     assert_eq!(finish(&rack, &id), ("ready\ndone\n".into(), true));
+}
+
+#[test]
+fn a_job_moves_and_resumes_within_a_step_whose_tasks_still_die_with_their_srun() {
+    let rack = Rack::up("--compute 2");
+    let script = format!(
+        "PATH=$PATH:{JOB_COMMANDS_DIR}; touch /tmp/tasks
+        srun -n 2 sh -c 'echo $$ >> /tmp/tasks; exec sleep 1000' &
+        until [ $(wc -l < /tmp/tasks) = 2 ]; do sleep 0.05; done
+        srun --overlap -n 1 sh -c 'echo ready; until [ -e /rack/go ]; do sleep 0.05; done; exit 3' 2> /dev/null
+        echo $?; kill -0 $(cat /tmp/tasks) || exit; kill -KILL $!
+        for task in $(cat /tmp/tasks); do while [ -e /proc/$task ]; do sleep 0.05; done; done 2>&-"
+    );
+    let id = submit(&rack, "--requeue -c 2", &script);
+    wait_until("it is ready", || log(&rack, &id) == "ready\n");
+    ["move", "checkpoint"].iter().for_each(|order| _ = rack.cli(&format!("{order} {id}")).succeeded());
+    crash_node_of(&rack, &id);
+    assert_eq!(finish(&rack, &id), ("ready\n3\n".into(), true));
 }

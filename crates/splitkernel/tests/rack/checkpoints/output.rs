@@ -130,3 +130,18 @@ fn a_failure_empties_no_file_that_another_wrote_to_before_the_checkpoint() {
     crash_node_of(&rack, &id);
     assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (true, "1 other 2"));
 }
+
+#[test]
+fn what_another_has_written_in_the_middle_of_a_jobs_output_is_not_replayed_as_the_jobs() {
+    let rack = Rack::up("--compute 1");
+    let id = submit(&rack, "--requeue -o /rack/out", &format!("{AT}; seq 50000; at act; echo acted; at go"));
+    wait_until("it has begun", || words(&rack, "out").ends_with("50000"));
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    touch(&rack, "act");
+    wait_until("it has acted", || words(&rack, "out").ends_with("acted"));
+    let whole_run = words(&rack, "out");
+    rack.shell("", "printf other | dd of=/rack/out bs=1K seek=130 conv=notrunc status=none");
+    crash_node_of(&rack, &id);
+    finish(&rack, &id);
+    assert!(words(&rack, "out").ends_with(&whole_run));
+}

@@ -1,6 +1,6 @@
 //! Saving a job takes memory, processes and other machines. If it cannot have them it is refused, and the job runs on.
 
-use sk_testkit::Rack;
+use sk_testkit::{Rack, wait_until};
 
 use super::{AWAIT_GO, finish};
 
@@ -77,4 +77,65 @@ print("done")'"#;
         rack.cli(&format!("{order} {id}")).succeeded();
     }
     assert_unharmed(&rack, &id);
+}
+
+/// Prints `done` in the end, unless it has been paused for as long as a silent machine is waited for.
+fn timing_its_pauses(each_turn: &str) -> String {
+    format!(
+        r#"exec python3 -uc '
+import os, time
+print("ready")
+longest, last = 0, time.time()
+while not os.path.exists("/rack/go"):
+    {each_turn}; time.sleep(0.05)
+    longest, last = max(longest, time.time() - last), time.time()
+print("done" if longest < 6 else longest)'"#
+    )
+}
+
+#[test]
+fn no_job_is_frozen_while_a_silent_login_machine_holds_up_its_own_or_a_neighbours_writes() {
+    let rack = Rack::up("--compute 2");
+    // Another process keeps the file open, since each of our children would close a copy, and so wait for the mount.
+    let mut holder = std::process::Command::new("sh");
+    holder.args(["-c", "exec 3<> data; touch open; cd /; exec sleep 1000"]).current_dir(rack.files());
+    let _holder = sk_testkit::start(&mut holder);
+    wait_until("the file is open", || rack.files().join("open").exists());
+    let script = format!("exec 3<> /rack/data; {}", timing_its_pauses("os.write(3, bytes(1))"));
+    let writer = start(&rack, "-w compute-0", &script);
+    let neighbour = start(&rack, "-w compute-0", &timing_its_pauses("pass"));
+    rack.freeze("mount");
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let orders = [
+        format!("checkpoint {neighbour}"),
+        format!("checkpoint {writer}"),
+        format!("move --to compute-1 {writer}"),
+    ];
+    let [of_neighbour, ..] = orders.map(|order| rack.cli(&order));
+    rack.resume("mount");
+    of_neighbour.succeeded();
+    [writer, neighbour].iter().for_each(|id| assert_unharmed(&rack, id));
+}
+
+#[test]
+fn a_job_runs_on_while_its_move_waits_for_silent_storage_nodes() {
+    let rack = Rack::up("--compute 2");
+    let id = start(&rack, "", "echo ready; exec sleep 1000");
+    let is_it = |pid: &u32| std::fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"sleep\n");
+    let node = rack.pid(&crate::batch::field(&rack, &id, "node"));
+    let pid =
+        sk_testkit::wait_for("it sleeps", || sk_testkit::procfs::descendants(node).into_iter().find(is_it));
+    let is_asleep = || std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") S ");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    wait_until("it sleeps on", is_asleep);
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    let moving = sk_testkit::start(&mut rack.command(&format!("move {id}")));
+    let was_never_paused = (0..200).all(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        is_asleep()
+    });
+    storage.iter().for_each(|node| rack.resume(node));
+    moving.finish().succeeded();
+    assert!(was_never_paused);
 }

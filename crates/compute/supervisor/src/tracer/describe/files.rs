@@ -93,7 +93,13 @@ impl<'a> Files<'a> {
                 _ => locks::listed_in(&details)?,
             };
             self.seen_locks.extend(locks.iter().map(|lock| (file, lock.kind)));
-            descriptors.push(Descriptor { number, file, closes_on_exec: flags & O_CLOEXEC != 0, locks });
+            descriptors.push(Descriptor {
+                number,
+                file,
+                closes_on_exec: flags & O_CLOEXEC != 0,
+                locks,
+                killed_group: None,
+            });
         }
         Ok(descriptors)
     }
@@ -238,7 +244,9 @@ impl<'a> Files<'a> {
             return events::describe(process, number, kind, details);
         }
         let found = Identity::of(&link)?;
-        if flags & (O_ASYNC | O_DIRECT) != 0 && !found.kind.is_file() {
+        // A socket may be a tripwire, which shows only later.
+        let refused_flags = if found.kind.is_socket() { O_DIRECT } else { O_ASYNC | O_DIRECT };
+        if flags & refused_flags != 0 && !found.kind.is_file() {
             return lasting("has a pipe or a socket with O_ASYNC or O_DIRECT");
         }
         if found.kind.is_socket() && flags & O_PATH == 0 {

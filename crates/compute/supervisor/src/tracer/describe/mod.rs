@@ -120,6 +120,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         ipc_objects_made: job.ipc_objects_made.get(),
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
+    crate::tripwires::refuse_other_notices(&manifest)?;
     events::refuse_shared_signal_watches(&manifest)?;
     if job.standby.is_scheduled {
         later::require_trapping_all_opens();

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io;
 
 use libc::*;
-use linux_raw_sys::general::F_GETSIG;
+use linux_raw_sys::general::{F_GETOWN_EX, F_GETSIG};
 use sk_manifest::{Live, Pid, SignalInformation, Usage};
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::{Stop, Tracee};
@@ -150,9 +150,11 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     let keys: Vec<_> =
         PROTECTION_KEYS.map(|key| batch.try_call(SYS_pkey_mprotect, &[last_page, PAGE, 0, key])).collect();
     let owners: Vec<_> = (live.descriptors.iter())
-        .flat_map(|it| {
-            [F_GETOWN as u64, F_GETSIG.into()]
-                .map(|command| batch.try_call(SYS_fcntl, &[it.number as u64, command]))
+        .map(|it| {
+            // `F_GETOWN` would give a group's id as a negative number, which can pass for an error.
+            let owner = batch.reserve(1);
+            batch.try_call(SYS_fcntl, &[it.number as u64, F_GETOWN_EX.into(), owner]);
+            (owner, batch.try_call(SYS_fcntl, &[it.number as u64, F_GETSIG.into()]))
         })
         .collect();
     let results = caller.run(batch)?;
@@ -175,13 +177,17 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     live.usage = usage(own, earlier.own, peaks.own(process, process));
     live.usage_of_children = usage(children, earlier.children, peaks.of_children(process));
 
+    let mut has_other_owners = false;
+    for (descriptor, (owner, signal)) in live.descriptors.iter_mut().zip(owners) {
+        let ([owner], signal) = (results.words(owner), results.value(signal) as i32);
+        let (kind, id) = (owner as u32, (owner >> 32) as i32);
+        descriptor.killed_group = crate::tripwires::killed_group(kind, id, signal);
+        has_other_owners |= descriptor.killed_group.is_none() && (id, signal) != (0, 0);
+    }
     let obstacles = [
         (live.limits[RLIMIT_CPU as usize][0] != RLIM_INFINITY, "has a limit on its CPU time"),
         (keys.into_iter().any(|key| results.outcome(key).is_ok()), "has memory protection keys"),
-        (
-            owners.into_iter().any(|it| results.value(it) != 0),
-            "has used F_SETOWN or F_SETSIG on an open file",
-        ),
+        (has_other_owners, "has used F_SETOWN or F_SETSIG on an open file"),
         (results.value(segment_table) != 0, "has a local descriptor table"),
         (results.value(denials) != 0, "has denied itself executable memory"),
     ];

@@ -72,6 +72,8 @@ pub fn rebuild(
     memory::finish_segments(&manifest.segments)?;
     // Only now is no stash open, which would keep a `poll` from seeing the end of a pipe.
     for live in manifest.live_processes() {
+        crate::tripwires::arm(&mut family.caller(stops, live.threads[0].tid), &manifest, live)
+            .context("cannot tie a step's tasks to its srun")?;
         for saved in &live.threads {
             thread::restore(job, tracees, family.caller(stops, saved.tid), live.threads[0].tid, saved)
                 .with_context(|| format!("cannot rebuild thread {}", saved.tid))?;

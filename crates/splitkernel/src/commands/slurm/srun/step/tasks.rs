@@ -3,8 +3,8 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::process::ExitStatusExt;
-use std::process::{ExitStatus, Stdio};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use sk_protocol::job::{Exit, Program};
 use sk_sys::launch::send_signal;
 use sk_sys::tripwire::Tripwire;
 use tokio::net::unix::pipe;
-use tokio::process::Command;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -86,6 +86,16 @@ impl Blow {
     }
 }
 
+/// Tokio's own way to wait takes a pidfd, with which the job could be neither moved nor given a checkpoint.
+async fn wait_for(mut child: Child, mut deaths: Signal) -> io::Result<ExitStatus> {
+    loop {
+        if let Some(status) = child.try_wait()? {
+            return Ok(status);
+        }
+        deaths.recv().await;
+    }
+}
+
 /// Kills what a task has left behind, once that has had `time` to end by itself.
 async fn end_group(group: i32, time: Duration) {
     let (_killed, deadline) = (Groups(vec![group]), Instant::now() + time);
@@ -130,24 +140,26 @@ impl Children {
         command.args(&program.arguments[1..]).env_clear().envs(program.environment.iter().cloned());
         let (input, feed) = self.streams.input_for(task)?;
         command.process_group(0).stdin(input);
-        let tripwire = Arc::new(Tripwire::for_child(command.as_std_mut(), feed.as_ref().map(AsFd::as_fd))?);
+        let tripwire = Arc::new(Tripwire::for_child(&mut command, feed.as_ref().map(AsFd::as_fd))?);
         match prefix {
             Some(_) => command.stdout(Stdio::piped()).stderr(Stdio::piped()),
             None => command.stdout(output.try_clone()?).stderr(error.try_clone()?),
         };
+        let deaths = signal(SignalKind::child())?;
         let mut child =
             command.spawn().with_context(|| format!("cannot run {}", program.arguments[0].display()))?;
         if let Some(((prefix, stdout), stderr)) = prefix.zip(child.stdout.take()).zip(child.stderr.take()) {
-            self.copies.spawn(copy_lines(stdout, output, prefix.clone(), self.cut_off.subscribe()));
-            self.copies.spawn(copy_lines(stderr, error, prefix, self.cut_off.subscribe()));
+            let [stdout, stderr] = [stdout.into(), stderr.into()].map(pipe::Receiver::from_owned_fd);
+            self.copies.spawn(copy_lines(stdout?, output, prefix.clone(), self.cut_off.subscribe()));
+            self.copies.spawn(copy_lines(stderr?, error, prefix, self.cut_off.subscribe()));
         } else {
             self.handed_over.extend([output, error]);
         }
-        let (pid, rank) = (child.id().expect("it was not waited for") as i32, task.map(|naming| naming.rank));
+        let (pid, rank) = (child.id() as i32, task.map(|naming| naming.rank));
         self.groups.0.push(pid);
         self.inputs.extend(feed.map(|feed| (feed, tripwire.clone())));
         self.tripwires.push(tripwire);
-        self.ends.spawn(async move { End { pid, rank, status: child.wait().await } });
+        self.ends.spawn(async move { End { pid, rank, status: wait_for(child, deaths).await } });
         Ok(())
     }
 
