@@ -153,6 +153,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [read-from-an-uncached-mount](bugs/read-from-an-uncached-mount.md): a `read` from mergerfs or the like succeeded, and left zeros in the buffer
 - [patches-changed-other-bytes](bugs/patches-changed-other-bytes.md): a mapping's patch changed sizes, missed races and filled the room for names
 - [changes-that-missed-mappings](bugs/changes-that-missed-mappings.md): unlocks, truncations, holes and synced appends did not reach other nodes' mappings
+- [truncate-of-dev-stdout](bugs/truncate-of-dev-stdout.md): `truncate(2)` of `/dev/stdout`, and some paths through `/proc`, emptied a job's output
+- [resume-cut-synced-output](bugs/resume-cut-synced-output.md): a resume cut off output that another machine had synced
 - [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
 - [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment
 - [restart-hid-a-lost-copy](bugs/restart-hid-a-lost-copy.md): a restarted mount with `--write-behind` confirmed files that the last one had lost
@@ -243,6 +245,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old-files-beside-a-mount-point](bugs/old-files-beside-a-mount-point.md): new jobs saw replaced files and links as they were when the node started.
 - [refused-dependencies-and-requeues](bugs/refused-dependencies-and-requeues.md): five documented forms of dependency, and the requeue of a failed task, were refused.
 - [cancelling-after-the-queues-fixes](bugs/cancelling-after-the-queues-fixes.md): the queue's fixes made `scancel` miss some jobs, and a step kill its job
+- [variables-after-a-move](bugs/variables-after-a-move.md): a step that began after a move was given its job's old node list
+- [repeated-lines-among-others](bugs/repeated-lines-among-others.md): with `--open-mode=truncate`, a resume repeated lines in a shared output file
 - [store-left-the-mtime](bugs/store-left-the-mtime.md): `make` missed a store to a mapping
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
@@ -416,6 +420,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
+- [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused for a job that kept starting programs, and beside many timers
+- [suspended-on-a-full-rack](bugs/suspended-on-a-full-rack.md): a suspension on a full rack killed a job that had unsaved files in `/tmp`
 - [thaw-was-skipped](bugs/thaw-was-skipped.md): a job that was frozen again at once did not run in between.
 - [fallocate-was-quadratic](bugs/fallocate-was-quadratic.md): each `fallocate` in `/dev/shm` took longer than the last.
 - [killed-for-freed-memory](bugs/killed-for-freed-memory.md): a job was killed for memory that it had just freed.

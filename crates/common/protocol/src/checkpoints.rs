@@ -12,6 +12,8 @@ use crate::typed_number;
 use crate::version::Version;
 
 pub const SINCE: Version = Version(13);
+/// A job that begins again for this reason does not empty its output files. Managers store it, so never reword it.
+pub const OUTPUT_IS_MINGLED: &str = "what it has printed since its checkpoint must stay among others' lines";
 
 const KEPT_BIT: u64 = 1 << 63;
 const GENERATION_SHIFT: u32 = 54;

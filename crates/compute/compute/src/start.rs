@@ -157,14 +157,21 @@ impl Monitor {
         loop {
             let (number, order) = orders.next().await;
             match order {
-                Order::Start { virtual_node, spec, array_task, may_have_run } => {
+                Order::Start { virtual_node, spec, array_task, may_have_run, keeps_output } => {
                     let (attach, attached) = oneshot::channel();
                     let job = Arc::new(Job::new(virtual_node, spec.clone(), Arrival::Start));
                     *job.attach.lock() = Some(attach);
                     if self.jobs.add(job.clone()) {
                         tokio::spawn(
-                            Attempt { monitor: self.clone(), job, spec, array_task, may_have_run }
-                                .run(attached),
+                            Attempt {
+                                monitor: self.clone(),
+                                job,
+                                spec,
+                                array_task,
+                                may_have_run,
+                                keeps_output,
+                            }
+                            .run(attached),
                         );
                     }
                 }

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use anyhow::anyhow;
 use sk_protocol::manager::Request;
 use sk_protocol::storage::FileError;
 
@@ -85,6 +86,12 @@ async fn suspend(monitor: &Monitor, job: &Job, running: &Running, wanted: Wanted
     job.presence.lock().await.is_paused = true;
     running.shim.order(FreezerOrder::Suspend).await?;
     check_locks()?;
+    // Frozen, it could not delete files that find no room before they are refused for good.
+    let settling = monitor.files.settle_scratch(&monitor.mounts, job.node.attempt);
+    tokio::time::timeout(moving::time_allowed(job), settling)
+        .await
+        .map_err(|_| anyhow!("saving its /tmp took too long"))?
+        .map_err(|error| anyhow!("its /tmp cannot be saved: {error}"))?;
     // Only now, or a job that refuses to freeze could run on for nothing.
     job.clock.set_running(false);
     running.files.set_allowance(0);

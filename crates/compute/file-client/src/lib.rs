@@ -25,6 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+pub use crate::callers::standbys::Printing;
 use anyhow::Context;
 use futures::future::join_all;
 use sk_fuse::Mount;

@@ -94,7 +94,11 @@ impl Queue {
             } else if start.order > after {
                 let (virtual_node, spec) = self.grant(attempt, node, start.stay);
                 let (array_task, may_have_run) = (job.array_task(), self.is_from_an_earlier_era(job));
-                orders.push((start.order, Order::Start { virtual_node, spec, array_task, may_have_run }));
+                let keeps_output = job.keeps_output();
+                orders.push((
+                    start.order,
+                    Order::Start { virtual_node, spec, array_task, may_have_run, keeps_output },
+                ));
             }
             orders.extend(
                 start.suspension.iter().filter(|it| it.order > after).map(|it| it.order_for(attempt)),

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use sk_testkit::{binary, finish, must_fail_with};
+use sk_testkit::{binary, finish};
 
 fn assert_holds(script: &str) {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/reproductions/{script}.py"));
@@ -116,11 +116,12 @@ fn a_job_in_a_step_gets_its_checkpoints() {
     assert_holds("job_in_an_srun_step_gets_no_checkpoint");
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_resume_keeps_output_that_another_machine_has_synced() {
+    assert_holds("resume_cuts_output_that_another_machine_synced");
+}
 
-    #[test]
-    fn a_resume_keeps_output_that_another_machine_has_synced() {
-        must_fail_with("BROKEN:", || assert_holds("resume_cuts_output_that_another_machine_synced"));
-    }
+#[test]
+fn a_suspension_on_a_full_rack_harms_no_job() {
+    assert_holds("suspension_on_a_full_rack_kills_a_job");
 }

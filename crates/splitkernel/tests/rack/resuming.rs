@@ -92,8 +92,10 @@ fn relay_path() -> String {
 #[test]
 fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
     let rack = Rack::up("--compute 3");
+    // The limit keeps a new checkpoint from replacing one that the third line has voided.
     let script = "echo one; until [ -e /rack/act ]; do sleep 0.05; done; echo two > /dev/stderr
-        until [ -e /rack/more ]; do sleep 0.05; done; echo three; until [ -e /rack/go ]; do sleep 0.05; done; echo four";
+        until [ -e /rack/more ]; do sleep 0.05; done
+        sh -c 'ulimit -v 50000; echo three; until [ -e /rack/go ]; do sleep 0.05; done'; echo four";
     let cases = [
         ("kept", "", "one two three one two three four "),
         ("emptied", "--open-mode truncate", "one two three four "),
@@ -122,13 +124,8 @@ fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
     crash_compute_nodes(&rack);
     touch(&rack, "go");
     for (id, (name, _, expected)) in ids.iter().zip(cases) {
-        match (name, ends_as_resumed(&rack, id)) {
-            // On a slow machine, a new checkpoint has replaced the one that its third line voided.
-            ("shared", true) => assert_eq!(output(name), "one other two three four "),
-            (_, has_resumed) => {
-                assert_eq!((has_resumed, &*output(name)), (["kept", "emptied"].contains(&name), expected))
-            }
-        }
+        assert_eq!(ends_as_resumed(&rack, id), ["kept", "emptied"].contains(&name), "{name}");
+        assert_eq!(output(name), expected);
     }
 }
 

@@ -20,7 +20,15 @@ pub enum Order {
     /// nothing before the manager has granted its [`Begin`](crate::manager::Request::Begin).
     ///
     /// A job `may_have_run` if it is older than an override that may have lost the end of the manager's log.
-    Start { virtual_node: VirtualNode, spec: Arc<JobSpec>, array_task: Option<ArrayTask>, may_have_run: bool },
+    Start {
+        virtual_node: VirtualNode,
+        spec: Arc<JobSpec>,
+        array_task: Option<ArrayTask>,
+        may_have_run: bool,
+        /// Its output files have others' lines, so it appends whatever its open mode.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        keeps_output: bool,
+    },
     /// The job gets `SIGTERM` first, unless it is to die `at_once`. The attempt may have ended already.
     Stop { attempt: AttemptId, state: JobState, reason: String, at_once: bool },
     /// The node answers with [`Suspended`](crate::manager::Request::Suspended), unless the attempt ends first.

@@ -110,12 +110,16 @@ pub enum CheckpointChange {
     /// Ends the offer, and frees the locks of the node on which the job does not go on. It may be repeated.
     SettleLocks { stay: AttemptId, has_moved: bool },
     /// The job's output file has this length, and what the holder adds from now on is the job's *tail*. Any other session's
-    /// write ends that. This change and the next two need [`TAILS_SINCE`].
+    /// write ends that. This change and the next three need [`TAILS_SINCE`].
     BeginTail { id: CheckpointId, inode: InodeId, length: u64 },
     /// The tail must stay: it is about to be synced, or another job on the holder's node is about to write to the file.
     KeepTail { id: CheckpointId, inode: InodeId },
-    /// For a claimed checkpoint: removes the tail from the file. Fails with `NotFound` if the tail must stay.
+    /// For a claimed checkpoint: removes the tail from the file. Fails with `NotFound` if the tail must stay,
+    /// or with `Exists` if the job then cannot resume.
     CutTail { id: CheckpointId, inode: InodeId },
+    /// The job is about to print to a file from which its earlier output cannot be copied, since others' lines lie among
+    /// its own. So it can resume only if its tail is cut.
+    RequireCut { id: CheckpointId, inode: InodeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,4 +132,6 @@ pub enum CheckpointQuery {
     Check(CheckpointId),
     /// Answered with the `Locks` that the session's programs have on the file.
     Locks { session: SessionId, inode: InodeId },
+    /// Answered with the `Tails` that other sessions have in this file, or in all files. It needs [`TAILS_SINCE`].
+    Tails { session: SessionId, inode: Option<InodeId> },
 }

@@ -267,6 +267,7 @@ pub enum NamesReply {
     FeedNews(FeedNews),
     Checkpoint(Box<CheckpointSpec>),
     Checkpoints(Vec<CheckpointId>),
+    Tails(Vec<(CheckpointId, InodeId)>),
     Locks(Vec<Lock>),
     Inventory(Inventory),
     Reclaiming {

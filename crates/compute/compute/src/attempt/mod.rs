@@ -34,6 +34,7 @@ pub struct Attempt {
     pub spec: Arc<JobSpec>,
     pub array_task: Option<ArrayTask>,
     pub may_have_run: bool,
+    pub keeps_output: bool,
 }
 
 /// Where a job's standard streams lead.
@@ -90,7 +91,14 @@ impl Attempt {
     }
 
     pub fn of_arrival(monitor: Arc<Monitor>, job: Job, array_task: Option<ArrayTask>) -> Self {
-        Self { monitor, spec: job.spec.clone(), job: job.into(), array_task, may_have_run: false }
+        Self {
+            monitor,
+            spec: job.spec.clone(),
+            job: job.into(),
+            array_task,
+            may_have_run: false,
+            keeps_output: false,
+        }
     }
 
     /// Rehearses a saved job in the background, and runs it to its end if the manager agrees.
@@ -222,7 +230,7 @@ impl Attempt {
             output: batch.output.as_ref().map(expand),
             error: batch.error.as_ref().map(expand),
             input: batch.input.as_ref().map(expand),
-            append: batch.open_mode.keeps_contents(attempt.attempt == 0),
+            append: self.keeps_output || batch.open_mode.keeps_contents(attempt.attempt == 0),
         }
     }
 

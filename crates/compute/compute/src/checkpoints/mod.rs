@@ -111,7 +111,7 @@ async fn save(
         in_tmp: saved.in_tmp,
         code,
         outputs: if purpose == Purpose::Standby {
-            output::files_to_watch(job, &output_mark)
+            output::printed_files(job, &output_mark)
         } else {
             Vec::new()
         },

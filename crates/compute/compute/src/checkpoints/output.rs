@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context;
-use sk_file_client::{JobFiles, PrintedFile, ShownOrphan};
+use sk_file_client::{JobFiles, PrintedFile, Printing, ShownOrphan};
 use sk_protocol::codec;
 use sk_protocol::storage::FileError;
 
@@ -21,20 +21,16 @@ pub fn earlier_mark(job: &Job) -> anyhow::Result<Option<OutputMark>> {
     Ok(job.earlier.get().and_then(|it| it.output_mark.as_deref()).map(codec::decode).transpose()?)
 }
 
-pub fn printed_files(mark: &OutputMark) -> Vec<PrintedFile> {
-    mark.files()
-        .map(|it| PrintedFile { inode: it.inode, length: it.end, is_shared: it.is_shared() })
-        .collect()
-}
-
 /// Printing to a shared file voids a standby checkpoint. But a job that would then empty that file as it begins again keeps
 /// its checkpoint, and has its tail cut if that is still its own.
-pub fn files_to_watch(job: &Job, mark: &OutputMark) -> Vec<PrintedFile> {
+pub fn printed_files(job: &Job, mark: &OutputMark) -> Vec<PrintedFile> {
     let may_void = job.spec.batch.as_ref().is_some_and(|batch| batch.open_mode.keeps_contents(false));
-    printed_files(mark)
-        .into_iter()
-        .map(|it| PrintedFile { is_shared: it.is_shared && may_void, ..it })
-        .collect()
+    let printing = |span: OutputSpan| match span.is_shared() {
+        false => Printing::IsHarmless,
+        true if may_void => Printing::Voids,
+        true => Printing::NeedsCut,
+    };
+    mark.files().map(|it| PrintedFile { inode: it.inode, length: it.end, printing: printing(it) }).collect()
 }
 
 /// Gives the mark's files names by which pid 1 can open them. It leaves out those that no longer exist.
@@ -43,7 +39,7 @@ pub async fn show(
     mark: Option<&OutputMark>,
 ) -> anyhow::Result<BTreeMap<u64, ShownOrphan>> {
     let mut shown = BTreeMap::new();
-    for PrintedFile { inode, .. } in mark.map(printed_files).unwrap_or_default() {
+    for OutputSpan { inode, .. } in mark.map(|mark| Vec::from_iter(mark.files())).unwrap_or_default() {
         match monitor.files.show_orphans(&monitor.mounts, None, &[inode]).await {
             Err(FileError::InodeGone) => {}
             found => shown.extend([inode].into_iter().zip(found.context("cannot find its output file")?)),

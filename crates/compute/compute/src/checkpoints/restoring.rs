@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use sk_protocol::checkpoints::Generation;
+use sk_protocol::checkpoints::{Generation, OUTPUT_IS_MINGLED};
 use sk_protocol::codec;
 use sk_protocol::job::{JobState, Orphans, Progress};
 use sk_protocol::memory::JobKey;
@@ -60,12 +60,12 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
     if let Some((mark, batch)) =
         output::earlier_mark(job)?.zip(job.spec.batch.as_ref()).filter(|_| saver != attempt)
     {
-        for file in output::printed_files(&mark) {
+        for file in output::printed_files(job, &mark) {
             // If it can, an output file keeps all that earlier attempts have printed, as after any requeue.
-            if !batch.open_mode.keeps_contents(false)
-                || !checkpoint.has_room_to_copy(file, job.node.user.uid).await
-            {
-                checkpoint.cut_tail(file).await;
+            let is_to_be_cut = !batch.open_mode.keeps_contents(false)
+                || !checkpoint.has_room_to_copy(file, job.node.user.uid).await;
+            if is_to_be_cut && !checkpoint.cut_tail(file).await {
+                return Err(give_up(job, OUTPUT_IS_MINGLED));
             }
         }
     }

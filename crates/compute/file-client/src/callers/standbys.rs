@@ -37,10 +37,20 @@ pub struct Standby {
 /// One of the job's output files. Others may read what it prints there, since a resumed job prints its whole run again.
 pub struct Output {
     pub inode: InodeId,
-    /// Others' bytes lie among the job's, so its earlier output could not be printed again.
-    pub is_shared: bool,
+    pub printing: Printing,
+    /// The names group knows that the job can resume only if its tail is cut.
+    pub must_be_cut: AtomicBool,
     /// The names group may take all that has been added since the checkpoint for the job's own, and cut it off.
     pub has_tail: AtomicBool,
+}
+
+/// What printing to an output file means for the job's checkpoint.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Printing {
+    /// The job's earlier output is in one piece, so it can be printed again.
+    IsHarmless,
+    NeedsCut,
+    Voids,
 }
 
 /// What a checkpoint needs before a request may take effect.
@@ -48,6 +58,7 @@ pub struct Output {
 pub enum Precaution {
     Guard(InodeId),
     KeepTail(InodeId),
+    RequireCut(InodeId),
     /// Users are shown this reason.
     Void(&'static str),
 }
@@ -112,9 +123,11 @@ impl Standby {
                 Some(_) if matches!(effect, Effect::Write(_)) => {
                     Some(Void("it has changed its output file other than by appending"))
                 }
-                Some(output) => {
-                    output.is_shared.then_some(Void("it has printed to a file that others have written too"))
-                }
+                Some(output) => match output.printing {
+                    Printing::IsHarmless => None,
+                    Printing::NeedsCut => (!output.must_be_cut.load(SeqCst)).then_some(RequireCut(inode)),
+                    Printing::Voids => Some(Void("it has printed to a file that others have written too")),
+                },
             },
             Effect::Sync(inode) | Effect::Write(inode) | Effect::Append(inode) => {
                 keep_tail(self.output(inode)?)

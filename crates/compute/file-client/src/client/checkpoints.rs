@@ -11,7 +11,7 @@ use sk_protocol::storage::{
     CheckpointChange, CheckpointId, CheckpointSpec, CodeFile, FileError, FileKind, InodeId, scratch_name,
 };
 
-use crate::callers::standbys::{Output, Standby};
+use crate::callers::standbys::{Output, Printing, Standby};
 use crate::client::Client;
 use crate::{FileClient, JobFiles, Mounts, Result};
 
@@ -45,8 +45,7 @@ pub struct CheckpointPlan {
 pub struct PrintedFile {
     pub inode: u64,
     pub length: u64,
-    /// Others have written to it since the job began.
-    pub is_shared: bool,
+    pub printing: Printing,
 }
 
 /// A checkpoint that this node has saved or claimed.
@@ -142,7 +141,8 @@ impl FileClient {
         let replaced = standbys.of_job(job.record());
         let watch = |it: &PrintedFile| Output {
             inode: InodeId(it.inode),
-            is_shared: it.is_shared,
+            printing: it.printing,
+            must_be_cut: false.into(),
             has_tail: false.into(),
         };
         let standby = Arc::new(Standby::new(&spec, outputs.iter().map(watch).collect(), false));
@@ -256,10 +256,12 @@ impl Checkpoint {
     }
 
     /// For a claimed checkpoint. Removes what the job has printed since, unless others' or synced bytes would go too.
-    pub async fn cut_tail(&self, output: PrintedFile) {
+    ///
+    /// Says whether the job can resume without repeating lines.
+    pub async fn cut_tail(&self, output: PrintedFile) -> bool {
         let change = CheckpointChange::CutTail { id: self.standby.id, inode: InodeId(output.inode) };
         // The job's pid 1 copies the earlier output if it finds the tail still there.
-        _ = self.client.session.change_checkpoint(change).await;
+        self.client.session.change_checkpoint(change).await != Err(FileError::Exists)
     }
 
     /// Whether a second copy of the file would take no room that the user's job may need.

@@ -7,7 +7,7 @@ use sk_protocol::storage::{CheckpointChange, FileError, FileKind, GUARDS_MAX, In
 
 use crate::Result;
 use crate::callers::jobs::{Effect, JobRecord};
-use crate::callers::standbys::{Precaution, Standby};
+use crate::callers::standbys::{Precaution, Printing, Standby};
 use crate::client::Client;
 use crate::files::SavedFiles;
 use crate::inode::handles::OpenFile;
@@ -37,6 +37,7 @@ impl Client {
                 self.guard(standby, job.expect("only a job's own writes are guarded"), inode).await
             }
             Some(Precaution::KeepTail(inode)) => self.keep_tail(standby, inode).await,
+            Some(Precaution::RequireCut(inode)) => self.require_cut(standby, inode).await,
         };
         match outcome {
             Ok(()) => Ok(()),
@@ -52,7 +53,9 @@ impl Client {
         inode: InodeId,
         length: u64,
     ) {
-        let Some(output) = standby.output(inode).filter(|output| !output.is_shared) else { return };
+        let Some(output) = standby.output(inode).filter(|output| output.printing != Printing::Voids) else {
+            return;
+        };
         let _turn = standby.turn.lock().await;
         // A write gives its handle a job and then looks for tails, so one of the two finds the other.
         output.has_tail.store(true, Ordering::SeqCst);
@@ -77,15 +80,46 @@ impl Client {
         Ok(())
     }
 
+    /// Gives the reason why the checkpoint must be voided instead.
+    async fn require_cut(&self, standby: &Standby, inode: InodeId) -> Result<(), String> {
+        let noted =
+            self.session.change_checkpoint(CheckpointChange::RequireCut { id: standby.id, inode }).await;
+        // During an upgrade, the job keeps its checkpoint: beginning again would empty the file.
+        if let Some(error) = noted.err().filter(|error| *error != FileError::Unsupported) {
+            return Err(format!("its output could not have been cut back: {error}"));
+        }
+        standby.output(inode).inspect(|output| output.must_be_cut.store(true, Ordering::SeqCst));
+        Ok(())
+    }
+
     /// It goes by the handle's job, since one of the kernel's own threads may ask, as for `IOCB_CMD_FSYNC`.
     pub async fn prepare_for_sync(&self, file: &OpenFile) -> Result<()> {
         let effect = if file.inode.is_shared() { Effect::Sync(file.inode.id) } else { Effect::None };
-        self.prepare_for(file.unless_log(effect), file.job().as_ref()).await
+        let effect = file.unless_log(effect);
+        self.prepare_for(effect, file.job().as_ref()).await?;
+        // No file with another node's tail is delegated to this one.
+        match effect {
+            Effect::Sync(id) if !self.session.is_delegated(id) => {
+                Box::pin(self.keep_others_tails(Some(id))).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A sync covers what this machine may have read, so no resume may cut that off. `None` stands for all files.
+    async fn keep_others_tails(&self, file: Option<InodeId>) -> Result<()> {
+        for (id, inode) in self.session.others_tails(file).await? {
+            if self.inodes.get(inode).is_ok() {
+                self.session.change_checkpoint(CheckpointChange::KeepTail { id, inode }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// For `sync` and `syncfs`, which promise that every job's writes will last.
     pub async fn sync_all(&self) -> Result<SavedFiles> {
         self.prepare_for(Effect::SyncAll, None).await?;
+        self.keep_others_tails(None).await?;
         self.files.save_all().await
     }
 

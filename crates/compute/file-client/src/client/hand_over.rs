@@ -44,7 +44,8 @@ impl FileClient {
         self.0.scratch.offer(attempt).await
     }
 
-    pub(super) async fn settle_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
+    /// Saves a frozen job's writes to its `/tmp`. If they find no room it fails, and the job has some seconds to delete them.
+    pub async fn settle_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
         let inodes =
             self.0.inodes.in_scratch(attempt).into_iter().map(|inode| Ok((inode.reprieve.grant(), inode)));
         let inodes = futures::stream::iter(inodes.collect::<Vec<_>>()).boxed();

@@ -10,6 +10,7 @@ pub mod job_files;
 mod job_locks;
 pub mod leases;
 pub mod records;
+mod streams;
 
 use std::io;
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fuser::{FileHandle, OpenAccMode, ReplyAttr, Request};
-use sk_protocol::storage::{AttributeChanges, FileKind, InodeId};
+use sk_protocol::storage::{AttributeChanges, FileError, FileKind, InodeId};
 
 use super::Volume;
 use crate::callers::jobs::Effect;
@@ -97,6 +97,10 @@ impl Volume {
         let job = caller.job().cloned();
         let mut turn = self.client.truncations.turn_of(inode, thread);
         self.serve_attr(caller, reply, async move |client| {
+            let may_be_by_path = changes.size.is_some() && job.is_some();
+            if may_be_by_path && client.is_truncating_a_stream(inode, thread).await? {
+                return Err(FileError::Invalid);
+            }
             if changes.size.is_some() {
                 pinned_pages::outwait_cut(&client.kernel_cache, &*client.inodes.get(inode)?).await?;
             }

@@ -8,7 +8,7 @@ use fuser::{
     Errno, FileHandle, FopenFlags, Generation, INodeNo, IoctlFlags, LockOwner, OpenAccMode, OpenFlags,
     ReplyCreate, ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
 };
-use sk_protocol::storage::{InodeId, NewInode};
+use sk_protocol::storage::NewInode;
 use sk_sys::ptrace::Tracee;
 use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 
@@ -49,7 +49,8 @@ impl Volume {
             }
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 if job.is_some()
-                    && may_overwrite_output(&client, inode, flags)
+                    && flags.0 & OUTPUT_FILE_FLAGS != OUTPUT_FILE_FLAGS
+                    && client.is_open_as_output(inode)
                     && reopening::is_by_a_descriptors_name(thread, flags.0 & libc::O_APPEND != 0).await
                 {
                     return Ok(None);
@@ -230,12 +231,6 @@ impl Volume {
             _ => reply.error(Errno::ENOTTY),
         }
     }
-}
-
-fn may_overwrite_output(client: &Client, inode: InodeId, flags: OpenFlags) -> bool {
-    flags.0 & OUTPUT_FILE_FLAGS != OUTPUT_FILE_FLAGS
-        && client.inodes.get(inode).is_ok_and(|known| known.state.lock().handles.has_appender())
-        && client.files.all().iter().any(|it| it.inode.id == inode && it.is_output.load(Ordering::Relaxed))
 }
 
 /// Fails only if this node is fenced.

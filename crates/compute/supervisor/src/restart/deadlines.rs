@@ -46,27 +46,22 @@ pub fn find(caller: &mut Caller, clock: Option<i32>) -> io::Result<Finding> {
 
 #[derive(Default)]
 struct Search {
-    naps: usize,
-    /// The naps during which each timer was seen that may be the thread's.
-    sightings: HashMap<u64, Vec<usize>>,
+    /// During how many naps each timer was seen that may be the thread's.
+    sightings: HashMap<u64, usize>,
     others: HashSet<u64>,
 }
 
 impl Search {
-    /// Gives the thread's timer, once only one can be that.
+    /// Gives the thread's timer, once it has been seen over twice as often as any other that could be it.
+    ///
+    /// On a busy machine there are always others: timers that were missed between two naps, and have ended since.
     fn note_nap(&mut self, while_asleep: HashSet<u64>, afterwards: HashSet<u64>) -> Option<u64> {
-        self.naps += 1;
-        while_asleep.into_iter().for_each(|timer| self.sightings.entry(timer).or_default().push(self.naps));
+        while_asleep.into_iter().for_each(|timer| *self.sightings.entry(timer).or_default() += 1);
         self.others.extend(afterwards);
-        // Another thread's timer can be missed between two naps and then end, so that no later list rules it out.
-        self.sightings.retain(|timer, naps| {
-            !self.others.contains(timer)
-                && naps.last().is_some_and(|last| self.naps - last < SIGHTINGS_NEEDED)
-        });
-        match Vec::from_iter(self.sightings.iter().filter(|(_, naps)| naps.len() > 1))[..] {
-            [(&expiry, naps)] if naps.len() >= SIGHTINGS_NEEDED => Some(expiry),
-            _ => None,
-        }
+        self.sightings.retain(|timer, _| !self.others.contains(timer));
+        let (&best, &most) = self.sightings.iter().max_by_key(|(_, count)| **count)?;
+        let is_far_ahead = self.sightings.iter().all(|(&timer, count)| timer == best || 2 * count < most);
+        (is_far_ahead && most >= SIGHTINGS_NEEDED).then_some(best)
     }
 }
 
@@ -106,5 +101,12 @@ mod tests {
         let naps: [&[u64]; 5] = [&[7, 8, 9], &[7, 8, 9], &[7, 9], &[7, 9], &[7, 9]];
         let found = naps.map(|timers| search.note_nap(timers.iter().copied().collect(), [9].into()));
         assert_eq!(found, [None, None, None, None, Some(7)]);
+    }
+
+    #[test]
+    fn the_threads_timer_is_found_although_some_other_is_missed_between_any_two_naps() {
+        let mut search = Search::default();
+        let mut naps = 100..100 + NAPS_MAX as u64;
+        assert_eq!(naps.find_map(|nap| search.note_nap([7, nap, nap + 1].into(), [].into())), Some(7));
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::charges::Charges;
-use super::tracees::{ExitAction, Memory, Tracees};
+use super::tracees::{ExitAction, Memory, SpaceKey, Tracees};
 use super::{file_mappings, ignored_signals};
 use crate::PagingRequest;
 use crate::filter::LARGE_FILE_MAPPING;
@@ -32,12 +32,21 @@ pub struct Scan {
     paging_requests: Receiver<PagingRequest>,
     /// The one that is being carried out.
     paging_request: Option<PagingRequest>,
+    /// That request is for the spaces up to this one. A job that keeps starting programs always has a newer one unpaged.
+    last_requested: Option<SpaceKey>,
 }
 
 impl Scan {
     pub fn new(job: Rc<Job>, paging_requests: Receiver<PagingRequest>) -> Self {
         let now = Instant::now();
-        Self { job, due: now + INTERVAL, earliest: now, paging_requests, paging_request: None }
+        Self {
+            job,
+            due: now + INTERVAL,
+            earliest: now,
+            paging_requests,
+            paging_request: None,
+            last_requested: None,
+        }
     }
 
     pub fn due(&self) -> Instant {
@@ -96,6 +105,8 @@ impl Scan {
     fn choose_processes_to_page(&mut self, tracees: &mut Tracees) {
         if self.paging_request.is_none() {
             self.paging_request = self.paging_requests.try_recv().ok();
+            self.last_requested =
+                self.paging_request.as_ref().and_then(|_| tracees.spaces_mut().map(|(key, _)| key).max());
         }
         if let Some(report) = &self.paging_request
             && let Some(obstacle) = super::adoption::obstacle_to_saving(&self.job, tracees)
@@ -103,7 +114,7 @@ impl Scan {
             _ = report.try_send(Err(obstacle));
             self.paging_request = None;
         }
-        let (mut total, wants_all) = (tracees.light_bytes(), self.paging_request.is_some());
+        let mut total = tracees.light_bytes();
         let (mut lights, mut wanted) = (Vec::new(), Vec::new());
         for space in tracees.spaces() {
             match (&space.memory, tracees.running_user(space)) {
@@ -113,7 +124,8 @@ impl Scan {
                 _ => {}
             }
         }
-        if lights.is_empty() && wanted.is_empty() {
+        let is_requested = |&user| Some(tracees.task(user).space) <= self.last_requested;
+        if !lights.iter().map(|(_, user)| user).chain(&wanted).any(is_requested) {
             self.paging_request.take().map(|report| report.try_send(Ok(())));
         }
         lights.sort_by_key(|&(bytes, _)| Reverse(bytes));
@@ -121,7 +133,7 @@ impl Scan {
             if bytes > self.job.light_process_limit() || total > self.job.light_total_limit() {
                 total -= bytes;
                 wanted.push(user);
-            } else if wants_all {
+            } else if self.is_paging_all() {
                 tracees.space_of_mut(user).want_for_saving();
                 tracees.pause(user);
             }

@@ -16,6 +16,7 @@
 
 use std::sync::Arc;
 
+use sk_protocol::checkpoints::OUTPUT_IS_MINGLED;
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
 use sk_protocol::job::{JobReport, JobState, Outcome, Recipients, Timestamp};
 use sk_protocol::manager::OrderNumber;
@@ -52,6 +53,11 @@ impl Job {
         };
         let refusal = refusal.as_deref().unwrap_or("its checkpoint was given up after further failures");
         Some(lack.as_ref().map_or(refusal.into(), |lack| format!("{refusal} (before the failure: {lack})")))
+    }
+
+    pub(crate) fn keeps_output(&self) -> bool {
+        let recovery = self.recovery.as_deref().filter(|it| it.attempt == self.attempt);
+        recovery.is_some_and(|it| it.refusal.as_deref() == Some(OUTPUT_IS_MINGLED))
     }
 
     /// Whether `node_failures` counts the present attempt.

@@ -237,9 +237,9 @@ fn a_job_moves_and_resumes_within_a_step_whose_tasks_still_die_with_their_srun()
     let rack = Rack::up("--compute 2");
     let script = format!(
         "PATH=$PATH:{JOB_COMMANDS_DIR}; touch /tmp/tasks
-        srun -n 2 sh -c 'echo $$ >> /tmp/tasks; exec sleep 1000' &
+        srun -N 1 -n 2 -c 1 sh -c 'echo $$ >> /tmp/tasks; exec sleep 1000' &
         until [ $(wc -l < /tmp/tasks) = 2 ]; do sleep 0.05; done
-        srun --overlap -n 1 sh -c 'echo ready; until [ -e /rack/go ]; do sleep 0.05; done; exit 3' 2> /dev/null
+        srun --overlap -N 1 -n 1 -c 1 sh -c 'echo ready; until [ -e /rack/go ]; do sleep 0.05; done; exit 3' 2> /dev/null
         echo $?; kill -0 $(cat /tmp/tasks) || exit; kill -KILL $!
         for task in $(cat /tmp/tasks); do while [ -e /proc/$task ]; do sleep 0.05; done; done 2>&-"
     );
@@ -248,4 +248,18 @@ fn a_job_moves_and_resumes_within_a_step_whose_tasks_still_die_with_their_srun()
     ["move", "checkpoint"].iter().for_each(|order| _ = rack.cli(&format!("{order} {id}")).succeeded());
     crash_node_of(&rack, &id);
     assert_eq!(finish(&rack, &id), ("ready\n3\n".into(), true));
+}
+
+#[test]
+fn a_step_that_begins_after_a_move_is_told_of_its_jobs_new_node() {
+    let rack = Rack::up("--compute 2");
+    let script = format!(
+        "echo ready; until [ -e /rack/go ]; do sleep 0.05; done
+        {JOB_COMMANDS_DIR}/srun printenv SLURMD_NODENAME SLURM_JOB_NODELIST SLURM_NODELIST | uniq"
+    );
+    let id = submit(&rack, "", &script);
+    wait_until("it is ready", || log(&rack, &id) == "ready\n");
+    rack.cli(&format!("move {id}")).succeeded();
+    let node = field(&rack, &id, "node");
+    assert_eq!(finish(&rack, &id).0, format!("ready\n{node}\n"));
 }

@@ -145,3 +145,45 @@ fn what_another_has_written_in_the_middle_of_a_jobs_output_is_not_replayed_as_th
     finish(&rack, &id);
     assert!(words(&rack, "out").ends_with(&whole_run));
 }
+
+#[test]
+fn a_resume_keeps_output_however_another_machine_has_synced_it() {
+    let rack = Rack::up("--compute 2");
+    let script = format!("{AT}; echo 1; at act; echo 2; at go");
+    let by_a_job = |script: &'static str| |rack: &Rack| _ = rack.shell("-w compute-1", script);
+    let by_a_login_machine =
+        |rack: &Rack| fs::File::open(rack.files().join("out")).unwrap().sync_data().unwrap();
+    let syncs: [&dyn Fn(&Rack); 3] =
+        [&by_a_login_machine, &by_a_job("sync /rack/out"), &by_a_job("sync -f /rack/out")];
+    for (number, sync) in syncs.into_iter().enumerate() {
+        let id = submit(&rack, "--requeue -w compute-0 --open-mode truncate -o /rack/out", &script);
+        wait_until("it has begun", || words(&rack, "out") == "1");
+        rack.cli(&format!("checkpoint {id}")).succeeded();
+        touch(&rack, "act");
+        wait_until("it has acted", || words(&rack, "out") == "1 2");
+        sync(&rack);
+        crash_node_of(&rack, &id);
+        assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (true, "1 2 1 2"), "{number}");
+        ["out", "act", "go"].iter().for_each(|name| fs::remove_file(rack.files().join(name)).unwrap());
+    }
+}
+
+#[test]
+fn a_job_whose_lines_cannot_be_cut_from_a_shared_file_adds_one_whole_run_to_it() {
+    let rack = Rack::up("--compute 1");
+    let cases = [("loud", "echo 2", false, "1 a 2 b 1 2 3"), ("quiet", ":", true, "1 a b 3")];
+    let ids = cases.map(|(name, act, ..)| {
+        let script = format!("{AT}; echo 1; at act; {act}; at go; echo 3");
+        submit(&rack, &format!("--requeue --open-mode truncate -o /rack/{name}"), &script)
+    });
+    wait_until("all have begun", || cases.iter().all(|it| words(&rack, it.0) == "1"));
+    rack.shell("", "echo a | tee -a /rack/loud /rack/quiet");
+    rack.cli(&format!("checkpoint {}", ids.join(" "))).succeeded();
+    touch(&rack, "act");
+    wait_until("it has acted", || words(&rack, "loud") == "1 a 2");
+    rack.shell("", "echo b | tee -a /rack/loud /rack/quiet");
+    crash_node_of(&rack, &ids[0]);
+    for (id, (name, _, resumes, expected)) in ids.iter().zip(cases) {
+        assert_eq!((finish(&rack, id).1, &*words(&rack, name)), (resumes, expected));
+    }
+}

@@ -148,6 +148,25 @@ fn a_link_to_a_standard_stream_empties_no_output_but_a_link_to_the_file_itself_d
     }
 }
 
+#[test]
+fn no_path_to_a_standard_stream_lets_a_job_truncate_its_output() {
+    let login = Login::up("");
+    let script = r#"ln -s /dev/stdout a; echo one; echo two > /proc/self/cwd/a
+        echo three > /proc/self/root/../dev/stderr; srun -o a echo four
+        for name in /dev/stdout a /proc/self/fd/2 /proc/$$/fd/1; do
+            for call in "truncate(name, 0)" "truncate(name, 2)" "open(name, os.O_TRUNC)"; do
+                /usr/bin/python3 -c "import os; name = '$name'
+try: os.$call
+except OSError as error: assert error.errno == 22"
+            done
+        done"#;
+    assert_eq!(login.output_of("", script), "one\ntwo\nthree\nfour\n");
+    for by_its_own_name in [": > /proc/self/cwd/7", r#"perl -e "truncate q(7), 0""#] {
+        login.shell(&format!("sbatch -W -o 7 --wrap 'echo one; {by_its_own_name}; echo two'"));
+        assert_eq!(login.read("7"), "two\n", "{by_its_own_name}");
+    }
+}
+
 /// Its writes are appended, so a header that it went back to fill in would land at the end.
 #[test]
 fn a_program_that_opens_a_standard_stream_by_name_cannot_seek_in_it() {

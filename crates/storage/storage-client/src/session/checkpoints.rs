@@ -17,7 +17,12 @@ impl Session {
 
     /// It comes after all of this node's earlier changes.
     pub async fn change_checkpoint(&self, change: CheckpointChange) -> Result<(), FileError> {
-        if matches!(change, CheckpointChange::BeginTail { .. } | CheckpointChange::CutTail { .. }) {
+        if matches!(
+            change,
+            CheckpointChange::BeginTail { .. }
+                | CheckpointChange::CutTail { .. }
+                | CheckpointChange::RequireCut { .. }
+        ) {
             self.require_version(TAILS_SINCE).await?;
         }
         if !matches!(change, CheckpointChange::Void(_)) {
@@ -40,6 +45,19 @@ impl Session {
     /// Fails with `NotFound` if it is void.
     pub async fn check_checkpoint(&self, id: CheckpointId) -> Result<(), FileError> {
         self.ask(NamesRequest::QueryCheckpoints(CheckpointQuery::Check(id))).await.map(drop)
+    }
+
+    /// The tails that other nodes' jobs have in this output file, or in all files.
+    pub async fn others_tails(
+        &self,
+        inode: Option<InodeId>,
+    ) -> Result<Vec<(CheckpointId, InodeId)>, FileError> {
+        match self.require_version(TAILS_SINCE).await {
+            Err(FileError::Unsupported) => return Ok(Vec::new()),
+            outcome => outcome?,
+        }
+        let query = CheckpointQuery::Tails { session: self.id(), inode };
+        expect_reply!(self.ask(NamesRequest::QueryCheckpoints(query)).await?, NamesReply::Tails(tails) => tails)
     }
 
     /// The locks that the names group has stored for this session's programs.

@@ -406,6 +406,7 @@ impl Names {
     }
 
     fn change_within(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome {
+        let contradicted = self.losing_a_name_by(&step.change);
         let counted = self.counted_by(&step);
         let places = self.foreign_links.places_in(&step.change);
         let outcome = self.counting(counted.as_slice(), |names| {
@@ -414,7 +415,7 @@ impl Names {
                 .inspect(|_| names.foreign_links.follow(&places, &names.tree))
         });
         self.pin_newly_kept();
-        outcome
+        outcome.inspect(|_| self.forget_checkpoints(contradicted))
     }
 
     fn make_change(

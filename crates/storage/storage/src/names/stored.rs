@@ -66,6 +66,9 @@ pub struct Checkpoint {
     pub guards: SavedInodes,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tails: Vec<Tail>,
+    /// The output files whose tails must be cut before the job can resume.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub required_cuts: Vec<InodeId>,
 }
 
 /// The end of an output file, which only the job has written since its checkpoint.

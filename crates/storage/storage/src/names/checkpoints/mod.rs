@@ -14,6 +14,7 @@ use sk_protocol::storage::{
     Change, CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, FileError, FileTime, GUARDS_MAX,
     InodeId, LeaseMode, Lock, LockMode, NamesReply, Query, SessionId,
 };
+use sk_protocol::version::Version;
 
 pub use self::table::Checkpoints;
 use super::stored::{Checkpoint, SavedFiles, Tail};
@@ -22,6 +23,8 @@ use super::{Names, Outcome};
 /// These two bound the time for which one command holds up all others.
 const INODES_MAX: usize = 100_000;
 const SAVED_BYTES_MAX: u64 = 64 << 20;
+/// Before this version, any change to a folder in which a job has made very many names voids its checkpoint.
+const REMOVALS_ARE_WATCHED_SINCE: Version = Version(14);
 
 impl Checkpoint {
     fn job(&self) -> JobId {
@@ -59,6 +62,7 @@ impl Names {
             }
             CheckpointChange::KeepTail { id, inode } => self.keep_tail(id, inode),
             CheckpointChange::CutTail { id, inode } => self.cut_tail(session, id, inode, now)?,
+            CheckpointChange::RequireCut { id, inode } => self.require_cut(session, id, inode)?,
         }
         Ok(self.tree.inode(InodeId::ROOT)?.attributes)
     }
@@ -80,6 +84,7 @@ impl Names {
             }
             CheckpointQuery::Check(id) if spec_of(id.job)?.id == id => NamesReply::Done,
             CheckpointQuery::Check(_) => return Err(FileError::NotFound),
+            CheckpointQuery::Tails { session, inode } => NamesReply::Tails(self.others_tails(session, inode)),
             CheckpointQuery::Locks { session, inode } => {
                 self.sessions.get(session)?;
                 NamesReply::Locks(self.locks.of_programs(inode, session).collect())
@@ -147,6 +152,7 @@ impl Names {
             .filter_map(|(parent, name)| Some((*parent, name.clone(), self.tree.find(*parent, name).ok()??)))
             .collect();
         let versions = (spec.made.folders.iter())
+            .filter(|_| self.rack_version() < REMOVALS_ARE_WATCHED_SINCE)
             .filter_map(|&folder| Some((folder, self.tree.inode(folder).ok()?.attributes.version)))
             .collect();
         let saved = Arc::new(SavedFiles { spec, tops, inodes, names, versions });
@@ -154,8 +160,13 @@ impl Names {
             return Err(FileError::TooLarge);
         }
 
-        let checkpoint =
-            Checkpoint { saved, holder: Some(session), guards: SavedInodes::default(), tails: Vec::new() };
+        let checkpoint = Checkpoint {
+            saved,
+            holder: Some(session),
+            guards: SavedInodes::default(),
+            tails: Vec::new(),
+            required_cuts: Vec::new(),
+        };
         if !self.is_intact(&checkpoint.saved) {
             return Err(FileError::Running);
         }
@@ -238,7 +249,7 @@ impl Names {
         names: Vec<AttemptId>,
         now: FileTime,
     ) -> Outcome<()> {
-        let Checkpoint { saved, holder, guards, tails } = self.checkpoints.get(id)?.clone();
+        let Checkpoint { saved, holder, guards, tails, required_cuts } = self.checkpoints.get(id)?.clone();
         if names.len() != saved.tops.len() || (1..names.len()).any(|at| names[..at].contains(&names[at])) {
             return Err(FileError::Invalid);
         }
@@ -269,6 +280,7 @@ impl Names {
             holder: Some(session),
             guards: SavedInodes::default(),
             tails,
+            required_cuts,
         });
         Ok(())
     }
@@ -313,6 +325,19 @@ impl Names {
             _ => Vec::new(),
         };
         make(self, change).inspect(|_| outlocked.into_iter().for_each(|job| self.void(job)))
+    }
+
+    /// The checkpoints whose jobs may have made a name that the change would remove or replace.
+    pub(super) fn losing_a_name_by(&self, change: &Change) -> Vec<CheckpointId> {
+        let folders = match change {
+            Change::Unlink { parent, .. } | Change::RemoveDirectory { parent, .. } => [Some(*parent), None],
+            Change::Rename { parent, new_parent, new_name, .. } => {
+                [Some(*parent), self.tree.find(*new_parent, new_name).ok().flatten().map(|_| *new_parent)]
+            }
+            _ => [None; 2],
+        };
+        let watching = folders.into_iter().flatten().flat_map(|folder| self.checkpoints.watching(folder));
+        watching.map(|found| found.saved.spec.id).collect()
     }
 
     /// A query cannot void anything. So it is refused as if for a lease, and the client's recall does that.

@@ -19,6 +19,7 @@ pub struct Checkpoints {
     locked: Index,
     held: Index,
     with_tails: Index,
+    watched: Index,
     bytes: u64,
 }
 
@@ -40,8 +41,18 @@ impl SavedFiles {
         self.spec.in_rack.iter().chain(&self.spec.in_tmp).map(|&inode| (inode, self.spec.id.job))
     }
 
+    /// The folders in which the removal of any name voids the checkpoint.
+    fn watched(&self) -> impl Iterator<Item = (InodeId, JobId)> {
+        let are_watched = self.versions.is_empty() && !self.spec.is_only_copy;
+        self.spec.made.folders.iter().filter(move |_| are_watched).map(|&folder| (folder, self.spec.id.job))
+    }
+
     pub fn bytes(&self) -> u64 {
-        let items = self.held().count() + self.spec.locks.len() + self.names.len() + self.versions.len();
+        let items = self.held().count()
+            + self.spec.locks.len()
+            + self.names.len()
+            + self.versions.len()
+            + self.watched().count();
         self.inodes.bytes() + items as u64 * ITEM_BYTES + self.spec.note.len() as u64
     }
 }
@@ -66,6 +77,10 @@ impl Checkpoints {
     /// Those whose jobs had a lock on the file.
     pub fn locking(&self, inode: InodeId) -> impl Iterator<Item = &Checkpoint> {
         self.locked.jobs(inode).map(|job| &self.by_job[&job])
+    }
+
+    pub fn watching(&self, folder: InodeId) -> impl Iterator<Item = &Checkpoint> {
+        self.watched.jobs(folder).map(|job| &self.by_job[&job])
     }
 
     pub fn tails_of(&self, inode: InodeId) -> impl Iterator<Item = (JobId, Tail)> {
@@ -98,6 +113,7 @@ impl Checkpoints {
         self.guarded.extend(guards.ids().map(|inode| (inode, saved.spec.id.job)));
         self.locked.0.extend(saved.locked());
         self.held.0.extend(saved.held());
+        self.watched.0.extend(saved.watched());
         self.with_tails.0.extend(tails.iter().map(|tail| (tail.inode, saved.spec.id.job)));
         self.bytes += saved.bytes() + guards.bytes();
         self.by_job.insert(saved.spec.id.job, checkpoint);
@@ -109,6 +125,7 @@ impl Checkpoints {
         guards.ids().for_each(|inode| _ = self.guarded.remove(&inode));
         saved.locked().for_each(|entry| _ = self.locked.0.remove(&entry));
         saved.held().for_each(|entry| _ = self.held.0.remove(&entry));
+        saved.watched().for_each(|entry| _ = self.watched.0.remove(&entry));
         tails.iter().for_each(|tail| _ = self.with_tails.0.remove(&(tail.inode, job)));
         self.bytes -= saved.bytes() + guards.bytes();
         Some(checkpoint)

@@ -31,6 +31,39 @@ impl Names {
         }
     }
 
+    pub(super) fn require_cut(
+        &mut self,
+        session: SessionId,
+        id: CheckpointId,
+        inode: InodeId,
+    ) -> Outcome<()> {
+        let mut checkpoint = self.held_by(session, id)?;
+        if checkpoint.required_cuts.len() >= TAILS_MAX {
+            return Err(FileError::TooLarge);
+        }
+        checkpoint.required_cuts.push(inode);
+        self.checkpoints.update(checkpoint);
+        Ok(())
+    }
+
+    pub(super) fn others_tails(
+        &self,
+        session: SessionId,
+        file: Option<InodeId>,
+    ) -> Vec<(CheckpointId, InodeId)> {
+        let checkpoints: Vec<_> = match file {
+            Some(file) => {
+                self.checkpoints.tails_of(file).filter_map(|(job, _)| self.checkpoints.of_job(job)).collect()
+            }
+            None => self.checkpoints.iter().collect(),
+        };
+        let is_wanted = |tail: &&Tail| tail.writer != session && file.is_none_or(|file| file == tail.inode);
+        let tails = checkpoints
+            .into_iter()
+            .flat_map(|it| it.tails.iter().filter(is_wanted).map(|tail| (it.saved.spec.id, tail.inode)));
+        tails.collect()
+    }
+
     pub(super) fn cut_tail(
         &mut self,
         session: SessionId,
@@ -38,8 +71,31 @@ impl Names {
         inode: InodeId,
         now: FileTime,
     ) -> Outcome<()> {
+        let is_required = self.held_by(session, id)?.required_cuts.contains(&inode);
+        match self.try_to_cut(session, id, inode, now) {
+            Ok(()) => {
+                let mut checkpoint = self.held_by(session, id)?;
+                checkpoint.required_cuts.retain(|&other| other != inode);
+                self.checkpoints.update(checkpoint);
+                Ok(())
+            }
+            Err(error) if is_required && !matches!(error, FileError::Leased(_)) => Err(FileError::Exists),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn try_to_cut(
+        &mut self,
+        session: SessionId,
+        id: CheckpointId,
+        inode: InodeId,
+        now: FileTime,
+    ) -> Outcome<()> {
         let (tails, size) = (self.held_by(session, id)?.tails, self.tree.inode(inode)?.attributes.size);
-        let tail = tails.iter().find(|it| it.inode == inode && it.start < size).ok_or(FileError::NotFound)?;
+        let tail = tails.iter().find(|it| it.inode == inode).ok_or(FileError::NotFound)?;
+        if size <= tail.start {
+            return Ok(());
+        }
         // No file client makes way for this cut, not even the one that asks for it.
         if !self.locks.may_truncate(inode, SessionId::default()) {
             return Err(FileError::Locked);

@@ -369,3 +369,15 @@ fn compaction_recalls_no_lease_on_a_guarded_file() {
     scene.rack.lease(scene.holder, scene.shared, LeaseMode::Exclusive).unwrap();
     scene.rack.names.visit_extents(scene.shared, 0, |_, _| panic!("it would be rewritten"));
 }
+
+#[test]
+fn in_a_folder_with_very_many_of_a_jobs_names_only_a_removal_voids_its_checkpoint() {
+    let mut scene = Scene::new();
+    scene.rack.names.high_water.version = sk_protocol::version::Version(14);
+    scene.save_with(|spec| spec.made.folders = [InodeId::FILES].into());
+    scene.restart_from_snapshot();
+    scene.rack.create(scene.other, InodeId::FILES, "notes", FileKind::Regular);
+    assert!(scene.is_valid());
+    scene.rack.change(scene.other, Change::Unlink { parent: InodeId::FILES, name: "notes".into() }).unwrap();
+    assert!(!scene.is_valid());
+}

@@ -229,6 +229,8 @@ impl Step {
         if nodes.len() > 1 && !nodes.iter().all(|node| job.nodes.contains(node)) {
             set(&["JOB_NODELIST", "NODELIST"], &list);
             set(&["JOB_NUM_NODES"], &nodes.len());
+        } else if job.node != job.first_node {
+            set(&["JOB_NODELIST", "NODELIST"], &NodeList(job.nodes.clone()));
         }
         Ok(Part { number, head: numbers::head()?.or(Some(job.id)), nodes, variables })
     }

@@ -199,7 +199,8 @@ fn create(path: &Path, keeps_contents: bool) -> Result<File> {
     let file = File::options().create(true).append(true).custom_flags(OUTPUT_FILE_FLAGS).open(path);
     let file = file.with_context(|| format!("cannot create the output file {}", path.display()))?;
     if !keeps_contents && file.metadata()?.is_file() {
-        file.set_len(0)?;
+        // Unlike an `ftruncate`, this does nothing if the path leads to one of the job's own streams.
+        File::create(path)?;
     }
     Ok(file)
 }
