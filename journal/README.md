@@ -250,6 +250,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [store-left-the-mtime](bugs/store-left-the-mtime.md): `make` missed a store to a mapping
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
+- [store-after-vmsplice](bugs/store-after-vmsplice.md): a store after `vmsplice` may not show in the pipe. Open.
+- [shared-memory-lacked-calls](bugs/shared-memory-lacked-calls.md): `SHM_LOCK`, extended attributes and reopening a memfd did not work.
+- [brief-excess-went-unnoticed](bugs/brief-excess-went-unnoticed.md): a job could use half as much again as its `--mem` for a moment.
 - [pauses-showed-in-calls](bugs/pauses-showed-in-calls.md): a pause or an ignored signal showed in `sigwait`, batches of messages, credentials and resets.
 - [lmdb-reader-let-in](bugs/lmdb-reader-let-in.md): an LMDB reader on a login machine was let into a database that another machine had mapped
 - [login-munmap-returned-early](bugs/login-munmap-returned-early.md): on a login machine, other machines read a file's old bytes after its `munmap`
@@ -422,6 +425,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
 - [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused for a job that kept starting programs, and beside many timers
 - [suspended-on-a-full-rack](bugs/suspended-on-a-full-rack.md): a suspension on a full rack killed a job that had unsaved files in `/tmp`
+- [killed-for-lack-of-an-agent](bugs/killed-for-lack-of-an-agent.md): a job under `ulimit -v` or its own filter was killed when it needed paging.
 - [thaw-was-skipped](bugs/thaw-was-skipped.md): a job that was frozen again at once did not run in between.
 - [fallocate-was-quadratic](bugs/fallocate-was-quadratic.md): each `fallocate` in `/dev/shm` took longer than the last.
 - [killed-for-freed-memory](bugs/killed-for-freed-memory.md): a job was killed for memory that it had just freed.

@@ -20,6 +20,9 @@
 | A reset cost a `write`, `sendfile` or `splice` its count | It returns the count, and the thread's next call on that socket gets the error from us (`restart/owed_errors.rs`) | `ignored_signals_cost_no_count_of_bytes_when_a_waiting_sendfile_is_reset`, `ignored_signals_cost_no_count_of_bytes_that_were_sent_before_a_reset` |
 | An ignored timer's first signal cut another thread's call short | The process is watched from shortly before the timer fires (`supervisor/src/timers.rs`) | `an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread` |
 
+**A flaw in the first fix,** which a model that tested it found. Any thread but the leader put a signal back, so a waiter got every `SIGCHLD` that Linux would have dropped. A signal is now put back only if the thread that it is aimed at blocks or awaits it
+(`a_childs_end_that_its_creator_ignores_reaches_no_waiter`).
+
 **What remains.**
 
 - A socket's timeout counts from the first interruption. The kernel keeps the time that is left only on the thread's stack, so we would have to stop at every `read` and `write` to know it. The call is late, but its result is right.

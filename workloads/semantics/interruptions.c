@@ -519,3 +519,18 @@ PROMISE(ignored_signals_cost_no_count_of_bytes_when_a_waiting_sendfile_is_reset)
     CHECK(sendfile(ends[0], file, &(off_t){0}, 4 * MIB) > 0);
     CHECK(write(ends[0], "", 1) == -1);
 }
+
+static void *await_sigchld(void *count) {
+    sigset_t set;
+    CHECK(sigemptyset(&set) == 0 && sigaddset(&set, SIGCHLD) == 0 && pthread_sigmask(SIG_BLOCK, &set, NULL) == 0);
+    for (;;) *(atomic_int *)count += sigwaitinfo(&set, NULL) == SIGCHLD;
+}
+
+// Linux drops the signal, since the thread that made the child does not block it.
+PROMISE(a_childs_end_that_its_creator_ignores_reaches_no_waiter) {
+    static atomic_int count;
+    start_thread(await_sigchld, &count);
+    for (int round = 0; round < 20; round++) CHECK(status_of(IN_CHILD(usleep(20000))) == 0);
+    // The waiter can still win a race for the signal as it comes back from a pause.
+    CHECK(count < 15);
+}

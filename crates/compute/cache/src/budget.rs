@@ -285,6 +285,12 @@ impl Budget {
         self.total_pages() > self.reservation
     }
 
+    /// By more than guesses explain, though evictions may yet show that its pages hold only zeros.
+    pub(crate) fn may_be_far_outgrown(&self) -> bool {
+        let margin = (self.reservation / 16).max(4 * REGION);
+        self.total_pages().saturating_sub(self.sums.inherited.get() + margin) > self.reservation
+    }
+
     /// No eviction could bring the job within its reservation.
     pub fn is_outgrown_by_others(&self) -> bool {
         self.others_total_bytes.get() / PAGE > self.reservation

@@ -66,6 +66,8 @@ pub struct Cache {
     pub(crate) stream_life: AtomicU64,
     /// The job is too large unless it has just freed shared objects, and its faults wait until we know.
     pub(crate) is_in_doubt: AtomicBool,
+    /// It seems far too large, and its faults wait for the evictions that will tell. It could otherwise outrun them.
+    pub(crate) is_being_weighed: AtomicBool,
     /// Dirty shared pages are waiting to be saved, perhaps for a buffer.
     pub(crate) must_save: Arc<AtomicBool>,
     prefetches: Queue<Prefetch>,
@@ -142,6 +144,7 @@ impl Cache {
             is_in_force: false.into(),
             stream_life: u64::MAX.into(),
             is_in_doubt: false.into(),
+            is_being_weighed: false.into(),
             must_save: Arc::default(),
             prefetches: Queue::default(),
             waiting_for_room: Queue::default(),
@@ -180,7 +183,7 @@ impl Cache {
         if budget.is_outgrown_by_others() {
             self.host.kill(Fatal::OutOfMemory);
         }
-        if budget.shortfall() > 0 || budget.may_be_outgrown() || self.has_prefetches() {
+        if budget.shortfall() > 0 || self.must_be_judged() || self.has_prefetches() {
             self.host.has_work();
         }
         if self.must_save.load(SeqCst) {
@@ -298,7 +301,7 @@ impl Cache {
     }
 
     pub(crate) fn withholds_room(&self) -> bool {
-        self.is_in_doubt.load(SeqCst) && !self.host.is_killed()
+        (self.is_in_doubt.load(SeqCst) || self.is_being_weighed.load(SeqCst)) && !self.host.is_killed()
     }
 
     pub(crate) fn has_room_for_batch(&self) -> bool {

@@ -227,6 +227,9 @@ pub struct SharedInode {
     pub object: Option<u32>,
     /// A folder's names, each with its inode and its place in the listing.
     pub entries: Vec<(OsString, u64, u64)>,
+    /// From version 14.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub xattrs: Vec<(OsString, Vec<u8>)>,
 }
 
 impl Volume {

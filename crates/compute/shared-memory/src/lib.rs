@@ -99,6 +99,10 @@ impl JobFolder {
         self.volume.shared.flush();
     }
 
+    pub fn has_xattrs(&self) -> bool {
+        self.volume.with_tree(|tree| tree.xattr_bytes > 0)
+    }
+
     pub fn files(&self) -> SharedFiles {
         SharedFiles(self.volume.clone())
     }

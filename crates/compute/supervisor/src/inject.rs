@@ -46,10 +46,6 @@ impl<'a> Borrowed<'a> {
         self.tracee
     }
 
-    pub fn position(&self) -> Position {
-        self.position
-    }
-
     pub fn caller(&mut self, workspace: Workspace) -> Caller<'_> {
         Caller { stops: self.stops, tracee: self.tracee, workspace }
     }
@@ -91,8 +87,16 @@ impl<'a> Borrowed<'a> {
         Err(last_error)
     }
 
-    /// Undoes [`Self::install_agent_code`], after a failure to start the agent.
-    pub fn remove_agent_code(&mut self, area: Area) -> io::Result<()> {
+    /// Undoes [`Self::install_agent_code`], after a failure to start the agent. The thread can then be given back.
+    pub fn give_up_agent(&mut self, area: Option<Area>) -> io::Result<()> {
+        area.map_or(Ok(()), |area| self.remove_agent_code(area))?;
+        match self.position {
+            Position::Trapped => self.run_from(call_site(&self.registers), FINAL_CALL),
+            Position::Paused => Ok(()),
+        }
+    }
+
+    fn remove_agent_code(&mut self, area: Area) -> io::Result<()> {
         self.run_from(syscall_instruction_in_vdso(self.tracee)?, FINAL_CALL)?;
         self.tracee.set_registers(&replaced(
             &self.registers,

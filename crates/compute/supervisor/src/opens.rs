@@ -7,8 +7,11 @@ use std::io;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use crate::filter::own::has_own_filter;
+use crate::job::Job;
+use crate::output_files::read_descriptor;
 use crate::procfs;
-use crate::registers::{answered, call_site, failure, replaced};
+use crate::registers::{answered, arguments, call_site, failure, replaced};
+use crate::thread_memory::ThreadMemory;
 use crate::uncached_mounts::is_read_directly;
 
 /// A result that is to be stored here is thrown away, since no program has this address.
@@ -21,6 +24,18 @@ pub struct InjectedCall {
     has_begun: bool,
 }
 
+/// We make a memfd with `O_TMPFILE`, which `F_GETFL` then shows. If this opens one again with that flag, gives the call without it.
+pub fn reopening_memfd(job: &Job, thread: &ThreadMemory, entry: &Registers) -> Option<Registers> {
+    let (number, mut arguments, flag) = (entry.orig_rax as i64, arguments(entry), libc::O_TMPFILE as u64);
+    let path = [libc::SYS_open, libc::SYS_openat].iter().position(|&it| it == number)?;
+    (arguments[path + 1] & flag == flag).then_some(())?;
+    let (holder, descriptor) = read_descriptor(thread, arguments[path])?;
+    procfs::open_file(holder.0, descriptor).filter(|(kind, _)| kind.is_file())?;
+    job.shared_files.seals(&procfs::descriptor_path(holder.0, descriptor))?;
+    arguments[path + 1] &= !flag;
+    Some(replaced(entry, number, &arguments))
+}
+
 /// Looks at what an open has given. Returns the call that the thread is to make next, if there is one.
 pub fn end(
     uncached_devices: &[u64],
@@ -29,8 +44,8 @@ pub fn end(
     result: u64,
     flags: i32,
 ) -> io::Result<Option<Box<InjectedCall>>> {
-    if flags & (libc::O_DIRECT | libc::O_ASYNC) != 0 {
-        // The first was taken away, or the second was added for an output file.
+    if flags & (libc::O_DIRECT | libc::O_TMPFILE | libc::O_ASYNC) != 0 {
+        // The first two may have been taken away, or the last was added for an output file.
         tracee.set_registers(&Registers { rax: result, ..*entry })?;
     }
     let descriptor = result as i32;

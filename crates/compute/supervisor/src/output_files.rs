@@ -58,7 +58,7 @@ fn has_flags(holder: Tracee, descriptor: i32, flags: i32) -> bool {
     procfs::descriptor_flags(holder.0, descriptor).is_some_and(|present| present & flags == flags)
 }
 
-fn read_descriptor(thread: &ThreadMemory, path: u64) -> Option<(Tracee, i32)> {
+pub fn read_descriptor(thread: &ThreadMemory, path: u64) -> Option<(Tracee, i32)> {
     let mut name = [0; NAME_BYTES_MAX];
     // The name may end with its page, and the next may not be mapped.
     let (head, tail) = name.split_at_mut(NAME_BYTES_MAX.min((PAGE - path % PAGE) as usize));

@@ -11,6 +11,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::time::{Duration, Instant};
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use sk_pager::SharedLock;
 use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::Tracee;
 
@@ -19,15 +20,20 @@ use crate::procfs::{Mapping, own_path};
 
 /// In a segment's mode: it goes with its last attachment.
 pub const SHM_DEST: u32 = 0o1000;
+const SHM_LOCKED: u32 = 0o2000;
 const INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Segments {
+    /// Present once any has a file.
+    volume: Option<SharedFiles>,
     /// Absent until the job first uses one.
     listed: Option<Instant>,
     by_id: HashMap<i32, Segment>,
     /// Each with its device and inode.
     files: HashMap<i32, (File, [u64; 2])>,
+    /// For those that have `SHM_LOCK`.
+    locks: HashMap<i32, SharedLock>,
 }
 
 struct Segment {
@@ -66,9 +72,22 @@ impl Segments {
             Some((number(1)? as i32, segment))
         };
         self.by_id = fs::read_to_string("/proc/sysvipc/shm")?.lines().filter_map(parse).collect();
+        self.follow_locks();
         self.files.retain(|id, _| self.by_id.contains_key(id));
         self.listed = Some(Instant::now());
         Ok(())
+    }
+
+    fn follow_locks(&mut self) {
+        let locked = |id: &i32| self.by_id.get(id).filter(|segment| segment.mode & SHM_LOCKED != 0);
+        self.locks.retain(|id, _| locked(id).is_some());
+        for (id, (_, [_, inode])) in &self.files {
+            if let Some((segment, volume)) = locked(id).zip(self.volume.as_ref())
+                && !self.locks.contains_key(id)
+            {
+                self.locks.extend(volume.lock(*inode, 0..segment.bytes / PAGE).map(|lock| (*id, lock)));
+            }
+        }
     }
 
     /// In whole pages, or 0 if there is no such segment.
@@ -82,7 +101,7 @@ impl Segments {
             // Closing any other kind of descriptor waits for write-backs, and a shim that is killed would wait for itself.
             let created = files.create(self.bytes(id))?;
             let file = File::options().read(true).custom_flags(libc::O_PATH).open(own_path(&created))?;
-            self.keep(id, file)?;
+            self.keep(id, file, files)?;
         }
         Ok(&self.files[&id].0)
     }
@@ -111,14 +130,16 @@ impl Segments {
     /// The kernel has just made the segment again.
     pub fn restore(&mut self, saved: &sk_manifest::Segment, files: &SharedFiles) -> io::Result<()> {
         if let Some(inode) = saved.file {
-            self.keep(saved.id, files.open(inode, rustix::fs::OFlags::PATH)?)?;
+            self.keep(saved.id, files.open(inode, rustix::fs::OFlags::PATH)?, files)?;
         }
         self.list()
     }
 
-    fn keep(&mut self, id: i32, file: File) -> io::Result<()> {
+    fn keep(&mut self, id: i32, file: File, files: &SharedFiles) -> io::Result<()> {
         let metadata = file.metadata()?;
         self.files.insert(id, (file, [metadata.dev(), metadata.ino()]));
+        self.volume.get_or_insert_with(|| files.clone());
+        self.follow_locks();
         Ok(())
     }
 

@@ -6,12 +6,16 @@ use sk_testkit::{Rack, finish, procfs};
 
 const HEADERS: [&str; 8] = ["fcntl", "stdlib", "string", "time", "unistd", "sys/mman", "sys/shm", "sys/wait"];
 
-fn succeeds(rack: &Rack, options: &str, main: &str) -> serde_json::Value {
+fn install(rack: &Rack, main: &str) -> String {
     let (source, program) = (rack.dir().join("main.c"), rack.dir().join("program"));
     let headers = HEADERS.map(|header| format!("#include <{header}.h>\n")).concat();
     std::fs::write(&source, format!("{headers}int main(void) {{ {main} }}")).unwrap();
     finish(Command::new("cc").args(["-O1", "-w"]).arg(source).arg("-o").arg(&program)).succeeded();
-    let (job, report) = rack.run_with_report(options, &[&rack.install(program)]);
+    rack.install(program)
+}
+
+fn succeeds(rack: &Rack, options: &str, main: &str) -> serde_json::Value {
+    let (job, report) = rack.run_with_report(options, &[&install(rack, main)]);
     job.succeeded();
     report
 }
@@ -138,6 +142,37 @@ fn memory_that_has_just_been_freed_or_paged_is_not_charged_twice() {
     ];
     let rack = Rack::up("");
     cases.iter().for_each(|case| _ = succeeds(&rack, "-c 2 --mem 64M", &format!("{START} {case};")));
+}
+
+#[test]
+fn a_job_that_is_far_over_its_reservation_for_a_moment_is_killed() {
+    let rack = Rack::up("");
+    let program = install(
+        &rack,
+        "static char *volatile memory; memory = memset(malloc(200 << 20), 1, 200 << 20); free(memory);",
+    );
+    for options in ["--mem 128M --cache 100M", "--mem 128M --cache 512M"] {
+        assert!(rack.run(options, &[&program]).refusal().contains("outgrew its reservation"));
+    }
+}
+
+#[test]
+fn a_process_that_cannot_have_an_agent_runs_unpaged_until_it_is_large() {
+    // The filter refuses `clone`, and outlasts `execve`.
+    const MAIN: &str = r#"
+        unsigned long rules[] = {0x20, 0x3801000015, 0x5000100000006, 0x7fff000000000006}, filter[] = {4, rules};
+        if (!getenv("FILTERED")) return prctl(22, 2, filter) || setenv("FILTERED", "", 1) || execl("/rack/program", "", NULL);
+        for (int left = atoi(getenv("MEBIBYTES")); left--; usleep(1000)) {
+            static char *volatile block;
+            block = memset(malloc(1 << 20), 1, 1 << 20);
+        }
+        sleep(1);"#;
+    let rack = Rack::up("");
+    let program = install(&rack, MAIN);
+    let run = |script: &str| rack.run("--mem 1G --cache 16M", &["sh", "-c", script]);
+    run("ulimit -v 60000; exec dd if=/dev/zero of=/dev/null bs=30M count=20").succeeded();
+    run(&format!("MEBIBYTES=40 exec {program}")).succeeded();
+    assert!(run(&format!("MEBIBYTES=400 exec {program}")).refusal().contains("could not be paged"));
 }
 
 /// The kernel refuses to reserve more than the machine has, and the job touches none of it.

@@ -78,6 +78,8 @@ macro_rules! promises {
 }
 
 unfrozen_promises! {
+    // After a thaw the waiter goes on first, and takes the signal.
+    interruptions: [a_childs_end_that_its_creator_ignores_reaches_no_waiter],
     // Each thaw fetches the mutexes, or has a waiter read again the word, that these wait to see evicted.
     kernel_access: [
         evicted_robust_mutexes_report_their_owners_death,
@@ -345,6 +347,11 @@ fn ignored_signals_from_outside_the_job_cut_no_call_short_beside_another_thread(
 }
 
 #[test]
+fn a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory() {
+    holds("agents", "a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory");
+}
+
+#[test]
 fn mixed_writers_of_shared_memory_lose_no_byte() {
     let rack = Rack::up("");
     let program = rack.install(build("writers").1);
@@ -485,17 +492,6 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
     let rack = Rack::up("");
     for cache in ["8M", "12M"] {
         rack.run(&format!("-c 2 --cache {cache}"), &["/usr/bin/python3", "-c", program]).succeeded();
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory() {
-        sk_testkit::may_fail_with("a process was killed while it changed memory that another shares", || {
-            holds("agents", "a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory")
-        });
     }
 }
 

@@ -46,8 +46,41 @@ def left_after_a_scan():
 mapping[:] = piece(0) * 4
 assert libc.mlock(*whole) == 0 and left_after_a_scan() == 1024
 assert libc.munlock(*whole) == 0
+while left_after_a_scan() == 1024: pass
+libc.shmat.restype, segment, LOCK, UNLOCK = ctypes.c_void_p, libc.shmget(0, 4 * MIB, 0o600), 11, 12
+assert libc.shmctl(segment, LOCK, None) == 0
+whole = ctypes.c_void_p(libc.shmat(segment, None, 0)), whole[1]
+ctypes.memset(whole[0], 1, 4 * MIB)
+assert left_after_a_scan() == 1024 and libc.shmctl(segment, UNLOCK, None) == 0
 while left_after_a_scan() == 1024: pass";
     python(&Rack::up(""), "--cache 32M", script).finish().succeeded();
+}
+
+#[test]
+fn shared_files_take_the_calls_that_tmpfs_takes() {
+    let script = "
+import errno, fcntl, time
+def error_of(call, *arguments):
+    try: call(*arguments)
+    except OSError as error: return errno.errorcode[error.errno]
+file = os.memfd_create('table'); os.write(file, b'text')
+assert os.read(os.open(f'/proc/self/fd/{file}', fcntl.fcntl(file, fcntl.F_GETFL)), 9) == b'text'
+assert error_of(mmap.mmap, -1, MIB, mmap.MAP_SHARED | mmap.MAP_PRIVATE) == 'EINVAL'
+os.setxattr(file, 'user.a', bytes(60000)); os.setxattr(file, 'user.a', b'1'); os.setxattr(file, 'user.b', piece(0)[:999])
+assert error_of(os.setxattr, file, 'user.a', b'', os.XATTR_CREATE) == 'EEXIST'
+print('ready', flush=True)
+while not os.path.exists('/rack/go'): time.sleep(0.05)
+assert os.listxattr(file) == ['user.a', 'user.b'] and os.getxattr(file, 'user.b') == piece(0)[:999]
+assert [error_of(os.removexattr, file, 'user.a') for _ in range(2)] == [None, 'ENODATA']";
+    let rack = Rack::up("--compute 2");
+    std::fs::write(rack.files().join("script.py"), format!("{PRELUDE}{script}")).unwrap();
+    let id = crate::batch::submit(&rack, "", "exec /usr/bin/python3 /rack/script.py");
+    let log = || crate::suspending::log(&rack, &id);
+    wait_until("it is ready", || !log().is_empty());
+    assert_eq!(log(), "ready\n");
+    rack.cli(&format!("move {id}")).succeeded();
+    std::fs::write(rack.files().join("go"), "").unwrap();
+    assert!(rack.cli(&format!("wait {id}")).status.success(), "{}", log());
 }
 
 #[test]

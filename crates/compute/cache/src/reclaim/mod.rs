@@ -103,6 +103,11 @@ impl Reclaimer {
 
     fn advance(&self, cache: &Cache, pace: Pace) -> bool {
         let has_worked = self.finish_one(cache) || self.try_step(cache, pace);
+        let is_being_weighed = cache.budget.may_be_far_outgrown()
+            && (has_worked || cache.budget.leaving.get() > 0 || cache.store.is_writing());
+        if cache.is_being_weighed.load(SeqCst) != is_being_weighed {
+            cache.is_being_weighed.store(is_being_weighed, SeqCst);
+        }
         // Calling for more work after a step that failed would have it tried again without end.
         if has_worked {
             cache.settle()

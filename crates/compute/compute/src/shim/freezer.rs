@@ -148,6 +148,10 @@ impl State {
                     .map(|(hold, description)| (Some(hold), description))?,
             };
             description.manifest.reduce_for_rack(version)?;
+            if shared_memory.has_xattrs() {
+                let feature = "saving extended attributes in /dev/shm";
+                version.require(sk_protocol::version::Version(14), feature).map_err(Refusal::Lasting)?;
+            }
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
             saving::write(description, &memory, &shared_memory, &path).map(|saved| (hold, saved))

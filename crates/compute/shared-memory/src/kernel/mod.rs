@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, Mode, OpenAccMode, OpenFlags,
-    Owner, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, Request,
+    Owner, ReplyAttr, ReplyCreate, ReplyEmpty, ReplyEntry, ReplyXattr, Request,
 };
 use sk_colocation::Colocation;
 use sk_sys::stand_in::Role;
@@ -140,6 +140,16 @@ fn reply_attributes(reply: ReplyAttr, result: Result<FileAttr, Errno>) {
 fn reply_empty(reply: ReplyEmpty, result: Result<(), Errno>) {
     match result {
         Ok(()) => reply.ok(),
+        Err(error) => reply.error(error),
+    }
+}
+
+/// With no `room`, the caller asks only for the length.
+fn reply_xattr(reply: ReplyXattr, room: u32, result: Result<Vec<u8>, Errno>) {
+    match result {
+        Ok(bytes) if room == 0 => reply.size(bytes.len() as u32),
+        Ok(bytes) if bytes.len() > room as usize => reply.error(Errno::ERANGE),
+        Ok(bytes) => reply.data(&bytes),
         Err(error) => reply.error(error),
     }
 }

@@ -16,7 +16,9 @@ use fuser::{
 use sk_cache::table::PAGE;
 use sk_pager::KillReason;
 
-use super::{FOREVER, Kernel, NewInode, OPENED, WRITING, reply_attributes, reply_empty, reply_entry};
+use super::{
+    FOREVER, Kernel, NewInode, OPENED, WRITING, reply_attributes, reply_empty, reply_entry, reply_xattr,
+};
 use crate::seals;
 use crate::tree::{Inode, NAMES_MAX};
 use crate::volume::{Volume, reply_changed};
@@ -99,18 +101,27 @@ impl Filesystem for Kernel {
     /// This and the next are how we hear of a `write`. See [`writes`].
     fn getxattr(&self, request: &Request, ino: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
         if name != CAPABILITY_ATTRIBUTE || size != 0 {
-            return reply.error(Errno::ENODATA);
+            let value = self.with(ino, |tree| Ok(tree.inode(ino)?.xattrs.get(name).cloned())).ok().flatten();
+            return reply_xattr(reply, size, value.ok_or(Errno::ENODATA));
         }
         self.submit(request, ino, |volume, asked| writes::announce(volume, asked, reply));
     }
 
     fn removexattr(&self, _: &Request, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if name != CAPABILITY_ATTRIBUTE {
+            return reply_empty(reply, self.with(ino, |tree| tree.remove_xattr(ino, name)));
+        }
         let refusal = self.with(ino, |tree| Ok(tree.inode(ino)?.writes.refusal)).ok().flatten();
-        reply.error(refusal.filter(|_| name == CAPABILITY_ATTRIBUTE).unwrap_or(Errno::ENODATA));
+        reply.error(refusal.unwrap_or(Errno::ENODATA));
     }
 
-    fn setxattr(&self, _: &Request, _: INodeNo, _: &OsStr, _: &[u8], _: XattrFlags, _: u32, _: bool, reply: ReplyEmpty) {
-        reply.error(Errno::EOPNOTSUPP);
+    fn setxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
+        reply: ReplyEmpty) {
+        reply_empty(reply, self.with(ino, |tree| tree.set_xattr(ino, name, value, flags)));
+    }
+
+    fn listxattr(&self, _: &Request, ino: INodeNo, size: u32, reply: ReplyXattr) {
+        reply_xattr(reply, size, self.with(ino, |tree| Ok(tree.inode(ino)?.xattr_names())));
     }
 
     fn readlink(&self, _: &Request, ino: INodeNo, reply: ReplyData) {

@@ -1,6 +1,7 @@
 //! The names and attributes in one job's `/dev/shm`. The kernel checks permissions and types.
 
 mod saved;
+mod xattrs;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::{OsStr, OsString};
@@ -24,6 +25,7 @@ pub struct Inode {
     pub attributes: FileAttr,
     pub link_target: OsString,
     pub seals: Seals,
+    pub xattrs: BTreeMap<OsString, Vec<u8>>,
     pub writes: Writes,
     /// Where a file's bytes are.
     pub object: Option<Object>,
@@ -49,6 +51,7 @@ pub struct Writes {
 pub struct Tree {
     inodes: HashMap<INodeNo, Inode>,
     names: u64,
+    pub xattr_bytes: u64,
     next_place: u64,
     /// The inodes that have no name and no user any more. Their contents must be freed.
     pub dead: Vec<(INodeNo, Option<Object>)>,
@@ -61,6 +64,7 @@ impl Inode {
             attributes,
             link_target: OsString::new(),
             seals: Seals::SEAL,
+            xattrs: BTreeMap::new(),
             writes: Writes::default(),
             object: None,
             entries: HashMap::new(),
@@ -101,7 +105,13 @@ impl Tree {
     pub fn new(root: INodeNo) -> Self {
         let mut inode = Inode::new(root, FileType::Directory, 0o1777, 0, 0);
         inode.attributes.nlink = 2;
-        Self { inodes: HashMap::from([(root, inode)]), names: 0, next_place: FIRST_PLACE, dead: Vec::new() }
+        Self {
+            inodes: HashMap::from([(root, inode)]),
+            names: 0,
+            xattr_bytes: 0,
+            next_place: FIRST_PLACE,
+            dead: Vec::new(),
+        }
     }
 
     /// Inodes and names together, as a measure of the memory that the tree takes.
@@ -233,6 +243,7 @@ impl Tree {
 
     fn bury_if_unused(&mut self, ino: INodeNo) {
         if self.inodes.get(&ino).is_some_and(|inode| inode.attributes.nlink == 0 && inode.lookups == 0) {
+            self.xattr_bytes -= self.inodes[&ino].xattr_bytes();
             self.dead.extend(self.inodes.remove(&ino).map(|inode| (ino, inode.object)));
         }
     }

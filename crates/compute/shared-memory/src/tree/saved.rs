@@ -27,6 +27,7 @@ impl Tree {
     /// For a tree that has only its root.
     pub fn restore(&mut self, saved: Vec<SharedInode>) {
         self.inodes.extend(saved.into_iter().map(|it| (INodeNo(it.number), Inode::restore(it))));
+        self.xattr_bytes = self.inodes.values().map(Inode::xattr_bytes).sum();
         let places = || self.inodes.values().flat_map(|inode| inode.listing.keys());
         (self.names, self.next_place) =
             (places().count() as u64, places().max().map_or(self.next_place, |it| it + 1));
@@ -67,6 +68,7 @@ impl Inode {
             times: [atime, mtime, ctime].map(since_1970),
             link_target: self.link_target.clone(),
             seals: self.seals.bits(),
+            xattrs: self.xattrs.clone().into_iter().collect(),
             object: self.object.map(|object| object.0),
             entries: self.entries.iter().map(|(name, (ino, place))| (name.clone(), ino.0, *place)).collect(),
         }
@@ -82,6 +84,7 @@ impl Inode {
             times,
             link_target,
             seals,
+            xattrs,
             object,
             entries,
         } = saved;
@@ -97,6 +100,7 @@ impl Inode {
             attributes: FileAttr { nlink: links, size, atime, mtime, ctime, ..new.attributes },
             link_target,
             seals: Seals::from_bits_retain(seals),
+            xattrs: xattrs.into_iter().collect(),
             object: object.map(Object),
             listing: entries.iter().map(|(name, _, place)| (*place, name.clone())).collect(),
             entries: entries.into_iter().map(|(name, ino, place)| (name, (INodeNo(ino), place))).collect(),

@@ -72,7 +72,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_madvise if c as i32 == MADV_REMOVE => Call::Punch,
         libc::SYS_fallocate => Call::Punch,
         libc::SYS_shmget => Call::CreateSegment { bytes: b },
-        libc::SYS_shmctl => Call::RemoveSegment,
+        libc::SYS_shmctl => Call::ControlSegment,
         libc::SYS_set_tid_address => Call::SetTidAddress(a),
         libc::SYS_futex => Call::Futex {
             changed: match b as i32 & FUTEX_CMD_MASK {

@@ -59,8 +59,8 @@ pub enum Call {
     CreateSegment {
         bytes: u64,
     },
-    /// `shmctl` with `IPC_RMID`.
-    RemoveSegment,
+    /// `shmctl` with `IPC_RMID`, `SHM_LOCK` or `SHM_UNLOCK`.
+    ControlSegment,
     GetSeals(i32),
     AddSeals {
         descriptor: i32,

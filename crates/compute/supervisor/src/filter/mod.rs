@@ -164,7 +164,7 @@ fn process_rules() -> Rules {
                 (vec![argument(0).is(IPC_PRIVATE)], Trap),
             ],
         ),
-        (SYS_shmctl, vec![(vec![argument(1).is(IPC_RMID)], Trap)]),
+        (SYS_shmctl, any_of([IPC_RMID, SHM_LOCK, SHM_UNLOCK].map(|command| argument(1).is(command)), Trap)),
         (SYS_shmat, always(Trap)),
         (SYS_shmdt, always(Trap)),
         (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),

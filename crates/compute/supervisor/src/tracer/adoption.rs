@@ -42,7 +42,9 @@ pub fn is_needed(job: &Job, tracees: &mut Tracees, tracee: Tracee, call: &Layout
 
 /// Whether the light processes would hold too much together, if this one forked and both stayed light.
 fn is_crowded_by_a_copy_of(job: &Job, tracees: &mut Tracees, tracee: Tracee) -> io::Result<bool> {
-    let Some(light) = tracees.space_of_mut(tracee).light_mut() else { return Ok(false) };
+    let Some(light) = tracees.space_of_mut(tracee).light_mut().filter(|it| !it.stays_light()) else {
+        return Ok(false);
+    };
     light.note_measurement(procfs::sizes(tracee.0)?.anonymous_resident_bytes);
     let copy = light.resident_bytes;
     Ok(tracees.light_bytes() + copy > job.light_fork_limit())
@@ -53,7 +55,7 @@ pub fn obstacle_to_saving(job: &Job, tracees: &mut Tracees) -> Option<String> {
     let (mut lights, mut has_failed) = (Vec::new(), false);
     for (_, space) in tracees.spaces_mut() {
         if let Memory::Light(light) = &mut space.memory {
-            has_failed |= std::mem::take(&mut light.has_refused_agent);
+            has_failed |= std::mem::take(&mut light.has_refused_agent) || light.stays_light();
             lights.extend(space.users.last().copied());
         }
     }
@@ -96,7 +98,7 @@ pub fn has_room_for_agent(space: &mut AddressSpace, user: Tracee) -> io::Result<
     Ok(has_room)
 }
 
-/// Adopts the thread's space, and gives the thread back.
+/// Adopts the thread's space, unless that is small and cannot have an agent, and gives the thread back.
 pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Borrowed) -> io::Result<()> {
     let tracee = thread.tracee();
     let memory = &mut tracees.space_of_mut(tracee).memory;
@@ -104,14 +106,17 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
         Memory::Light(light) => {
             let mut area = None;
             match Paged::first_agent(job, &mut thread, &mut area) {
-                Err(_) if !light.is_wanted && thread.position() == Position::Paused => {
+                Err(_) if light.is_small() => {
                     *memory = Memory::Light(Light {
                         is_wanted_for_saving: false,
-                        has_refused_agent: true,
+                        is_wanted: false,
+                        is_fresh: false,
+                        has_refused_agent: light.is_wanted_for_saving,
+                        forbids_agent: light.is_wanted || !light.is_wanted_for_saving,
                         ..light
                     });
                     kill_stray_agents(tracees);
-                    area.map_or(Ok(()), |area| thread.remove_agent_code(area))?;
+                    thread.give_up_agent(area)?;
                     return give_back(tracees, thread);
                 }
                 agent => {

@@ -23,6 +23,12 @@ const WATCH_TIME: Duration = Duration::from_secs(10);
 
 /// Collects a dead thread. If it was the last of its process, the kernel signals the parent during this call.
 pub fn reap(tracees: &mut Tracees, dead: Tracee) {
+    let creator = tracees.find(dead).filter(|task| task.process == dead).and_then(|task| task.creator);
+    if let Some(parent) =
+        creator.and_then(|it| Some(tracees.find(it)?.process)).filter(|&it| tracees.contains(it))
+    {
+        tracees.task_mut(parent).bereaved_thread = creator;
+    }
     if let Some((parent, signal)) = parent_at_risk(tracees, dead) {
         for thread in tracees.threads_of(parent).collect::<Vec<_>>() {
             tracees.pause_for(thread, signal_set([signal]));

@@ -64,6 +64,9 @@ pub fn objection(job: &Job, tracees: &Tracees, tracee: Tracee, call: &LayoutCall
             // By the time that the kernel looked, there could be a segment that we would not cover.
             (segments.bytes(attach.id) == 0).then_some(libc::EINVAL)
         }
+        LayoutCall::Map(map) if map.has(libc::MAP_ANONYMOUS) => {
+            (map.flags & libc::MAP_TYPE == libc::MAP_SHARED_VALIDATE).then_some(libc::EINVAL)
+        }
         LayoutCall::CreateMemfd { name, .. } => objection_to_memfd_name(&tracees.memory_of(tracee), *name),
         _ => None,
     })
@@ -151,9 +154,10 @@ pub fn abandon(
         }
         None => Vec::new(),
     };
-    if !sharers.is_empty()
-        && space.paged().zip(effect).is_some_and(|(paged, it)| paged.may_be_out_of_step(it))
-    {
+    let unseen =
+        space.paged().zip(effect).filter(|(paged, it)| !sharers.is_empty() && paged.may_be_out_of_step(it));
+    let result = unseen.and_then(|(paged, effect)| paged.evident_result(effect));
+    if unseen.is_some() && result.is_none() {
         for sharer in sharers {
             if !tracees.task(sharer).is_vfork_child {
                 return Err(io::Error::other(OutOfStep::Abandoned));
@@ -162,7 +166,7 @@ pub fn abandon(
             kill(sharer.0, Signal::KILL);
         }
     }
-    end(job, tracees, remote_writes, tracee, None).map(drop)
+    end(job, tracees, remote_writes, tracee, result).map(drop)
 }
 
 /// Ends the thread's layout call, if it has one. Returns the registers that it is to go on with, if it was paged.

@@ -119,6 +119,7 @@ impl Scan {
         for space in tracees.spaces() {
             match (&space.memory, tracees.running_user(space)) {
                 (_, Some(user)) if self.job.unfiltered_visitors.borrow().contains(&user) => {}
+                (Memory::Light(light), _) if light.stays_light() => {}
                 (Memory::Light(light), Some(user)) => lights.push((light.resident_bytes, user)),
                 (Memory::Forked(_), Some(user)) => wanted.push(user),
                 _ => {}

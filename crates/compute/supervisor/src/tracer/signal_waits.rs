@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use sk_sys::ptrace::{Stop, Tracee};
 
 use super::Tracer;
+use super::ignored_signals::is_open;
 use super::tracees::{Reason, ReturnedSignal, Tracees};
 use crate::procfs::{self, STOPPING, Signals, signal_set};
 use crate::restart::has_left_signal_wait;
@@ -34,8 +35,7 @@ pub fn return_signal(tracees: &mut Tracees, thread: Tracee, stop: Stop) -> io::R
         // Sending these has effects of its own.
         || signal == libc::SIGCONT || STOPPING.contains(&signal)
         || thread.signal_information()?[1] as i32 == libc::SI_TKILL
-        // Linux tries the leader first, except with a child's signal, which is for the thread that made the child.
-        || thread == process && !(signal == libc::SIGCHLD && procfs::ignores(thread.0, signal)?)
+        || !would_reach_a_waiter(tracees, process, signal)
     {
         return Ok(false);
     }
@@ -44,6 +44,15 @@ pub fn return_signal(tracees: &mut Tracees, thread: Tracee, stop: Stop) -> io::R
     (task.returned_signal, task.must_pause) =
         (Some(ReturnedSignal { signal, own_mask: Some(own_mask) }), true);
     tracees.resume(thread, signal).map(|()| true)
+}
+
+/// Linux aims a process's signal at its leader, and a child's at the thread that made the child. If that thread is open to the
+/// signal, it gets it or the signal is dropped.
+fn would_reach_a_waiter(tracees: &Tracees, process: Tracee, signal: i32) -> bool {
+    let creator =
+        tracees.task(process).bereaved_thread.filter(|&it| signal == libc::SIGCHLD && tracees.contains(it));
+    let (target, signals) = (creator.unwrap_or(process), signal_set([signal]));
+    tracees.task(target).restart.awaited_signals() & signals != 0 || !is_open(tracees, target, signals)
 }
 
 /// Returns true if the thread has been parked, because it would take again the signal that it has put back.

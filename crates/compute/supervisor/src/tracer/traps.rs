@@ -25,6 +25,7 @@ use crate::futex_words::FutexWords;
 use crate::identity::Identity;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
+use crate::opens;
 use crate::output_files;
 use crate::procfs;
 use crate::punch::Punch;
@@ -155,7 +156,7 @@ impl Trap<'_> {
         let (job, tracee) = (self.job, self.tracee);
         Ok(match call {
             Call::CreateSegment { bytes } => self.create_segment(bytes)?,
-            Call::RemoveSegment => self.run_then(ExitAction::ListSegments),
+            Call::ControlSegment => self.run_then(ExitAction::ListSegments),
             Call::GetSeals(descriptor) => {
                 seals::get(job, tracee, descriptor).map(|seals| seals.bits().into())
             }
@@ -268,6 +269,10 @@ impl Trap<'_> {
                 if let Some(appending) = output_files::appending_instead(&thread, &self.entry, refused) {
                     tracee.set_registers(&appending)?;
                     flags |= libc::O_ASYNC;
+                } else if let Some(reopening) =
+                    opens::reopening_memfd(job, &thread, &direct_io::without_flag(&self.entry))
+                {
+                    tracee.set_registers(&reopening)?;
                 } else if flags & libc::O_DIRECT != 0 {
                     tracee.set_registers(&direct_io::without_flag(&self.entry))?;
                 }
@@ -446,7 +451,7 @@ impl Trap<'_> {
             let thread = Borrowed::new(self.stops, self.tracee, Position::Trapped)?;
             adoption::adopt(self.job, self.tracees, self.charges, thread)?;
         }
-        Ok(has_room)
+        Ok(has_room && self.tracees.space_of(self.tracee).light().is_none())
     }
 }
 

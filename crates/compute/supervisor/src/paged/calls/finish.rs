@@ -105,6 +105,14 @@ impl Paged {
                 .is_some_and(|held| !held.ranges.iter().all(is_as_it_was) || has_moved_pages(held))
     }
 
+    /// The result of such a call, if it was an `mmap` whose place is now filled. Nothing else could have filled that.
+    pub fn evident_result(&self, effect: &Effect) -> Option<i64> {
+        let (Kind::Map { .. }, [target]) = (&effect.kind, effect.held()) else { return None };
+        let mapping = self.mapping_at(target.start).ok()??;
+        let is_new = !procfs::settings(self.agent.pid(), mapping.range.start)?.is_registered;
+        (is_new && mapping.range.end >= target.end).then_some(target.start as i64)
+    }
+
     pub(super) fn forget_what_is_gone(&mut self, held: Option<Held>) -> io::Result<()> {
         let Some(Held { ranges, mut change, .. }) = held else { return Ok(()) };
         for range in &ranges {

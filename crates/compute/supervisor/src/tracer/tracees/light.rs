@@ -10,6 +10,9 @@ use crate::call::LayoutCall;
 use crate::job::Job;
 use crate::{paged, procfs};
 
+/// A process that cannot have an agent may hold this much on its node. Beyond that its job is killed.
+const MOST_UNPAGEABLE_BYTES: u64 = 256 << 20;
+
 #[derive(Clone, Copy, Default)]
 pub struct Light {
     /// What it is charged to the job's cache.
@@ -28,14 +31,25 @@ pub struct Light {
     pub is_wanted_for_saving: bool,
     /// That has just failed.
     pub has_refused_agent: bool,
+    /// It had to be adopted, but its limits or its filter forbade that.
+    pub forbids_agent: bool,
     /// Its program has not yet run an instruction.
     pub is_fresh: bool,
 }
 
 impl Light {
+    pub fn is_small(&self) -> bool {
+        self.sure_bytes <= MOST_UNPAGEABLE_BYTES
+    }
+
+    /// Whether we have given up adopting it for its size.
+    pub fn stays_light(&self) -> bool {
+        self.forbids_agent && self.is_small()
+    }
+
     /// Whether the process must be adopted before it makes this call.
     pub fn is_outgrown_by(&mut self, job: &Job, tracee: Tracee, call: &LayoutCall) -> io::Result<bool> {
-        let limit = job.light_process_limit();
+        let limit = if self.stays_light() { u64::MAX } else { job.light_process_limit() };
         Ok(match call {
             LayoutCall::Map(map) if paged::must_be_paged(job, tracee, map) => true,
             LayoutCall::Map(map) if map.has(libc::MAP_ANONYMOUS) || map.is_writable() && !map.is_shared() => {

@@ -41,6 +41,8 @@ pub struct Task {
     pub returned_signal: Option<ReturnedSignal>,
     /// In a leader: its process's timers that are set.
     pub timers: Timers,
+    /// In a leader: the thread that made the last of its process's children to end.
+    pub bereaved_thread: Option<Tracee>,
     /// Job control has stopped it.
     pub is_stopped: bool,
     /// In a leader: its process's threads stop at every call until then. See `ignored_signals`.
@@ -95,7 +97,7 @@ pub enum ExitAction {
     NoteUnsaved(&'static str),
     /// Take a new timer's id from this address.
     NoteOwnTimer(u64),
-    /// Free the contents of the segment that it has removed.
+    /// Free, lock or unlock the contents of the segment that it has changed.
     ListSegments,
     /// Let a futex word be evicted again, and see whether the call must be repeated.
     Futex { words: FutexWords, may_be_shared: bool },
@@ -118,6 +120,7 @@ impl Task {
             refused_open: None,
             returned_signal: None,
             timers: Timers::default(),
+            bereaved_thread: None,
             is_stopped: false,
             watched_until: None,
             is_vfork_child: false,
