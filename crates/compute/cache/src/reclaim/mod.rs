@@ -231,7 +231,8 @@ impl Reclaimer {
         let (holdings, is_discarding) = cache.shards.with_all(|all| {
             let counts = budget.counts();
             let sure = budget.total_pages().saturating_sub(counts.fresh + counts.inherited);
-            let regions = all.parts(SHARED_SPACE).flat_map(|(part, _)| part.table.regions.values());
+            let parts = all.shards.iter().filter_map(|shard| shard.parts.get(&SHARED_SPACE));
+            let regions = parts.flat_map(|part| part.table.regions.values());
             let shared = regions.map(|region| region.stored() + 1).sum::<u64>().min(sure);
             let is_discarding = all.spaces.get(&SHARED_SPACE).is_some_and(|space| space.change.is_some());
             (Holdings { private: sure - shared, shared }, is_discarding)
