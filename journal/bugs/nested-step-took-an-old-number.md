@@ -13,3 +13,5 @@
 **Cost.** Such a step starts some tens of milliseconds later (not measured). 
 
 **Emptying `/tmp` did the same,** so the count has a copy in `/var/tmp` (`emptying_tmp_makes_no_step_take_an_earlier_number`). A script that empties both between two steps still restarts it. A job has no other place that a checkpoint keeps, and a count in the managers would make every step wait for them.
+
+**An independent test of the fix, by a model,** found that such a step failed if its job was suspended meanwhile, or the managers were away for 30 s. It now tries again, but still waits for the managers, which it did not before. That is the price of a number that erases nothing.

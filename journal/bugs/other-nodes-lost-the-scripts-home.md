@@ -11,3 +11,5 @@
 **Test.** `tasks_on_all_nodes_have_the_scripts_home`, whose script failed before.
 
 **Cost.** None.
+
+**An independent test of the fix, by a model,** found that a `TMPDIR` in `/var/tmp` was missing on other nodes. Any is now made, or else replaced by `/tmp`, as under Slurm (`tasks_on_all_nodes_have_a_tmpdir_that_exists`).

@@ -11,3 +11,5 @@
 **Test.** `every_documented_dependency_is_accepted` and `an_arrays_failed_task_can_be_requeued`, whose scripts failed before. `whatever_jobs_depend_on_none_is_left_waiting_for_ever` now draws the new forms too.
 
 **Cost.** New fields and two commands, from version 14. A job whose whole submission has ended still cannot be requeued: keeping scripts and environments would shrink the history by as much.
+
+**An independent test of the fix, by a model,** found that `requeuehold` took over a hold of root's, that a revoked user's job could requeue a cancelled task, and that `wait` missed a task that was requeued after its end. Each is fixed, and its script is a test.

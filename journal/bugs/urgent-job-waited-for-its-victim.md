@@ -11,3 +11,5 @@
 **Test.** `an_urgent_job_gets_the_lock_file_of_the_job_that_made_way`, whose script failed before, and `a_job_that_has_made_way_runs_for_as_long_as_the_urgent_job_is_idle`.
 
 **Cost.** An urgent job that wakes shares its CPUs until it has used 2 s of them. Cache is not lent, and a job that polls without pause is not idle, so those cases remain.
+
+**An independent test of the fix, by a model,** found that a further urgent job never started, since suspending a borrower seemed to free the CPUs that it had borrowed (`an_urgent_job_starts_beside_idle_ones_that_have_lent_their_cpus`).

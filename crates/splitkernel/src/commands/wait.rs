@@ -1,5 +1,6 @@
 //! `splitkernel wait`
 
+use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -31,13 +32,16 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
         if !arguments.json {
             return output::print(summary::describe(job));
         }
-        listings.push(Listing::of(job));
+        if job.attempt.attempt > 0 {
+            listings.retain(|&(id, _)| id != job.attempt.job);
+        }
+        listings.push((job.attempt.job, Listing::of(job)));
         Ok(())
     };
     let queue = Queue::connect(rack)?;
     let code = for_jobs(&queue, &arguments.jobs, arguments.report.as_deref(), tell).await?;
     if arguments.json {
-        output::print_json(&listings)?;
+        output::print_json(&Vec::from_iter(listings.iter().map(|(_, listing)| listing)))?;
     }
     Ok(code)
 }
@@ -49,12 +53,14 @@ pub async fn for_jobs(
     report: Option<&Path>,
     mut tell: impl FnMut(&JobInfo) -> Result<()>,
 ) -> Result<ExitCode> {
-    let mut jobs = Vec::new();
+    let mut jobs = VecDeque::new();
     for name in names {
         jobs.extend(queue.find_or_recall(*name).await?);
     }
-    let (count, progress, mut all_succeeded) = (jobs.len(), output::spinner(""), true);
-    for (done, job) in jobs.into_iter().enumerate() {
+    let (count, progress, mut ends) = (jobs.len(), output::spinner(""), BTreeMap::new());
+    let has_tasks = count > 1 && jobs.iter().any(|job| job.array_task.is_some());
+    while let Some(job) = jobs.pop_front() {
+        let done = count.saturating_sub(jobs.len() + 1);
         let show = |job: &JobInfo| {
             progress.set_message(format!(
                 "{done} of {count} ended; job {} is {}",
@@ -63,9 +69,18 @@ pub async fn for_jobs(
             ));
         };
         let job = queue.until_ended(job, show).await?;
-        all_succeeded &= job.state == JobState::Completed;
+        ends.insert(job.attempt.job, (job.attempt, job.state));
         report.map(|path| summary::ReportFile::create(path)?.write(job.report.as_ref())).transpose()?;
         progress.suspend(|| tell(&job))?;
+        // While one task was awaited, an earlier one may have been requeued. The managers forget an array only after its end.
+        let is_last_task = jobs.is_empty() && has_tasks;
+        for name in names.iter().filter(|_| is_last_task) {
+            let tasks = queue.find(*name).await.unwrap_or_default().into_iter();
+            jobs.extend(
+                tasks.filter(|task| ends.get(&task.attempt.job).is_some_and(|end| end.0 < task.attempt)),
+            );
+        }
     }
+    let all_succeeded = ends.values().all(|&(_, state)| state == JobState::Completed);
     Ok(if all_succeeded { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

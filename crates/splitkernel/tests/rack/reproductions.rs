@@ -67,6 +67,36 @@ fn a_node_rejoins_after_the_storage_nodes_are_replaced() {
 }
 
 #[test]
+fn a_revoked_users_job_revives_no_task() {
+    assert_holds("cancelled_task_revives_another_after_scancel");
+}
+
+#[test]
+fn requeuehold_leaves_a_hold_of_roots() {
+    assert_holds("requeuehold_takes_over_roots_hold");
+}
+
+#[test]
+fn a_nested_step_outlasts_its_jobs_suspension() {
+    assert_holds("suspension_fails_a_nested_step_on_another_node");
+}
+
+#[test]
+fn tasks_on_all_nodes_have_a_tmpdir_that_exists() {
+    assert_holds("tasks_on_other_nodes_get_a_tmpdir_that_is_not_there");
+}
+
+#[test]
+fn an_urgent_job_starts_beside_idle_ones_that_have_lent_their_cpus() {
+    assert_holds("urgent_job_never_starts_beside_two_idle_ones");
+}
+
+#[test]
+fn wait_follows_a_task_that_is_requeued_after_its_end() {
+    assert_holds("wait_misses_a_task_that_is_requeued_after_its_end");
+}
+
+#[test]
 fn the_managers_can_be_moved_one_by_one() {
     assert_holds("moving_the_managers_one_by_one_stops_the_rack");
 }

@@ -2,7 +2,7 @@
 
 use sk_protocol::checkpoints::{self, Schedule};
 use sk_protocol::codec::encoded_bytes;
-use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
+use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
@@ -61,7 +61,7 @@ pub fn admit(
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
     }
-    check_is_not_revoked(state, &spec)?;
+    check_is_not_revoked(state, spec.user.uid, spec.parent.filter(|_| spec.batch.is_some()))?;
     // A user's groups need not fit in the greeting of a relayed link, so they come from the calling job.
     let caller = spec.parent.and_then(|parent| queue.jobs.get(&parent)).map(|job| &queue.spec_of(job).user);
     if let Some(caller) = caller.filter(|caller| caller.uid == spec.user.uid) {
@@ -85,9 +85,13 @@ pub fn admit(
 }
 
 /// Otherwise scripts that submit themselves again would outlive every `scancel --user`.
-fn check_is_not_revoked(RackState { members, queue, .. }: &RackState, spec: &JobSpec) -> Result<(), String> {
-    let caller = spec.parent.filter(|_| spec.batch.is_some()).and_then(|parent| queue.jobs.get(&parent));
-    if let Some((caller, until)) = caller.zip(members.view.revoked.get(&spec.user.uid))
+pub(super) fn check_is_not_revoked(
+    RackState { members, queue, .. }: &RackState,
+    uid: u32,
+    caller: Option<JobId>,
+) -> Result<(), String> {
+    let caller = caller.and_then(|caller| queue.jobs.get(&caller));
+    if let Some((caller, until)) = caller.zip(members.view.revoked.get(&uid))
         && queue.submissions[&caller.submission].submitted.0 <= until.0.saturating_add(REVOCATION_DELAY_MS)
     {
         return Err(

@@ -24,16 +24,6 @@ fn is_urgent_head(queue: &Queue, id: JobId) -> bool {
     queue.terms_of(&queue.jobs[&id]).queueing.qos == Qos::Urgent && queue.head_of(id) == id
 }
 
-/// The jobs that hold CPUs of the node, with how many. Children are left out, since they may overfill a node anyway.
-fn holders(queue: &Queue, room: &Room) -> Vec<(JobId, u32)> {
-    let jobs = queue.loads.get(&room.node.name).into_iter().flat_map(|load| &load.jobs);
-    let held = |&id: &JobId| {
-        let job = Some(&queue.jobs[&id]).filter(|job| queue.spec_of(job).parent.is_none())?;
-        job.start.as_ref().filter(|start| !start.is_suspended()).map(|start| (id, start.share.cpus))
-    };
-    jobs.filter_map(held).collect()
-}
-
 /// What suspended jobs may take of the node, beyond what is free.
 pub(super) fn on_offer(queue: &Queue, lenders: &Lenders, room: &Room) -> Share {
     let starts = lenders.iter().filter(|&&id| queue.is_running(id)).flat_map(|id| &queue.jobs[id].start);
@@ -47,16 +37,13 @@ pub(super) fn on_offer(queue: &Queue, lenders: &Lenders, room: &Room) -> Share {
 /// Has jobs make way again for the urgent jobs that have gone back to work.
 pub(super) fn recall(queue: &Queue, lenders: &Lenders, rooms: &[Room], refusals: &Refusals) -> Vec<Command> {
     let (mut victims, mut commands) = (None, Vec::new());
-    let is_overfull = |room: &&Room| {
-        queue.loads.get(&room.node.name).is_some_and(|load| load.taken.cpus > room.member.cpus)
-    };
-    for room in rooms.iter().filter(is_overfull) {
-        let mut working = holders(queue, room);
+    for room in rooms.iter().filter(|room| room.borrowed_cpus > 0) {
+        let mut working = Vec::from_iter(queue.holders_of_cpus(room.node.name));
         working.retain(|(id, _)| !lenders.contains(id));
         let cpus = working.iter().map(|(_, cpus)| cpus).sum::<u32>().saturating_sub(room.member.cpus);
         if let Some(&(urgent, _)) = working.iter().find(|(id, _)| cpus > 0 && is_urgent_head(queue, *id)) {
             let victims = victims.get_or_insert_with(|| Victims::new(queue, refusals));
-            let jobs = victims.plan(room, Share { cpus, cache_bytes: 0 }).map(|plan| victims.carry_out(plan));
+            let jobs = victims.plan(room, Share::default()).map(|plan| victims.carry_out(plan));
             let cause = Cause::Preemption(urgent);
             commands.extend(jobs.into_iter().flatten().map(|job| Command::Suspend { job, cause }));
         }

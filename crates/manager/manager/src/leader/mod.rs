@@ -248,6 +248,9 @@ impl Leader {
         {
             report.usage = None;
         }
+        if let Command::RequeueEnded { uid, .. } = command {
+            admission::check_is_not_revoked(self.draft.state(), uid, by.map(|caller| caller.job))?;
+        }
         if needs_strict_queue(&command) {
             self.draft.state().members.view.version.require(STRICT_QUEUE_SINCE, "this request")?;
         }

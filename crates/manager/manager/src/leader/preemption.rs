@@ -113,7 +113,8 @@ impl Victims {
         let all = self.candidates.get(&room.node.name).into_iter().flatten();
         let (leaving, staying): (Vec<_>, Vec<_>) =
             all.partition(|(Reverse((.., job)), _)| self.leaving.contains(job));
-        let (need, mut chosen) = (need.plus(room.kept.owed), Vec::new());
+        let borrowed = Share { cpus: room.borrowed_cpus, cache_bytes: 0 };
+        let (need, mut chosen) = (need.plus(room.kept.owed).plus(borrowed), Vec::new());
         let mut freed = leaving.iter().fold(room.free, |sum, (_, share)| sum.plus(**share));
         let mut staying = staying.into_iter();
         while !freed.covers(need) {

@@ -1,6 +1,6 @@
 //! What the compute nodes have to offer, and which of them suit a job.
 
-use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources, Timestamp};
 use sk_protocol::view::{Member, MemberState};
 
@@ -18,6 +18,8 @@ pub(super) struct Room<'a> {
     pub member: &'a Member,
     /// What no job holds or has claimed.
     pub free: Share,
+    /// What resumed jobs have taken of idle urgent jobs' CPUs.
+    pub borrowed_cpus: u32,
     pub kept: Kept,
     pub jobs: usize,
     pub expected: Expectation,
@@ -132,7 +134,9 @@ impl Queue {
         let room = |(node, member): (NodeId, &'a Member)| {
             let load = self.loads.get(&node.name).map(|load| (load.taken, load.jobs.len(), load.expected));
             let (taken, jobs, expected) = load.unwrap_or_default();
+            let holders = self.holders_of_cpus(node.name).take_while(|_| taken.cpus > member.cpus);
             Room {
+                borrowed_cpus: holders.map(|(_, cpus)| cpus).sum::<u32>().saturating_sub(member.cpus),
                 node,
                 member,
                 free: Share::whole(member).minus(taken),
@@ -142,6 +146,15 @@ impl Queue {
             }
         };
         members.serving(Role::Compute).map(room).collect()
+    }
+
+    /// The jobs that hold CPUs of the node, with how many. Children are left out, since they may overfill a node anyway.
+    pub(super) fn holders_of_cpus(&self, node: NodeName) -> impl Iterator<Item = (JobId, u32)> {
+        let held = |&id: &JobId| {
+            let job = Some(&self.jobs[&id]).filter(|job| self.spec_of(job).parent.is_none())?;
+            job.start.as_ref().filter(|start| !start.is_suspended()).map(|start| (id, start.share.cpus))
+        };
+        self.loads.get(&node).into_iter().flat_map(|load| &load.jobs).filter_map(held)
     }
 
     /// A draining node still takes the children of the jobs that it waits for, which might never finish otherwise.

@@ -153,7 +153,7 @@ impl Queue {
         self.keep_earlier_attempt(ended, id, &outcome);
         self.job_mut(id).attempt += 1;
         self.return_to_queue(id);
-        if is_held {
+        if is_held && self.terms_of(&self.jobs[&id]).queueing.held_by.is_none() {
             let by = if uid == ROOT { HeldBy::Root } else { HeldBy::Owner };
             self.update_tasks(&[id], &[JobChange::Hold(Some(by))], uid);
         }

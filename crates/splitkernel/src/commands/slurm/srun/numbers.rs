@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::io;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::JobId;
 
@@ -16,6 +17,7 @@ const COUNT_FILE: &str = "steps";
 const COPY_OF_COUNT: &str = "/var/tmp/.srun-steps";
 /// On a job's other nodes, where its tasks run as child jobs, this link has its id.
 const HEAD_FILE: &str = "head";
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub fn note_head(job: JobId) -> io::Result<()> {
     std::os::unix::fs::symlink(job.to_string(), path_of(HEAD_FILE)?)
@@ -29,21 +31,37 @@ pub fn head() -> io::Result<Option<JobId>> {
     }
 }
 
-pub fn next() -> Result<u32> {
-    if let Some(head) = head()? {
-        // An empty step there uses up a number.
-        let answer = Command::new(format!("{JOB_COMMANDS_DIR}/srun"))
+/// Runs an empty step on the job's first node, which uses up a number. It waits while the job is paused, or the managers
+/// are out of reach. If the job ends, so do we.
+fn next_from(head: JobId) -> Result<u32> {
+    let mut has_explained = false;
+    loop {
+        let (answer, writer) = io::pipe()?;
+        let mut step = Command::new(format!("{JOB_COMMANDS_DIR}/srun"))
             .arg(format!("--jobid={head}"))
             .args(["--overlap", "-N1", "-n1", "/bin/sh", "-c", "echo $SLURM_STEP_ID"])
             .env_clear()
             .current_dir("/")
-            .output()?;
-        return String::from_utf8_lossy(&answer.stdout).trim().parse().ok().with_context(|| {
-            format!(
-                "job {head} has given the step no number: {}",
-                String::from_utf8_lossy(&answer.stderr).trim()
-            )
-        });
+            .stdin(Stdio::null())
+            .stdout(writer.try_clone()?)
+            .stderr(writer)
+            .spawn()?;
+        let answer = io::read_to_string(answer)?;
+        // This fails if `SIGCHLD` is ignored.
+        _ = step.wait();
+        if let Some(number) = answer.lines().find_map(|line| line.parse().ok()) {
+            return Ok(number);
+        }
+        if !std::mem::replace(&mut has_explained, true) {
+            crate::output::notice(format_args!("waiting for a number for this step: {}", answer.trim()));
+        }
+        std::thread::sleep(RETRY_PAUSE);
+    }
+}
+
+pub fn next() -> Result<u32> {
+    if let Some(head) = head()? {
+        return next_from(head);
     }
     let steps = open(COUNT_FILE)?;
     steps.lock()?;

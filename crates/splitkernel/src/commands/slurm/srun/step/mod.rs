@@ -4,7 +4,7 @@ mod streams;
 mod tasks;
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -151,11 +151,10 @@ impl Step {
         program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
         if !is_first {
             part.head.map(numbers::note_head).transpose()?;
-            // This node has a `/tmp` of its own.
-            _ = program
-                .variable("TMPDIR")
-                .filter(|it| Path::new(it).starts_with("/tmp"))
-                .map(std::fs::create_dir_all);
+            // This node has temporary folders of its own.
+            if program.variable("TMPDIR").is_some_and(|folder| std::fs::create_dir_all(folder).is_err()) {
+                program.set_variable("TMPDIR", Some("/tmp"));
+            }
         }
         let own = part.nodes.iter().position(|&node| node == job.node).map(|number| number as u32);
         let ranks = own.map_or(0..0, |number| ranks_on(self.tasks, number));
