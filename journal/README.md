@@ -426,6 +426,13 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused for a job that kept starting programs, and beside many timers
 - [suspended-on-a-full-rack](bugs/suspended-on-a-full-rack.md): a suspension on a full rack killed a job that had unsaved files in `/tmp`
 - [killed-for-lack-of-an-agent](bugs/killed-for-lack-of-an-agent.md): a job under `ulimit -v` or its own filter was killed when it needed paging.
+- [repair-of-tmp-took-the-writers-room](bugs/repair-of-tmp-took-the-writers-room.md): repairing `/tmp` gave other jobs `ENOSPC`
+- [a-writer-waited-for-a-silent-disk](bugs/a-writer-waited-for-a-silent-disk.md): on a well-filled rack, a silent storage node stalled a writer for 35 s
+- [rolling-snapshots-kept-dead-bytes](bugs/rolling-snapshots-kept-dead-bytes.md): a schedule of snapshots stopped compaction
+- [files-took-the-spill-room](bugs/files-took-the-spill-room.md): files took the room that admitted jobs counted on
+- [a-replica-outgrew-its-disk](bugs/a-replica-outgrew-its-disk.md): a replica whose files had filled its disk waited for good
+- [locks-were-refused-without-room-for-names](bugs/locks-were-refused-without-room-for-names.md): with no room for names, every new lock gave `ENOSPC`
+- [overwriting-gave-edquot](bugs/overwriting-gave-edquot.md): overwriting short records near a quota gave `EDQUOT`
 - [thaw-was-skipped](bugs/thaw-was-skipped.md): a job that was frozen again at once did not run in between.
 - [fallocate-was-quadratic](bugs/fallocate-was-quadratic.md): each `fallocate` in `/dev/shm` took longer than the last.
 - [killed-for-freed-memory](bugs/killed-for-freed-memory.md): a job was killed for memory that it had just freed.

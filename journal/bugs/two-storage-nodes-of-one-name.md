@@ -12,7 +12,7 @@
 
 **Cost.** None.
 
-**Not covered.** It learns that from the managers, so one that reaches the storage nodes but no manager goes on until it does. Its replica can still ask for votes, with a log that is behind.
+**Without a manager.** At first it learnt that only from the managers. Now it also stops when the metadata service shows a later life at another address (`a_storage_node_that_was_replaced_keeps_out_though_it_reaches_no_manager`). Its replica can still ask for votes, with a log that is behind.
 
 **A second bug.** With the replacement frozen, the old node took its place back, and new chunks stayed short of copies until the replacement woke. Clients left an address only
 if it refused connections or answered no ping, and a frozen process's kernel does neither. Leaving an address after a failed probe did not cure it, since nothing is probed before a copy has

@@ -40,6 +40,9 @@ pub struct Answer {
     pub voters: Addresses,
     /// It leads, and a quorum has confirmed that since it was asked.
     pub confirmed_leader: bool,
+    /// The room that an empty replica needs in order to catch up with this one.
+    #[serde(default)]
+    pub needed_bytes: Option<u64>,
 }
 
 impl Answer {

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use sk_sys::shortage;
 use tokio::sync::watch;
 
@@ -30,6 +30,16 @@ pub trait Disk: Send + Sync + 'static {
     /// For what is only evidence.
     fn keep_if_possible(&self, name: &str, contents: &[u8]) {
         _ = self.try_replace(name, contents);
+    }
+
+    /// How much would be free without these files.
+    fn room_without(&self, _names: &[&str]) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    /// Cuts a file off, if it is longer. That takes no room.
+    fn shorten(&self, _name: &str, _length: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 }
 
@@ -81,6 +91,25 @@ impl Disk for Folder {
         file.write_all_at(bytes, offset)?;
         file.sync_data()
     }
+
+    fn room_without(&self, names: &[&str]) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.0)?;
+        if disk.f_files > 0 && disk.f_favail == 0 {
+            // Shorter files take no fewer inodes.
+            return Ok(0);
+        }
+        let files = names.iter().flat_map(|name| fs::metadata(self.0.join(name)));
+        Ok(disk.f_bavail * disk.f_frsize + files.map(|file| file.len()).sum::<u64>())
+    }
+
+    fn shorten(&self, name: &str, length: u64) -> io::Result<()> {
+        let file = match File::options().write(true).open(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            other => other?,
+        };
+        file.set_len(length.min(file.metadata()?.len()))?;
+        file.sync_all()
+    }
 }
 
 /// A sync of the log waits behind whatever the disk has been given, so it is given little of a large file at a time.
@@ -95,22 +124,43 @@ pub struct Unfailing {
     disk: Arc<dyn Disk>,
     status: watch::Sender<GroupStatus>,
     waiting_writes: Mutex<usize>,
+    /// Each attempt to write holds this for reading.
+    is_stopped: RwLock<bool>,
 }
 
 impl Unfailing {
     pub fn new(disk: Arc<dyn Disk>, status: watch::Sender<GroupStatus>) -> Self {
-        Self { disk, status, waiting_writes: Mutex::new(0) }
+        Self { disk, status, waiting_writes: Mutex::new(0), is_stopped: RwLock::new(false) }
     }
 
-    fn write(&self, attempt: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    /// Waits for the attempts under way, and has all later ones find the disk full. Gives the disk itself.
+    pub fn stop(&self) -> &dyn Disk {
+        *self.is_stopped.write() = true;
+        &*self.disk
+    }
+
+    /// Other shortages, such as one of descriptors, do not count.
+    pub fn waits_for_space(&self) -> bool {
+        self.status.borrow().shortage == Some(shortage::advice(&io::ErrorKind::StorageFull.into()))
+    }
+
+    fn attempt(&self, attempt: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let is_stopped = self.is_stopped.read();
+        if *is_stopped { Err(io::ErrorKind::StorageFull.into()) } else { attempt() }
+    }
+
+    fn write(&self, mut attempt: impl FnMut() -> io::Result<()>) -> io::Result<()> {
         let mut has_waited = false;
-        let outcome = shortage::outlast(attempt, |advice| {
-            tracing::error!("{advice}");
-            has_waited = true;
-            let mut waiting = self.waiting_writes.lock();
-            *waiting += 1;
-            self.status.send_modify(|status| status.shortage = Some(advice));
-        });
+        let outcome = shortage::outlast(
+            || self.attempt(&mut attempt),
+            |advice| {
+                tracing::error!("{advice}");
+                has_waited = true;
+                let mut waiting = self.waiting_writes.lock();
+                *waiting += 1;
+                self.status.send_modify(|status| status.shortage = Some(advice));
+            },
+        );
         if has_waited {
             let mut waiting = self.waiting_writes.lock();
             *waiting -= 1;
@@ -137,6 +187,10 @@ impl Disk for Unfailing {
     }
 
     fn try_replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        self.disk.try_replace(name, contents)
+        self.attempt(|| self.disk.try_replace(name, contents))
+    }
+
+    fn room_without(&self, names: &[&str]) -> io::Result<u64> {
+        self.disk.room_without(names)
     }
 }

@@ -18,6 +18,7 @@ mod machine;
 mod messages;
 mod network;
 mod operator;
+mod outgrown;
 mod own_links;
 mod replica;
 mod sockets;

@@ -1,7 +1,7 @@
 //! The user's state machine, and its snapshots.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,9 +24,11 @@ use crate::stable::live::Live;
 use crate::stable::{self, Trailer};
 use crate::{AnyReply, Encoded, Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 
-const SNAPSHOT_FILE: &str = "snapshot";
+pub const SNAPSHOT_FILE: &str = "snapshot";
 /// A snapshot is due when the log since the last is as large as that snapshot, and at least this large.
 const LOG_BYTES_MIN: usize = if cfg!(test) { 16 << 10 } else { 8 << 20 };
+/// One is also due when the state has shrunk to half, and by this much. A replica may be waiting for one that fits its disk.
+const SHRINKAGE_BYTES_MIN: u64 = 1 << 20;
 /// What an entry costs in memory, besides its command.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 const SNAPSHOT_RETRY_PAUSE: Duration = Duration::from_secs(3);
@@ -48,6 +50,11 @@ pub trait StateMachine: Send + Sync + 'static {
     }
     /// If it fails, it must have changed nothing.
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()>;
+
+    /// Roughly how large the state is, as far as users can make it grow. It must be quick.
+    fn estimated_bytes(&self) -> u64 {
+        0
+    }
 
     /// For a log that begins with a predecessor's commands: that predecessor, from its snapshot or else new.
     fn predecessor(_snapshot: Option<&[u8]>) -> anyhow::Result<Box<dyn Predecessor>> {
@@ -88,6 +95,8 @@ pub struct Machine<S> {
     snapshot: Mutex<Option<Snapshot>>,
     snapshot_bytes: AtomicUsize,
     log_bytes: AtomicUsize,
+    /// The highest of [`StateMachine::estimated_bytes`] since the last snapshot.
+    peak_bytes: AtomicU64,
     /// No snapshot has been taken since the predecessor handed over.
     has_taken_over: AtomicBool,
 }
@@ -112,6 +121,7 @@ impl<S: StateMachine> Machine<S> {
             snapshot: Mutex::new(snapshot.clone()),
             snapshot_bytes: AtomicUsize::new(snapshot.as_ref().map_or(0, |stored| stored.snapshot.len())),
             log_bytes: AtomicUsize::new(0),
+            peak_bytes: AtomicU64::new(0),
             has_taken_over: AtomicBool::new(false),
         };
         snapshot.map_or(Ok(()), |snapshot| machine.restore(&snapshot, "its snapshot"))?;
@@ -128,7 +138,10 @@ impl<S: StateMachine> Machine<S> {
     }
 
     pub fn snapshot_is_due(&self) -> bool {
+        let bytes = self.applied.read().state.estimated_bytes();
+        let shrinkage = self.peak_bytes.fetch_max(bytes, Ordering::Relaxed).saturating_sub(bytes);
         self.has_taken_over.load(Ordering::Relaxed)
+            || shrinkage > bytes.max(SHRINKAGE_BYTES_MIN)
             || self.log_bytes.load(Ordering::Relaxed) > self.snapshot_bytes().max(LOG_BYTES_MIN)
     }
 
@@ -209,6 +222,7 @@ impl<S: StateMachine> Machine<S> {
     fn take_snapshot(&self) -> Snapshot {
         let applied = self.applied.read();
         self.log_bytes.store(0, Ordering::Relaxed);
+        self.peak_bytes.store(applied.state.estimated_bytes(), Ordering::Relaxed);
         self.has_taken_over.store(false, Ordering::Relaxed);
         let meta = SnapshotMeta { last_log_id: applied.last, last_membership: applied.membership.clone() };
         let trailer = applied.history.to_trailer(applied.predecessor.is_some());

@@ -28,14 +28,14 @@ use crate::witnesses::{self, Position};
 use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote, era};
 
 pub const FOUNDERS: usize = 3;
-const CENSUS_TIMEOUT: Duration = Duration::from_millis(1000);
+pub const CENSUS_TIMEOUT: Duration = Duration::from_millis(1000);
 const CENSUS_PAUSE: Duration = Duration::from_millis(50);
 /// Without a leader. It is time enough for several elections.
 const CENSUS_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A replica with a foreign disk goes on answering for this long, since the others may be waiting for it.
 const FAREWELL: Duration = Duration::from_secs(1);
 /// Unless it is empty, the next start drops the log and the snapshot. A running Raft cannot.
-const OBSOLETE_FILE: &str = "obsolete";
+pub const OBSOLETE_FILE: &str = "obsolete";
 const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 15_000 });
 const SCRUBBED_BYTES_PER_SECOND: u64 = 1 << 20;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
@@ -87,7 +87,7 @@ pub struct Replica<S: StateMachine> {
     /// What the census under way is waiting for, and the same in plain words.
     pub obstacle: Mutex<Option<(Obstacle, String)>>,
     pub storage_position: Arc<Position>,
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<Unfailing>,
     /// What the disk is given once the census has accepted it.
     identity: Identity,
     /// What the disk has now.
@@ -111,7 +111,7 @@ impl<S: StateMachine> Replica<S> {
         let status = watch::Sender::default();
         // A write that finds no room is tried again with the next position, and must not stop the replica.
         let storage_position = Arc::new(Position::open(disk.clone())?);
-        let disk: Arc<dyn Disk> = Arc::new(Unfailing::new(disk, status.clone()));
+        let disk = Arc::new(Unfailing::new(disk, status.clone()));
         if disk.read(OBSOLETE_FILE)?.is_some_and(|mark| !mark.is_empty()) {
             Log::drop_entries(&*disk)?;
             Machine::<S>::drop_snapshot(&*disk)?;
@@ -163,6 +163,13 @@ impl<S: StateMachine> Replica<S> {
 
     /// Fails if the replica can go on no longer, as when its disk does. Returns if it must be opened anew.
     pub async fn run(&self, network: Arc<dyn Network>, configured: Addresses) -> anyhow::Result<()> {
+        tokio::select! {
+            outcome = self.take_part(network.clone(), configured) => outcome,
+            () = self.await_reason_to_start_empty(&*network) => self.drop_outgrown_files().await,
+        }
+    }
+
+    async fn take_part(&self, network: Arc<dyn Network>, configured: Addresses) -> anyhow::Result<()> {
         let mut log = self.log.clone();
         let founders: Addresses = configured.clone().into_iter().take(FOUNDERS).collect();
         let census = async { Ok(self.take_census(&*network, configured.clone()).await) };
@@ -331,7 +338,7 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    fn answer(&self, confirmed_leader: bool) -> Answer {
+    pub fn answer(&self, confirmed_leader: bool) -> Answer {
         if !confirmed_leader {
             self.censuses.send_modify(|count| *count += 1);
         }
@@ -358,6 +365,7 @@ impl<S: StateMachine> Replica<S> {
             last_log,
             voters,
             confirmed_leader,
+            needed_bytes: Some(self.needed_bytes()),
         }
     }
 

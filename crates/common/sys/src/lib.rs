@@ -40,6 +40,7 @@ pub mod shortage;
 pub mod signal_queue;
 pub mod socket;
 pub mod socket_list;
+pub mod spill_claim;
 pub mod splice;
 pub mod stand_in;
 pub mod tripwire;

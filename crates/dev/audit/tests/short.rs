@@ -47,6 +47,14 @@ fn a_domain_that_loses_power_costs_only_its_own_jobs() {
 }
 
 #[test]
+fn checkpoints_moves_snapshots_and_quotas_hold_together_while_nodes_fail() {
+    audit(
+        &["--trusted-network", "--moves", "--checkpoints", "--file-snapshots", "--second-user", "--quota"],
+        &["crash:movable", "crash:names-leader+memory"],
+    );
+}
+
+#[test]
 fn a_leader_that_is_deaf_or_slow_costs_no_job() {
     audit(
         &["--trusted-network"],

@@ -82,6 +82,10 @@ impl StateMachine for Replicated {
         Ok(())
     }
 
+    fn estimated_bytes(&self) -> u64 {
+        self.state.queue.usage.values().map(|usage| usage.bytes as u64).sum()
+    }
+
     fn predecessor(snapshot: Option<&[u8]>) -> anyhow::Result<Box<dyn sk_consensus::Predecessor>> {
         sk_format7::manager(snapshot)
     }

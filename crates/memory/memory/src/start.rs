@@ -74,6 +74,7 @@ fn open_disk(context: &NodeContext, capacity_bytes: u64) -> anyhow::Result<Optio
     let (size, folder) = (context.config.spill, context.data_dir());
     let sharers = neighbours(context, Role::Memory).count();
     let size_bytes = size.map(|size| size.0.min(Budget::spill_bytes_max(capacity_bytes)));
+    sk_sys::spill_claim::SpillClaim::withdraw(folder);
     if size_bytes == Some(0) {
         return Ok(None);
     }

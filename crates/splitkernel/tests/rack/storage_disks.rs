@@ -251,6 +251,56 @@ fn managers_refuse_jobs_for_which_their_disks_lack_room() {
     rack.shell("", "true");
 }
 
+#[test]
+fn a_member_that_the_names_have_outgrown_comes_back_once_they_are_deleted() {
+    let rack = Rack::empty();
+    let _disk = OwnDisk::mount(
+        rack.disk("storage-2"),
+        r#"mkdir -p "$0"; mount -t tmpfs -o size=15M,mode=700 disk "$0""#,
+    );
+    rack.cli("up --memory 2").succeeded();
+    let fill = "import os, sys\nfor n in range(int(sys.argv[1])): os.mknod(f'/rack/{n}'), os.setxattr(f'/rack/{n}', 'user.a', b'x' * 60000)";
+    // First its snapshot does not fit, and then not even its log.
+    for files in ["150", "400"] {
+        rack.run("", &["python3", "-c", fill, files]).succeeded();
+        rack.shell("", &format!("sleep 1; rm /rack/*; echo {files} > /rack/.kept; sync /rack/.kept"));
+        rack.wait_until_replicated();
+    }
+    lose(&rack, "storage-0");
+    assert_eq!(rack.shell("", "mkdir /rack/new; cat /rack/.kept"), "400\n");
+}
+
+#[test]
+fn files_leave_memory_nodes_on_their_file_system_the_room_that_admitted_jobs_count_on() {
+    let rack = Rack::empty_in("/var/tmp");
+    let script = r#"mkdir "$0"; truncate -s 2G "$0.image"; mkfs.ext4 -q -m 0 "$0.image"; mount -o loop "$0.image" "$0""#;
+    let _disk = OwnDisk::mount(rack.dir().join("disks"), script);
+    rack.cli("up --compute 1 --memory 3 --node-memory 128M").succeeded();
+    let program = "import os\ninput('admitted\\n')\npieces = [os.urandom(1 << 20) for _ in range(280)]";
+    let mut job = rack.spawn("--mem 320M --cache 32M", &["python3", "-c", program]);
+    assert_eq!(job.read_line(), "admitted");
+    let writer = rack
+        .run("--mem 32M", &["dd", "if=/dev/urandom", "of=/rack/large", "bs=1M", "count=600", "conv=fsync"]);
+    assert!(writer.stderr.contains("No space"), "{writer:?}");
+    job.write_line("");
+    job.finish().succeeded();
+}
+
+#[test]
+fn a_writer_that_has_met_full_disks_does_not_wait_for_a_silent_node() {
+    let rack = Rack::up("--compute 1 --memory 2 --node-disk 64M");
+    let write = "dd if=/dev/zero of=large bs=1M count=52 conv=fsync";
+    rack.shell("", &format!("cd /rack; head -c 1M /dev/zero > small; sync small; {write}"));
+    rack.wait_until_replicated();
+    let leaders = with_detail(&rack, "names_leader");
+    let silent =
+        ["storage-0", "storage-1"].into_iter().find(|node| !leaders.contains(&node.to_string())).unwrap();
+    rack.freeze(silent);
+    // The writer would give the silent node 30 s.
+    rack.shell("", &format!("cd /rack; rm small; sync .; sleep 1.3; rm large; timeout -s KILL 25 {write}"));
+    rack.resume(silent);
+}
+
 fn save_52_mebibytes(rack: &Rack) {
     (0..52).for_each(|number| save_a_mebibyte(rack.files().join(number.to_string())).unwrap());
 }
@@ -262,6 +312,19 @@ fn repair_leaves_writers_room_while_a_node_is_away() {
     rack.wait_until_replicated();
     lose(&rack, "storage-3");
     wait_until("repair has done what it can", || rack.used_bytes("storage") >= 134 << 20);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    save_a_mebibyte(rack.files().join("new")).unwrap();
+}
+
+#[test]
+fn repair_of_tmp_leaves_writers_room_too() {
+    let rack = Rack::up("--compute 1 --memory 2 --node-disk 48M");
+    let script = "head -c 56M /dev/zero | split -a 4 -b 200K - /tmp/part && sync /tmp/part* && echo saved && read line";
+    let mut holder = rack.spawn("", &["sh", "-c", script]);
+    assert_eq!(holder.read_line(), "saved");
+    lose(&rack, "storage-2");
+    let is_nearly_full = |node: &&str| rack.node(node).used_bytes >= 44 << 20;
+    wait_until("repair has done what it can", || ["storage-0", "storage-1"].iter().all(is_nearly_full));
     std::thread::sleep(std::time::Duration::from_secs(2));
     save_a_mebibyte(rack.files().join("new")).unwrap();
 }

@@ -359,10 +359,8 @@ fn a_member_that_moves_to_another_address_while_the_others_run_catches_up() {
     verify(&rack, 0..9);
 }
 
-#[test]
-fn a_storage_node_that_was_replaced_while_frozen_keeps_out_until_its_place_is_free() {
-    let rack = storage_rack(3);
-    save(&rack, 0..9);
+/// Gives the frozen node's pid and address, and its replacement.
+fn freeze_and_replace(rack: &Rack) -> (u32, String, sk_testkit::Running) {
     let (old, old_address) = (rack.pid("storage-1"), rack.node("storage-1").address);
     rack.freeze("storage-1");
     let address = old_address.replace("127.0.0.1", "127.0.0.2");
@@ -370,6 +368,23 @@ fn a_storage_node_that_was_replaced_while_frozen_keeps_out_until_its_place_is_fr
     let replacement = sk_testkit::start(command.arg(rack.dir().join("new")).args(["--address", &address]));
     wait_until("it has joined", || rack.node("storage-1").address == address);
     rack.wait_for_state("storage-1", "up");
+    (old, old_address, replacement)
+}
+
+#[test]
+fn a_storage_node_that_was_replaced_keeps_out_though_it_reaches_no_manager() {
+    let rack = storage_rack(3);
+    let (old, old_address, _replacement) = freeze_and_replace(&rack);
+    ["manager-0", "manager-1", "manager-2"].iter().for_each(|node| rack.kill(node));
+    sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
+    wait_until("it serves no more", || std::net::TcpStream::connect(&old_address).is_err());
+}
+
+#[test]
+fn a_storage_node_that_was_replaced_while_frozen_keeps_out_until_its_place_is_free() {
+    let rack = storage_rack(3);
+    save(&rack, 0..9);
+    let (old, old_address, replacement) = freeze_and_replace(&rack);
 
     sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
     wait_until("the old one is refused", || rack.log("storage-1").contains("has taken its place"));
@@ -387,13 +402,7 @@ fn a_storage_node_that_was_replaced_while_frozen_keeps_out_until_its_place_is_fr
 fn copies_are_made_again_when_a_node_takes_its_place_back_from_a_frozen_replacement() {
     let rack = storage_rack(3);
     rack.reconfigure(|config| config.grace_seconds = 5);
-    let (old, old_address) = (rack.pid("storage-1"), rack.node("storage-1").address);
-    rack.freeze("storage-1");
-    let address = old_address.replace("127.0.0.1", "127.0.0.2");
-    let mut command = rack.command("node storage-1 --data-dir");
-    let replacement = sk_testkit::start(command.arg(rack.dir().join("new")).args(["--address", &address]));
-    wait_until("it has joined", || rack.node("storage-1").address == address);
-    rack.wait_for_state("storage-1", "up");
+    let (old, old_address, replacement) = freeze_and_replace(&rack);
     sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
     wait_until("the old one is refused", || rack.log("storage-1").contains("has taken its place"));
     replacement.signal(sk_testkit::procfs::Signal::STOP);

@@ -62,6 +62,18 @@ impl Extents {
         removed
     }
 
+    /// Has each extent that lies within `from` name the same bytes of `to`, which is a copy of it. Returns their lengths.
+    pub fn relocate(&mut self, from: &Extent, to: &Extent) -> Vec<u32> {
+        let met = self.0.range_mut(from.offset..=from.end()).map(|(_, extent)| extent);
+        met.filter(|extent| extent.offset >= from.offset && lines_up(extent, from))
+            .map(|extent| {
+                (extent.chunk, extent.chunk_offset) =
+                    (to.chunk, to.chunk_offset + (extent.offset - from.offset) as u32);
+                extent.length
+            })
+            .collect()
+    }
+
     /// Returns what the extent replaces.
     pub fn overlay(&mut self, mut extent: Extent) -> Vec<Extent> {
         let replaced = self.cut(extent.offset..extent.end());

@@ -163,6 +163,21 @@ impl Tree {
         }
     }
 
+    /// An inode's present value, and all its old ones.
+    pub fn versions(&self, id: InodeId) -> impl Iterator<Item = &Arc<Inode>> {
+        let old = self.history.inodes.range((id, SnapshotNumber(0))..=(id, SnapshotNumber::MAX));
+        self.inodes.get(&id).into_iter().chain(old.map(|(_, (_, old))| old))
+    }
+
+    /// Edits all [versions](Self::versions) in place, and tells `edit` which are old. It must change no contents, and no count of extents.
+    pub fn edit_versions(&mut self, id: InodeId, mut edit: impl FnMut(&mut Inode, bool)) {
+        self.inodes.get_mut(&id).into_iter().for_each(|present| edit(Arc::make_mut(present), false));
+        let old = &mut self.history.inodes;
+        let keys: Vec<_> =
+            old.range((id, SnapshotNumber(0))..=(id, SnapshotNumber::MAX)).map(|(key, _)| *key).collect();
+        keys.iter().for_each(|key| edit(Arc::make_mut(&mut old[key].1), true));
+    }
+
     pub fn needs_pruning(&self) -> bool {
         self.history.pruning.is_some()
     }

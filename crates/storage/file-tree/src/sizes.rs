@@ -37,6 +37,8 @@ pub struct Charge {
     pub data_bytes: u64,
     /// Extended attributes, the targets of links, and extents that take more than their data.
     pub record_bytes: u64,
+    /// The part of those that is due to extents.
+    pub extent_bytes: u64,
     /// Each hard link counts, since its name takes the storage nodes' memory too.
     pub files: u64,
 }
@@ -60,8 +62,9 @@ impl Charge {
     }
 
     pub fn of_parts(data_bytes: u64, extents: u64, text_bytes: u64) -> Self {
-        let records = text_bytes + (extents * EXTENT_BYTES).saturating_sub(data_bytes);
-        Self { data_bytes, record_bytes: records.saturating_sub(FREE_RECORD_BYTES), files: 1 }
+        let excess = (extents * EXTENT_BYTES).saturating_sub(data_bytes);
+        let record_bytes = (text_bytes + excess).saturating_sub(FREE_RECORD_BYTES);
+        Self { data_bytes, record_bytes, extent_bytes: excess.min(record_bytes), files: 1 }
     }
 
     pub fn bytes(self) -> u64 {
@@ -80,6 +83,7 @@ impl Charge {
         Self {
             data_bytes: by(self.data_bytes, other.data_bytes),
             record_bytes: by(self.record_bytes, other.record_bytes),
+            extent_bytes: by(self.extent_bytes, other.extent_bytes),
             files: by(self.files, other.files),
         }
     }

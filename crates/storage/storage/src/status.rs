@@ -42,6 +42,7 @@ pub async fn report_to_manager(
     };
     tokio::select! {
         _ = views.wait_for(is_replaced) => {}
+        () = local.is_replaced.notified() => {}
         failure = stay_a_member(&membership) => failure?,
         () = follow_view(replica, &membership) => {}
         () = own_up_to_sickness(local, replica, &membership) => {}
@@ -93,7 +94,7 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
             space.set_names_bytes(replica.group.read_local(Names::bytes));
         }
         space.set_names_file_bytes(replica.group.disk_bytes());
-        space.measure_managers(replica.config.nodes_of(Role::Manager).map(|(_, node)| &*node.data_dir));
+        space.measure_neighbours(&replica.config);
         let has_version_14 = replica.view.borrow().as_ref().is_some_and(|view| view.version >= Version(14));
         let group = replica.group.status();
         let room = Room {

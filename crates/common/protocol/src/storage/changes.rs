@@ -98,6 +98,9 @@ pub enum Change {
         inode: InodeId,
         old: Vec<Extent>,
         chunk: NewChunk,
+        /// It takes over the snapshots' extents too, but only whole ones, and joins none. Since version 14.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        in_snapshots: bool,
     },
     /// Turns a range into a hole. The size stays.
     Punch {

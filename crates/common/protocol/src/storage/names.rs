@@ -92,7 +92,7 @@ pub enum NamesRequest {
         change: AdminChange,
     },
     /// Since version 14, after `OverQuota`. Answered with `Reclaiming` if one of the user's orphans up to this number is about
-    /// to be destroyed, and otherwise with `Done`.
+    /// to be destroyed or the user's extents are being joined, and otherwise with `Done`.
     WantQuota {
         uid: u32,
         last_orphan: u64,

@@ -1,11 +1,12 @@
-//! When `status` says that all copies are present, they are on the disks, and it counts no failed node.
+//! When `status` says that all copies are present, they are on the disks and in the memory nodes' RAM, and it counts no failed node.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::{Findings, Promise};
-use crate::record::{Inspection, Kind, Record, Time, role};
+use crate::record::{Inspection, Kind, PageCopies, Record, Time, role};
 use crate::worker::deposits::Deposit;
 use crate::worker::files::{Answer, Operation};
+use crate::worker::memory::{CACHED_PAGES, PAGES, Round, stamp_of};
 
 /// `fsync` returns at two copies, and the third follows.
 const THIRD_COPY_SECONDS: f64 = 5.0;
@@ -17,6 +18,14 @@ pub fn check(record: &Record, slack: f64, found: &mut Findings) {
         if copies < wanted {
             let evidence = format!("`status` claimed all copies, but {deposit:?} had {copies} of {wanted}");
             found.add(Promise::TrueStatus, inspection.began, evidence);
+        }
+    }
+    for (at, job, PageCopies { doubled, single, .. }) in pages_due(record) {
+        if single > 0 || doubled < PAGES - CACHED_PAGES {
+            let evidence = format!(
+                "`status` claimed all copies, but {job} had two of {doubled} pages, and one of {single}"
+            );
+            found.add(Promise::TrueStatus, at, evidence);
         }
     }
     for fault in &record.faults {
@@ -58,6 +67,25 @@ pub fn due(record: &Record) -> Vec<(&Inspection, Deposit, u32)> {
             let is_scratch = old.is_scratch() && !request.nodes.is_empty();
             let has_two = is_scratch || inspection.began - since < THIRD_COPY_SECONDS;
             due.push((inspection, old, if has_two { 2 } else { 3 }));
+        }
+    }
+    due
+}
+
+/// What each inspection found of the jobs that had stored all their pages before it, and only loaded them until after it.
+pub fn pages_due(record: &Record) -> Vec<(Time, &str, PageCopies)> {
+    // The rack cannot know of damage until it reads the page.
+    let is_damaged =
+        |at| record.faults.iter().any(|fault| fault.kind == Kind::Corruption && fault.struck < at);
+    let browses =
+        || record.memory.iter().filter(|it| matches!(it.round, Round::Browse(_)) && it.answer.is_some());
+    let mut due = Vec::new();
+    for inspection in record.page_inspections.iter().filter(|it| !is_damaged(it.began)) {
+        let mut earlier: HashSet<_> =
+            browses().filter(|it| it.ended < inspection.began).map(|it| &it.job).collect();
+        for later in browses().filter(|it| it.began > inspection.ended && earlier.remove(&it.job)) {
+            let copies = inspection.jobs.iter().find(|copies| copies.stamp == stamp_of(&later.job));
+            due.push((inspection.began, &*later.job, copies.copied().unwrap_or_default()));
         }
     }
     due

@@ -3,7 +3,7 @@
 use super::timeline::{Episode, Timeline};
 use super::{Findings, HANG_SECONDS, Promise, deaths};
 use crate::record::movable::{Attempt, MovableJob, Verb};
-use crate::record::{Listing, Record, Time};
+use crate::record::{FileSnapshot, Listing, Record, Time};
 use crate::worker::movable::{Contents, Line, Mark, Program, RunId, STEPS};
 
 /// The rack runs a job again only so often.
@@ -30,7 +30,7 @@ pub fn check(record: &Record, timeline: &Timeline, found: &mut Findings) {
                 ended.check_output(&mut add);
                 ended.check_readings(&mut add);
                 ended.check_deaths(&mut add);
-                ended.check_checkpoints(&mut add);
+                ended.check_checkpoints(&record.file_snapshots, &mut add);
             }
         }
     }
@@ -171,7 +171,7 @@ impl Ended<'_> {
     }
 
     /// A checkpoint that `checkpoint` confirmed, and that nothing voided, is used after one machine's failure.
-    fn check_checkpoints(&self, add: Add) {
+    fn check_checkpoints(&self, snapshots: &[FileSnapshot], add: Add) {
         let is_double = |episode| {
             ["manager", "memory", "storage"].iter().any(|role| self.timeline.is_double(episode, role))
         };
@@ -193,7 +193,12 @@ impl Ended<'_> {
             // A job's end voids its checkpoint, and so does a second death before it has a new one.
             let is_void =
                 self.attempts[number].marks().len() == STEPS || self.attempts[number + 1].run().is_none();
-            if let Some(order) = order.filter(|_| !is_void) {
+            // A snapshot that shows what the job has since written to `/rack` voids it too.
+            let is_in_a_snapshot = |since| {
+                self.job.program != Program::Scratch
+                    && snapshots.iter().any(|it| it.ended > since && it.began < self.job.ended)
+            };
+            if let Some(order) = order.filter(|order| !is_void && !is_in_a_snapshot(order.began)) {
                 add(Promise::KeptCheckpoint, order.ended, format!("it began again in spite of {order:?}"));
             }
         }

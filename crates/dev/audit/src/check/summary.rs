@@ -74,7 +74,7 @@ pub fn print(records: &[Record]) {
     let total = |count: fn(&Record) -> usize| records.iter().map(count).sum::<usize>();
     println!(
         "{} faults; {} rounds of loads and stores; {} file operations, {} of them syncs; {} workers, {} of them \
-         killed or refused; {} batch jobs accepted; copies of {} files counted on disks; {} visits by a second user; {} snapshots read",
+         killed or refused; {} batch jobs accepted; copies of {} files counted on disks, and of {} jobs' pages in RAM; {} visits by a second user; {} snapshots read",
         total(|record| record.faults.len()),
         total(|record| record.memory.len()),
         total(|record| record.files.len()),
@@ -83,6 +83,7 @@ pub fn print(records: &[Record]) {
         total(|record| record.jobs.iter().filter(|job| job.exit != Exit::Done).count()),
         total(|record| record.submissions.iter().filter(|submission| submission.id.is_ok()).count()),
         total(|record| copies::due(record).len()),
+        total(|record| copies::pages_due(record).len()),
         total(|record| record.visits.len()),
         total(|record| record.file_snapshots.len()),
     );

@@ -8,6 +8,7 @@ mod inspection;
 mod machines;
 mod nemesis;
 mod network;
+mod page_copies;
 mod scenario;
 mod snapshots;
 mod upgrade;
@@ -119,8 +120,15 @@ fn play(machines: &mut Machines, record: &Path, options: &Options, mut random: S
     scenarios.shuffle(&mut random);
     let load = &Load::prepare(&machines.rack, record, random.random(), options.load)?;
     let faults = Recorder::create(record, FAULTS)?;
-    let nemesis =
-        RefCell::new(Nemesis { machines, load, faults, random, history: Vec::new(), doubts_disks: false });
+    let nemesis = RefCell::new(Nemesis {
+        machines,
+        load,
+        faults,
+        random,
+        history: Vec::new(),
+        doubts_disks: false,
+        doubts_pages: false,
+    });
     let meanwhile = || {
         let mut nemesis = nemesis.borrow_mut();
         load.wait_until_all_are_served()?;

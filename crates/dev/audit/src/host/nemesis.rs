@@ -16,7 +16,7 @@ use super::scenario::{Length, Scenario, Target};
 use crate::check::{HANG_SECONDS, NEWS_SECONDS, OUTAGE_SECONDS};
 use crate::load::status::Status;
 use crate::load::{Load, MOVABLE_JOB, TIME_LIMIT_MINUTES, poll};
-use crate::record::{Event, Fault, Inspection, Kind, LOGIN, Listing, Recorder, now, role};
+use crate::record::{Event, Fault, Inspection, Kind, LOGIN, Listing, PageInspection, Recorder, now, role};
 
 const LONG: Duration = Duration::from_secs(7);
 const LASTING: Duration = Duration::from_secs(14);
@@ -35,6 +35,8 @@ pub struct Nemesis<'a> {
     pub history: Vec<String>,
     /// Whether a storage node has been struck since the disks were last inspected.
     pub doubts_disks: bool,
+    /// The same for memory nodes and their pages.
+    pub doubts_pages: bool,
 }
 
 impl Nemesis<'_> {
@@ -62,6 +64,7 @@ impl Nemesis<'_> {
         let name = format!("{:?} of {} ({:?})", scenario.kind, nodes.join("+"), scenario.length);
         println!("{:.1} {name}", now());
         self.history.push(name);
+        self.doubts_pages |= nodes.iter().any(|node| role(node) == "memory");
         self.doubts_disks |= nodes.iter().any(|node| role(node) == "storage");
         let late = self.choose_latecomers(scenario.length)?;
         let mut faults = vec![self.strike(scenario, nodes)?];
@@ -85,7 +88,26 @@ impl Nemesis<'_> {
         let is_whole = |status: &Status| status.is_whole() && (!self.doubts_disks || self.inspect(&[]));
         let whole = Status::wait_until(&self.machines.rack, "the rack is whole again", is_whole);
         self.doubts_disks = false;
-        self.machines.ensure_all_run().and(whole).and_then(|()| self.machines.wait_for_orphans())
+        self.machines.ensure_all_run().and(whole)?;
+        if std::mem::take(&mut self.doubts_pages) {
+            self.inspect_pages();
+        }
+        self.machines.wait_for_orphans()
+    }
+
+    /// Notes what the memory nodes hold, if `status` claims throughout that all copies are there, and none is compressed or spilled.
+    fn inspect_pages(&self) {
+        let can_count = || {
+            let status = Status::of(&self.machines.rack);
+            status.fully_replicated && status.has_only_plain_pages()
+        };
+        let nodes = Machines::names().into_iter().filter(|node| role(node) == "memory");
+        let nodes: Vec<_> = nodes.map(|node| self.machines.pid(&node)).collect();
+        let inspection = can_count().then(|| {
+            let (began, jobs) = (now(), super::page_copies::count(&nodes));
+            Event::PageInspection(PageInspection { began, ended: now(), jobs })
+        });
+        inspection.filter(|_| can_count()).inspect(|inspection| self.load.note(inspection));
     }
 
     /// Notes what the storage nodes' disks hold, if `status` claims all copies throughout. Gives whether it does.

@@ -177,7 +177,10 @@ impl Client {
                     }
                     Work::Churn | Work::Browse => {
                         let seals = if shared.options.seals { "sealed" } else { "" };
-                        format!("--cache {CACHE} -- {folder}/memory-worker {seals}")
+                        format!(
+                            "--cache {CACHE} -- {folder}/memory-worker {} {seals}",
+                            crate::worker::memory::stamp_of(&name)
+                        )
                     }
                 };
                 let runs = runs.join(&format!(" -- {folder}/splitkernel "));

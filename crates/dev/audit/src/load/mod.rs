@@ -37,6 +37,7 @@ pub const BALLAST_JOB: &str = "ballast";
 /// How the names of the jobs of `--moves` begin.
 pub const MOVABLE_JOB: &str = "movable";
 const SAMPLE_PAUSE: Duration = Duration::from_millis(200);
+const COUNT_LAG: Duration = Duration::from_secs(1);
 const WORKER_RESERVATION_BYTES: u64 = 512 << 20;
 /// Counting their parents, and room for batch jobs.
 const WORKERS_AT_MOST: u64 = 14;
@@ -51,6 +52,11 @@ pub struct Options {
     /// Add a user who keeps reaching for root's files and jobs. Needs the rack's authority, to make the credential
     #[arg(long)]
     second_user: bool,
+    // Gains a check that no fault lifts a quota. Off because each refusal takes 3 s, so visits become rarer. Turn it on
+    // for some runs after changing the names group. See journal/auditing-resumed-jobs.md.
+    /// Give that user a quota, which the user keeps trying to exceed
+    #[arg(long, requires = "second_user")]
+    quota: bool,
     // Gains coverage of `srun` during faults (not measured). Off so that a plain run's batch jobs stay on one node
     // each. Turn it on for a full audit. See journal/why-the-audits-missed-so-much.md.
     /// Have every other batch job do its work in a step of `srun`
@@ -77,7 +83,7 @@ pub struct Options {
     // Gains a check of snapshots under faults. Off because each one ends all delegations, and voids the checkpoints of
     // jobs that write. Turn it on for some runs after changing the names group. See journal/auditing-resumed-jobs.md.
     /// Take snapshots of the files all the time, and read each one twice
-    #[arg(long, conflicts_with = "checkpoints")]
+    #[arg(long)]
     file_snapshots: bool,
 }
 
@@ -120,8 +126,14 @@ pub struct Load {
 impl Load {
     /// The rack must be whole, and run nothing else.
     pub fn prepare(rack: &Rack, record: &Path, seed: u64, options: Options) -> Result<Self> {
-        let status = Status::wait_for(rack, "the rack is whole", |status| {
-            (status.is_whole() && status.inodes().is_some()).then(|| status.clone())
+        // The count in `status` lags behind files that were made just before.
+        let mut counted = (None, Instant::now());
+        let status = Status::wait_for(rack, "the rack is whole, and its count of inodes steady", |status| {
+            if counted.0 != status.inodes() {
+                counted = (status.inodes(), Instant::now());
+            }
+            (status.is_whole() && counted.0.is_some() && counted.1.elapsed() > COUNT_LAG)
+                .then(|| status.clone())
         })?;
         let name = format!("audit-{seed}");
         let mounts = [Mount::new(rack)?, Mount::new(rack)?];
@@ -133,6 +145,9 @@ impl Load {
         let mut homes = vec![".home".to_owned(), ".home/root".into()];
         if options.second_user {
             second_user::prepare(rack, &mounts[0].path().join(&name))?;
+            if options.quota {
+                second_user::set_quota(rack)?;
+            }
             homes.push(format!(".home/{}", second_user::UID));
         }
         let homes = homes.iter().filter(|home| !mounts[0].path().join(home).exists()).count();

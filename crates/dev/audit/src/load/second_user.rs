@@ -29,6 +29,7 @@ const SCRIPT: &str = r#"
     ! rm sticky/roots || echo unlink
     : > sticky/mine || exit
     ! mv -f sticky/mine sticky/roots || echo replace
+    if [ "$2" = true ]; then ! dd if=/dev/zero of=sticky/mine bs=1M count=2 conv=fsync || echo "exceed a quota"; fi
     echo ."#;
 
 /// `folder` is the load's, on a mount.
@@ -42,6 +43,10 @@ pub fn prepare(rack: &Rack, folder: &Path) -> Result<()> {
         fs::set_permissions(folder.join(name), Permissions::from_mode(mode))?;
     }
     Ok(())
+}
+
+pub fn set_quota(rack: &Rack) -> Result<()> {
+    output_of(&mut rack.command(&format!("quota set --user {UID} --bytes 1M"))).map(drop)
 }
 
 pub fn visit_until_stopped(shared: &Shared) {
@@ -67,7 +72,10 @@ fn visit(shared: &Shared) -> Visit {
     };
     let began = now();
     let script = format!("cd {} || exit\n{SCRIPT}", shared.folder_in_jobs());
-    let job = attempt("run -J visit --mem 64M -- sh -c", &[&script, "sh", &UID.to_string()]);
+    let job = attempt(
+        "run -J visit --mem 64M -- sh -c",
+        &[&script, "sh", &UID.to_string(), &shared.options.quota.to_string()],
+    );
     let said = String::from_utf8_lossy(&job.stdout);
     let mut breaches: Vec<_> = said.lines().filter(|line| *line != ".").map(String::from).collect();
 

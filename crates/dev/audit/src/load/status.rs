@@ -88,6 +88,14 @@ impl Status {
         .all(has_made)
     }
 
+    /// Whether no memory node has ever compressed or spilled a page.
+    pub fn has_only_plain_pages(&self) -> bool {
+        let has_moved = |node: &NodeStatus| {
+            node.details.iter().any(|(name, &bytes)| name.starts_with("plain_to_") && bytes > 0)
+        };
+        !self.nodes_of("memory").any(has_moved)
+    }
+
     pub fn names_leader(&self) -> Option<&NodeStatus> {
         self.nodes_with("names_leader").next()
     }

@@ -139,6 +139,7 @@ pub enum Event {
     MovableJob(MovableJob),
     Sample(Sample),
     Inspection(Inspection),
+    PageInspection(PageInspection),
     Visit(Visit),
     Ending(Ending),
 }
@@ -253,6 +254,24 @@ pub struct Inspection {
     pub copies: Vec<(Deposit, u32)>,
 }
 
+/// A search of the memory nodes' RAM, before and after which `status` said that all copies are present.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PageInspection {
+    pub began: Time,
+    pub ended: Time,
+    pub jobs: Vec<PageCopies>,
+}
+
+/// What was found of one job's private pages.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PageCopies {
+    pub stamp: u64,
+    /// Those that two nodes had at the first look.
+    pub doubled: usize,
+    /// Those that one node had then, and that reached no other within the time that a write-back may take.
+    pub single: usize,
+}
+
 /// The second user's attempts on root's files and jobs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Visit {
@@ -302,6 +321,7 @@ pub struct Record {
     pub movable_jobs: Vec<MovableJob>,
     pub samples: Vec<Sample>,
     pub inspections: Vec<Inspection>,
+    pub page_inspections: Vec<PageInspection>,
     pub visits: Vec<Visit>,
     pub ending: Option<Ending>,
 }
@@ -319,6 +339,7 @@ impl Record {
                 Event::MovableJob(job) => record.movable_jobs.push(job),
                 Event::Sample(sample) => record.samples.push(sample),
                 Event::Inspection(inspection) => record.inspections.push(inspection),
+                Event::PageInspection(inspection) => record.page_inspections.push(inspection),
                 Event::Visit(visit) => record.visits.push(visit),
                 Event::Ending(ending) => record.ending = Some(ending),
             }

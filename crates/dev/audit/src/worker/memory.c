@@ -10,6 +10,7 @@
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
@@ -23,6 +24,7 @@ enum { FIRST_SHARED = PAGES + COUNTER_PAGES, MAX_SHARED_COUNT = 32 };
 static uint64_t (*const pages)[WORDS] = (void *)0x200000000000;
 static uint64_t (*counters)[WORDS];
 static int shared_file;
+static uint64_t stamp;
 
 static struct lane {
     struct step {
@@ -35,7 +37,10 @@ static struct lane {
     uint64_t buffer[MAX_SHARED_COUNT][WORDS];
 } lanes[THREADS];
 
-static uint64_t word(uint64_t tag, uint64_t index) { return index ? tag * (index * MULTIPLIER | 1) : tag; }
+// The last word of a page tells its job's pages from others', so that the audit can count their copies.
+static uint64_t word(uint64_t tag, uint64_t index) {
+    return index == 0 ? tag : (tag * (index * MULTIPLIER | 1)) ^ (tag && index == WORDS - 1 ? stamp : 0);
+}
 
 // `at` has the page with number `first`, or is to get it.
 static void store_at(uint64_t (*at)[WORDS], uint64_t first, uint64_t count, uint64_t version) {
@@ -157,7 +162,8 @@ static void map_counters(void) {
 int main(int count, char **arguments) {
     map(0, PAGES);
     map_counters();
-    int is_sealed = count > 1;
+    stamp = strtoull(arguments[1], NULL, 10);
+    int is_sealed = count > 2;
     shared_file = memfd_create("shared", is_sealed ? MFD_ALLOW_SEALING : 0);
     if (shared_file < 0 || ftruncate(shared_file, SHARED_PAGES * PAGE)) err(1, "memfd");
     if (is_sealed && fcntl(shared_file, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK)) err(1, "seal");

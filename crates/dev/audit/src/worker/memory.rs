@@ -21,6 +21,7 @@ pub const COUNTER_PAGES: usize = 1024;
 pub const SHARED_PAGES: usize = 2048;
 /// A quarter of the job's private memory.
 pub const CACHE: &str = "16M";
+pub const CACHED_PAGES: usize = PAGES / 4;
 const SHARE: usize = PAGES / THREADS;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const STEPS: usize = 6;
@@ -192,10 +193,24 @@ impl Step {
     }
 }
 
-/// Each word of a page that was stored to is a multiple of its first.
+/// Each word of a page that was stored to, but the last, is a multiple of its first.
 pub fn is_a_workers_page(page: &[u8]) -> bool {
     let word = |index: usize| u64::from_le_bytes(page.as_chunks().0[index]);
     word(0) != 0 && word(1) == word(0).wrapping_mul(MULTIPLIER)
+}
+
+/// Marks the pages of the job with this name.
+pub fn stamp_of(job: &str) -> u64 {
+    twox_hash::XxHash3_64::oneshot(job.as_bytes())
+}
+
+/// The stamp of a worker's private page, and the page's number.
+pub fn identify(page: &[u8]) -> Option<(u64, usize)> {
+    let words = page.as_chunks().0;
+    let [tag, last] = [words[0], words[words.len() - 1]].map(u64::from_le_bytes);
+    let stamp = last ^ tag.wrapping_mul((words.len() as u64 - 1).wrapping_mul(MULTIPLIER) | 1);
+    let number = tag as usize % (1 << 20);
+    (is_a_workers_page(page) && number < PAGES).then_some((stamp, number))
 }
 
 pub fn compile(program: &Path) -> Result<()> {

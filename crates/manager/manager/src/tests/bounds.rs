@@ -50,7 +50,11 @@ fn the_history_is_bounded_in_bytes() {
 fn lists_that_are_short_only_when_encoded_fill_the_queue_sooner() {
     let mut rack = Rack::new(1, &[4, 4, 4]);
     let spec = batch(|batch| batch.program.arguments = vec![Default::default(); 100_000]);
-    assert!((0..100).any(|_| rack.try_submit(spec.clone()).is_err_and(|why| why.contains("queue is full"))));
+    // A user may have 128 MiB, and an item counts as 16 bytes.
+    assert!(
+        (0..=(128 << 20) / (100_000 * 16))
+            .any(|_| rack.try_submit(spec.clone()).is_err_and(|why| why.contains("queue is full")))
+    );
 }
 
 #[test]

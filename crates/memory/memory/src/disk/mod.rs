@@ -17,6 +17,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::size::MIB;
+use sk_sys::spill_claim::SpillClaim;
 
 use self::health::Health;
 use crate::budget::Budget;
@@ -31,6 +32,7 @@ pub struct Disk {
     file: File,
     pub size_bytes: u64,
     usable_bytes: AtomicU64,
+    claim: SpillClaim,
     health: Mutex<Health>,
 }
 
@@ -55,7 +57,10 @@ impl Disk {
         let usual_bytes =
             capacity_bytes.saturating_mul(USUAL_TIMES_CAPACITY).min(Budget::spill_bytes_max(capacity_bytes));
         let size_bytes = size_bytes.unwrap_or(share.min(usual_bytes));
-        let disk = Self { file, size_bytes, usable_bytes: AtomicU64::new(0), health: Mutex::default() };
+        // Even a `spill` that is too large for the disk leaves a quarter of it to files.
+        let claim = SpillClaim::create(folder, size_bytes.min(share / 2 * 3))?;
+        let disk =
+            Self { file, size_bytes, claim, usable_bytes: AtomicU64::new(0), health: Mutex::default() };
         disk.measure();
         Ok(disk)
     }
@@ -71,6 +76,7 @@ impl Disk {
         else {
             return;
         };
+        self.claim.note_taken(ours);
         let possible = if self.is_full() { ours } else { ours + free };
         let eighth = (self.size_bytes / 8).max(1);
         let usable = if possible >= self.size_bytes { self.size_bytes } else { possible / eighth * eighth };

@@ -185,3 +185,24 @@ fn one_users_quota_fails_no_other_users_syncfs() {
     let synced = other.cli("run -w compute-0 -- sync -f /rack");
     assert!(synced.status.success(), "{}", synced.stderr);
 }
+
+#[test]
+fn overwriting_works_at_a_limit_however_scattered_and_takes_a_user_only_a_little_beyond_it() {
+    const SCATTER: &str = "import mmap, os
+file = os.open('/rack/all/table', os.O_RDWR)
+for at in range(0, 4000, 16): os.pwrite(file, b'r' * 8, at)
+table = mmap.mmap(file, 0)
+for page in range(0, len(table), 4096):
+    table[page:page + 4096:2] = b'x' * 2048
+    table.flush()
+assert os.pread(file, 1 << 20, 0)[::2] == b'x' * (48 << 10)";
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    rack.cli("quota set --user 1001 --bytes 100K").succeeded();
+    user.shell("cd /rack/all; head -c 96K /dev/zero > table; head -c 4000 /dev/zero > small").succeeded();
+    rack.cli("snapshot create before").succeeded();
+    user.shell("dd if=/dev/urandom of=/rack/all/small bs=16 count=250 conv=notrunc").succeeded();
+    sk_testkit::finish(user.command("run -- /usr/bin/python3 -c").arg(SCATTER)).succeeded();
+    assert!(usage(&rack, 1001, "bytes") < 2 * MIB);
+    assert_over_quota(&user, "head -c 8K /dev/zero >> /rack/all/new");
+}

@@ -1,6 +1,7 @@
 //! Snapshots, as jobs and login machines see them, and backups that are made from one.
 
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 use std::process::Command;
 
@@ -146,4 +147,36 @@ for number in range(10**6): os.write(records, b'x'), os.mknod(f'done-{number}'),
             "test $(wc -c < records) -ge $(ls | grep -c done-)",
         );
     }
+}
+
+#[test]
+fn rolling_snapshots_keep_only_what_they_show_and_never_change() {
+    const ROUND: &str = "import os, random
+file = os.open('/rack/table', os.O_RDWR)
+for page in random.sample(range(2048), 512): os.pwrite(file, os.urandom(4096), page * 4096)
+os.fsync(file)";
+    let rack = Rack::up("--compute 1 --memory 2");
+    rack.shell("", "head -c 8M /dev/urandom > /rack/table");
+    let mut contents = Vec::new();
+    for round in 0..10 {
+        rack.run("", &["python3", "-c", ROUND]).succeeded();
+        rack.cli(&format!("snapshot create {round}")).succeeded();
+        contents.push(fs::read(rack.files().join("table")).unwrap());
+    }
+    let path = |round: usize| rack.files().join(format!(".snapshots/{round}/table"));
+    // This reader has the file's layout from before the compaction.
+    let (mut early, mut read) = (fs::File::open(path(8)).unwrap(), vec![0]);
+    early.read_exact(&mut read).unwrap();
+    (0..8).for_each(|round| _ = rack.cli(&format!("snapshot delete {round}")).succeeded());
+    // The two show 10 MiB, and a quarter of a chunk may be dead.
+    wait_until("the dead bytes are freed", || rack.used_bytes("storage") < 3 * (14 << 20));
+    early.read_to_end(&mut read).unwrap();
+    assert!(read == contents[8]);
+    drop(early);
+    rack.reconfigure(|_| ());
+    assert!([8, 9].into_iter().all(|round| fs::read(path(round)).unwrap() == contents[round]));
+    assert!(fs::read(rack.files().join("table")).unwrap() == contents[9]);
+    [8, 9].into_iter().for_each(|round| _ = rack.cli(&format!("snapshot delete {round}")).succeeded());
+    fs::remove_file(rack.files().join("table")).unwrap();
+    wait_until("all is freed", || kept_bytes(&rack) == 0 && rack.used_bytes("storage") < 1 << 20);
 }

@@ -138,7 +138,7 @@ impl StorageClient {
         };
         let mut waiting_for: Vec<_> = own_copy.iter().map(|(disk, _)| *disk).collect();
         let mut attempts: FuturesUnordered<_> = own_copy.into_iter().map(record).collect();
-        let mut refusals = Vec::new();
+        let (mut refusals, mut full) = (Vec::new(), Vec::new());
         let mut hedges = 0;
         while !copies.are_enough(&map) {
             loop {
@@ -162,10 +162,18 @@ impl StorageClient {
             match tokio::time::timeout(HEDGE_AFTER, attempts.next()).await {
                 Ok(Some((disk, outcome))) => {
                     waiting_for.retain(|&other| other != disk);
+                    full.extend((outcome == Err(ChunkError::Full)).then_some(disk));
                     refusals.extend(outcome.err());
                 }
                 Ok(None) => break,
-                Err(_) => hedges = 1,
+                Err(_) if !full.is_empty() && waiting_for.iter().all(|&disk| self.map().is_down(disk)) => {
+                    break;
+                }
+                Err(_) => {
+                    hedges = 1;
+                    // Deleted files may have made room since, and the nodes that we wait for may never answer.
+                    healthy.extend(full.drain(..));
+                }
             }
         }
         if !attempts.is_empty() {

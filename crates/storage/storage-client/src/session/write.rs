@@ -89,8 +89,14 @@ impl Session {
     }
 
     /// See [`Change::Rewrite`].
-    pub async fn rewrite(&self, inode: InodeId, old: &[Extent], chunk: StoredChunk) -> Result<(), FileError> {
-        let change = || Change::Rewrite { inode, old: old.into(), chunk: chunk.describe() };
+    pub async fn rewrite(
+        &self,
+        inode: InodeId,
+        old: &[Extent],
+        chunk: StoredChunk,
+        in_snapshots: bool,
+    ) -> Result<(), FileError> {
+        let change = || Change::Rewrite { inode, old: old.into(), chunk: chunk.describe(), in_snapshots };
         self.change_naming(std::slice::from_ref(&chunk), change).await.map(drop)
     }
 

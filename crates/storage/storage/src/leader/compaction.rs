@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Replica;
 use super::rewrite::{open_session, rewrite};
+use crate::names::Names;
 
 const TICK: Duration = Duration::from_secs(2);
 const PAUSE_WHEN_URGENT: Duration = Duration::from_millis(100);
@@ -69,9 +70,7 @@ pub async fn run(replica: &Replica) {
             compact_all(replica, files_with_dead_bytes(replica).await, &URGENT).await;
             continue;
         }
-        let wasteful: BTreeSet<_> = replica.group.read_local(|names| {
-            names.untidy_files().filter_map(|(file, is_wasteful)| is_wasteful.then_some(file.inode)).collect()
-        });
+        let wasteful = replica.group.read_local(wasteful_files);
         // A file gets one tick in which its writer may overwrite the rest of its chunks, or delete it.
         let due = wasteful.intersection(&were_wasteful).copied().collect();
         were_wasteful = wasteful;
@@ -80,6 +79,10 @@ pub async fn run(replica: &Replica) {
             () = demand.alarm.notified() => demand.alarm.notify_one(),
         }
     }
+}
+
+pub fn wasteful_files(names: &Names) -> BTreeSet<InodeId> {
+    names.untidy_files().filter_map(|(file, is_wasteful)| is_wasteful.then_some(file.inode)).collect()
 }
 
 /// The files that urgent compaction is sure to shrink, those with most dead bytes first.
@@ -133,15 +136,15 @@ async fn compact(
 
 /// The chunks to be emptied, each with the share of it that is in use, and its extents.
 #[derive(Default)]
-struct Victims(BTreeMap<ChunkId, (f64, Vec<Extent>)>);
+pub struct Victims(BTreeMap<ChunkId, (f64, Vec<Extent>)>);
 
 impl Victims {
-    fn add(&mut self, extent: Extent, used_share: f64) {
+    pub fn add(&mut self, extent: Extent, used_share: f64) {
         self.0.entry(extent.chunk).or_insert((used_share, Vec::new())).1.push(extent);
     }
 
     /// The extents for each new chunk, from the emptiest victims on. Only a victim with very many is split between steps.
-    fn into_steps(self) -> Vec<Vec<Extent>> {
+    pub fn into_steps(self) -> Vec<Vec<Extent>> {
         let mut victims: Vec<_> = self.0.into_values().collect();
         victims.sort_by(|a, b| a.0.total_cmp(&b.0));
         let (mut steps, mut step_bytes) = (Vec::<Vec<Extent>>::new(), 0);

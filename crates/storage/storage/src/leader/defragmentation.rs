@@ -10,7 +10,7 @@ use sk_storage_client::Session;
 
 use super::Replica;
 use super::rewrite::{open_session, rewrite};
-use crate::names::Names;
+use crate::names::{Kept, Names};
 
 const TICK: Duration = Duration::from_secs(2);
 /// A file waits until it has been left alone, or else for this many ticks.
@@ -49,7 +49,7 @@ pub async fn run(replica: &Replica) {
         }
         let Ok(session) = open_session(replica).await else { continue };
         for inode in due {
-            let outcome = defragment(replica, &session, inode).await;
+            let outcome = defragment(replica, &session, inode, Kept::Left, || has_spare_room(replica)).await;
             let is_done = outcome
                 .inspect_err(|error| tracing::debug!(%inode, %error, "cannot defragment a file"))
                 .is_ok();
@@ -64,10 +64,17 @@ fn has_spare_room(replica: &Replica) -> bool {
     !replica.leadership.room_demand.is_urgent() && replica.group.read_local(Names::has_spare_room)
 }
 
-async fn defragment(replica: &Replica, session: &Session, inode: InodeId) -> Result<(), FileError> {
+pub async fn defragment(
+    replica: &Replica,
+    session: &Session,
+    inode: InodeId,
+    kept: Kept,
+    has_room: impl Fn() -> bool,
+) -> Result<(), FileError> {
     let mut offset = 0;
-    while let Some(extents) = replica.group.read_local(|names| names.next_to_defragment(inode, offset)) {
-        if !has_spare_room(replica) {
+    while let Some(extents) = replica.group.read_local(|names| names.next_to_defragment(inode, offset, kept))
+    {
+        if !has_room() {
             return Err(FileError::NoSpace);
         }
         offset = extents.last().expect("a group has extents").end();

@@ -11,6 +11,8 @@ mod inquiries;
 mod leases;
 mod looks;
 mod members;
+mod overdrafts;
+mod relocation;
 mod repair;
 mod rewrite;
 mod sessions;
@@ -97,6 +99,7 @@ pub struct Leadership {
     pub lock_waits: Mutex<deadlocks::Waits>,
     pub client_waits: Mutex<holdups::ClientWaits>,
     pub room_demand: compaction::RoomDemand,
+    overdrafts: overdrafts::Overdrafts,
     pub inquiries: inquiries::Inquiries,
     /// Wakes the holders of leases, who are too many to wake for every command.
     pub recalls: watch::Sender<()>,
@@ -140,6 +143,8 @@ pub async fn run(replica: Arc<Replica>) {
                 trash::run(replica),
                 snapshots::run(replica),
                 compaction::run(replica),
+                relocation::run(replica),
+                overdrafts::run(replica),
                 defragmentation::run(replica)
             )
         };

@@ -123,7 +123,9 @@ impl Repair<'_> {
                 let mut holders = chunk.holders.clone();
                 holders.retain(|disk| map.disks.get(disk).is_some_and(|info| info.state == DiskState::Up));
                 let (held, copies) = (holders.len(), map.independent(holders.iter().copied()));
-                let can_wait = held < chunk.holders.len() && copies >= DURABLE_COPIES;
+                // A copy that is only away is not replaced at the cost of the writers' last room.
+                let can_wait =
+                    held < chunk.holders.len() && (copies >= DURABLE_COPIES || chunk.id.is_scratch());
                 let needed = if can_wait { u64::from(chunk.length) } else { 0 };
                 for disk in map.ranked(chunk.id).into_iter().filter(|disk| !refusing.contains(disk)) {
                     let spare = spare_bytes.entry(disk).or_insert_with(|| self.spare_bytes(disk));

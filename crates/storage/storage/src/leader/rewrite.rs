@@ -1,10 +1,8 @@
 //! Copies some of a file's extents to one new chunk, for compaction and defragmentation.
 
-use std::collections::BTreeMap;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use sk_protocol::storage::{ChunkKind, Extent, FileError, InodeId, SessionHolder};
-use sk_storage_client::Session;
+use sk_storage_client::{Session, StoredChunk};
 
 use super::Replica;
 
@@ -24,21 +22,27 @@ pub async fn rewrite(
     extents: &[Extent],
     kind: ChunkKind,
 ) -> Result<(), FileError> {
-    let mut live = replica.group.read_local(|names| names.still_in_use(inode, extents));
-    live.sort_unstable_by_key(|extent| (extent.chunk, extent.chunk_offset));
+    let live = replica.group.read_local(|names| names.still_in_use(inode, extents));
+    let Some((old, chunk)) = copy(replica, session, live, kind).await? else { return Ok(()) };
+    session.rewrite(inode, &old, chunk, false).await
+}
+
+/// Stores the extents' bytes in one chunk, and gives them in its order. Those whose chunks are gone are left out.
+pub async fn copy(
+    replica: &Replica,
+    session: &Session,
+    mut extents: Vec<Extent>,
+    kind: ChunkKind,
+) -> Result<Option<(Vec<Extent>, StoredChunk)>, FileError> {
+    extents.sort_unstable_by_key(|extent| (extent.chunk, extent.chunk_offset));
     let are_near =
         |a: &Extent, b: &Extent| a.chunk == b.chunk && b.chunk_offset <= end_in_chunk(a) + GAP_BYTES_MAX;
-    let reads: Vec<_> = live.chunk_by(are_near).map(|run| read(replica, session, run)).collect();
-    let by_offset: BTreeMap<_, _> = stream::iter(reads)
-        .buffer_unordered(READS_AT_ONCE)
-        .try_concat()
-        .await?
-        .into_iter()
-        .map(|(extent, bytes)| (extent.offset, (extent, bytes)))
-        .collect();
-    let (old, pieces): (Vec<_>, Vec<_>) = by_offset.into_values().unzip();
+    let reads: Vec<_> = extents.chunk_by(are_near).map(|run| read(replica, session, run)).collect();
+    let mut found = stream::iter(reads).buffer_unordered(READS_AT_ONCE).try_concat().await?;
+    found.sort_unstable_by_key(|(extent, _)| extent.offset);
+    let (old, pieces): (Vec<_>, Vec<_>) = found.into_iter().unzip();
     if old.is_empty() {
-        return Ok(());
+        return Ok(None);
     }
     let data = pieces.concat().into();
     drop(pieces);
@@ -46,7 +50,7 @@ pub async fn rewrite(
         ChunkKind::Compacted => session.store_compacted(data).await?,
         _ => session.store(data).await?,
     };
-    session.rewrite(inode, &old, chunk).await
+    Ok(Some((old, chunk)))
 }
 
 /// Reads extents of one chunk, which are in its order, with one request. Gives none if the chunk has fallen out of use.

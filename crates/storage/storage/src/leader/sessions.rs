@@ -98,6 +98,11 @@ pub fn room_awaits_a_silent_session(replica: &Replica) -> bool {
 
 /// Answers [`WantQuota`](sk_protocol::storage::NamesRequest::WantQuota). As a last resort it drops checkpoints.
 pub async fn reclaim_quota(replica: &Replica, uid: u32, last: u64) -> Result<NamesReply, GroupError> {
+    if replica.group.read_local(|names| names.is_overdrawn(uid))
+        && replica.leadership.overdrafts.note_waiting(uid)
+    {
+        return Ok(NamesReply::Reclaiming { last_orphan: last });
+    }
     let found = replica.group.read_local(|names| {
         let own = closed_orphans(replica, names).filter(|(number, file)| *number <= last && file.uid == uid);
         let (kept, free): (Vec<_>, Vec<_>) =

@@ -3,17 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
-use sk_protocol::storage::{ChunkId, ChunkRequest, Disk};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sk_protocol::storage::{ChunkRequest, Disk};
 
 use super::Replica;
 
 const TICK: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// A node that is owed more deletions than this sweeps its disk instead.
+const OWED_MAX: usize = 1 << 16;
 
+/// Each node has one request under way at most, and waits for no other node.
 pub async fn run(replica: &Replica) {
     let mut seen = None;
-    let mut missed_some = BTreeSet::new();
+    let (mut owed, mut busy) = (BTreeMap::<Disk, ChunkRequest>::new(), BTreeSet::new());
+    let mut under_way = FuturesUnordered::new();
     loop {
         let (trash, map) = replica.group.read_local(|names| {
             let catalog = names.catalog();
@@ -23,22 +28,26 @@ pub async fn run(replica: &Replica) {
             )
         });
         if trash.is_none() {
-            missed_some.extend(map.disks.keys());
+            owed.extend(map.disks.keys().map(|&disk| (disk, ChunkRequest::SweepAll)));
         }
-        let mut deletions = BTreeMap::<Disk, Vec<ChunkId>>::new();
         for (chunk, holders) in trash.unwrap_or_default() {
-            holders.into_iter().for_each(|disk| deletions.entry(disk).or_default().push(chunk));
+            for disk in holders {
+                match owed.entry(disk).or_insert(ChunkRequest::Delete(Vec::new())) {
+                    ChunkRequest::Delete(chunks) if chunks.len() < OWED_MAX => chunks.push(chunk),
+                    request => *request = ChunkRequest::SweepAll,
+                }
+            }
         }
-        let mut requests: BTreeMap<_, _> =
-            deletions.into_iter().map(|(disk, chunks)| (disk, ChunkRequest::Delete(chunks))).collect();
-        requests
-            .extend(std::mem::take(&mut missed_some).into_iter().map(|disk| (disk, ChunkRequest::SweepAll)));
         // A node that was counted out sweeps when it returns.
-        requests.retain(|&disk, _| !map.is_down(disk));
-        let sent = requests.into_iter().map(|(disk, request)| async move {
-            replica.client.ask_disk(disk, request, TIMEOUT).await.is_err().then_some(disk)
-        });
-        missed_some.extend(join_all(sent).await.into_iter().flatten());
-        tokio::time::sleep(TICK).await;
+        owed.retain(|&disk, _| !map.is_down(disk));
+        for (disk, request) in owed.extract_if(.., |&disk, _| busy.insert(disk)) {
+            under_way.push(async move { (disk, replica.client.ask_disk(disk, request, TIMEOUT).await) });
+        }
+        let next_tick = tokio::time::Instant::now() + TICK;
+        while let Ok(Some((disk, outcome))) = tokio::time::timeout_at(next_tick, under_way.next()).await {
+            busy.remove(&disk);
+            owed.extend(outcome.is_err().then_some((disk, ChunkRequest::SweepAll)));
+        }
+        tokio::time::sleep_until(next_tick).await;
     }
 }

@@ -195,25 +195,34 @@ impl Catalog {
 
     /// Keeps the chunks of a saved copy of a file.
     pub(super) fn pin(&mut self, saved: &Inode) {
-        for id in chunks_of(saved) {
-            let pins = self.pins.entry(id).or_insert(Pins { count: 0, uid: saved.attributes.uid });
-            pins.count += 1;
-            if pins.count == 1 {
-                self.count_kept(id, 1);
-            }
-        }
+        chunks_of(saved).for_each(|id| self.add_pin(id, saved.attributes.uid));
     }
 
     pub(super) fn unpin(&mut self, saved: &Inode) {
-        for id in chunks_of(saved) {
-            let pins = self.pins.get_mut(&id).expect("it was pinned");
-            pins.count -= 1;
-            if pins.count == 0 {
-                self.count_kept(id, -1);
-                self.pins.remove(&id);
-                self.remove_if_unused(id);
-            }
+        chunks_of(saved).for_each(|id| self.remove_pin(id));
+    }
+
+    pub(super) fn add_pin(&mut self, id: ChunkId, uid: u32) {
+        let pins = self.pins.entry(id).or_insert(Pins { count: 0, uid });
+        pins.count += 1;
+        if pins.count == 1 {
+            self.count_kept(id, 1);
         }
+    }
+
+    pub(super) fn remove_pin(&mut self, id: ChunkId) {
+        let pins = self.pins.get_mut(&id).expect("it was pinned");
+        pins.count -= 1;
+        if pins.count == 0 {
+            self.count_kept(id, -1);
+            self.pins.remove(&id);
+            self.remove_if_unused(id);
+        }
+    }
+
+    /// How many extents of snapshots and checkpoints name the chunk.
+    pub fn pin_count(&self, id: ChunkId) -> u64 {
+        self.pins.get(&id).map_or(0, |pins| pins.count)
     }
 
     pub fn is_pinned(&self, id: ChunkId) -> bool {

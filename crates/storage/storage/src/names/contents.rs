@@ -69,11 +69,7 @@ impl Names {
         chunk: NewChunk,
     ) -> Outcome<InodeId> {
         let file = self.tree.inode(id)?.file()?;
-        if old.iter().map(|extent| u64::from(extent.length)).sum::<u64>() != u64::from(chunk.length)
-            || old.iter().any(|extent| extent.offset > FILE_BYTES_MAX)
-        {
-            return Err(FileError::Invalid);
-        }
+        check_copy(old, &chunk)?;
         let mut extents = Vec::new();
         let mut position = 0;
         for old in old {
@@ -143,7 +139,6 @@ impl Names {
         Ok(())
     }
 
-    /// The only way into a file for a chunk, so this is where durability is enforced.
     fn put_extents(
         &mut self,
         session: SessionId,
@@ -164,17 +159,7 @@ impl Names {
             }
             *used += u64::from(extent.length);
         }
-        for chunk in chunks {
-            let is_whole =
-                chunk.inline.as_ref().is_none_or(|blocks| blocks.data.len() == chunk.length as usize);
-            if chunk.id.session != session || chunk.length as usize > CHUNK_BYTES_MAX || !is_whole {
-                return Err(FileError::Invalid);
-            }
-            if !self.sessions.may_commit(chunk.id) {
-                return Err(FileError::ChunkGone);
-            }
-        }
-        self.check_durable(chunks.iter(), room)?;
+        self.check_new_chunks(session, chunks, room)?;
 
         let mut chunk_bytes = 0;
         for chunk in chunks {
@@ -191,6 +176,26 @@ impl Names {
         }
         self.edit_extents(id, |map| extents.iter().flat_map(|&extent| map.overlay(extent)).collect());
         Ok(())
+    }
+
+    /// Every chunk passes this on its way into a file, so this is where durability is enforced.
+    pub(super) fn check_new_chunks(
+        &self,
+        session: SessionId,
+        chunks: &[NewChunk],
+        room: InlineRoom,
+    ) -> Outcome<()> {
+        for chunk in chunks {
+            let is_whole =
+                chunk.inline.as_ref().is_none_or(|blocks| blocks.data.len() == chunk.length as usize);
+            if chunk.id.session != session || chunk.length as usize > CHUNK_BYTES_MAX || !is_whole {
+                return Err(FileError::Invalid);
+            }
+            if !self.sessions.may_commit(chunk.id) {
+                return Err(FileError::ChunkGone);
+            }
+        }
+        self.check_durable(chunks.iter(), room)
     }
 
     /// Whether these chunks would all be on two disks once this entry is. On a rack that is nearly full, only
@@ -224,13 +229,26 @@ impl Names {
             file.chunk_bytes -= self.catalog.stop_using(removed.chunk, removed.length);
         }
         self.extents += file.extents.count() as u64;
-        let fragmented = file.extents.count() as u64 > EXTENTS_ALLOWED + *stored / BYTES_PER_FURTHER_EXTENT;
-        if fragmented || is_wasteful(file.chunk_bytes, *stored) {
+        self.note_whether_untidy(id);
+    }
+
+    pub(super) fn note_whether_untidy(&mut self, id: InodeId) {
+        let Ok(Inode { attributes, body: Body::File(file), .. }) = self.tree.inode(id) else { return };
+        let stored = attributes.stored_bytes;
+        let fragmented = file.extents.count() as u64 > EXTENTS_ALLOWED + stored / BYTES_PER_FURTHER_EXTENT;
+        if fragmented || is_wasteful(file.chunk_bytes, stored) {
             self.untidy.insert(id);
         } else {
             self.untidy.remove(&id);
         }
     }
+}
+
+/// Fails unless the chunk can be a copy of these extents.
+pub(super) fn check_copy(old: &[Extent], chunk: &NewChunk) -> Outcome<()> {
+    let is_valid = old.iter().map(|extent| u64::from(extent.length)).sum::<u64>() == u64::from(chunk.length)
+        && old.iter().all(|extent| extent.offset <= FILE_BYTES_MAX);
+    if is_valid { Ok(()) } else { Err(FileError::Invalid) }
 }
 
 /// A rewrite then copies at most twice as many bytes as it frees.

@@ -14,6 +14,7 @@ mod leases;
 mod locks;
 mod queries;
 mod quotas;
+mod relocation;
 mod room;
 mod sessions;
 mod snapshots;
@@ -44,6 +45,7 @@ use self::leases::Leases;
 pub use self::locks::Locks;
 use self::quotas::Usage;
 use self::sessions::Sessions;
+pub use self::untidy::Kept;
 
 const INODES_RESERVED_AT_ONCE: u64 = 1 << 16;
 
@@ -69,6 +71,8 @@ pub struct Names {
     announced_job: JobId,
     /// A copy of the managers', which outlasts their disks.
     revoked: Revocations,
+    /// See [`Command::ReviseRules`].
+    has_revised_rules: bool,
     checkpoints: Checkpoints,
     /// By the stay that is being rehearsed.
     lock_offers: BTreeMap<AttemptId, stored::LockOffer>,
@@ -150,6 +154,9 @@ pub enum Command {
         change: AdminChange,
         now: FileTime,
     },
+    /// Since version 14. The first builds of that version refused some changes that later ones take, and their logs must be
+    /// applied as they were then. The later rules hold from this entry on.
+    ReviseRules,
     /// Does nothing while anything is delegated.
     TakeSnapshots(FileTime),
     /// One step in freeing what only deleted snapshots showed.
@@ -205,6 +212,7 @@ impl StateMachine for Names {
                     names.administer(change, now).and(names.tree.attributes(InodeId::ROOT))
                 })?;
             }
+            Command::ReviseRules => self.has_revised_rules = true,
             Command::TakeSnapshots(now) => self.take_snapshots(now),
             Command::PruneSnapshots => self.prune_snapshots(),
             Command::ForgetCheckpoints(ids) => self.forget_checkpoints(ids),
@@ -254,6 +262,10 @@ impl StateMachine for Names {
         Box::new(move || codec::encode(&stored::Snapshot::from(frozen)))
     }
 
+    fn estimated_bytes(&self) -> u64 {
+        self.tree.bytes() + self.extents * sk_file_tree::EXTENT_BYTES
+    }
+
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
         *self = codec::decode_stored::<stored::Snapshot>(snapshot)?.into();
         Ok(())
@@ -274,6 +286,7 @@ impl From<Names> for stored::Snapshot {
             high_water: names.high_water,
             announced_job: names.announced_job,
             revoked: names.revoked,
+            has_revised_rules: names.has_revised_rules,
             credits: names.credits,
             snapshots: names.snapshots,
             quotas: names.quotas,
@@ -298,6 +311,7 @@ impl From<stored::Snapshot> for Names {
             high_water: stored.high_water,
             announced_job: stored.announced_job,
             revoked: stored.revoked,
+            has_revised_rules: stored.has_revised_rules,
             credits: stored.credits,
             snapshots: stored.snapshots,
             quotas: stored.quotas,
@@ -324,6 +338,10 @@ impl Names {
     /// The version rises by an entry of the log, and only when no older build is left. So rules may depend on it.
     pub fn has_version_14(&self) -> bool {
         self.rack_version() >= sk_protocol::version::Version(14)
+    }
+
+    pub fn has_revised_rules(&self) -> bool {
+        self.has_revised_rules
     }
 
     pub fn revoked(&self) -> &Revocations {
@@ -439,7 +457,10 @@ impl Names {
                 self.tree.change(change, None, now)?
             }
             Change::Commit(commit) => self.commit(session, commit, room, now)?,
-            Change::Rewrite { inode, old, chunk } => self.rewrite(session, inode, &old, chunk)?,
+            Change::Rewrite { inode, old, chunk, in_snapshots: true } => {
+                self.relocate(session, inode, &old, chunk)?
+            }
+            Change::Rewrite { inode, old, chunk, .. } => self.rewrite(session, inode, &old, chunk)?,
             Change::Punch { inode, offset, length } => {
                 self.punch(inode, offset..offset.saturating_add(length), now)?
             }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use sk_protocol::storage::{
-    ChunkId, ChunkLocation, Disk, Extent, FileError, InodeId, Layout, NamesReply, PAGE_ITEMS_MAX, Query,
-    SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
+    COPIES, ChunkId, ChunkLocation, Disk, DiskState, Extent, FileError, InodeId, Layout, NamesReply,
+    PAGE_ITEMS_MAX, Query, SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
 };
 
 use super::{Names, Outcome};
@@ -39,11 +39,7 @@ impl Names {
                 let location = self.catalog.locate(id).or_else(uncommitted).ok_or(FileError::ChunkGone)?;
                 NamesReply::Location(location, self.catalog.map().clone())
             }
-            Query::Space => {
-                // While fewer nodes are up than files have copies, each of those has them all.
-                let up = self.catalog.records_of_those_up().count();
-                NamesReply::Space(self.space_with(up.clamp(1, self.catalog.map().copies())))
-            }
+            Query::Space => NamesReply::Space(self.shown_space()),
         })
     }
 
@@ -66,6 +62,23 @@ impl Names {
 
     pub(super) fn space(&self) -> Space {
         self.space_with(self.catalog.map().copies())
+    }
+
+    fn shown_space(&self) -> Space {
+        let map = self.catalog.map();
+        // While fewer nodes are up than files have copies, each of those has them all.
+        let space = self.space_with(self.catalog.records_of_those_up().count().clamp(1, map.copies()));
+        let up = map.disks.iter().filter(|(_, info)| info.state == DiskState::Up);
+        let free = up.filter_map(|(&disk, _)| Some((disk.name(), self.catalog.record(disk)?.free_bytes())));
+        let sum = |bytes: &[u64]| bytes.iter().copied().fold(0, u64::saturating_add);
+        let mut domains: Vec<_> = map.domains.group(free).iter().map(|disks| sum(disks)).collect();
+        domains.sort_unstable();
+        // A chunk needs a copy outside the emptiest failure domain.
+        let unusable = match domains.split_last() {
+            Some((_, others)) if domains.len() >= COPIES => space.free_bytes.saturating_sub(sum(others)),
+            _ => 0,
+        };
+        Space { total_bytes: space.total_bytes - unusable, free_bytes: space.free_bytes - unusable, ..space }
     }
 
     fn space_with(&self, copies: usize) -> Space {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sk_file_tree::{Charge, Extents, Inode, xattr_bytes};
 use sk_protocol::storage::{
-    Change, CheckpointId, CommitMode, DiskUsage, FileError, InodeId, Inventory, Quota, Step,
+    Change, CheckpointId, CommitMode, DiskUsage, FileError, InodeId, Inventory, PAGE_ITEMS_MAX, Quota, Step,
 };
 
 use super::foreign_links::ForeignLink;
@@ -17,6 +17,9 @@ use super::{Names, Outcome};
 const NEAR_BYTES: u64 = 128 << 20;
 /// The same for files, unless that is over an eighth of the limit. Being near makes small files slow.
 const NEAR_FILES: std::ops::RangeInclusive<u64> = 1000..=20_000;
+/// Overwriting must work at a limit too, though it splits extents. Once those have taken a user this far beyond the limit,
+/// it waits until the leader has joined them again.
+const OVERDRAFT_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Usage(BTreeMap<u32, Charge>);
@@ -152,7 +155,10 @@ impl Names {
                 })
             }
             Change::Commit(_) | Change::Punch { .. } | Change::SetXattr { .. } => {
-                may_grow(self.tree.inode(change.subject())?.attributes.uid)
+                let inode = self.tree.inode(change.subject())?;
+                let uid = inode.attributes.uid;
+                may_grow(uid)
+                    || (self.has_revised_rules() && only_overwrites(change, inode) && !self.is_overdrawn(uid))
             }
             _ => true,
         };
@@ -166,8 +172,6 @@ impl Names {
             (Extents::default(), inode.attributes.stored_bytes, xattr_bytes(&inode.xattrs));
         let extents = inode.file().map_or(&none, |file| &file.extents);
         let mut count = extents.count() as u64;
-        let bytes_in =
-            |extents: &Extents, range| extents.within(range).map(|part| u64::from(part.length)).sum::<u64>();
         match change {
             Change::Commit(commit) => {
                 let met = if matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart) {
@@ -204,6 +208,29 @@ impl Names {
             _ => return None,
         }
         Charge::of_parts(data, count, text).bytes().checked_sub(Charge::of(inode).bytes())
+    }
+
+    /// See [`OVERDRAFT_BYTES`].
+    pub fn is_overdrawn(&self, uid: u32) -> bool {
+        let (charge, most) = (self.charge_to(uid), self.quotas.get(&uid).and_then(|quota| quota.bytes));
+        most.is_some_and(|most| {
+            charge.bytes().saturating_sub(most).min(charge.extent_bytes) >= OVERDRAFT_BYTES
+        })
+    }
+
+    /// Adds the user's files in one page whose extents count towards the quota. Returns where the next page begins.
+    pub fn find_charged_for_extents(
+        &self,
+        first: InodeId,
+        uid: u32,
+        found: &mut Vec<InodeId>,
+    ) -> Option<InodeId> {
+        let mut rest = self.tree.inodes_from(first);
+        let own = rest.by_ref().take(PAGE_ITEMS_MAX as usize).filter(|inode| inode.attributes.uid == uid);
+        found.extend(
+            own.filter(|inode| Charge::of(inode).extent_bytes > 0).map(|inode| inode.attributes.inode),
+        );
+        rest.next().map(|inode| inode.attributes.inode)
     }
 
     /// The running jobs' checkpoints that keep this orphan. They give way to their users' quotas.
@@ -253,4 +280,17 @@ impl Names {
         };
         Inventory { snapshots: self.snapshots().into(), users: uids.into_iter().map(describe).collect() }
     }
+}
+
+fn bytes_in(extents: &Extents, range: std::ops::Range<u64>) -> u64 {
+    extents.within(range).map(|part| u64::from(part.length)).sum()
+}
+
+fn only_overwrites(change: &Change, inode: &Inode) -> bool {
+    let (Change::Commit(commit), Ok(file)) = (change, inode.file()) else { return false };
+    !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart)
+        && commit.extents.iter().all(|new| {
+            let length = u64::from(new.length);
+            bytes_in(&file.extents, new.offset..new.offset.saturating_add(length)) == length
+        })
 }

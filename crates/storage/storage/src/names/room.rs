@@ -23,6 +23,7 @@ const FREE_NAMES_BYTES_MIN: u64 = 64 << 20;
 const FREE_INODES_MIN: usize = 100_000;
 /// Kept from new names, so that their files can be written, and a job can be started to delete some.
 const KEPT_BYTES: u64 = 1 << 20;
+const LOCK_OVERDRAFT_BYTES_MAX: u64 = 8 << 20;
 
 impl Names {
     /// All that a replica's snapshot holds, as far as it can grow.
@@ -75,8 +76,7 @@ impl Names {
             Change::Rename { .. } | Change::Commit(_) | Change::Punch { .. } => self.free_bytes() > 0,
             Change::SetLock { inode, lock } if self.has_version_14() && lock.family.is_for_programs() => {
                 let (hoard, free) = (self.locks.count() as u64 * LOCK_BYTES, self.free_bytes());
-                let is_assured = self.locks.count_on(*inode) < ASSURED_LOCKS_PER_INODE
-                    && (free > 0 || hoard < KEPT_BYTES / 2);
+                let is_assured = self.is_next_lock_assured(*inode, hoard);
                 // Locks leave names as much room as they take.
                 free > KEPT_BYTES + hoard || is_assured || !self.locks.would_grow(*inode, session, *lock)
             }
@@ -89,20 +89,37 @@ impl Names {
         }
     }
 
+    /// A file's first locks may go beyond the limit, into the room that each disk keeps for the log. The fewer the file has,
+    /// the further they may go, so that a program which hoards locks leaves the others theirs.
+    fn is_next_lock_assured(&self, inode: InodeId, hoard_bytes: u64) -> bool {
+        let (held, limit) = (self.locks.count_on(inode), self.limit_bytes());
+        if !self.has_revised_rules() {
+            return held < ASSURED_LOCKS_PER_INODE && (self.free_bytes() > 0 || hoard_bytes < KEPT_BYTES / 2);
+        }
+        let beyond = hoard_bytes.min((self.bytes() + self.credit_bytes()).saturating_sub(limit));
+        let allowance = (limit / 32).clamp(KEPT_BYTES / 2, LOCK_OVERDRAFT_BYTES_MAX);
+        let (lacking, assured) =
+            (ASSURED_LOCKS_PER_INODE.saturating_sub(held) as u64, ASSURED_LOCKS_PER_INODE as u64);
+        lacking > 0 && beyond < allowance + allowance * lacking / assured
+    }
+
     /// A snapshot keeps each inode whole at its first change.
     fn has_room_to_keep(&self, change: &Change) -> bool {
         let kept: u64 = self.touched_by(change).into_iter().map(|id| self.tree.bytes_to_keep(id)).sum();
         kept == 0 || kept + KEPT_BYTES / 2 <= self.free_bytes() || matches!(change, Change::SetLock { .. })
     }
 
-    /// One disk that is full of something else must not stop the rack, so the smallest does not count if it can be done without.
     fn free_bytes(&self) -> u64 {
+        self.limit_bytes().saturating_sub(self.bytes() + self.credit_bytes())
+    }
+
+    /// One disk that is full of something else must not stop the rack, so the smallest does not count if it can be done without.
+    fn limit_bytes(&self) -> u64 {
         let disks = self.catalog.map().disks.iter().filter(|(_, info)| info.state != DiskState::Down);
         let mut limits: Vec<_> = disks
             .filter_map(|(&disk, _)| self.catalog.record(disk).filter(|record| !record.is_spare)?.names_limit)
             .collect();
         limits.sort_unstable();
-        let limit = limits.get(usize::from(limits.len() >= COPIES)).copied().unwrap_or(u64::MAX);
-        limit.saturating_sub(self.bytes() + self.credit_bytes())
+        limits.get(usize::from(limits.len() >= COPIES)).copied().unwrap_or(u64::MAX)
     }
 }

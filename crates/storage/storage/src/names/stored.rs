@@ -44,6 +44,8 @@ pub struct Snapshot {
     pub foreign_links: Vec<ForeignLink>,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub revoked: sk_protocol::view::Revocations,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub has_revised_rules: bool,
 }
 
 /// The snapshots of the users' files.

@@ -239,8 +239,12 @@ fn a_rewrite_does_not_undo_a_write_that_overtook_it() {
     rack.commit(file, 0, &old).unwrap();
     let read = rack.extents(file);
     let version = rack.commit(file, 40, &newer).unwrap().version;
-    let after =
-        rack.change(session, Change::Rewrite { inode: file, old: read, chunk: rewritten.clone() }).unwrap();
+    let after = rack
+        .change(
+            session,
+            Change::Rewrite { inode: file, old: read, chunk: rewritten.clone(), in_snapshots: false },
+        )
+        .unwrap();
     assert_eq!(rack.pieces(file), [(0, 40, rewritten.id), (40, 50, newer.id), (50, 100, rewritten.id)]);
     assert_eq!((rack.extents(file)[2].chunk_offset, after.version, after.stored_bytes), (50, version, 100));
     assert!(rack.is_garbage(&old));

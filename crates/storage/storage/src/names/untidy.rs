@@ -14,6 +14,13 @@ const SPARE_PARTS: u64 = 8;
 /// Even on a full rack a file may keep this many, as it may waste up to a block on a local disk.
 const DEAD_BYTES_IGNORED: u64 = 4 << 10;
 
+/// What defragmentation does with the bytes that a snapshot or a checkpoint keeps.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kept {
+    Left,
+    Copied,
+}
+
 impl Names {
     /// Each with whether it wastes space, rather than only being fragmented.
     pub fn untidy_files(&self) -> impl Iterator<Item = (Attributes, bool)> {
@@ -69,11 +76,15 @@ impl Names {
     }
 
     /// The next extents after `offset` that would be better off together in one new chunk.
-    pub fn next_to_defragment(&self, id: InodeId, offset: u64) -> Option<Vec<Extent>> {
+    pub fn next_to_defragment(&self, id: InodeId, offset: u64, kept: Kept) -> Option<Vec<Extent>> {
+        let extents = match kept {
+            Kept::Left => self.extents_of(id)?,
+            Kept::Copied => &self.tree.inode(id).ok()?.file().ok()?.extents,
+        };
         let is_well_used = |extent: &Extent| self.catalog.used_share(extent.chunk) >= TIDY_SHARE;
-        let mut rest = (self.extents_of(id)?.ending_after(offset))
+        let mut rest = (extents.ending_after(offset))
             .filter(|extent| extent.length < TIDY_EXTENT_BYTES || !is_well_used(extent))
-            .filter(|extent| !self.catalog.is_pinned(extent.chunk))
+            .filter(|extent| kept == Kept::Copied || !self.catalog.is_pinned(extent.chunk))
             .peekable();
         while let Some(&first) = rest.peek() {
             let (mut group, mut bytes) = (Vec::new(), 0);
@@ -90,12 +101,16 @@ impl Names {
         None
     }
 
-    /// Rewriting what a snapshot keeps would only take more room, so such files and chunks are left out.
-    fn extents_of(&self, id: InodeId) -> Option<&Extents> {
+    /// The recall of the file's lease would.
+    pub(super) fn rewrite_would_void_a_checkpoint(&self, id: InodeId) -> bool {
         let concerns_a_checkpoint =
             self.checkpoints.guarding(id).is_some() || self.checkpoints.locking(id).next().is_some();
-        if concerns_a_checkpoint && self.leases.is_leased(id) {
-            // The recall of its lease would void that checkpoint.
+        concerns_a_checkpoint && self.leases.is_leased(id)
+    }
+
+    /// Rewriting for the file alone what a snapshot keeps would only take more room, so such files and chunks are left out.
+    fn extents_of(&self, id: InodeId) -> Option<&Extents> {
+        if self.rewrite_would_void_a_checkpoint(id) {
             return None;
         }
         Some(

@@ -95,6 +95,9 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
     if era > 0 && replica.group.read_local(Names::era) < era {
         _ = replica.group.propose(&Command::BeginEra(era, now)).await?;
     }
+    if replica.group.read_local(|names| names.has_version_14() && !names.has_revised_rules()) {
+        _ = replica.group.propose(&Command::ReviseRules).await?;
+    }
     if matches!(request, NamesRequest::Query(..) | NamesRequest::Change(..) | NamesRequest::UpdateLeases(..))
     {
         replica.leadership.requests.fetch_add(1, Ordering::Relaxed);

@@ -7,7 +7,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use sk_protocol::config::RackConfig;
+use sk_protocol::ids::Role;
 use sk_protocol::storage::{CHUNK_BYTES_MAX, COPIES, Room};
+use sk_sys::spill_claim::SpillClaim;
 
 /// Chunks leave this much free, or a quarter of a small disk. Names may grow into one half. The other is for the log's
 /// latest entries, and for what was accepted before the group heard that room was short.
@@ -38,8 +41,8 @@ pub struct Space {
     names_file_bytes: AtomicU64,
     /// How many members may have their files on this file system.
     sharers: AtomicU64,
-    /// What the replicas of managers take on this file system.
-    managers_file_bytes: AtomicU64,
+    /// What managers and memory nodes count on, of this file system's free space.
+    owed_to_neighbours: AtomicU64,
 }
 
 impl Space {
@@ -51,7 +54,7 @@ impl Space {
             names_bytes: 0.into(),
             names_file_bytes: 0.into(),
             sharers: 1.into(),
-            managers_file_bytes: 0.into(),
+            owed_to_neighbours: 0.into(),
         }
     }
 
@@ -78,18 +81,21 @@ impl Space {
         self.names_file_bytes.store(bytes, Ordering::Relaxed);
     }
 
-    /// Managers that share the file system stop if they find it full, so chunks must leave them room too.
-    pub fn measure_managers<'a>(&self, folders: impl Iterator<Item = &'a Path>) {
+    /// If they find the file system full, managers stop and memory nodes kill jobs. So chunks must leave them room.
+    pub fn measure_neighbours(&self, config: &RackConfig) {
         let device = self.folder.metadata().map(|ours| ours.dev()).ok();
-        let here =
-            folders.filter(|folder| fs::metadata(folder).is_ok_and(|theirs| Some(theirs.dev()) == device));
-        let bytes = BTreeSet::from_iter(here).into_iter().map(bytes_below).sum();
-        self.managers_file_bytes.store(bytes, Ordering::Relaxed);
-    }
-
-    /// Their files hold at least one copy of their state.
-    fn owed_to_managers(&self) -> u64 {
-        self.managers_file_bytes.load(Ordering::Relaxed) * (DISK_BYTES_PER_NAMES_BYTE - 1)
+        let here = |role| -> BTreeSet<_> {
+            let folders = config.nodes_of(role).map(|(_, node)| &*node.data_dir);
+            folders
+                .filter(|folder| fs::metadata(folder).is_ok_and(|theirs| Some(theirs.dev()) == device))
+                .collect()
+        };
+        // The managers' files hold at least one copy of their state.
+        let managers = here(Role::Manager)
+            .into_iter()
+            .map(|folder| bytes_below(folder) * (DISK_BYTES_PER_NAMES_BYTE - 1));
+        let claims = here(Role::Memory).into_iter().map(SpillClaim::read);
+        self.owed_to_neighbours.store(managers.chain(claims).fold(0, u64::saturating_add), Ordering::Relaxed);
     }
 
     /// With chunks of `used_bytes` on the disk.
@@ -111,8 +117,10 @@ impl Space {
         // A file system that makes inodes as it needs them, such as Btrfs, says that it has none.
         let in_new_files =
             if disk.f_files == 0 { u64::MAX } else { spare_inodes.saturating_mul(CHUNK_BYTES_MAX as u64) };
-        let for_chunks =
-            free.saturating_sub(reserved + owed_to_names + self.owed_to_managers()).min(in_new_files);
+        let for_chunks = free
+            .saturating_sub(reserved + owed_to_names)
+            .saturating_sub(self.owed_to_neighbours.load(Ordering::Relaxed))
+            .min(in_new_files);
         Ok(Room {
             capacity_bytes: self.capacity_bytes.min(used_bytes + for_chunks),
             names_bytes: names_limits.into_iter().fold(NAMES_BYTES_MAX, u64::min),

@@ -42,6 +42,8 @@ pub struct LocalDisk {
     /// Why the next life cannot begin yet.
     shortage: Mutex<Option<String>>,
     pub sweep_queue: SweepQueue,
+    /// A node of this name has begun a later life at another address.
+    pub is_replaced: Notify,
     /// Something has happened that the manager should hear of.
     news: Arc<Notify>,
     pub copying_bytes: Semaphore,
@@ -87,6 +89,7 @@ impl LocalDisk {
             keeps_unknown_chunks: AtomicBool::new(false),
             shortage: Mutex::default(),
             sweep_queue: SweepQueue::default(),
+            is_replaced: Notify::new(),
             news,
             copying_bytes: Semaphore::new(COPYING_BYTES_MAX),
             counters,
@@ -105,6 +108,13 @@ impl LocalDisk {
     /// Begins another life if `map`, which was asked for after `receipt` was taken, does not honour it. That follows
     /// an operator's override, or a report of an earlier life that arrived late.
     pub fn renew_if_lapsed(&self, receipt: Receipt, map: &DiskMap) {
+        if map
+            .disks
+            .get(&self.disk)
+            .is_some_and(|info| info.life > receipt.life && info.address != self.address)
+        {
+            return self.is_replaced.notify_one();
+        }
         self.life.send_if_modified(|life| {
             !map.honours(receipt) && life.take_if(|life| *life == receipt.life).is_some()
         });

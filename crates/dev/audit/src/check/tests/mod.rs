@@ -220,6 +220,23 @@ fn a_copy_that_status_claims_and_no_disk_has_is_caught() {
 }
 
 #[test]
+fn a_status_that_overlooks_a_pages_missing_copy_is_caught() {
+    for (doubled, single, is_caught) in [(16_000, 0, false), (16_000, 1, true), (8000, 0, true)] {
+        let browse = |began| MemoryRequest {
+            job: "job".into(),
+            round: Round::Browse(1),
+            began,
+            ended: began + 1.0,
+            answer: Some(String::new()),
+        };
+        let jobs = vec![PageCopies { stamp: crate::worker::memory::stamp_of("job"), doubled, single }];
+        let page_inspections = vec![PageInspection { began: 20.0, ended: 21.0, jobs }];
+        let record = Record { memory: vec![browse(10.0), browse(30.0)], page_inspections, ..quiet() };
+        assert_eq!(broken(&record).contains(&TrueStatus), is_caught);
+    }
+}
+
+#[test]
 fn a_status_that_overlooks_a_failed_node_is_caught() {
     let faults = vec![Fault { easing: None, ..fault(Kind::FailedDisk, "storage-0", 10.0, 20.0) }];
     let mut record = Record { faults, ..quiet() };

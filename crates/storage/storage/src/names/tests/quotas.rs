@@ -51,6 +51,18 @@ fn attributes_targets_and_extents_count_as_bytes() {
 }
 
 #[test]
+fn overwrites_may_split_extents_beyond_a_limit_but_not_without_bound() {
+    let (mut rack, session, file) = Rack::with_quota(Quota { bytes: Some(20_000), files: None });
+    let mut write = |offset, length| {
+        let chunk = rack.store(session, length, &[0, 1]);
+        rack.commit(file, offset, &chunk).is_ok()
+    };
+    assert!(write(0, 20_000));
+    assert!((5000..6000).contains(&(0..10_000).take_while(|at| write(2 * at, 1)).count()));
+    assert!(rack.names.is_overdrawn(USER));
+}
+
+#[test]
 fn a_hard_link_counts_towards_its_makers_quota_wherever_it_is_moved() {
     let (mut rack, session, inode) = Rack::with_quota(Quota { bytes: None, files: Some(1) });
     let (maker, parent) =

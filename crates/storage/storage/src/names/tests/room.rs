@@ -11,6 +11,7 @@ impl Rack {
     pub(super) fn of_version_14() -> (Self, SessionId, InodeId) {
         let mut all = Self::with_file(3);
         all.0.names.high_water.version = Version(14);
+        all.0.apply(Command::ReviseRules);
         all
     }
 
@@ -57,6 +58,26 @@ fn locks_need_room_and_leave_some_for_names_and_other_files_locks() {
 }
 
 #[test]
+fn without_room_for_names_a_file_gets_its_first_locks_however_many_others_have() {
+    let (mut rack, session, _) = Rack::of_version_14();
+    let files: Vec<_> = (0..400)
+        .map(|name| rack.create(session, InodeId::FILES, &name.to_string(), FileKind::Regular))
+        .collect();
+    let granted = |rack: &mut Rack, file| {
+        (0..100)
+            .take_while(|at| rack.change(session, lock(file, LockMode::Shared, 2 * at, 2 * at)).is_ok())
+            .count()
+    };
+    assert!(files[..100].iter().all(|&file| granted(&mut rack, file) == 100));
+    let limit_bytes = rack.names.bytes();
+    rack.set_names_limit(limit_bytes);
+    assert_eq!(granted(&mut rack, files[100]), 64);
+    assert!(files[101..300].iter().all(|&file| granted(&mut rack, file) > 0));
+    files[300..].iter().for_each(|&file| _ = granted(&mut rack, file));
+    assert!(rack.names.bytes() <= limit_bytes + (1 << 20));
+}
+
+#[test]
 fn the_disks_of_spares_do_not_limit_names() {
     let mut rack = Rack::new(5);
     rack.set_names_limit(LIMIT_BYTES);
@@ -76,4 +97,12 @@ fn a_rack_of_three_is_no_smaller_while_one_node_is_away() {
     assert_eq!(mebibytes(&rack), 1024);
     rack.apply(Command::SetDiskState(Disk(0), DiskState::Down));
     assert_eq!(mebibytes(&rack), 1024);
+}
+
+#[test]
+fn room_that_only_one_failure_domain_has_is_not_shown_as_free() {
+    let (mut rack, session, _) = Rack::with_file(3);
+    rack.apply(Command::DiskMeasured(Disk(0), Room { capacity_bytes: 100 << 30, ..Room::default() }));
+    let Ok(NamesReply::Space(space)) = rack.names.query(session, Query::Space) else { panic!() };
+    assert_eq!((space.total_bytes, space.free_bytes), (2 << 30, 2 << 30));
 }

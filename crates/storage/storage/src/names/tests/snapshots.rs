@@ -103,6 +103,56 @@ if !change.touched(|_, _| None).contains(&InodeId::LOGS) { _ = rack.change(sessi
     }
 }
 
+proptest! {
+    #[test]
+    fn a_relocation_changes_no_byte_of_any_version_however_late_it_comes(
+        steps in prop::collection::vec((0..8, 0..40u64, 1..20u32), 0..80),
+    ) {
+        let (mut rack, session, file) = Rack::with_file(3);
+        // Each byte is known by the chunk and the place at which it was first written.
+        let (mut chunks, mut taken, mut listed) = (BTreeMap::<ChunkId, Vec<_>>::new(), Vec::new(), Vec::new());
+        let read = |chunks: &BTreeMap<ChunkId, Vec<(ChunkId, u32)>>, extents: &[Extent]| -> Vec<_> {
+            let bytes = |it: &Extent| (it.offset..it.end()).zip(chunks[&it.chunk][it.chunk_offset as usize..].to_vec());
+            extents.iter().flat_map(bytes).collect()
+        };
+        let extents = |rack: &Rack, top| rack.picture(session, top).pop_first().unwrap().1.1;
+        for (kind, offset, length) in steps {
+            let before = read(&chunks, &rack.extents(file));
+            match kind {
+                0..2 => {
+                    let chunk = rack.store(session, length, &[0, 1]);
+                    chunks.insert(chunk.id, (0..length).map(|at| (chunk.id, at)).collect());
+                    rack.commit(file, offset, &chunk).unwrap();
+                }
+                2 => _ = rack.change(session, Change::Punch { inode: file, offset, length: 2 }).unwrap(),
+                3 => taken.push((rack.snapshot(), before)),
+                4 if !taken.is_empty() => {
+                    rack.administer(AdminChange::DeleteSnapshot { token: taken.remove(offset as usize % taken.len()).0 });
+                    rack.prune();
+                }
+                5 => listed = rack.names.tree.versions(file).flat_map(|it| it.file().unwrap().extents.ending_after(offset)).collect(),
+                _ if !listed.is_empty() => {
+                    let bytes: Vec<_> = read(&chunks, &listed).into_iter().map(|(_, byte)| byte).collect();
+                    let chunk = rack.store(session, bytes.len() as u32, &[0, 1]);
+                    chunks.insert(chunk.id, bytes);
+                    rack.change(session, Change::Rewrite { inode: file, old: listed.clone(), chunk, in_snapshots: true }).unwrap();
+                    prop_assert_eq!(read(&chunks, &extents(&rack, InodeId::FILES)), before);
+                }
+                _ => {}
+            }
+            for (token, bytes) in &taken {
+                prop_assert_eq!(&read(&chunks, &extents(&rack, rack.top_of(session, *token).unwrap())), bytes);
+            }
+            rack.usage_of(0);
+        }
+        rack.change(session, Change::Punch { inode: file, offset: 0, length: 99 }).unwrap();
+        taken.into_iter().for_each(|(token, _)| rack.administer(AdminChange::DeleteSnapshot { token }));
+        rack.prune();
+        let chunk_bytes = rack.names.tree.inode(file).unwrap().file().unwrap().chunk_bytes;
+        prop_assert_eq!((rack.names.catalog.chunk_count(), chunk_bytes), (0, 0));
+    }
+}
+
 #[test]
 fn a_snapshot_takes_memory_only_for_what_changes_afterwards_and_keeps_no_scratch_file() {
     let (mut rack, session, _) = Rack::with_file(3);
