@@ -122,6 +122,11 @@ fn sacct_works_in_a_job_after_the_storage_nodes_are_replaced() {
 }
 
 #[test]
+fn a_snapshot_has_the_writes_that_were_waiting_for_buffers() {
+    assert_holds("snapshot_lacks_a_write_that_waited_for_a_buffer");
+}
+
+#[test]
 fn a_buffer_can_grow_after_a_part_of_it_was_mapped_anew() {
     assert_holds("mremap_fails_after_a_part_was_mapped_anew");
 }

@@ -276,11 +276,11 @@ fn files_leave_memory_nodes_on_their_file_system_the_room_that_admitted_jobs_cou
     let script = r#"mkdir "$0"; truncate -s 2G "$0.image"; mkfs.ext4 -q -m 0 "$0.image"; mount -o loop "$0.image" "$0""#;
     let _disk = OwnDisk::mount(rack.dir().join("disks"), script);
     rack.cli("up --compute 1 --memory 3 --node-memory 128M").succeeded();
-    let program = "import os\ninput('admitted\\n')\npieces = [os.urandom(1 << 20) for _ in range(280)]";
-    let mut job = rack.spawn("--mem 320M --cache 32M", &["python3", "-c", program]);
+    let program = "import os\ninput('admitted\\n')\npieces = [os.urandom(1 << 20) for _ in range(370)]";
+    let mut job = rack.spawn("--mem 400M --cache 32M", &["python3", "-c", program]);
     assert_eq!(job.read_line(), "admitted");
-    let writer = rack
-        .run("--mem 32M", &["dd", "if=/dev/urandom", "of=/rack/large", "bs=1M", "count=600", "conv=fsync"]);
+    let dd = "dd if=/dev/zero of=large bs=1M count=600 conv=fsync";
+    let writer = finish(Command::new("sh").args(["-c", dd]).current_dir(rack.files()));
     assert!(writer.stderr.contains("No space"), "{writer:?}");
     job.write_line("");
     job.finish().succeeded();

@@ -159,12 +159,15 @@ impl Volume {
             drop(Gate::note_locked(&file.inode));
         }
         let known = file.inode.state.lock().attributes();
+        // This is asked once the write is buffered, since the commits for a snapshot miss one that is still waiting for a buffer.
+        let is_a_programs = caller.is_changing() && write.source != Source::WriteBack;
+        let is_for_snapshot =
+            move |client: &Client| is_a_programs && client.session.awaited_snapshot().is_some();
         // Many programs look at no later call's error, so a write that may well be lost waits to find out.
-        let waits = caller.is_changing()
-            && write.source != Source::WriteBack
+        let waits = is_a_programs
             && (self.misses_syncs
+                || is_for_snapshot(&self.client)
                 || self.client.session.is_short_of_room()
-                || self.client.session.awaited_snapshot().is_some()
                 || self.client.session.is_near_quota(known.uid));
         // Nobody tells a login machine of a `munmap`, but that waits for its write-backs. So does a `sync` on some kernels.
         let saves_stores = write.source == Source::WriteBack
@@ -196,13 +199,17 @@ impl Volume {
                 drop(pause(&file, write, length));
                 let has_passes =
                     write.source == Source::WriteThrough && !file.inode.drops.borrow().passes.is_empty();
+                let commits = is_for_snapshot(&self.client);
                 let promise = growth
-                    .filter(|_| stale.is_empty() && !has_passes)
+                    .filter(|_| stale.is_empty() && !has_passes && !commits)
                     .and_then(|growth| Resizer::try_to_promise(&file.inode, growth));
-                if growth.is_some() && promise.is_none() {
+                if commits || (growth.is_some() && promise.is_none()) {
                     let work = async move |client: Arc<Client>| {
                         let paused = pause(&file, write, length);
                         client.writer.drop_stale_pages(&file.inode, stale).await;
+                        if commits {
+                            client.committer.finish_write(&file).await?;
+                        }
                         Ok(prepare_answer(&client, &file, paused, growth).await)
                     };
                     return self.serve(caller, reply, work, move |reply, _promise| reply.written(length));
@@ -245,7 +252,7 @@ impl Volume {
             if write.source == Source::WriteThrough {
                 client.kernel_cache.wait_for_room().await;
             }
-            match (sync, waits) {
+            match (sync, waits || is_for_snapshot(&client)) {
                 (true, _) => {
                     client.prepare_for_sync(&file).await?;
                     client.files.sync_write(&file, write.thread, length).await?

@@ -72,11 +72,14 @@ impl Disk {
 
     /// Finds out what the disk can hold now. It waits.
     pub fn measure(&self) {
-        let Ok((ours, free)) = self.timed(|file| Ok((file.metadata()?.blocks() * 512, free_bytes(file)?)))
-        else {
+        let measure = |file: &File| {
+            let ours = file.metadata()?.blocks() * 512;
+            self.claim.note_taken(ours);
+            Ok((ours, free_bytes(file)?))
+        };
+        let Ok((ours, free)) = self.timed(measure) else {
             return;
         };
-        self.claim.note_taken(ours);
         let possible = if self.is_full() { ours } else { ours + free };
         let eighth = (self.size_bytes / 8).max(1);
         let usable = if possible >= self.size_bytes { self.size_bytes } else { possible / eighth * eighth };
