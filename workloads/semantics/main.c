@@ -1,5 +1,6 @@
 #include "check.h"
 
+#include <sys/utsname.h>
 #include <time.h>
 
 #define CHURN_BYTES (32 * MIB)
@@ -10,10 +11,20 @@ static struct {
 } promises[100];
 static int promise_count;
 const char *argument;
+// With MOVES in its environment, a promise waits for one move before it begins, and for another at its first eviction.
+static atomic_bool owes_move;
 
 void add_promise(const char *name, void (*check)(void)) {
     promises[promise_count].name = name;
     promises[promise_count++].check = check;
+}
+
+// The test makes /rack/refused if the job cannot be moved.
+static void await_other_host(const char *announcement) {
+    struct utsname before, after;
+    CHECK(uname(&before) == 0 && write(2, announcement, strlen(announcement)) > 0);
+    do usleep(2000), uname(&after);
+    while (strcmp(before.nodename, after.nodename) == 0 && access("/rack/refused", F_OK) != 0);
 }
 
 int main(int count, char **arguments) {
@@ -22,6 +33,7 @@ int main(int count, char **arguments) {
             puts(promises[i].name);
         } else if (strcmp(arguments[1], promises[i].name) == 0) {
             argument = arguments[2];
+            if ((owes_move = getenv("MOVES"))) await_other_host("ready\n");
             promises[i].check();
             return 0;
         }
@@ -83,7 +95,14 @@ static char *crowd_the_cache(void) {
     return other;
 }
 
-void churn(void) { munmap(crowd_the_cache(), CHURN_BYTES); }
+static void await_owed_move(void) {
+    if (owes_move && atomic_exchange(&owes_move, false)) await_other_host("evicted\n");
+}
+
+void churn(void) {
+    munmap(crowd_the_cache(), CHURN_BYTES);
+    await_owed_move();
+}
 
 static void *keep_churning(void *unused) {
     for (;;) churn();
@@ -100,6 +119,7 @@ void evict(const void *start, long bytes) {
         left = resident_bytes(start, bytes);
         munmap(other, CHURN_BYTES);
     }
+    await_owed_move();
 }
 
 bool on_rack(void) { return access("/rack", F_OK) == 0; }

@@ -30,14 +30,17 @@ static void read_offsets(char text[static 128]) {
     text[length] = 0;
 }
 
+static void await_move(const char *announcement) {
+    char before[128], after[128];
+    read_offsets(before);
+    CHECK(!*announcement || write(1, announcement, strlen(announcement)) > 0);
+    do usleep(2000), read_offsets(after);
+    while (strcmp(before, after) == 0);
+}
+
 // It waits for two moves, so that a rebuilt job is described too.
 static void await_moves(void) {
-    for (int move = 0; move < 2 && on_rack(); move++) {
-        char before[128], after[128];
-        read_offsets(before);
-        do usleep(2000), read_offsets(after);
-        while (strcmp(before, after) == 0);
-    }
+    for (int move = 0; move < 2 && on_rack(); move++) await_move("");
 }
 
 static bool reads(int file, const char *wanted) {
@@ -512,23 +515,23 @@ PROMISE(moves_neither_cut_a_sleep_short_nor_begin_it_again) {
 }
 
 static void *sleep_for_long(void *how) {
-    struct timespec time = {6};
+    struct timespec time = {3};
     int word = 0;
     if (how == (void *)0) CHECK(syscall(SYS_nanosleep, &time, NULL) == 0);
-    if (how == (void *)1) CHECK(poll(NULL, 0, 6000) == 0);
+    if (how == (void *)1) CHECK(poll(NULL, 0, 3000) == 0);
     if (how == (void *)2) FAILS(syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &time), ETIMEDOUT);
     return NULL;
 }
 
-// It is to be moved only once it is ready. Sleeps that began again then would take 9 s or more.
+// It is to be moved only once it is ready. Sleeps that began again then would take 5.3 s or more.
 PROMISE(a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time) {
     pthread_t sleepers[3];
     double began = now();
     for (long how = 0; how < 3; how++) sleepers[how] = start_thread(sleep_for_long, (void *)how);
-    sleep(3);
+    usleep(2300000);
     puts("ready"), fflush(stdout);
     for (int how = 0; how < 3; how++) CHECK(pthread_join(sleepers[how], NULL) == 0);
-    CHECK(now() - began < 9);
+    CHECK(now() - began < 5.3);
     await_moves();
 }
 
@@ -627,4 +630,121 @@ PROMISE(a_zombie_keeps_its_cpu_time_over_a_move) {
         timeradd(&usage->ru_utime, &usage->ru_stime, &usage->ru_utime);
         CHECK(usage->ru_utime.tv_sec > 0 || usage->ru_utime.tv_usec > 190000);
     }
+}
+
+static long number_after(const char *path, const char *label) {
+    char text[4096] = "";
+    int file = open(path, O_RDONLY);
+    CHECK(read(file, text, sizeof text - 1) > 0 && close(file) == 0 && strstr(text, label));
+    return atol(strstr(text, label) + strlen(label));
+}
+
+static void fault_and_switch(void) {
+    for (int round = 0; round < 2000; round++) {
+        char *page = map(PAGE, 0);
+        *page = 1, munmap(page, PAGE), usleep(1);
+    }
+}
+
+PROMISE(no_count_goes_back_at_a_move) {
+    pid_t zombie = IN_CHILD(fault_and_switch());
+    fault_and_switch();
+    int null = open("/dev/null", O_WRONLY);
+    CHECK(write(null, map(GIB / 4, MAP_NORESERVE), GIB / 4) == GIB / 4);
+    struct rusage before[3], after[4];
+    CHECK(syscall(SYS_waitid, P_PID, zombie, &(siginfo_t){0}, WEXITED | WNOWAIT, before + 2) == 0);
+    CHECK(!getrusage(RUSAGE_SELF, before) && !getrusage(RUSAGE_THREAD, before + 1));
+    long time_on_cpu = number_after("/proc/self/schedstat", "");
+    await_moves();
+
+    CHECK(!getrusage(RUSAGE_SELF, after) && !getrusage(RUSAGE_THREAD, after + 1));
+    CHECK(wait4(zombie, NULL, 0, after + 2) == zombie && !getrusage(RUSAGE_CHILDREN, after + 3));
+    for (int at = 0; at < 4; at++) {
+        struct rusage *least = before + (at < 3 ? at : 2);
+        CHECK(after[at].ru_minflt >= least->ru_minflt && after[at].ru_nvcsw >= least->ru_nvcsw && least->ru_nvcsw >= 1000);
+    }
+    CHECK(number_after("/proc/self/status", "\nvoluntary_ctxt_switches:") >= before[1].ru_nvcsw);
+    CHECK(number_after("/proc/self/io", "wchar:") / (GIB / 4) == 1);
+    CHECK(number_after("/proc/self/schedstat", "") >= time_on_cpu);
+}
+
+static volatile double signalled_at;
+
+static double cpu_seconds(void) { return clock() / (double)CLOCKS_PER_SEC; }
+
+static void note_cpu_time(int signal) { signalled_at = cpu_seconds(); }
+
+static void *sleep_until_cpu_time(void *time) {
+    CHECK(clock_nanosleep(CLOCK_PROCESS_CPUTIME_ID, TIMER_ABSTIME, time, NULL) == 0);
+    note_cpu_time(0);
+    return NULL;
+}
+
+// Had the time before the move been left out, the signal would be 0.7 s late or more.
+static void spin_until_signalled_at(double seconds) {
+    while (!signalled_at) {}
+    CHECK(signalled_at > seconds - 0.1 && signalled_at < seconds + 0.65);
+    signalled_at = 0;
+}
+
+static struct timespec in_a_fifth_of_a_second(double *seconds) {
+    *seconds = cpu_seconds() + 0.2;
+    return (struct timespec){*seconds, (*seconds - (long)*seconds) * 1e9};
+}
+
+PROMISE(cpu_limits_and_absolute_timers_count_the_time_before_a_move) {
+    while (cpu_seconds() < 0.7) {}
+    if (on_rack()) await_move("ready\n");
+    signal(SIGALRM, note_cpu_time), signal(SIGXCPU, note_cpu_time);
+    double due;
+    timer_t timer;
+    struct itimerspec setting = {.it_value = in_a_fifth_of_a_second(&due)};
+    CHECK(!timer_create(CLOCK_PROCESS_CPUTIME_ID, NULL, &timer) && !timer_settime(timer, TIMER_ABSTIME, &setting, NULL));
+    spin_until_signalled_at(due);
+    struct timespec end = in_a_fifth_of_a_second(&due);
+    start_thread(sleep_until_cpu_time, &end);
+    spin_until_signalled_at(due);
+    struct rlimit limit = {cpu_seconds() + 1.1, RLIM_INFINITY};
+    CHECK(setrlimit(RLIMIT_CPU, &limit) == 0);
+    spin_until_signalled_at(limit.rlim_cur);
+}
+
+PROMISE(a_deleted_timers_id_is_not_given_again_after_a_move) {
+    timer_t deleted, later;
+    CHECK(!timer_create(CLOCK_MONOTONIC, NULL, &deleted) && !timer_delete(deleted));
+    await_moves();
+    CHECK(!timer_create(CLOCK_MONOTONIC, NULL, &later) && later != deleted);
+    FAILS(timer_delete(deleted), EINVAL);
+}
+
+// Only a kernel with Yama has that option, and there the read can fail without it.
+PROMISE(a_move_keeps_the_permission_to_read_a_process) {
+    prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+    await_moves();
+    long value = 7, copy = 0;
+    struct iovec from = {&value, sizeof value}, to = {&copy, sizeof copy};
+    CHECK(status_of(IN_CHILD(CHECK(syscall(SYS_process_vm_readv, getppid(), &to, 1, &from, 1, 0L) > 0 && copy == 7))) == 0);
+}
+
+PROMISE(times_keeps_pace_with_the_monotonic_clock_over_a_suspension) {
+    double began = now(), ticks = times(NULL), asked = now();
+    if (on_rack()) await_move("ready\n");
+    double least = now() - asked, passed = (times(NULL) - ticks) / 100, most = now() - began;
+    CHECK(passed > least - 0.5 && passed < most + 0.5);
+}
+
+static volatile unsigned long vdso;
+
+static void wait_if_in_vdso(int signal, siginfo_t *information, void *context) {
+    if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - vdso >= 2 * PAGE) return;
+    put(1, "ready\n");
+    while (on_rack() && access("/rack/go", F_OK) != 0) usleep(10000);
+    vdso = 0;
+}
+
+PROMISE(wait_in_a_handler_that_has_interrupted_the_vdso) {
+    vdso = place_of_vdso();
+    CHECK(sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = wait_if_in_vdso, .sa_flags = SA_SIGINFO}, NULL) == 0);
+    ualarm(1000, 1000);
+    while (vdso) now();
 }

@@ -1,4 +1,4 @@
-//! The time with which the kernel stamps files.
+//! Times of the kernel's that no clock gives.
 
 use std::os::fd::OwnedFd;
 use std::sync::OnceLock;
@@ -26,4 +26,10 @@ pub fn file_time() -> SystemTime {
         |_| SystemTime::now(),
         |stamp| SystemTime::UNIX_EPOCH + Duration::new(stamp.st_mtime as u64, stamp.st_mtime_nsec as u32),
     )
+}
+
+/// What times(2) returns: hundredths of a second since a moment that differs between machines.
+pub fn ticks() -> u64 {
+    // SAFETY: with a null pointer, the call stores nothing.
+    unsafe { libc::syscall(libc::SYS_times, 0usize) as u64 }
 }

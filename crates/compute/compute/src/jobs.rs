@@ -209,6 +209,11 @@ impl Job {
             generation: None,
             made_names: Default::default(),
             code: Vec::new(),
+            boot_time: self
+                .earlier
+                .get()
+                .and_then(|it| it.boot_time)
+                .or_else(crate::machine_files::boot_time),
             was_protected: presence.checkpoint.is_some()
                 || self.earlier.get().is_some_and(|it| it.was_protected),
             output_mark: output_mark.map(|mark| codec::encode(mark).into()),

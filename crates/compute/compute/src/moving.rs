@@ -15,7 +15,7 @@ use sk_protocol::manager::Request;
 use sk_protocol::size::GIB;
 use sk_protocol::storage::CodeFile;
 
-use crate::checkpoints::{for_progress, running_code};
+use crate::checkpoints::running_code;
 use crate::control::OutputMark;
 use crate::jobs::{Job, Running};
 use crate::monitor::Monitor;
@@ -58,7 +58,8 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
             made_names,
             generation,
             ..job.progress(running, &presence, output_mark)
-        };
+        }
+        .for_rack(monitor.membership.view().version);
         presence.offered_for = Some(stay);
         manager.report(Request::Saved { node, attempt, stay, outcome: Ok(progress.into()) }).await;
         anyhow::Ok(manager.may_thaw(&job.node, stay).await)
@@ -181,5 +182,5 @@ async fn save(
         programs.len() <= PROGRAMS_MAX,
         "it runs over {PROGRAMS_MAX} different programs from the rack's files"
     );
-    Ok((Orphans { in_rack, in_tmp }, for_progress(monitor, programs), output_mark))
+    Ok((Orphans { in_rack, in_tmp }, programs, output_mark))
 }

@@ -49,6 +49,9 @@ pub struct Manifest {
     /// How many System V objects it has made at most. The ids of those that are gone must not be given again.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ipc_objects_made: u64,
+    /// What times(2) would have returned, at the moment of `clocks`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ticks: Option<u64>,
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.

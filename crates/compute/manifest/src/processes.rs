@@ -113,6 +113,20 @@ pub struct Live {
     /// Unless it is what the job began with.
     #[serde(default, skip_serializing_if = "is_default")]
     pub oom_score_adjustment: Option<i32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub noted: Noted,
+    /// The numbers in its `/proc/PID/io`, and those in its `schedstat`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub tallies: [Counters; 2],
+}
+
+/// What nobody can ask the kernel about a process, so that the supervisor notes it at the call that sets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Noted {
+    /// The POSIX timer that it has made last. It may have been deleted, and its id must not be given again.
+    pub last_timer: Option<i32>,
+    /// The argument of `PR_SET_PTRACER`.
+    pub ptracer: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -223,6 +237,9 @@ pub struct Usage {
 pub struct CpuTimes {
     pub user: Duration,
     pub system: Duration,
+    /// The end of `struct rusage`, from `ru_minflt` on. The kernel adds these up wherever it adds up the times.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub counts: [u64; 10],
 }
 
 impl CpuTimes {
@@ -235,7 +252,11 @@ impl Add for CpuTimes {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { user: self.user.saturating_add(other.user), system: self.system.saturating_add(other.system) }
+        Self {
+            user: self.user.saturating_add(other.user),
+            system: self.system.saturating_add(other.system),
+            counts: std::array::from_fn(|at| self.counts[at].saturating_add(other.counts[at])),
+        }
     }
 }
 

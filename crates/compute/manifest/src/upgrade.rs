@@ -10,18 +10,26 @@ impl Manifest {
         if self.live_processes().flat_map(|live| &live.descriptors).any(|it| it.killed_group.is_some()) {
             version.require(Version(14), "saving a step of `srun`").map_err(Refusal::Lasting)?;
         }
-        let Err(refusal) =
-            version.require(Version(14), "saving a restriction that one of its processes has set")
+        let Err(refusal) = version
+            .require(Version(14), "saving a restriction or permission that one of its processes has set")
         else {
             return Ok(());
         };
         let mut is_restricted = self.inodes.iter().any(|it| matches!(it, Inode::Pipe { mode: Some(_), .. }));
-        self.ipc_objects_made = 0;
+        (self.ipc_objects_made, self.ticks) = (0, None);
         for process in &mut self.processes {
             match &mut process.state {
-                State::Zombie { peak_bytes, credentials, .. } => (*peak_bytes, *credentials) = (0, None),
+                State::Zombie { peak_bytes, credentials, times, uncredited, .. } => {
+                    (*peak_bytes, *credentials, times.counts, uncredited.counts) = Default::default()
+                }
                 State::Live(live) => {
                     (live.is_only_forked, live.oom_score_adjustment) = (false, None);
+                    is_restricted |= live.noted.ptracer != 0;
+                    (live.noted, live.tallies) = Default::default();
+                    let of_process = [&mut live.usage.times, &mut live.usage_of_children.times];
+                    for times in live.threads.iter_mut().map(|thread| &mut thread.times).chain(of_process) {
+                        times.counts = Default::default();
+                    }
                     for setting in live.threads.iter_mut().flat_map(|thread| thread.settings.drain(..)) {
                         is_restricted |= matches!(setting, Setting::SecureBits(_) | Setting::CpuidFaults);
                     }

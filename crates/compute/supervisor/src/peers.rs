@@ -133,7 +133,7 @@ impl Caller {
         };
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         let start = rustix::fs::open(format!("/proc/{}/{start}", self.thread.0), flags, Mode::empty())?;
-        match rustix::fs::openat2(start, path, flags, Mode::empty(), resolve) {
+        match sk_sys::paths::locate(start, path, resolve) {
             Err(Errno::NOENT) => Ok(true),
             found => self.is_private(&procfs::own_path(&found?.into())),
         }

@@ -16,7 +16,7 @@ use crate::thread_memory::ThreadMemory;
 
 const STATX_NUMBER_OFFSET: u64 = 32;
 const STATX_DEVICE_OFFSET: u64 = 136;
-const TICK: Duration = Duration::from_millis(10);
+pub const TICK: Duration = Duration::from_millis(10);
 /// In the id of a CPU clock, below the inverted pid. See `linux/posix-timers_types.h`.
 const CLOCK_OF_THREAD: i32 = 4;
 const CLOCK_OF_USER_TIME: i32 = 1;
@@ -35,6 +35,8 @@ pub struct Resumed {
     /// The time that each had used when it was rebuilt.
     pub threads: HashMap<Pid, CpuTimes>,
     pub processes: HashMap<Pid, EarlierTimes>,
+    /// It is added to the result of times(2). The sum wraps.
+    pub tick_offset: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -137,7 +139,7 @@ impl Resumed {
     }
 
     /// What a CPU clock had counted before the rebuild.
-    fn on_clock(&self, clock: i32, pid: Pid, tid: Pid) -> Option<Duration> {
+    pub fn on_clock(&self, clock: i32, pid: Pid, tid: Pid) -> Option<Duration> {
         let named = |own| Some(!(clock >> 3)).filter(|&other| other != 0).unwrap_or(own);
         let times = match clock {
             CLOCK_PROCESS_CPUTIME_ID => return Some(self.of_process(pid).own.total()),
@@ -151,10 +153,13 @@ impl Resumed {
 }
 
 fn add_to_usage(memory: &ThreadMemory, address: u64, earlier: CpuTimes) -> Option<Correction> {
-    let [a, b, c, d] = memory.read_words(Some(address).filter(|&it| it != 0)?).ok()?;
+    let mut words @ [a, b, c, d, ..] = memory.read_words::<18>(Some(address).filter(|&it| it != 0)?).ok()?;
     let (user, system) =
         (sum(a, Duration::from_micros(b), earlier.user)?, sum(c, Duration::from_micros(d), earlier.system)?);
-    Some((address, [user, system].iter().flat_map(|it| [it.as_secs(), it.subsec_micros().into()]).collect()))
+    words[..4]
+        .copy_from_slice([user, system].map(|it| [it.as_secs(), it.subsec_micros().into()]).as_flattened());
+    words[8..].iter_mut().zip(earlier.counts).for_each(|(count, before)| *count = count.wrapping_add(before));
+    Some((address, words.into()))
 }
 
 /// The first two come from the program's memory, where another thread may have changed them.

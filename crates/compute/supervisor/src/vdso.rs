@@ -9,7 +9,7 @@ use std::io;
 use elf::ElfBytes;
 use elf::abi::STT_FUNC;
 use elf::endian::LittleEndian;
-use sk_manifest::{AddressSpace, Backing, Mapping};
+use sk_manifest::{AddressSpace, Backing, Live, Mapping};
 
 use crate::addresses::PAGE;
 use crate::procfs;
@@ -39,7 +39,6 @@ fn own_mappings() -> io::Result<Vec<procfs::Mapping>> {
 
 /// Gives `space` this kernel's vDSO beside the `old` one. Returns where that is, and what must be written there.
 pub fn replace(space: &mut AddressSpace, old: &[u8]) -> io::Result<Option<(u64, Vec<u8>)>> {
-    let is_code = |it: &&Mapping| matches!(&it.backing, Backing::Kernel { name } if name == CODE);
     let Some(old_start) = space.mappings.iter().find(is_code).map(|it| it.range.start) else {
         return Ok(None);
     };
@@ -59,6 +58,23 @@ pub fn replace(space: &mut AddressSpace, old: &[u8]) -> io::Result<Option<(u64, 
     }));
     let new_start = space.mappings.iter().find(is_code).ok_or(io::ErrorKind::NotFound)?.range.start;
     Ok(Some((old_start, with_jumps(old, &contents()?, new_start)?)))
+}
+
+/// Whether one of these words of a stack begins the frame of a signal that has interrupted the process in its vDSO.
+///
+/// That call would go on in the middle of a jump, or with half of the old kernel's clock data.
+pub fn has_frame_within(live: &Live, stack: &[u64]) -> bool {
+    // In `struct rt_sigframe`, which begins with the handler's `sa_restorer`.
+    const INSTRUCTION_POINTER: usize = 22;
+    let Some(code) = live.space.mappings.iter().find(is_code) else { return false };
+    stack.windows(INSTRUCTION_POINTER + 1).any(|frame| {
+        code.range.contains(&frame[INSTRUCTION_POINTER])
+            && live.actions.iter().any(|&[_, _, restorer, _]| restorer != 0 && restorer == frame[0])
+    })
+}
+
+fn is_code(mapping: &&Mapping) -> bool {
+    matches!(&mapping.backing, Backing::Kernel { name } if name == CODE)
 }
 
 /// The highest place below `limit`, where `mmap` too would choose one.

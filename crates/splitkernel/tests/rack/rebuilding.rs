@@ -72,6 +72,9 @@ promises! {
     moves_neither_cut_a_sleep_short_nor_begin_it_again,
     no_clock_goes_back_at_a_move,
     a_zombie_keeps_its_cpu_time_over_a_move,
+    no_count_goes_back_at_a_move,
+    a_deleted_timers_id_is_not_given_again_after_a_move,
+    a_move_keeps_the_permission_to_read_a_process,
 }
 
 #[test]
@@ -104,19 +107,59 @@ fn a_private_network_has_its_own_ports_and_still_leads_to_the_rack() {
     assert!(rack.cli("submit -N 2 --private-network -- true").refusal().contains("several nodes"));
 }
 
+fn start_until_ready(rack: &Rack, options: &str, promise: &str) -> String {
+    let id = submit(rack, options, &format!("exec {} {promise}", rack.install(build("moves").1)));
+    wait_until("it is ready", || log(rack, &id).starts_with("ready"));
+    id
+}
+
+fn assert_completes(rack: &Rack, id: &str) {
+    assert!(rack.cli(&format!("wait {id}")).status.success(), "{}", log(rack, id));
+}
+
 #[test]
 fn a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time() {
-    let ((_folder, program), rack) = (build("moves"), Rack::up("--compute 2"));
-    let script =
-        format!("exec {} a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time", rack.install(program));
-    let id = submit(&rack, "", &script);
-    wait_until("it is ready", || log(&rack, &id).starts_with("ready"));
+    let rack = Rack::up("--compute 2");
+    let id = start_until_ready(&rack, "", "a_sleep_that_is_nearly_over_at_the_first_move_ends_on_time");
     move_until_it_ends(&rack, id, Duration::from_secs(1));
 }
 
 #[test]
+fn cpu_limits_and_absolute_timers_count_the_time_before_a_move() {
+    let rack = Rack::up("--compute 2");
+    let id = start_until_ready(&rack, "", "cpu_limits_and_absolute_timers_count_the_time_before_a_move");
+    rack.cli(&format!("move {id}")).succeeded();
+    assert_completes(&rack, &id);
+}
+
+#[test]
+fn times_keeps_pace_with_the_monotonic_clock_over_a_suspension() {
+    let rack = Rack::up("--compute 1");
+    let id = start_until_ready(&rack, "", "times_keeps_pace_with_the_monotonic_clock_over_a_suspension");
+    rack.cli(&format!("suspend {id}")).succeeded();
+    std::thread::sleep(Duration::from_secs(1));
+    rack.cli(&format!("resume {id}"));
+    assert_completes(&rack, &id);
+}
+
+#[test]
 fn a_job_moves_to_a_kernel_with_another_vdso() {
-    let ((_folder, program), rack) = (build("moves"), Rack::up("--compute 2"));
+    let rack = rack_with_two_vdsos();
+    let script = format!("exec {} a_job_moves_to_a_kernel_with_another_vdso", rack.install(build("moves").1));
+    run_while_moving(&rack, "", &script, Duration::ZERO);
+}
+
+#[test]
+fn no_interrupted_call_goes_on_in_another_kernels_vdso() {
+    let rack = rack_with_two_vdsos();
+    let id = start_until_ready(&rack, "-w compute-0", "wait_in_a_handler_that_has_interrupted_the_vdso");
+    assert!(rack.cli(&format!("move {id} --to compute-1")).refusal().contains("as it read the clock"));
+    std::fs::write(rack.files().join("go"), "").unwrap();
+    assert_completes(&rack, &id);
+}
+
+fn rack_with_two_vdsos() -> Rack {
+    let rack = Rack::up("--compute 2");
     // A shim takes its own vDSO for the kernel's. On one node, we change the last byte of its ELF header's padding.
     wait_for("a shim is spare", || procfs::spare_shim(rack.pid("compute-1")));
     for pid in procfs::descendants(rack.pid("compute-1")) {
@@ -125,8 +168,7 @@ fn a_job_moves_to_a_kernel_with_another_vdso() {
         let memory = std::fs::File::options().write(true).open(format!("/proc/{pid}/mem")).unwrap();
         memory.write_all_at(&[1], u64::from_str_radix(start, 16).unwrap() + 15).unwrap();
     }
-    let script = format!("exec {} a_job_moves_to_a_kernel_with_another_vdso", rack.install(program));
-    run_while_moving(&rack, "", &script, Duration::ZERO);
+    rack
 }
 
 #[test]

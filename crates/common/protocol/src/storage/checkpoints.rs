@@ -57,10 +57,6 @@ pub struct CodeFile {
     pub is_program: bool,
 }
 
-impl CodeFile {
-    pub const SINCE: Version = Version(14);
-}
-
 /// The names that a job has made among the shared files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MadeNames {

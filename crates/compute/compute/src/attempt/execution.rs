@@ -60,7 +60,9 @@ impl Attempt {
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());
         _ = self.job.shim.set(shim.clone());
-        let machine_files = monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone());
+        let boot_time = self.job.earlier.get().and_then(|it| it.boot_time);
+        let machine_files =
+            monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone(), boot_time);
         let (streams, terminal, batch) = match wiring {
             Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),
             Wiring::Batch => (Vec::new(), None, self.spec.batch.as_ref().map(|it| self.batch_output(it))),

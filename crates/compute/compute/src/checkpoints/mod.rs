@@ -101,9 +101,10 @@ async fn save(
     let progress = Progress {
         was_protected,
         generation: Some(generation),
-        code: for_progress(monitor, code.clone()),
+        code: code.clone(),
         ..job.progress(running, presence, Some(&output_mark))
-    };
+    }
+    .for_rack(monitor.membership.view().version);
     let plan = CheckpointPlan {
         job: attempt.job,
         folders: vec![attempt, folder.name()],
@@ -127,11 +128,6 @@ async fn save(
 pub async fn running_code(monitor: &Monitor, files: Vec<CodeFile>) -> anyhow::Result<Vec<CodeFile>> {
     let files = monitor.files.with_running_versions(files).await?;
     monitor.files.find_overwritten(&files).await?.map_or(Ok(files), |reason| bail!(reason))
-}
-
-/// Gives nothing while a node of the rack may not know that part of a [`Progress`].
-pub fn for_progress(monitor: &Monitor, files: Vec<CodeFile>) -> Vec<CodeFile> {
-    if monitor.membership.view().version >= CodeFile::SINCE { files } else { Vec::new() }
 }
 
 /// Frees the pages of all checkpoints but the present one, and lets the job run.

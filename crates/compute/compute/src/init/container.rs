@@ -11,7 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use rustix::fs::{CWD, Dir, FileType, Mode, OFlags, ResolveFlags, fstat, openat, openat2};
+use rustix::fs::{CWD, Dir, FileType, Mode, OFlags, ResolveFlags, fstat, openat};
 use rustix::mount::{MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
 use sk_sys::file_handle::locate_fuse_inode;
 
@@ -43,7 +43,7 @@ const PLACE: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 pub fn replace_root(image: &Path, saved: Option<u64>, launch: &Launch) -> anyhow::Result<()> {
     let usual = File::open(IMAGE_DIR)?;
     let locate = |path: &Path| {
-        openat2(&usual, path, PLACE, Mode::empty(), ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS)
+        sk_sys::paths::locate(&usual, path, ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS)
     };
     let image = match (privileges::as_user(&launch.user, || Ok(locate(image)?)), saved) {
         (named, None) => named?,

@@ -16,6 +16,8 @@ pub struct Machine<'a> {
     pub peak_bytes: u64,
     /// Under their real numbers, which `sched_getcpu` and `rseq` would give away in any case.
     pub cpus: &'a [usize],
+    /// That of the job's first machine, if it has been rebuilt. Its processes' start times count from then.
+    pub boot_time: Option<u64>,
 }
 
 impl Machine<'_> {
@@ -75,6 +77,10 @@ impl Machine<'_> {
         let mut text = format!("cpu {}\n", row(&total));
         text.extend(ours.iter().map(|(cpu, ticks)| format!("cpu{cpu}{}\n", row(ticks))));
         for line in host.lines().filter(|line| !line.starts_with("cpu")) {
+            if let Some(time) = self.boot_time.filter(|_| line.starts_with("btime ")) {
+                _ = writeln!(text, "btime {time}");
+                continue;
+            }
             // Of the interrupts only the total is kept, because devices come and go.
             let words = if line.starts_with("intr ") { 2 } else { usize::MAX };
             _ = writeln!(text, "{}", line.split(' ').take(words).collect::<Vec<_>>().join(" "));
@@ -127,8 +133,13 @@ impl Machine<'_> {
 mod tests {
     use super::*;
 
-    const MACHINE: Machine =
-        Machine { memory_bytes: 1 << 30, used_bytes: 1 << 20, peak_bytes: 1 << 20, cpus: &[1, 2, 5] };
+    const MACHINE: Machine = Machine {
+        memory_bytes: 1 << 30,
+        used_bytes: 1 << 20,
+        peak_bytes: 1 << 20,
+        cpus: &[1, 2, 5],
+        boot_time: None,
+    };
 
     #[test]
     fn a_job_sees_its_reservation_as_all_of_memory() {
@@ -151,6 +162,12 @@ mod tests {
         let cpus: Vec<_> = (0..1000).collect();
         let host: String = cpus.iter().map(|cpu| format!("cpu{cpu} 1 2 3 4 5 6 7 8 9 10\n")).collect();
         assert!(Machine { cpus: &cpus, ..MACHINE }.stat(&host).contains("\ncpu999 1 2"));
+    }
+
+    #[test]
+    fn a_moved_job_sees_the_boot_time_of_its_first_machine() {
+        let stat = Machine { boot_time: Some(5), ..MACHINE }.stat("ctxt 1\nbtime 9\nprocesses 2\n");
+        assert!(stat.contains("\nctxt 1\nbtime 5\nprocesses 2"));
     }
 
     #[test]

@@ -63,6 +63,7 @@ struct Folder {
     shim: Shim,
     memory_bytes: u64,
     cpus: Vec<usize>,
+    boot_time: Option<u64>,
     snapshots: HashMap<usize, Snapshot>,
 }
 
@@ -87,6 +88,12 @@ pub struct MachineFolder {
     notifier: Notifier,
 }
 
+/// This machine's `btime`.
+pub fn boot_time() -> Option<u64> {
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    stat.lines().find_map(|line| line.strip_prefix("btime ")?.parse().ok())
+}
+
 impl MachineFiles {
     pub fn mount(directory: &Path, runtime: Handle) -> io::Result<Self> {
         let folders = Folders::default();
@@ -105,10 +112,18 @@ impl MachineFiles {
         Ok(Self { mount: Mount::new(server, directory, &settings)?, folders, opened: Mutex::new(0) })
     }
 
-    pub fn open(&self, shim: Shim, memory_bytes: u64, cpus: Vec<usize>) -> MachineFolder {
+    pub fn open(
+        &self,
+        shim: Shim,
+        memory_bytes: u64,
+        cpus: Vec<usize>,
+        boot_time: Option<u64>,
+    ) -> MachineFolder {
         let mut number = self.opened.lock();
         *number += 1;
-        self.folders.lock().insert(*number, Folder { shim, memory_bytes, cpus, snapshots: HashMap::new() });
+        self.folders
+            .lock()
+            .insert(*number, Folder { shim, memory_bytes, cpus, boot_time, snapshots: HashMap::new() });
         let path = self.mount.directory().join(number.to_string());
         MachineFolder {
             path,
@@ -167,11 +182,15 @@ impl Server {
     fn attributes(&self, ino: INodeNo) -> Option<FileAttr> {
         let Some(render) = INODES[place_of(ino)].2 else { return Some(blank_attributes(ino)) };
         let mut folders = self.folders.lock();
-        let Folder { shim, memory_bytes, cpus, snapshots } = folders.get_mut(&(ino.0 / INODES_EACH))?;
+        let Folder { shim, memory_bytes, cpus, boot_time, snapshots } =
+            folders.get_mut(&(ino.0 / INODES_EACH))?;
         if snapshots.get(&place_of(ino)).is_none_or(|snapshot| snapshot.taken.elapsed() > SNAPSHOT_LIFE) {
             let status = shim.last_status();
             let (used_bytes, peak_bytes) = (status.used_bytes, status.report.peak_memory_bytes);
-            let text = render(self, &Machine { memory_bytes: *memory_bytes, used_bytes, peak_bytes, cpus });
+            let text = render(
+                self,
+                &Machine { memory_bytes: *memory_bytes, used_bytes, peak_bytes, cpus, boot_time: *boot_time },
+            );
             snapshots
                 .insert(place_of(ino), Snapshot { text, taken: Instant::now(), modified: SystemTime::now() });
         }

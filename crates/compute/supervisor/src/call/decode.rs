@@ -106,7 +106,8 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_getsockopt => Call::AskOfSocket,
         libc::SYS_alarm | libc::SYS_setitimer => Call::SetTimer { is_dated: false },
         libc::SYS_timer_settime => Call::SetTimer { is_dated: b as i32 & TIMER_ABSTIME != 0 },
-        libc::SYS_timer_create => Call::CreateOwnTimer(c),
+        libc::SYS_timer_create => Call::CreateTimer(c),
+        libc::SYS_clock_nanosleep => Call::DatedSleep,
         libc::SYS_semget | libc::SYS_msgget => Call::CreateIpcObject,
         libc::SYS_setsockopt => Call::SetUnsavedOption { descriptor: a as i32, option: [b as i32, c as i32] },
         libc::SYS_mq_open => Call::Unsaved("POSIX message queues"),
@@ -116,7 +117,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_prctl => match a as i32 {
             PR_SET_CHILD_SUBREAPER => Call::SetSubreaper,
             PR_SET_TSC | PR_SET_SYSCALL_USER_DISPATCH => Call::Unsaved("prctl to trap its own instructions"),
-            PR_SET_PTRACER => Call::Unsaved("PR_SET_PTRACER"),
+            PR_SET_PTRACER => Call::SetPtracer,
             _ => Call::Unsaved("an option of prctl that cannot be saved"),
         },
         libc::SYS_arch_prctl => {

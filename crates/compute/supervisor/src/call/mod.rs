@@ -104,8 +104,12 @@ pub enum Call {
     SetTimer {
         is_dated: bool,
     },
-    /// `timer_create` for the calling thread's CPU time. The timer's id will be at this address.
-    CreateOwnTimer(u64),
+    /// `timer_create`. The timer's id will be at this address.
+    CreateTimer(u64),
+    /// In a resumed job, `clock_nanosleep` on a CPU clock with `TIMER_ABSTIME`.
+    DatedSleep,
+    /// `PR_SET_PTRACER`.
+    SetPtracer,
     /// `semget` or `msgget`.
     CreateIpcObject,
     /// `setsockopt` with an option that no description holds, by its level and name.

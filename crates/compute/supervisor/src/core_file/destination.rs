@@ -61,9 +61,8 @@ impl Pattern {
         let folder = Path::new(".").join(folder.unwrap_or(Path::new("")));
         let name = name.to_owned();
         as_user_of(thread, move || {
-            let (flags, resolve) =
-                (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS);
-            let folder = rustix::fs::openat2(start, folder, flags, Mode::empty(), resolve)?;
+            let folder =
+                sk_sys::paths::locate(start, folder, ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS)?;
             _ = rustix::fs::unlinkat(&folder, &name, AtFlags::empty());
             let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
             Ok(rustix::fs::openat(&folder, name, flags, Mode::RUSR | Mode::WUSR)?.into())

@@ -273,13 +273,18 @@ fn continuity_rules() -> Rules {
     let clock = argument(0);
     let cpu_clocks =
         [clock.is(CLOCK_PROCESS_CPUTIME_ID), clock.is(CLOCK_THREAD_CPUTIME_ID), clock.has_any(i32::MIN)];
+    let dated_sleeps = cpu_clocks.map(|clock| (vec![clock, argument(1).has_any(TIMER_ABSTIME)], Trap));
     let calls = [SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_times];
     let of_peer = [SO_PEERCRED, SO_PEERGROUPS, SO_PEERPIDFD]
         .map(|it| (vec![argument(1).is(SOL_SOCKET), argument(2).is(it)], Trap));
     calls
         .map(|call| (call, always(Trap)))
         .into_iter()
-        .chain([(SYS_clock_gettime, any_of(cpu_clocks, Trap)), (SYS_getsockopt, of_peer.into())])
+        .chain([
+            (SYS_clock_nanosleep, dated_sleeps.into()),
+            (SYS_clock_gettime, any_of(cpu_clocks, Trap)),
+            (SYS_getsockopt, of_peer.into()),
+        ])
         .collect()
 }
 

@@ -51,7 +51,7 @@ pub fn rules() -> Rules {
     let creating = |flags| any_of([argument(flags).has_any(IPC_CREAT), argument(0).is(IPC_PRIVATE)], Trap);
     let mut rules = vec![
         (SYS_setsockopt, setsockopt_clauses()),
-        (SYS_timer_create, any_of(CALLERS_CLOCKS.map(|clock| argument(0).is(clock)), Trap)),
+        (SYS_timer_create, always(Trap)),
         (SYS_arch_prctl, vec![(is_none_of(argument(0), ARCH_PRCTL_OPTIONS), Trap)]),
         (SYS_keyctl, vec![(is_none_of(argument(0), &KEYCTL_COMMANDS.map(|it| it as i32)), Trap)]),
         (SYS_semget, creating(2)),

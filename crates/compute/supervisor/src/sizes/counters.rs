@@ -1,4 +1,4 @@
-//! Lets the faults, CPU times and start times in a resumed job's `stat` files go on from its checkpoint.
+//! Lets the counts, CPU times and start times in a resumed job's `/proc` go on from its checkpoint.
 //!
 //! Java and psutil take a process whose start time has changed for another one, and will no longer signal it.
 
@@ -8,6 +8,7 @@ use std::io;
 use sk_manifest::{COUNTED_FIELDS, Counters, CpuTimes};
 use sk_sys::ptrace::Tracee;
 
+use super::texts::{self, Kind};
 use crate::procfs::{self, Fields};
 
 const TICKS_A_SECOND: u64 = 100;
@@ -31,6 +32,8 @@ pub struct CounterOffsets {
     rebuilt: HashMap<Subject, Counters>,
     /// For all other tasks. The kernel gives us their start times by our clock, and not by the job's.
     others: Counters,
+    /// For files other than `stat`, by the task that they describe.
+    by_file: HashMap<(Tracee, Kind), Counters>,
 }
 
 impl CounterOffsets {
@@ -54,6 +57,39 @@ impl CounterOffsets {
         Ok(())
     }
 
+    pub fn carry_over_switches(
+        &mut self,
+        thread: Tracee,
+        CpuTimes { counts: [.., voluntary, forced], .. }: CpuTimes,
+    ) {
+        self.set_for_file(thread, Kind::Status, [voluntary, forced, 0, 0, 0, 0, 0, 0, 0]);
+    }
+
+    pub(super) fn set_for_file(&mut self, task: Tracee, kind: Kind, offsets: Counters) {
+        self.by_file.insert((task, kind), offsets);
+    }
+
+    pub(super) fn for_file(&self, subject: Subject, kind: Kind) -> Counters {
+        match kind {
+            Kind::Stat => self.of(subject),
+            _ => self
+                .by_file
+                .get(&(subject.thread.unwrap_or(subject.process), kind))
+                .copied()
+                .unwrap_or_default(),
+        }
+    }
+
+    /// Gives zeros for a file that this kernel lacks.
+    pub fn shown_tallies(&self, process: Tracee) -> [Counters; 2] {
+        Kind::TALLIES.map(|kind| {
+            let text = sk_sys::procfs::read(process.0 as u32, kind.name()).unwrap_or_default();
+            let mut found = texts::numbers(text.as_bytes());
+            self.for_file(Subject::whole(process), kind)
+                .map(|offset| offset.wrapping_add(found.next().unwrap_or(0)))
+        })
+    }
+
     /// `times` are those of the subject's children that this node's kernel has not counted.
     pub(super) fn credit(&mut self, subject: Subject, times: CpuTimes) {
         if let Some([.., user, system, _]) = self.rebuilt.get_mut(&subject) {
@@ -64,6 +100,7 @@ impl CounterOffsets {
     /// Its id may have been a rebuilt task's.
     pub fn note_birth(&mut self, process: Tracee, task: Tracee) {
         self.rebuilt.remove(&Subject::whole(task));
+        Kind::TALLIES.iter().chain(&[Kind::Status]).for_each(|&kind| _ = self.by_file.remove(&(task, kind)));
         self.rebuilt.remove(&Subject { process, thread: Some(task) });
     }
 
@@ -81,7 +118,7 @@ impl CounterOffsets {
     }
 }
 
-fn raise(ticks: [&mut u64; 2], CpuTimes { user, system }: CpuTimes) {
+fn raise(ticks: [&mut u64; 2], CpuTimes { user, system, .. }: CpuTimes) {
     for (ticks, time) in ticks.into_iter().zip([user, system]) {
         *ticks = (*ticks).max(time.as_millis() as u64 / (1000 / TICKS_A_SECOND));
     }

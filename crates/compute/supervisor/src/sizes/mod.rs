@@ -137,7 +137,19 @@ impl Sizes {
     ) -> io::Result<()> {
         let Some(saved) = saved else { return Ok(()) };
         self.counters.carry_over(subject, saved, own)?;
+        subject.thread.into_iter().for_each(|thread| self.counters.carry_over_switches(thread, own));
         self.cover(subject, &[Kind::Stat])
+    }
+
+    /// The same for the `io` and `schedstat` of a rebuilt process.
+    pub fn continue_tallies(&mut self, process: Tracee, saved: [Counters; 2]) -> io::Result<()> {
+        for (kind, offsets) in Kind::TALLIES.into_iter().zip(saved) {
+            self.counters.set_for_file(process, kind, offsets);
+            if std::fs::exists(format!("/proc/self/{}", kind.name()))? {
+                self.cover(Subject::whole(process), &[kind])?;
+            }
+        }
+        Ok(())
     }
 
     /// `times` are all that the ended children of a rebuilt process had used before they were rebuilt.
@@ -171,7 +183,7 @@ impl Sizes {
                 process,
                 thread: task,
                 meter: self.peaks.meter(process).cloned(),
-                offsets: self.counters.of(subject),
+                offsets: self.counters.for_file(subject, kind),
                 snapshot: Default::default(),
             };
             covers.lock().insert(self.last_inode, cover);

@@ -230,7 +230,7 @@ fn outwait_other_readers(covers: &Covers, inode: INodeNo, handle: u64, reader: i
     let is_being_copied = |cover: &Cover| cover.snapshot.is_being_copied(handle, Instant::now());
     let is_held = |cover: &Cover| match cover.snapshot.is_due(cover.kind, Some(handle), Instant::now()) {
         true => cover.kind.slack_bytes().is_some() && is_being_copied(cover),
-        false => matches!(cover.kind, Kind::Stat | Kind::Status),
+        false => matches!(cover.kind, Kind::Stat | Kind::Status | Kind::Io),
     };
     let own_text = covers.lock().get(&inode.0)?.snapshot.replaced_text_of(handle);
     if own_text.is_none() && !holds(&is_held) {
@@ -250,7 +250,7 @@ fn outwait_other_readers(covers: &Covers, inode: INodeNo, handle: u64, reader: i
 fn render(text: Vec<u8>, kind: Kind, meter: Option<&Meter>) -> Vec<u8> {
     let Some((meter, whole)) = meter.zip(meter.and_then(Meter::whole)) else { return text };
     match kind {
-        Kind::Pagemap => text,
+        Kind::Pagemap | Kind::Io | Kind::Schedstat => text,
         Kind::Statm => texts::statm(&text, whole),
         Kind::Stat => texts::stat(&text, whole),
         Kind::Status => texts::status(&text, whole, |resident| meter.note_resident(resident, whole)),
@@ -315,7 +315,7 @@ impl Filesystem for Server {
         let (handle, thread) = (FileHandle(self.opened.fetch_add(1, Relaxed)), request.pid() as i32);
         let kind = self.covers.lock().get(&inode.0).map(|cover| cover.kind);
         match kind {
-            Some(Kind::Smaps | Kind::SmapsRollup | Kind::Pagemap) => {
+            Some(Kind::Smaps | Kind::SmapsRollup | Kind::Pagemap | Kind::Io) => {
                 _ = self.inquiries.send(Inquiry { inode, thread, question: Question::Open(handle, reply) })
             }
             _ => grant_open(&self.covers, inode, handle, thread, reply),

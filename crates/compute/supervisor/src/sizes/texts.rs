@@ -16,7 +16,7 @@ const STAT_RESIDENT: usize = 21;
 /// The kernel no longer keeps `cnswap`, and always gives zero.
 const STAT_UNUSED: usize = 34;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Statm,
     Stat,
@@ -24,6 +24,8 @@ pub enum Kind {
     SmapsRollup,
     Smaps,
     Pagemap,
+    Io,
+    Schedstat,
 }
 
 impl Kind {
@@ -31,14 +33,16 @@ impl Kind {
         [Self::Statm, Self::Stat, Self::Status, Self::SmapsRollup, Self::Smaps, Self::Pagemap];
     /// Those that programs also read for single threads.
     pub const OF_THREADS: [Self; 3] = [Self::Statm, Self::Stat, Self::Status];
+    /// Those that have only counts, and are covered only for a rebuilt process.
+    pub const TALLIES: [Self; 2] = [Self::Io, Self::Schedstat];
 
     pub fn name(self) -> &'static str {
-        ["statm", "stat", "status", "smaps_rollup", "smaps", "pagemap"][self as usize]
+        ["statm", "stat", "status", "smaps_rollup", "smaps", "pagemap", "io", "schedstat"][self as usize]
     }
 
     /// How much longer than at first its text is likely to get, if that is bounded.
     pub fn slack_bytes(self) -> Option<usize> {
-        [Some(16), Some(40), Some(64), Some(16), None, None][self as usize]
+        [Some(16), Some(40), Some(64), Some(16), None, None, Some(64), Some(16)][self as usize]
     }
 }
 
@@ -88,9 +92,39 @@ pub fn stat(text: &[u8], whole: Uncounted) -> Vec<u8> {
 
 /// See [`super::counters`]. The state is the third field of `stat`.
 pub fn add_offsets(kind: Kind, text: Vec<u8>, offsets: Counters) -> Vec<u8> {
-    let offsets =
-        COUNTED_FIELDS.into_iter().zip(offsets).filter(|&(_, offset)| kind == Kind::Stat && offset != 0);
-    offsets.fold(text, |text, (field, offset)| add_to_field(&text, STAT_STATE + field - 3, offset))
+    let add_to_lines = |is_counted: fn(&[u8]) -> bool| {
+        let mut offsets = offsets.into_iter();
+        let mut edit = |line: &[u8]| {
+            let start = line
+                .trim_ascii_end()
+                .iter()
+                .rposition(u8::is_ascii_whitespace)
+                .filter(|_| is_counted(line))?
+                + 1;
+            let sum = number(&line[start..])?.wrapping_add(offsets.next()?);
+            Some([&line[..start], format!("{sum}\n").as_bytes()].concat())
+        };
+        lines(&text).flat_map(|line| edit(line).unwrap_or_else(|| line.into())).collect()
+    };
+    match kind {
+        _ if offsets == Counters::default() => text,
+        Kind::Stat => (COUNTED_FIELDS.into_iter().zip(offsets).filter(|&(_, offset)| offset != 0))
+            .fold(text, |text, (field, offset)| add_to_field(&text, STAT_STATE + field - 3, offset)),
+        Kind::Status => {
+            add_to_lines(|line| line.strip_prefix(b"non").unwrap_or(line).starts_with(b"voluntary"))
+        }
+        Kind::Io => add_to_lines(|_| true),
+        Kind::Schedstat => {
+            let sums =
+                numbers(&text).zip(offsets).map(|(count, offset)| count.wrapping_add(offset).to_string());
+            (Vec::from_iter(sums).join(" ") + "\n").into()
+        }
+        _ => text,
+    }
+}
+
+pub fn numbers(text: &[u8]) -> impl Iterator<Item = u64> {
+    text.split(u8::is_ascii_whitespace).filter_map(number)
 }
 
 /// `peak_of` is given the bytes that the kernel counts as resident.
@@ -152,12 +186,13 @@ pub fn show_running(kind: Kind, text: Vec<u8>) -> Vec<u8> {
     }
 }
 
-/// Makes the text `bytes` longer, where no parser minds: with zeros before a zero, or with spaces before a size.
+/// Makes the text `bytes` longer, where no parser minds: with zeros before a zero, or with spaces beside a number.
 pub fn pad(kind: Kind, mut text: Vec<u8>, bytes: usize) -> Vec<u8> {
     let zeros = |field: &[u8]| [&vec![b'0'; bytes], field].concat();
     match kind {
         Kind::Statm => edit_field(&text, 6, zeros),
         Kind::Stat => edit_field(&text, STAT_UNUSED, zeros),
+        Kind::Io | Kind::Schedstat => [text.trim_ascii_end(), &vec![b' '; bytes], b"\n"].concat(),
         _ => {
             // The last size is one that programs seldom look for.
             let last = text.windows(4).rposition(|end| end == b" kB\n");

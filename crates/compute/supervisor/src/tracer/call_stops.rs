@@ -7,6 +7,7 @@ use sk_sys::ptrace::{Registers, Stop, Tracee};
 use super::tracees::ExitAction;
 use super::traps::{self, Trap};
 use super::{Tracer, effects, layout_calls, usage};
+use crate::filter::unsaved::CALLERS_CLOCKS;
 use crate::registers::{arguments, postponed};
 use crate::{opens, output_files, procfs};
 
@@ -68,7 +69,7 @@ impl Tracer {
             };
             return self.tracees.resume(tracee, 0);
         };
-        let exit = tracee.registers()?;
+        let (exit, process) = (tracee.registers()?, task.process);
         match exit_action {
             ExitAction::Restore(entry) => tracee.set_registers(&Registers { rax: exit.rax, ..*entry })?,
             ExitAction::RepeatUnlessFailed(entry) if exit.rax as i64 >= 0 => {
@@ -102,12 +103,19 @@ impl Tracer {
                 let next = self.job.subreapers.borrow_mut().end_wait(&thread, *wait, exit.rax as i64)?;
                 self.tracees.task_mut(tracee).exit_action = next.map(ExitAction::InjectedCall);
             }
-            ExitAction::NoteUnsaved(_) | ExitAction::NoteOwnTimer(_) if (exit.rax as i64) < 0 => {}
+            ExitAction::NoteUnsaved(_) | ExitAction::NoteTimer(_) | ExitAction::NotePtracer
+                if (exit.rax as i64) < 0 => {}
             ExitAction::NoteUnsaved(feature) => self.job.note_unsaved(feature),
-            ExitAction::NoteOwnTimer(place) => {
+            ExitAction::NotePtracer => self.tracees.task_mut(process).noted.ptracer = exit.rsi,
+            ExitAction::NoteTimer(place) => {
                 let mut id = [0; 4];
                 if procfs::peek(tracee.0, place, &mut id).is_ok() {
-                    task.note_own_timer(i32::from_ne_bytes(id));
+                    let id = i32::from_ne_bytes(id);
+                    if CALLERS_CLOCKS.contains(&(exit.rdi as i32)) {
+                        task.note_own_timer(id);
+                    }
+                    let last = &mut self.tracees.task_mut(process).noted.last_timer;
+                    *last = Some(id).max(*last);
                 }
             }
             ExitAction::ListSegments => self.job.segments.borrow_mut().refresh(tracee)?,

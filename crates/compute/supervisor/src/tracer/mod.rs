@@ -17,6 +17,7 @@ mod adoption;
 mod call_stops;
 mod charges;
 mod checkpoints;
+mod cpu_time;
 mod crashes;
 mod describe;
 mod direct_io;

@@ -10,7 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::charges::Charges;
 use super::tracees::{ExitAction, Memory, SpaceKey, Tracees};
-use super::{file_mappings, ignored_signals};
+use super::{cpu_time, file_mappings, ignored_signals};
 use crate::PagingRequest;
 use crate::filter::LARGE_FILE_MAPPING;
 use crate::job::Job;
@@ -28,6 +28,7 @@ pub struct Scan {
     due: Instant,
     /// New processes bring the next scan no further forward than this.
     earliest: Instant,
+    cpu_limits_due: Instant,
     /// Each asks that every process be paged, and is told when they are.
     paging_requests: Receiver<PagingRequest>,
     /// The one that is being carried out.
@@ -43,6 +44,7 @@ impl Scan {
             job,
             due: now + INTERVAL,
             earliest: now,
+            cpu_limits_due: now,
             paging_requests,
             paging_request: None,
             last_requested: None,
@@ -93,6 +95,10 @@ impl Scan {
         restart_futex_waits(tracees, now);
         end_outdated_shields(tracees);
         ignored_signals::review_watches(tracees, now);
+        if now >= self.cpu_limits_due {
+            self.cpu_limits_due = now + cpu_time::LIMITS_PERIOD;
+            cpu_time::enforce_limits(&self.job, tracees);
+        }
         let took = now.elapsed();
         self.due = now + INTERVAL.max(took * TIME_SHARE).min(Duration::from_millis(500));
         self.earliest = self.due.min(now + took * BUSY_TIME_SHARE);

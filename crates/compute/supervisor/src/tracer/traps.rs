@@ -15,8 +15,8 @@ use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Memory, Reason, Tracees};
 use super::{
-    adoption, direct_io, effects, file_mappings, former_sockets, ignored_signals, layout_calls, seals,
-    signals, unsaved_options, usage, virtual_node,
+    adoption, cpu_time, direct_io, effects, file_mappings, former_sockets, ignored_signals, layout_calls,
+    seals, signals, unsaved_options, usage, virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -118,7 +118,7 @@ impl Trap<'_> {
             | Call::Submit { .. }
             | Call::ReceiveAll
             | Call::Futex { changed: Some(_), .. } => self.tracees.admit(tracee, Stop::Trapped),
-            Call::SystemInformation(_) | Call::AskOfSocket => {
+            Call::SystemInformation(_) | Call::AskOfSocket | Call::SetTimer { is_dated: true } | Call::DatedSleep => {
                 self.remote_writes.admit_store(self.tracees, tracee, Stop::Trapped)
                     && self.tracees.admit(tracee, Stop::Trapped)
             }
@@ -235,10 +235,11 @@ impl Trap<'_> {
             Call::TakeWriteLease(descriptor) => {
                 seals::get(job, tracee, descriptor).map(|_| failure(libc::EAGAIN))
             }
+            Call::DatedSleep => self.count_earlier_cpu_time()?,
             Call::SetTimer { is_dated } => {
                 job.has_dated_timers.update(|had| had || is_dated);
                 ignored_signals::on_set_timer(self.tracees, tracee, &self.entry);
-                None
+                if is_dated { self.count_earlier_cpu_time()? } else { None }
             }
             Call::Continued => self.run_then(ExitAction::CorrectUsage),
             Call::Unsaved(feature) => self.run_then(ExitAction::NoteUnsaved(feature)),
@@ -246,7 +247,8 @@ impl Trap<'_> {
                 unsaved_options::note(job, tracee, descriptor, option);
                 None
             }
-            Call::CreateOwnTimer(place) => self.run_then(ExitAction::NoteOwnTimer(place)),
+            Call::CreateTimer(place) => self.run_then(ExitAction::NoteTimer(place)),
+            Call::SetPtracer => self.run_then(ExitAction::NotePtracer),
             Call::CreateIpcObject => {
                 job.ipc_objects_made.update(|count| count + 1);
                 None
@@ -340,6 +342,11 @@ impl Trap<'_> {
     fn run_then(&mut self, exit_action: ExitAction) -> Option<i64> {
         self.tracees.task_mut(self.tracee).exit_action = Some(exit_action);
         None
+    }
+
+    fn count_earlier_cpu_time(&mut self) -> io::Result<Option<i64>> {
+        let changed = cpu_time::with_nodes_expiry(self.job, self.tracees, self.tracee, &self.entry);
+        changed.map_or(Ok(None), |changed| self.run_instead(&changed))
     }
 
     fn follow_usage(&mut self) -> Option<i64> {

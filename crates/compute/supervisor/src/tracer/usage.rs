@@ -50,6 +50,12 @@ pub fn correct_at_exit(
         _ = virtual_node::store(job, tracees, tracee, address, &kib.to_ne_bytes());
     }
     if is_resumed {
+        if i64::from(exit.orig_rax as i32) == libc::SYS_times {
+            tracee.set_registers(&Registers {
+                rax: exit.rax.wrapping_add(job.resumed.borrow().tick_offset),
+                ..exit
+            })?;
+        }
         let [pid, tid] = [tracees.task(tracee).process, tracee].map(|task| job.pids.borrow().own_pid(task));
         if let Some((address, words)) =
             job.resumed.borrow().correction(&tracees.memory_of(tracee), [pid?, tid?], &exit)

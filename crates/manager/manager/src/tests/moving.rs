@@ -29,6 +29,7 @@ impl Parties {
             generation: None,
             made_names: Default::default(),
             code: Vec::new(),
+            boot_time: None,
             report,
             orphans: Default::default(),
         };

@@ -78,15 +78,26 @@ fn var_tmp_is_private_and_apart_from_tmp_and_moves_with_its_job() {
 }
 
 #[test]
+fn thousands_of_small_files_in_tmp_that_are_soon_removed_are_never_sent() {
+    let entries = log_entries_for_brief_files(&Rack::up(""), 3000);
+    assert!(entries < 300, "{entries} log entries for up to 3,000 files");
+}
+
+#[test]
 fn many_small_files_in_tmp_that_are_soon_removed_are_never_sent() {
     let rack = Rack::up("");
     rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
-    let mut job = Puppet::on(&rack, "compute-0");
+    let entries = log_entries_for_brief_files(&rack, 600);
+    assert!(entries < 40, "{entries} log entries for up to 600 files");
+}
+
+fn log_entries_for_brief_files(rack: &Rack, count: usize) -> u64 {
+    let mut job = Puppet::on(rack, "compute-0");
+    job.run(&format!("count = {count}"));
     // A file is sent once it is 5 s old, so a slow machine makes fewer.
     job.run("import time; from itertools import takewhile; chdir('/tmp')");
-    let work = "end = time.time() + 1.5; [Path(str(n)).write_text('x' * 2000) for n in takewhile(lambda _: time.time() < end, range(600))]; [unlink(name) for name in listdir()]";
-    let entries = super::small_files::log_entries_for(&rack, &mut job, work);
-    assert!(entries < 40, "{entries} log entries for up to 600 files");
+    let work = "end = time.time() + 1.5; [Path(str(n)).write_text('x' * 2000) for n in takewhile(lambda _: time.time() < end, range(count))]; [unlink(name) for name in listdir()]";
+    super::small_files::log_entries_for(rack, &mut job, work)
 }
 
 #[test]

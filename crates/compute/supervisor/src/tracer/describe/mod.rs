@@ -25,7 +25,7 @@ use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::Tracee;
 
 use self::files::Files;
-pub use self::timers::note_pending_signals;
+pub use self::timers::{list as list_timers, note_pending_signals};
 use super::tracees::Tracees;
 use crate::description::Description;
 use crate::filter::later;
@@ -55,7 +55,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
     let segments = memory::segments(job, first)?;
 
     let (mut files, mut processes, mut spaces) = (Files::new(job, first)?, Vec::new(), Vec::new());
-    let mut zombies_peaks = HashMap::new();
+    let mut zombies_usage = HashMap::new();
     let usual_oom_score = procfs::parent(first.0).and_then(procfs::oom_score_adjustment);
     for (process, parent) in family {
         let status = Fields::of(process.0, "status")?;
@@ -63,7 +63,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         let (pid, name) = (id("NSpid:")?, name_of(process)?);
         let blame = |reason| format!("process {pid} ({}) {reason}", name.to_string_lossy().escape_debug());
         let state = if tracees.contains(process) {
-            let mut live = process::describe(job, stops, tracees, &mut files, process, &mut zombies_peaks)
+            let mut live = process::describe(job, stops, tracees, &mut files, process, &mut zombies_usage)
                 .map_err(|refusal| match refusal {
                     Refusal::NotNow(reason) => Refusal::NotNow(blame(reason)),
                     Refusal::Lasting(reason) => Refusal::Lasting(blame(reason)),
@@ -78,8 +78,9 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
             match procfs::stat(process.0)?[52] as i32 {
                 status if libc::WCOREDUMP(status) => return not_now(blame("has just dumped core".into())),
                 status => {
+                    let usage = zombies_usage.remove(&pid).unwrap_or_default();
                     let (earlier, uncredited) =
-                        (job.resumed.borrow().of_process(pid), times_of_zombie(process)?);
+                        (job.resumed.borrow().of_process(pid), times_of_zombie(process, usage.times.counts)?);
                     let peaks = &job.sizes.borrow().peaks;
                     let our_peak = parent.map(|thread| peaks.of_child(tracees.task(thread).process, pid));
                     State::Zombie {
@@ -87,7 +88,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
                         name,
                         times: earlier.own + earlier.children + uncredited,
                         uncredited,
-                        peak_bytes: zombies_peaks.remove(&pid).max(our_peak).unwrap_or(0),
+                        peak_bytes: usage.peak_bytes.max(our_peak.unwrap_or(0)),
                         credentials,
                         counters: Some(job.sizes.borrow().counters.shown(Subject::whole(process))?),
                     }
@@ -110,6 +111,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         class: identity::node_class()?,
         generation: resumed.generation,
         clocks: procfs::clocks(first.0)?,
+        ticks: Some(sk_sys::clock::ticks().wrapping_add(resumed.tick_offset)),
         devices: Mounts::of(first)?.0.map(|device| resumed.shown_device(device)),
         processes,
         inodes,
@@ -130,13 +132,17 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
 }
 
 /// As this node's kernel has counted them, with its children's.
-fn times_of_zombie(process: Tracee) -> std::io::Result<CpuTimes> {
+fn times_of_zombie(process: Tracee, counts: [u64; 10]) -> std::io::Result<CpuTimes> {
     let fields = procfs::stat(process.0)?;
     let [system, childrens_user, childrens_system] =
         [15, 16, 17].map(|number| Duration::from_millis(fields[number] * 10));
     // Its clock is exact, and `stat` has only whole ticks.
-    let total = Duration::from(nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(process.0))?.now()?);
-    Ok(CpuTimes { user: total.saturating_sub(system) + childrens_user, system: system + childrens_system })
+    let total = super::cpu_time::on_this_node(process)?;
+    Ok(CpuTimes {
+        user: total.saturating_sub(system) + childrens_user,
+        system: system + childrens_system,
+        counts,
+    })
 }
 
 /// Every process, zombies too, with the thread whose child it is. Parents come first.

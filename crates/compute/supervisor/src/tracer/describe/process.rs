@@ -26,14 +26,14 @@ const MEMBARRIER_CMD_GET_REGISTRATIONS: u64 = 1 << 9;
 const PR_GET_MDWE: i32 = 66;
 const PROTECTION_KEYS: std::ops::Range<u64> = 1..16;
 
-/// `zombies_peaks` gets what the kernel has for its dead children, which only it can ask for.
+/// `zombies_usage` gets what the kernel has for its dead children, which only it can ask for.
 pub fn describe(
     job: &Job,
     stops: &mut Stops,
     tracees: &mut Tracees,
     files: &mut Files,
     process: Tracee,
-    zombies_peaks: &mut HashMap<Pid, u64>,
+    zombies_usage: &mut HashMap<Pid, Usage>,
 ) -> Result<Live> {
     let mut threads: Vec<_> = tracees.threads_of(process).collect();
     threads.sort_by_key(|&thread| thread != process);
@@ -50,6 +50,8 @@ pub fn describe(
         counters: Some(job.sizes.borrow().counters.shown(Subject::whole(process))?),
         used_shared_memory: job.shared_files.touches().save(process.0 as u32),
         is_only_forked: procfs::stat(process.0)?[9] & PF_FORKNOEXEC as u64 != 0,
+        noted: tracees.task(process).noted,
+        tallies: job.sizes.borrow().counters.shown_tallies(process),
         ..Live::default()
     };
 
@@ -60,7 +62,7 @@ pub fn describe(
         let before = all_pending(process, &threads)?;
         thread::borrow(stops, tracees, process, workspace, |caller| {
             files.ask_for_peers(caller)?;
-            live.continued_children = ask_for_children(tracees, caller, zombies_peaks)?;
+            live.continued_children = ask_for_children(tracees, caller, zombies_usage)?;
             ask_leader(job, caller, &mut live)
         })??;
         for &thread in &threads {
@@ -171,8 +173,8 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     let (process, peaks) = (caller.tracee, &job.sizes.borrow().peaks);
     let earlier = job.resumed.borrow().of_process(job.pids.borrow().own_pid(process)?);
     let usage = |place, earlier, peak_bytes: u64| {
-        let [times @ .., peak_kib] = results.words::<5>(place);
-        Usage { times: thread::times(times) + earlier, peak_bytes: peak_bytes.max(peak_kib << 10) }
+        let here = usage_in(results.words(place));
+        Usage { times: here.times + earlier, peak_bytes: peak_bytes.max(here.peak_bytes) }
     };
     live.usage = usage(own, earlier.own, peaks.own(process, process));
     live.usage_of_children = usage(children, earlier.children, peaks.of_children(process));
@@ -194,11 +196,16 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     obstacles.into_iter().find(|(is_there, _)| *is_there).map_or(Ok(()), |(_, reason)| lasting(reason))
 }
 
+/// From a `struct rusage`.
+fn usage_in(words @ [_, _, _, _, peak_kib, ..]: [u64; 18]) -> Usage {
+    Usage { times: thread::times(words), peak_bytes: peak_kib << 10 }
+}
+
 /// Gives the children that have been continued, and not yet reported.
 fn ask_for_children(
     tracees: &Tracees,
     caller: &mut Caller,
-    zombies_peaks: &mut HashMap<Pid, u64>,
+    zombies_usage: &mut HashMap<Pid, Usage>,
 ) -> io::Result<Vec<Pid>> {
     let (mut batch, mut asked, mut continued) = (caller.batch(), Vec::new(), Vec::new());
     for thread in tracees.threads_of(caller.tracee) {
@@ -219,9 +226,8 @@ fn ask_for_children(
     }
     let results = caller.run(batch)?;
     for (pid, is_alive, report, usage) in asked {
-        let [.., peak_kib] = results.words::<5>(usage);
         if !is_alive {
-            zombies_peaks.insert(pid, peak_kib << 10);
+            zombies_usage.insert(pid, usage_in(results.words(usage)));
         } else if results.words(report) != [0] {
             continued.push(pid);
         }

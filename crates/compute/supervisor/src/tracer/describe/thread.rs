@@ -145,10 +145,10 @@ fn ask(caller: &mut Caller) -> io::Result<Thread> {
     })
 }
 
-/// From the beginning of a `struct rusage`.
-pub fn times([user, user_us, system, system_us]: [u64; 4]) -> CpuTimes {
+/// From a `struct rusage`.
+pub fn times([user, user_us, system, system_us, _, _, _, _, counts @ ..]: [u64; 18]) -> CpuTimes {
     let time = |seconds, microseconds| {
         Duration::from_secs(seconds).saturating_add(Duration::from_micros(microseconds))
     };
-    CpuTimes { user: time(user, user_us), system: time(system, system_us) }
+    CpuTimes { user: time(user, user_us), system: time(system, system_us), counts }
 }

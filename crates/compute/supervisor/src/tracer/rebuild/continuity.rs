@@ -11,7 +11,7 @@ use super::family::Family;
 use super::stash::Stash;
 use crate::identity::{Identity, Mounts};
 use crate::procfs;
-use crate::resumed::{EarlierTimes, Resumed};
+use crate::resumed::{EarlierTimes, Resumed, TICK};
 use crate::sizes::{Sizes, Subject};
 
 /// No driver has this number.
@@ -73,7 +73,10 @@ pub fn plan(manifest: &Manifest, seed: Tracee, stash: &Stash, found: &[Identity]
         };
         processes.insert(process.pid, earlier);
     }
+    let passed = procfs::clocks(seed.0)?.monotonic.saturating_sub(manifest.clocks.monotonic);
+    let ticks = manifest.ticks.map(|then| then.wrapping_add(passed.div_duration_f64(TICK) as u64));
     Ok(Resumed {
+        tick_offset: ticks.map_or(0, |shown| shown.wrapping_sub(sk_sys::clock::ticks())),
         generation,
         devices,
         numbers,
@@ -101,6 +104,7 @@ pub fn continue_stats(
                     let subject = Subject { process, thread: Some(family.tracee(thread.tid)) };
                     sizes.continue_stat(subject, thread.counters, thread.times)?;
                 }
+                sizes.continue_tallies(process, live.tallies)?;
                 sizes.credit_children(process, resumed.of_process(saved.pid).children);
             }
         }

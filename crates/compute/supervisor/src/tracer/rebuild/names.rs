@@ -75,8 +75,11 @@ impl<'a> Names<'a> {
     pub fn prepare_binding(&self, path: &CStr) -> io::Result<()> {
         let (folders, name) = split(path);
         // This path is as the program gave it, so it may have `..` and links.
-        let (root, flags) = (File::open(self.root())?, OFlags::PATH | OFlags::CLOEXEC);
-        let folder = openat2(root, folders.join("/".as_ref()), flags, Mode::empty(), ResolveFlags::IN_ROOT)?;
+        let folder = sk_sys::paths::locate(
+            File::open(self.root())?,
+            folders.join("/".as_ref()),
+            ResolveFlags::IN_ROOT,
+        )?;
         let folder = Identity::of(own_path(&folder.into()))?;
         let is_there = |it: &Volume| self.mounts.device(it.path()) == folder.device;
         let volume =

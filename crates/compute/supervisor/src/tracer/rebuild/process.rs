@@ -54,6 +54,7 @@ impl Rebuilt<'_> {
         self.adopt(from, &paged_files).context("its memory could not be paged")?;
         self.restore_settings()?;
         let process = self.leader().tracee;
+        self.tracees.task_mut(process).noted = live.noted;
         for mapping in
             live.space.mappings.iter().filter(|it| it.lock_flags.is_some() && it.flags & MAP_SHARED != 0)
         {
@@ -148,6 +149,7 @@ impl Rebuilt<'_> {
                 usage.times,
             )?;
         }
+        self.job.sizes.borrow_mut().counters.carry_over_switches(process, self.live.threads[0].times);
         self.job.shared_files.touches().restore(process.0 as u32, &self.live.used_shared_memory);
         adoption::show_true_size(self.job, self.tracees, &mut thread)?;
         thread.give_back().map(drop)
@@ -206,6 +208,10 @@ impl Rebuilt<'_> {
         }
         batch.prctl(PR_SET_THP_DISABLE, &[live.huge_page_setting & 1, live.huge_page_setting & !1]);
         batch.prctl(PR_SET_DUMPABLE, &[live.is_dumpable.into()]);
+        if live.noted.ptracer != 0 {
+            // It fails if that process has ended, or if this kernel has no Yama, and so asks for no such permission.
+            batch.try_call(SYS_prctl, &[PR_SET_PTRACER as u64, live.noted.ptracer]);
+        }
         if live.is_subreaper {
             self.job.subreapers.borrow_mut().note_one();
             batch.prctl(PR_SET_CHILD_SUBREAPER, &[1]);

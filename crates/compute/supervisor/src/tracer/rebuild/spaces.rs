@@ -12,7 +12,8 @@ use std::os::unix::fs::FileExt;
 use anyhow::{Context, Result, ensure};
 use libc::{MADV_DONTFORK, MADV_DONTNEED, MAP_PRIVATE, SYS_madvise};
 use rangemap::RangeSet;
-use sk_manifest::{AddressSpace, Backing, Live, Manifest, Mapping, Pid, Place, Reader, Table};
+use sk_manifest::{AddressSpace, Backing, Live, Manifest, Mapping, Pid, Place, Reader, Table, Thread};
+use sk_sys::checkpoint::registers_of;
 
 use super::memory;
 use super::stash::Stash;
@@ -20,7 +21,11 @@ use crate::addresses::PAGE;
 use crate::batch::Caller;
 use crate::description::unpaged_pieces;
 use crate::job::Job;
+use crate::thread_memory::ThreadMemory;
 use crate::{procfs, vdso};
+
+/// We look for the frames of signals in so much of each stack.
+const HANDLERS_STACK_BYTES: u64 = 256 << 10;
 
 /// The part of a checkpoint file that has each live process's memory.
 pub struct Spaces<'a> {
@@ -76,6 +81,27 @@ impl<'a> Spaces<'a> {
         }
         self.file.go_to(self.places[&live.threads[0].tid].0)?;
         self.write_unpaged_pages(leader, &live.space, &inherited)
+    }
+
+    /// For a thread whose process is complete. Fails if it has yet to finish a call in another kernel's vDSO.
+    pub fn check_is_outside_old_vdso(
+        &self,
+        memory: &ThreadMemory,
+        live: &Live,
+        thread: &Thread,
+    ) -> Result<()> {
+        if self.old_vdso.is_none() {
+            return Ok(());
+        }
+        let top = registers_of(thread.registers).rsp;
+        let pages = (top - top % PAGE..top.saturating_add(HANDLERS_STACK_BYTES)).step_by(PAGE as usize);
+        let words = pages.map_while(|page| memory.read_words::<{ PAGE as usize / 8 }>(page).ok()).flatten();
+        ensure!(
+            !vdso::has_frame_within(live, &Vec::from_iter(words.skip((top % PAGE / 8) as usize))),
+            "a signal has interrupted thread {} as it read the clock, and this node has another kernel",
+            thread.tid
+        );
+        Ok(())
     }
 
     fn write_unpaged_pages(

@@ -15,6 +15,17 @@ pub fn create_all(batch: &mut Batch, live: &Live, clocks: Clocks) {
     // The kernel numbers later timers on from the last of these.
     let mut timers = Vec::from_iter(&live.timers);
     timers.sort_by_key(|timer| timer.id);
+    let deleted =
+        live.noted.last_timer.filter(|&last| timers.iter().all(|timer| timer.id < last)).map(|id| Timer {
+            id,
+            clock: CLOCK_MONOTONIC,
+            signal: 0,
+            value: 0,
+            notify: SIGEV_NONE,
+            thread: 0,
+            setting: [0; 4],
+        });
+    timers.extend(&deleted);
     for timer @ &Timer { id, clock, signal, value, notify, thread, setting } in timers {
         let mut pending = live.threads.iter().flat_map(|thread| &thread.pending).chain(&live.pending);
         let (flags, expiry) = first_expiry(timer, pending.any(|it| timer_of(it) == Some(id)), clocks);
@@ -35,6 +46,9 @@ pub fn create_all(batch: &mut Batch, live: &Live, clocks: Clocks) {
         batch.call(SYS_timer_create, &[clock as u64, event, wanted]);
         batch.prctl(PR_TIMER_CREATE_RESTORE_IDS, &[0]);
         batch.call(SYS_timer_settime, &[id as u64, flags as u64, setting]);
+    }
+    if let Some(Timer { id, .. }) = deleted {
+        batch.call(SYS_timer_delete, &[id as u64]);
     }
 }
 

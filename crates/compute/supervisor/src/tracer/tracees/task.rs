@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use sk_manifest::Noted;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::space::SpaceKey;
@@ -28,6 +29,8 @@ pub struct Task {
     pub shared_futex: SharedFutex,
     /// The latest timers that it has made for its own CPU time. The kernel does not show whose time such a timer counts.
     pub own_timers: Vec<i32>,
+    /// In a leader, for its process.
+    pub noted: Noted,
     pub exit_action: Option<ExitAction>,
     /// A `process_vm_writev` that it is making piece by piece.
     pub remote_write: Option<Box<RemoteWrite>>,
@@ -96,7 +99,9 @@ pub enum ExitAction {
     /// Keep the job from being saved, unless the call has failed, as one does that only probes for a feature.
     NoteUnsaved(&'static str),
     /// Take a new timer's id from this address.
-    NoteOwnTimer(u64),
+    NoteTimer(u64),
+    /// Note whom it has allowed to trace it, unless the call has failed.
+    NotePtracer,
     /// Free, lock or unlock the contents of the segment that it has changed.
     ListSegments,
     /// Let a futex word be evicted again, and see whether the call must be repeated.
@@ -113,6 +118,7 @@ impl Task {
             restart: Restart::default(),
             shared_futex: SharedFutex::default(),
             own_timers: Vec::new(),
+            noted: Noted::default(),
             exit_action: None,
             remote_write: None,
             must_pause: false,
