@@ -248,6 +248,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [variables-after-a-move](bugs/variables-after-a-move.md): a step that began after a move was given its job's old node list
 - [repeated-lines-among-others](bugs/repeated-lines-among-others.md): with `--open-mode=truncate`, a resume repeated lines in a shared output file
 - [a-snapshot-missed-a-waiting-write](bugs/a-snapshot-missed-a-waiting-write.md): a snapshot lacked a write that had waited for a buffer
+- [promises-under-moves](bugs/promises-under-moves.md): the tests under moves were ignored, and hid two bugs
+- [counts-across-a-move](bugs/counts-across-a-move.md): counts, CPU limits, timer ids and epoll edges began again at a move
 - [store-left-the-mtime](bugs/store-left-the-mtime.md): `make` missed a store to a mapping
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota

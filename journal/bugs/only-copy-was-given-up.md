@@ -8,6 +8,6 @@
 
 **Fix.** Only `give_up` reports a loss, and only on an answer that proves one. A shim that declines waits to be killed. After any placement group has lost its last holder, the leader asks the holders of each stored job's home group, and ends the job if none has it. The map alone would be no proof, since a node that was still copying the group carries on with what it has. `suspend` is also refused when `/tmp` cannot be saved on a full rack, as it was over a quota.
 
-**Test.** `a_suspended_job_outlives_a_node_that_loses_touch_while_it_restores_the_job`, `a_node_that_declines_a_job_says_why_and_reports_no_crash` and `a_suspended_job_fails_with_the_reason_after_the_whole_rack_has_restarted`. The cut and the full rack have only their scripts in `tests/reproductions`.
+**Test.** `a_suspended_job_outlives_a_node_that_loses_touch_while_it_restores_the_job`, `a_node_that_declines_a_job_says_why_and_reports_no_crash` and `a_suspended_job_fails_with_the_reason_after_the_whole_rack_has_restarted`. The last was not seen to fail for this reason. The cut and the full rack have only their scripts in `tests/reproductions`.
 
 **Cost.** A job that is offered to a node which cannot reach its checkpoint waits for the grace time before another is tried. A standby checkpoint whose output cannot be replayed takes three tries before its job begins again.

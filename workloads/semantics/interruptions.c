@@ -223,7 +223,7 @@ static void reset_once_bytes_have_come(int end) {
 
 static void write_until_reset(int ends[2]) {
     char *data = map(64 * MIB, 0);
-    reset_soon(ends[1]);
+    reset_once_bytes_have_come(ends[1]);
     CHECK(write(ends[0], data, 64 * MIB) > 0);
     FAILS(write(ends[0], data, 1), ECONNRESET);
 }

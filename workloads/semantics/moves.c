@@ -748,3 +748,27 @@ PROMISE(wait_in_a_handler_that_has_interrupted_the_vdso) {
     ualarm(1000, 1000);
     while (vdso) now();
 }
+
+PROMISE(a_move_joins_no_pieces_of_two_attachments) {
+    int segment = shmget(IPC_PRIVATE, 4 * MIB, 0600);
+    char *a = shmat(segment, NULL, 0), *b = shmat(segment, NULL, 0);
+    CHECK(shmctl(segment, IPC_RMID, NULL) == 0 && mremap(b + MIB, MIB, MIB, MREMAP_MAYMOVE | MREMAP_FIXED, a + MIB) == a + MIB);
+    fill(a, 4 * MIB, 1);
+    await_moves();
+    CHECK(shmdt(a) == 0 && holds_at(a + MIB, MIB, 1, MIB));
+}
+
+PROMISE(a_move_neither_repeats_nor_loses_an_edge) {
+    int idle = epoll_create1(0), due = epoll_create1(0), piped[2], paired[2];
+    CHECK(pipe(piped) == 0 && socketpair(AF_UNIX, SOCK_STREAM, 0, paired) == 0);
+    put(piped[1], "a"), put(paired[1], "b");
+    int files[] = {piped[0], paired[0], eventfd(1, 0)};
+    struct epoll_event events[3], wanted = {EPOLLIN | EPOLLOUT | EPOLLET};
+    for (int at = 0; at < 3; at++)
+        CHECK(!epoll_ctl(idle, EPOLL_CTL_ADD, files[at], &wanted) && !epoll_ctl(due, EPOLL_CTL_ADD, files[at], &wanted));
+    CHECK(epoll_wait(idle, events, 3, 0) == 3);
+    await_moves();
+    CHECK(epoll_wait(idle, events, 3, 0) == 0 && epoll_wait(due, events, 3, 0) == 3);
+    put(piped[1], "c");
+    CHECK(epoll_wait(idle, events, 3, 0) >= 1);
+}

@@ -15,7 +15,6 @@ use sk_protocol::manager::Request;
 use sk_protocol::size::GIB;
 use sk_protocol::storage::CodeFile;
 
-use crate::checkpoints::running_code;
 use crate::control::OutputMark;
 use crate::jobs::{Job, Running};
 use crate::monitor::Monitor;
@@ -176,8 +175,7 @@ async fn save(
     let (in_rack, in_tmp) = tokio::join!(files.orphans_among(held.in_rack), files.orphans_among(held.in_tmp));
     ensure!(in_rack.len() + in_tmp.len() <= ORPHANS_MAX, "it has over {ORPHANS_MAX} removed files open");
     // Libraries are left out, since one that is overwritten changes under a running job too.
-    let programs =
-        running_code(monitor, held.code.into_iter().filter(|file| file.is_program).collect()).await?;
+    let programs = files.running_code(held.code.into_iter().filter(|file| file.is_program).collect()).await?;
     ensure!(
         programs.len() <= PROGRAMS_MAX,
         "it runs over {PROGRAMS_MAX} different programs from the rack's files"

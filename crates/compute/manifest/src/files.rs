@@ -125,6 +125,9 @@ pub struct Watch {
     pub file: FileIndex,
     pub events: u32,
     pub data: u64,
+    /// For an edge-triggered entry, the events that hold and that the job has been told of.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub reported: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -115,6 +115,9 @@ pub struct Live {
     pub oom_score_adjustment: Option<i32>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub noted: Noted,
+    /// It has lately had signals that it ignores, so that the supervisor follows all its calls.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_watched: bool,
     /// The numbers in its `/proc/PID/io`, and those in its `schedstat`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub tallies: [Counters; 2],

@@ -25,7 +25,7 @@ impl Manifest {
                 State::Live(live) => {
                     (live.is_only_forked, live.oom_score_adjustment) = (false, None);
                     is_restricted |= live.noted.ptracer != 0;
-                    (live.noted, live.tallies) = Default::default();
+                    (live.noted, live.is_watched, live.tallies) = Default::default();
                     let of_process = [&mut live.usage.times, &mut live.usage_of_children.times];
                     for times in live.threads.iter_mut().map(|thread| &mut thread.times).chain(of_process) {
                         times.counts = Default::default();
@@ -37,6 +37,9 @@ impl Manifest {
             }
         }
         for file in &mut self.files {
+            if let FileKind::Epoll { watches } = &mut file.kind {
+                watches.iter_mut().for_each(|watch| watch.reported = 0);
+            }
             if let FileKind::Socket(Socket { state: SocketState::Connected { undelivered, .. }, .. }) =
                 &mut file.kind
             {

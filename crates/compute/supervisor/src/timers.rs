@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use sk_manifest::Live;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use crate::procfs::signal_set;
@@ -45,11 +46,33 @@ impl Timers {
         };
         let is_dated = matches!(timer, Timer::Posix(_)) && b as i32 & libc::TIMER_ABSTIME != 0;
         self.0.remove(&timer);
-        if (seconds, fraction) != (0, 0)
-            && self.0.len() < MOST_TIMERS
-            && let Some(first) = now.checked_add(Duration::from_secs(if is_dated { 0 } else { seconds }))
+        if (seconds, fraction) != (0, 0) {
+            self.insert(timer, now, if is_dated { 0 } else { seconds }, period != [0, 0]);
+        }
+    }
+
+    /// Those of a process that has just been rebuilt.
+    pub fn of(live: &Live, now: Instant) -> Self {
+        let intervals = [libc::SIGALRM, libc::SIGVTALRM, libc::SIGPROF]
+            .map(Timer::Interval)
+            .into_iter()
+            .zip(live.interval_timers);
+        let mut timers = Self::default();
+        for (timer, setting) in
+            intervals.chain(live.timers.iter().map(|it| (Timer::Posix(it.id), it.setting)))
         {
-            self.0.insert(timer, Firing { first, is_periodic: period != [0, 0] });
+            if setting != [0; 4] {
+                timers.insert(timer, now, setting[2], setting[..2] != [0, 0]);
+            }
+        }
+        timers
+    }
+
+    fn insert(&mut self, timer: Timer, now: Instant, seconds: u64, is_periodic: bool) {
+        if let Some(first) =
+            now.checked_add(Duration::from_secs(seconds)).filter(|_| self.0.len() < MOST_TIMERS)
+        {
+            self.0.insert(timer, Firing { first, is_periodic });
         }
     }
 

@@ -73,6 +73,8 @@ promises! {
     no_clock_goes_back_at_a_move,
     a_zombie_keeps_its_cpu_time_over_a_move,
     no_count_goes_back_at_a_move,
+    a_move_joins_no_pieces_of_two_attachments,
+    a_move_neither_repeats_nor_loses_an_edge,
     a_deleted_timers_id_is_not_given_again_after_a_move,
     a_move_keeps_the_permission_to_read_a_process,
 }
@@ -239,4 +241,17 @@ while not os.path.exists("/rack/" + os.environ["SLURM_JOB_ID"]): time.sleep(0.02
     let id = submit(&rack, "", "echo ready; exec sleep 1000");
     wait_until("it is ready", || log(&rack, &id) == "ready\n");
     rack.cli(&format!("inspect --movable {id}")).succeeded();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_pipes_link_in_proc_agrees_with_stat_after_a_move() {
+        let script = r#"true | { here=$(uname -n); while [ "$(uname -n)" = "$here" ]; do sleep 0.01; done
+            readlink /proc/self/fd/0; stat -Lc 'pipe:[%i]' /proc/self/fd/0; }"#;
+        let (output, _) = run_while_moving(&Rack::up("--compute 2"), "", script, Duration::from_secs(1));
+        let (link, by_stat) = output.trim().split_once('\n').unwrap();
+        sk_testkit::must_fail_with("they differ", || assert_eq!(link, by_stat, "they differ"));
+    }
 }

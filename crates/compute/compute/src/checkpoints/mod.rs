@@ -18,7 +18,6 @@ use sk_protocol::codec;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::Progress;
 use sk_protocol::memory::JobKey;
-use sk_protocol::storage::CodeFile;
 use sk_protocol::storage::TAILS_SINCE;
 
 use crate::jobs::{Job, Presence, Running};
@@ -96,7 +95,7 @@ async fn save(
     let (saved, output_mark) = unless_ended(job, freeze).await?;
     let flushed = began.elapsed();
     running.shim.refresh().await?;
-    let code = running_code(monitor, saved.code).await?;
+    let code = files.running_code(saved.code).await?;
     let was_protected = purpose == Purpose::Standby || presence.checkpoint.is_some();
     let progress = Progress {
         was_protected,
@@ -122,12 +121,6 @@ async fn save(
     presence.checkpoint = Some((files.save_checkpoint(mounts, &running.files, plan).await?, generation));
     tracing::info!(job = %attempt.job, ?purpose, ?flushed, paused = ?began.elapsed(), "a checkpoint was taken");
     Ok((folder, progress))
-}
-
-/// Adds the versions that a frozen job runs, and fails if no node could give it those again.
-pub async fn running_code(monitor: &Monitor, files: Vec<CodeFile>) -> anyhow::Result<Vec<CodeFile>> {
-    let files = monitor.files.with_running_versions(files).await?;
-    monitor.files.find_overwritten(&files).await?.map_or(Ok(files), |reason| bail!(reason))
 }
 
 /// Frees the pages of all checkpoints but the present one, and lets the job run.

@@ -5,8 +5,9 @@ use sk_protocol::storage::CodeFile;
 use crate::{FileClient, Result};
 
 impl FileClient {
-    /// Fills in the version that a frozen job runs of each file. It leaves out those that are being written on this node.
-    pub async fn with_running_versions(&self, files: Vec<CodeFile>) -> Result<Vec<CodeFile>> {
+    /// Fills in the version that a frozen job runs of each file. It leaves out those that are being written on this node,
+    /// and fails if no node could give the job one of the others again.
+    pub async fn running_code(&self, files: Vec<CodeFile>) -> anyhow::Result<Vec<CodeFile>> {
         let mut found = Vec::new();
         for file in files {
             let inode = self.0.inodes.get(file.inode)?;
@@ -21,7 +22,7 @@ impl FileClient {
             };
             found.push(CodeFile { version, ..file });
         }
-        Ok(found)
+        self.find_overwritten(&found).await?.map_or(Ok(found), |reason| anyhow::bail!(reason))
     }
 
     /// If one of the files has another version by now, this says so in words for the job's user.

@@ -18,7 +18,8 @@ use crate::procfs;
 const SIGHTINGS_NEEDED: usize = 3;
 const NAPS_MAX: usize = 24;
 const LOOK_INTERVAL: Duration = Duration::from_micros(30);
-const FALLING_ASLEEP_MAX: Duration = Duration::from_millis(250);
+/// On crowded CPUs a thread can wait long for its turn. Giving up sooner saves nothing, since it needs that turn to stop again.
+const FALLING_ASLEEP_MAX: Duration = Duration::from_secs(5);
 
 pub enum Finding {
     Deadline(Instant),

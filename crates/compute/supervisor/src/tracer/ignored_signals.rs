@@ -19,7 +19,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 use super::tracees::{ExitAction, Task, Tracees};
 use crate::procfs::{self, Signals, signal_set};
 
-const WATCH_TIME: Duration = Duration::from_secs(10);
+pub const WATCH_TIME: Duration = Duration::from_secs(10);
 
 /// Collects a dead thread. If it was the last of its process, the kernel signals the parent during this call.
 pub fn reap(tracees: &mut Tracees, dead: Tracee) {

@@ -41,6 +41,7 @@ mod scan;
 mod seals;
 mod signal_waits;
 mod signals;
+mod spent_edges;
 mod thread_settings;
 mod thread_stops;
 mod tracees;

@@ -118,7 +118,10 @@ impl Trap<'_> {
             | Call::Submit { .. }
             | Call::ReceiveAll
             | Call::Futex { changed: Some(_), .. } => self.tracees.admit(tracee, Stop::Trapped),
-            Call::SystemInformation(_) | Call::AskOfSocket | Call::SetTimer { is_dated: true } | Call::DatedSleep => {
+            Call::SystemInformation(_)
+            | Call::AskOfSocket
+            | Call::SetTimer { is_dated: true }
+            | Call::DatedSleep => {
                 self.remote_writes.admit_store(self.tracees, tracee, Stop::Trapped)
                     && self.tracees.admit(tracee, Stop::Trapped)
             }

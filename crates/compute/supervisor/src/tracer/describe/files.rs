@@ -23,6 +23,7 @@ use crate::batch::Caller;
 use crate::identity::Identity;
 use crate::job::Job;
 use crate::procfs::{self, Fields};
+use crate::tracer::spent_edges;
 
 /// In any file system, a listing that is continued from here is over.
 const END_OF_FOLDER: u64 = i64::MAX as u64;
@@ -126,6 +127,11 @@ impl<'a> Files<'a> {
             }
         }
         Ok(self.mapped[&(inode, may_write)])
+    }
+
+    /// Gives another open file that is like this one.
+    pub fn reopened(&mut self, file: FileIndex) -> FileIndex {
+        self.add(self.all[file.0].flags, self.all[file.0].kind.clone())
     }
 
     fn note_if_mappable(&mut self, holder: Holder) {
@@ -293,12 +299,17 @@ impl<'a> Files<'a> {
             if can_hang_up && word(2, 16)? & libc::EPOLLHUP as u64 == 0 {
                 return not_now("it has a one-shot epoll entry that has fired, and has yet to be set again");
             }
-            watches.push(Watch {
+            let watch = Watch {
                 number,
                 file: self.holders[place].file,
                 events: word(2, 16)? as u32,
                 data: word(4, 16)?,
-            });
+                reported: 0,
+            };
+            let [file, set] = [self.holders[place], epoll].map(|it| (it.process, it.number));
+            let reported =
+                spent_edges::reported(&watch, &self.all[watch.file.0].kind, &self.inodes.all, file, set)?;
+            watches.push(Watch { reported, ..watch });
         }
         Ok(watches)
     }

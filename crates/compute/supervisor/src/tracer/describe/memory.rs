@@ -1,5 +1,6 @@
 //! A process's mappings, and the job's System V objects.
 
+use std::collections::HashMap;
 use std::fs;
 use std::io;
 use std::ops::Range;
@@ -69,6 +70,16 @@ pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<Add
         });
     }
     let paging = paged.save(|file| files.for_mapping(&procfs::own_path(file), false))?;
+    // The kernel would join neighbouring pieces of two attachments if they had one open file, and `shmdt` would take both.
+    let mut own_files = HashMap::new();
+    for piece in &paging.attachments {
+        let first = mappings.partition_point(|it| it.range.start < piece.range.start);
+        for mapping in mappings[first..].iter_mut().take_while(|it| it.range.start < piece.range.end) {
+            if let Backing::File { file, .. } = &mut mapping.backing {
+                *file = *own_files.entry((piece.placeholder, *file)).or_insert_with(|| files.reopened(*file));
+            }
+        }
+    }
     let mut stat = procfs::stat(process.0)?;
     stat[0] = paging.heap[1];
     Ok(AddressSpace {

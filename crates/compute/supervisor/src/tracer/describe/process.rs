@@ -51,6 +51,7 @@ pub fn describe(
         used_shared_memory: job.shared_files.touches().save(process.0 as u32),
         is_only_forked: procfs::stat(process.0)?[9] & PF_FORKNOEXEC as u64 != 0,
         noted: tracees.task(process).noted,
+        is_watched: tracees.task(process).watched_until.is_some(),
         tallies: job.sizes.borrow().counters.shown_tallies(process),
         ..Live::default()
     };

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use libc::*;
@@ -21,8 +22,10 @@ use crate::job::Job;
 use crate::paged::{MOST_ARGUMENT_BYTES, Paged, is_ordinary};
 use crate::sizes::Subject;
 use crate::stops::Stops;
-use crate::tracer::adoption;
+use crate::timers::Timers;
+use crate::tracer::ignored_signals::WATCH_TIME;
 use crate::tracer::tracees::{Memory, Tracees};
+use crate::tracer::{adoption, spent_edges};
 
 const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
 /// The only registers that a process must ask for: those of AMX.
@@ -54,7 +57,9 @@ impl Rebuilt<'_> {
         self.adopt(from, &paged_files).context("its memory could not be paged")?;
         self.restore_settings()?;
         let process = self.leader().tracee;
-        self.tracees.task_mut(process).noted = live.noted;
+        let leader = self.tracees.task_mut(process);
+        (leader.noted, leader.timers) = (live.noted, Timers::of(live, Instant::now()));
+        leader.watched_until = live.is_watched.then(|| Instant::now() + WATCH_TIME);
         for mapping in
             live.space.mappings.iter().filter(|it| it.lock_flags.is_some() && it.flags & MAP_SHARED != 0)
         {
@@ -98,7 +103,10 @@ impl Rebuilt<'_> {
                         .next()
                         .map_or(is_first, |it| std::ptr::eq(it, live))
                 };
-                for watch in watches.iter().filter(is_own) {
+                let process = self.leader().tracee;
+                let (spent, others): (Vec<_>, Vec<_>) = (watches.iter().filter(is_own))
+                    .partition(|watch| spent_edges::is_spent(watch, process, stash.file(watch.file) as i32));
+                for (added, watch) in (1..).zip(spent.iter().chain(&others)) {
                     let event =
                         batch.put(&[&watch.events.to_ne_bytes()[..], &watch.data.to_ne_bytes()].concat());
                     batch.call(SYS_dup3, &[stash.file(watch.file), watch.number as u64]);
@@ -107,6 +115,10 @@ impl Rebuilt<'_> {
                         &[stash.file(file), EPOLL_CTL_ADD as u64, watch.number as u64, event],
                     );
                     batch.call(SYS_close, &[watch.number as u64]);
+                    if added == spent.len() {
+                        let events = batch.reserve(2 * added);
+                        batch.call(SYS_epoll_wait, &[stash.file(file), events, added as u64, 0]);
+                    }
                 }
             }
         }
