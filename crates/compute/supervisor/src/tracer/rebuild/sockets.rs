@@ -28,14 +28,19 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
     let all =
         || (0..manifest.files.len()).map(FileIndex).filter_map(|index| Some((index, socket_at(index)?)));
 
+    let listeners = all().filter(|(_, it)| matches!(it.state, SocketState::Listening { .. }));
+    let listening_ports: Vec<_> = listeners.filter_map(|(_, it)| port_of(it)).collect();
     let mut local = LocalConnections::default();
     // Connections come before listeners, since each borrows the address of one of its ends to listen at.
     for (index, socket) in all() {
         let SocketState::Connected { peer, .. } = socket.state else { continue };
-        // The end that has `SO_REUSEADDR` was most likely the server's, and is again.
+        // The server's end must be the one that listens again, since strangers' connections may share a client's port. It has
+        // a listener's port, or else most likely `SO_REUSEADDR`.
         let rank = |index: FileIndex| {
             let mut options = socket_at(index).into_iter().flat_map(|it| &it.options);
-            (options.all(|it| (it.level, it.name) != (SOL_SOCKET, SO_REUSEADDR)), index.0)
+            let is_accepted =
+                socket_at(index).and_then(port_of).is_some_and(|port| listening_ports.contains(&port));
+            (!is_accepted, options.all(|it| (it.level, it.name) != (SOL_SOCKET, SO_REUSEADDR)), index.0)
         };
         if peer.is_none_or(|peer| rank(peer) > rank(index)) {
             let other = peer.and_then(socket_at);
@@ -81,6 +86,10 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
         );
     }
     Ok(seed.run(batch).map(drop)?)
+}
+
+fn port_of(socket: &Socket) -> Option<&[u8]> {
+    socket.address.as_ref().filter(|_| socket.family != AF_UNIX)?.get(2..4)
 }
 
 fn set_option(batch: &mut Batch, descriptor: u64, level: i32, name: i32, value: &[u8]) {
