@@ -33,7 +33,7 @@ int main(int count, char **arguments) {
             puts(promises[i].name);
         } else if (strcmp(arguments[1], promises[i].name) == 0) {
             argument = arguments[2];
-            if ((owes_move = getenv("MOVES"))) await_other_host("ready\n");
+            if ((owes_move = getenv("MOVES"))) unsetenv("MOVES"), await_other_host("ready\n");
             promises[i].check();
             return 0;
         }

@@ -4,11 +4,12 @@
 //! back. So in a resumed job the calls that give those are trapped, and their results corrected.
 
 use std::collections::HashMap;
+use std::io;
 use std::time::Duration;
 
 use libc::*;
 use sk_manifest::{CpuTimes, PeerCredentials, Pid};
-use sk_sys::ptrace::Registers;
+use sk_sys::ptrace::{Registers, Tracee};
 
 use crate::registers::arguments;
 use crate::subreapers::waited_for;
@@ -150,6 +151,11 @@ impl Resumed {
         };
         Some(if clock & 3 == CLOCK_OF_USER_TIME { times.user } else { times.total() })
     }
+}
+
+/// The CPU time that this kernel has counted.
+pub fn time_on_this_node(process: Tracee) -> io::Result<Duration> {
+    Ok(nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(process.0))?.now()?.into())
 }
 
 fn add_to_usage(memory: &ThreadMemory, address: u64, earlier: CpuTimes) -> Option<Correction> {

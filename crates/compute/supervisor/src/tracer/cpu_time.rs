@@ -13,6 +13,7 @@ use super::tracees::Tracees;
 use super::virtual_node;
 use crate::job::Job;
 use crate::procfs;
+use crate::resumed::time_on_this_node;
 
 /// How often [`enforce_limits`] should be called. Limits are in whole seconds.
 pub const LIMITS_PERIOD: Duration = Duration::from_millis(100);
@@ -71,7 +72,7 @@ pub fn enforce_limits(job: &Job, tracees: &Tracees) {
 fn enforce_limit(process: Tracee, earlier: Duration) -> io::Result<()> {
     let Rlimit { current, maximum } = procfs::Limits::of(process.0)?.get("Max cpu time")?;
     let Some((soft, pid)) = current.zip(Pid::from_raw(process.0)) else { return Ok(()) };
-    let seconds = earlier.saturating_add(on_this_node(process)?).as_secs();
+    let seconds = earlier.saturating_add(time_on_this_node(process)?).as_secs();
     if maximum.is_some_and(|hard| seconds >= hard) {
         kill_process(pid, Signal::KILL)?;
     } else if seconds >= soft {
@@ -79,8 +80,4 @@ fn enforce_limit(process: Tracee, earlier: Duration) -> io::Result<()> {
         kill_process(pid, Signal::XCPU)?;
     }
     Ok(())
-}
-
-pub fn on_this_node(process: Tracee) -> io::Result<Duration> {
-    Ok(nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(process.0))?.now()?.into())
 }

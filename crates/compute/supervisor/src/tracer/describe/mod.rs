@@ -137,7 +137,7 @@ fn times_of_zombie(process: Tracee, counts: [u64; 10]) -> std::io::Result<CpuTim
     let [system, childrens_user, childrens_system] =
         [15, 16, 17].map(|number| Duration::from_millis(fields[number] * 10));
     // Its clock is exact, and `stat` has only whole ticks.
-    let total = super::cpu_time::on_this_node(process)?;
+    let total = crate::resumed::time_on_this_node(process)?;
     Ok(CpuTimes {
         user: total.saturating_sub(system) + childrens_user,
         system: system + childrens_system,
