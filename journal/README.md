@@ -424,6 +424,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [urgent-job-waited-for-its-victim](bugs/urgent-job-waited-for-its-victim.md): an urgent job waited for ever for a lock file of the job that had made way.
 - [moved-manager-was-never-found](bugs/moved-manager-was-never-found.md): nodes kept a manager's old address for as long as they ran.
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
+- [detached-workers-were-charged-singly](bugs/detached-workers-were-charged-singly.md): a checkpoint charged detached workers once each for the pages that they shared
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
 - [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused for a job that kept starting programs, and beside many timers

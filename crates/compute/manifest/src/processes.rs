@@ -52,6 +52,7 @@ pub struct Process {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a live process takes far more, in its box")]
 pub enum State {
     Live(Box<Live>),
     Zombie {

@@ -142,6 +142,11 @@ fn a_suspended_job_outlives_a_change_to_a_program_that_it_only_reads() {
 }
 
 #[test]
+fn a_checkpoint_does_not_kill_a_job_of_detached_workers() {
+    assert_holds("checkpoint_kills_a_job_of_detached_workers");
+}
+
+#[test]
 fn a_job_whose_timer_signals_one_thread_is_moved_and_resumed() {
     assert_holds("job_with_a_timer_thread_cannot_be_resumed");
 }

@@ -73,6 +73,11 @@ pub fn is_still(pid: i32) -> bool {
     stat_field(pid, 3).map_or(true, |state| matches!(&*state, "t" | "Z" | "X"))
 }
 
+/// Whether it has executed no program since its fork.
+pub fn is_only_forked(pid: i32) -> io::Result<bool> {
+    Ok(stat(pid)?[9] & libc::PF_FORKNOEXEC as u64 != 0)
+}
+
 /// Whether it is in a wait that a signal would end.
 pub fn is_asleep(pid: i32) -> bool {
     stat_field(pid, 3).is_ok_and(|state| state == "S")

@@ -34,6 +34,7 @@ pub fn is_needed(job: &Job, tracees: &mut Tracees, tracee: Tracee, call: &Layout
         return Ok(true);
     }
     if *call == LayoutCall::Fork && is_crowded_by_a_copy_of(job, tracees, tracee)? {
+        want_forebears_adopted(tracees, tracee);
         return Ok(true);
     }
     let Some(light) = tracees.space_of_mut(tracee).light_mut() else { return Ok(false) };
@@ -48,6 +49,20 @@ fn is_crowded_by_a_copy_of(job: &Job, tracees: &mut Tracees, tracee: Tracee) -> 
     light.note_measurement(procfs::sizes(tracee.0)?.anonymous_resident_bytes);
     let copy = light.resident_bytes;
     Ok(tracees.light_bytes() + copy > job.light_fork_limit())
+}
+
+/// For the processes of which this one is a copy. Otherwise each of their later children could be adopted by itself too, and
+/// the pager would store and charge the pages that they all share once for each.
+fn want_forebears_adopted(tracees: &mut Tracees, tracee: Tracee) {
+    let mut process = tracees.task(tracee).process;
+    while procfs::is_only_forked(process.0).unwrap_or(false)
+        && let Some(parent) = procfs::parent(process.0).map(Tracee).filter(|&it| tracees.contains(it))
+    {
+        if let Some(light) = tracees.space_of_mut(parent).light_mut().filter(|it| !it.stays_light()) {
+            light.is_wanted = true;
+        }
+        process = parent;
+    }
 }
 
 /// Says why the job's light processes cannot all be adopted, or why that could harm it. It then cannot be saved.

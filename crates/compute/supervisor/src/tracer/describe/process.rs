@@ -49,7 +49,7 @@ pub fn describe(
         timers: timers::list(process)?,
         counters: Some(job.sizes.borrow().counters.shown(Subject::whole(process))?),
         used_shared_memory: job.shared_files.touches().save(process.0 as u32),
-        is_only_forked: procfs::stat(process.0)?[9] & PF_FORKNOEXEC as u64 != 0,
+        is_only_forked: procfs::is_only_forked(process.0)?,
         noted: tracees.task(process).noted,
         is_watched: tracees.task(process).watched_until.is_some(),
         tallies: job.sizes.borrow().counters.shown_tallies(process),
