@@ -137,6 +137,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [checking-the-new-formats](checking-the-new-formats.md): what independent reading, and clients' records under faults, found in the conversion, the archive and the new leader
 - [checking-moves-and-lent-names](checking-moves-and-lent-names.md): the same for moves, preemption, held frames and the faster file client
 - [checking-checkpoints-and-snapshots](checking-checkpoints-and-snapshots.md): the same for checkpoints, guards, snapshots, login leases and images
+- [the-mix-under-checkpoints](the-mix-under-checkpoints.md): the nine jobs with a checkpoint every 3 s, and little memory to spare
 - [checking-the-last-build](checking-the-last-build.md): what the last independent check found
 - [ten-times-the-size](ten-times-the-size.md): what would break first
 - [the-full-rack](the-full-rack.md): moves, resumes, lost domains and an upgrade on 128 separate machines, and a job of 200 GB
@@ -427,7 +428,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [detached-workers-were-charged-singly](bugs/detached-workers-were-charged-singly.md): a checkpoint charged detached workers once each for the pages that they shared
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
-- [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused for a job that kept starting programs, and beside many timers
+- [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused beside many timers, and voided by another's new file
 - [suspended-on-a-full-rack](bugs/suspended-on-a-full-rack.md): a suspension on a full rack killed a job that had unsaved files in `/tmp`
 - [killed-for-lack-of-an-agent](bugs/killed-for-lack-of-an-agent.md): a job under `ulimit -v` or its own filter was killed when it needed paging.
 - [repair-of-tmp-took-the-writers-room](bugs/repair-of-tmp-took-the-writers-room.md): repairing `/tmp` gave other jobs `ENOSPC`

@@ -9,6 +9,6 @@
 **Fix.** A job's writes are saved once before it is first frozen, which also shows that the storage nodes answer. A neighbour's writes are only committed, and not announced. Each wait for other machines during the pause ends after 7 s, as a refusal.
 A lost write of which the job has yet to hear now refuses the checkpoint too. It used to kill the job.
 
-**Test.** `no_job_is_frozen_while_a_silent_login_machine_holds_up_its_own_or_a_neighbours_writes`, `a_job_runs_on_while_its_move_waits_for_silent_storage_nodes`. In the two reproductions, the job now stands still for 0.1 and 0.2 s.
+**Test.** `no_job_is_frozen_while_a_silent_login_machine_holds_up_its_own_or_a_neighbours_writes`, `a_job_runs_on_while_its_move_waits_for_silent_storage_nodes`. Both fail without the fix. In the two reproductions, the job now stands still for 0.1 and 0.2 s.
 
 **Cost.** One more flush before the pause, which was not timed. If most storage nodes fall silent within the pause itself, the job still waits for them.

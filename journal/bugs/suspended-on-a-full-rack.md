@@ -11,3 +11,6 @@
 **Test.** `a_suspension_on_a_full_rack_harms_no_job`, whose script failed without the fix.
 
 **Cost.** A preemption waits until the job's `/tmp` is saved, which was not timed.
+
+**The same mistake elsewhere.** A refused move killed such a job too. Its manifest waited 4 s for room while the job was frozen, and the job's file was sent and refused meanwhile.
+Writes that are refused while their job is frozen to be saved, or within 5 s of that, are now sent again later. The test tries two moves first.

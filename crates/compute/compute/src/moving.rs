@@ -157,13 +157,16 @@ async fn save(
     job.drain_output().await;
     running.shim.flush().await?;
     let flushed = began.elapsed();
-    let held = running.shim.save(checkpoint_path(monitor, checkpoint)).await??;
-    if let Some(generation) = generation {
-        running.shim.order(FreezerOrder::Keep(generation)).await?;
-    }
-    job.clock.set_running(false);
-    let saved = began.elapsed();
-    let output_mark = drain_frozen_output(job).await?;
+    let freeze = async {
+        let held = running.shim.save(checkpoint_path(monitor, checkpoint)).await??;
+        if let Some(generation) = generation {
+            running.shim.order(FreezerOrder::Keep(generation)).await?;
+        }
+        job.clock.set_running(false);
+        let saved = began.elapsed();
+        anyhow::Ok((held, saved, drain_frozen_output(job).await?))
+    };
+    let (held, saved, output_mark) = files.sparing_scratch(job.node.attempt, freeze).await?;
     let shared = FileClient::unless_held_up(files.save_shared_files(&running.files, false));
     let (tmp, own) = (files.offer_scratch(mounts, job.node.attempt), files.offer_scratch(mounts, checkpoint));
     tokio::try_join!(shared, async { Ok(tokio::try_join!(tmp, own)?) })

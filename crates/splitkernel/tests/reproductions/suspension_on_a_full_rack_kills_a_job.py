@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """Promise: a job that cannot be saved "runs on unharmed" (docs/suspending.md).
 
-The rack's disks fill up. A job that keeps small files in /tmp for two seconds each never has to send them. It is suspended and resumed.
-compute/src/suspension.rs refuses only for OverQuota, so for NoSpace the job is frozen in place, and its writes are refused for good.
-Right: the job completes. CONTROL=1 leaves out the suspension.
+The rack's disks fill up. A job that keeps small files in /tmp for two seconds each never has to send them. It is moved, suspended and resumed.
+Right: the job completes. CONTROL=1 leaves those out.
 """
 
 import os
@@ -21,7 +20,7 @@ while not os.path.exists('/rack/go'):
     assert open('/tmp/a', 'rb').read() == b'x' * 99000
     os.unlink('/tmp/a')
 """
-with Rack(compute=1, extra=["--node-disk", "64M"]) as rack:
+with Rack(compute=2, extra=["--node-disk", "64M"]) as rack:
     job = rack.sk("submit", "--parsable", "--mem=64M", "--", "python3", "-c", WORK).strip()
     need(within(20, lambda: "ready" in rack.attempt("logs", job)[1]), "the job did not start")
     for size in 1 << 20, 50000:
@@ -32,7 +31,8 @@ with Rack(compute=1, extra=["--node-disk", "64M"]) as rack:
         except OSError:
             pass
     if not os.environ.get("CONTROL"):
-        print("suspend:", rack.attempt("suspend", job, timeout=30))
+        for order in "move", "move", "suspend":
+            print(order, rack.attempt(order, job, timeout=30))
     time.sleep(14)
     for path in rack.files.glob("fill-*"):
         path.unlink()

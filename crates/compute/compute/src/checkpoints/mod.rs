@@ -92,7 +92,7 @@ async fn save(
         }
         kept.map(|()| (saved, output_mark))
     };
-    let (saved, output_mark) = unless_ended(job, freeze).await?;
+    let (saved, output_mark) = files.sparing_scratch(attempt, unless_ended(job, freeze)).await?;
     let flushed = began.elapsed();
     running.shim.refresh().await?;
     let code = files.running_code(saved.code).await?;

@@ -44,6 +44,18 @@ impl FileClient {
         self.0.scratch.offer(attempt).await
     }
 
+    /// Runs a step for which the job is frozen. Meanwhile no write to its `/tmp` is lost for lack of room or quota.
+    pub async fn sparing_scratch<T>(&self, attempt: AttemptId, step: impl Future<Output = T>) -> T {
+        let mut step = std::pin::pin!(step);
+        loop {
+            self.0.inodes.in_scratch(attempt).into_iter().for_each(|inode| inode.reprieve.note_frozen_job());
+            if let Ok(outcome) = tokio::time::timeout(crate::inode::SCRATCH_WRITE_DELAY / 5, &mut step).await
+            {
+                return outcome;
+            }
+        }
+    }
+
     /// Saves a frozen job's writes to its `/tmp`. If they find no room it fails, and the job has some seconds to delete them.
     pub async fn settle_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
         let inodes =

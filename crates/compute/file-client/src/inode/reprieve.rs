@@ -3,7 +3,7 @@
 //! Left alone, the job might have deleted the file before it was sent. So the refusal goes to whoever hurried the writes,
 //! and they get the time that they would have had.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_protocol::storage::FileError;
@@ -15,18 +15,26 @@ use super::Inode;
 pub const SCRATCH_WRITE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub struct Reprieve(Mutex<Option<oneshot::Sender<FileError>>>);
+pub struct Reprieve {
+    listener: Mutex<Option<oneshot::Sender<FileError>>>,
+    /// When the file's job was last known to be frozen, and so unable to delete it.
+    frozen_at: Mutex<Option<Instant>>,
+}
 
 impl Reprieve {
     /// The next refusal goes to the receiver, and loses no writes even if that has been dropped.
     pub fn grant(&self) -> oneshot::Receiver<FileError> {
         let (sender, receiver) = oneshot::channel();
-        *self.0.lock() = Some(sender);
+        *self.listener.lock() = Some(sender);
         receiver
     }
 
+    pub fn note_frozen_job(&self) {
+        *self.frozen_at.lock() = Some(Instant::now());
+    }
+
     pub fn withdraw(&self) {
-        self.0.lock().take();
+        self.listener.lock().take();
     }
 }
 
@@ -36,8 +44,13 @@ impl Inode {
         if !matches!(error, FileError::OverQuota | FileError::NoSpace) {
             return false;
         }
-        let Some(sender) = self.reprieve.0.lock().take() else { return false };
-        _ = sender.send(error);
+        let was_frozen = self.reprieve.frozen_at.lock().is_some_and(|at| at.elapsed() < SCRATCH_WRITE_DELAY);
+        let listener = self.reprieve.listener.lock().take();
+        match listener {
+            Some(listener) => _ = listener.send(error),
+            None if was_frozen => {}
+            None => return false,
+        }
         tokio::time::sleep(SCRATCH_WRITE_DELAY).await;
         true
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::charges::Charges;
-use super::tracees::{ExitAction, Memory, SpaceKey, Tracees};
+use super::tracees::{ExitAction, Memory, Tracees};
 use super::{cpu_time, file_mappings, ignored_signals};
 use crate::PagingRequest;
 use crate::filter::LARGE_FILE_MAPPING;
@@ -33,8 +33,6 @@ pub struct Scan {
     paging_requests: Receiver<PagingRequest>,
     /// The one that is being carried out.
     paging_request: Option<PagingRequest>,
-    /// That request is for the spaces up to this one. A job that keeps starting programs always has a newer one unpaged.
-    last_requested: Option<SpaceKey>,
 }
 
 impl Scan {
@@ -47,7 +45,6 @@ impl Scan {
             cpu_limits_due: now,
             paging_requests,
             paging_request: None,
-            last_requested: None,
         }
     }
 
@@ -111,8 +108,6 @@ impl Scan {
     fn choose_processes_to_page(&mut self, tracees: &mut Tracees) {
         if self.paging_request.is_none() {
             self.paging_request = self.paging_requests.try_recv().ok();
-            self.last_requested =
-                self.paging_request.as_ref().and_then(|_| tracees.spaces_mut().map(|(key, _)| key).max());
         }
         if let Some(report) = &self.paging_request
             && let Some(obstacle) = super::adoption::obstacle_to_saving(&self.job, tracees)
@@ -120,7 +115,7 @@ impl Scan {
             _ = report.try_send(Err(obstacle));
             self.paging_request = None;
         }
-        let mut total = tracees.light_bytes();
+        let (mut total, wants_all) = (tracees.light_bytes(), self.paging_request.is_some());
         let (mut lights, mut wanted) = (Vec::new(), Vec::new());
         for space in tracees.spaces() {
             match (&space.memory, tracees.running_user(space)) {
@@ -131,8 +126,7 @@ impl Scan {
                 _ => {}
             }
         }
-        let is_requested = |&user| Some(tracees.task(user).space) <= self.last_requested;
-        if !lights.iter().map(|(_, user)| user).chain(&wanted).any(is_requested) {
+        if lights.is_empty() && wanted.is_empty() {
             self.paging_request.take().map(|report| report.try_send(Ok(())));
         }
         lights.sort_by_key(|&(bytes, _)| Reverse(bytes));
@@ -140,7 +134,7 @@ impl Scan {
             if bytes > self.job.light_process_limit() || total > self.job.light_total_limit() {
                 total -= bytes;
                 wanted.push(user);
-            } else if self.is_paging_all() {
+            } else if wants_all {
                 tracees.space_of_mut(user).want_for_saving();
                 tracees.pause(user);
             }

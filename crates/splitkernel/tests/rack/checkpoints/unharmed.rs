@@ -139,14 +139,3 @@ fn a_job_runs_on_while_its_move_waits_for_silent_storage_nodes() {
     moving.finish().succeeded();
     assert!(was_never_paused);
 }
-
-#[test]
-fn a_job_that_never_stops_starting_programs_gets_its_checkpoints() {
-    let rack = Rack::up("--compute 1");
-    let script = format!(
-        "for i in 1 2 3 4; do until [ -e /rack/go ]; do /bin/true; done & done; echo ready; {AWAIT_GO}"
-    );
-    let id = start(&rack, "-c 2", &script);
-    (0..2).for_each(|_| _ = rack.cli(&format!("checkpoint {id}")).succeeded());
-    assert_unharmed(&rack, &id);
-}

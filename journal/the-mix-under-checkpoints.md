@@ -1,0 +1,30 @@
+# The mix under frequent checkpoints
+
+Checkpoints [had killed jobs for memory](bugs/checkpoint-killed-its-job.md), so we ran each job of the mix with little to spare: `sbatch -c4 --checkpoint-every 0:03`, and a `--mem` of 1.25 times its native peak.
+That peak is the larger of its largest process's resident size and the sampled sum of its processes' proportional sizes. Each run had new data at full scale, and a new rack on the job's own four CPUs of a crowded host.
+
+All 18 runs completed with the native output, and no checkpoint was refused. The first nine were made with d183e28f, before [files were saved ahead of the pause](bugs/frozen-for-a-silent-machine.md). No job was made to resume.
+The times are single runs beside other work, so they show nothing about speed.
+
+| Build | Job | Seed | Native peak | Reported peak | Native time | On the rack | Checkpoints |
+|---|---|---|---|---|---|---|---|
+| Before | sort | 486924296 | 703M | 716M | 10 s | 12 s | 3 |
+| Before | polars | 261702552 | 2037M | 1940M | 7 s | 14 s | 3 |
+| Before | matmul | 998684296 | 865M | 865M | 8 s | 13 s | 2 |
+| Before | xz | 1020820797 | 612M | 764M | 14 s | 19 s | 5 |
+| Before | duckdb | 888098558 | 2528M | 2625M | 12 s | 31 s | 6 |
+| Before | sqlite | 261762806 | 574M | 575M | 7 s | 8 s | 2 |
+| Before | pagerank | 28332776 | 505M | 505M | 4 s | 8 s | 2 |
+| Before | jvm | 393054703 | 796M | 903M | 16 s | 17 s | 3 |
+| Before | pool | 452364762 | 1497M | 1291M | 8 s | 31 s | 6 |
+| After | sort | 387201336 | 699M | 705M | 10 s | 13 s | 3 |
+| After | polars | 126657828 | 1947M | 1533M | 11 s | 26 s | 4 |
+| After | matmul | 475603944 | 865M | 867M | 7 s | 14 s | 3 |
+| After | xz | 880264811 | 612M | 764M | 19 s | 25 s | 5 |
+| After | duckdb | 564345589 | 2637M | 2448M | 14 s | 51 s | 9 |
+| After | sqlite | 676341540 | 581M | 584M | 11 s | 15 s | 3 |
+| After | pagerank | 443802853 | 505M | 505M | 5 s | 9 s | 2 |
+| After | jvm | 831696561 | 986M | 900M | 15 s | 22 s | 5 |
+| After | pool | 858098203 | 1491M | 1290M | 9 s | 31 s | 5 |
+
+Both times, `xz` was reported within 1M of its `--mem`. We suspect huge pages that it hardly uses, but did not check.
