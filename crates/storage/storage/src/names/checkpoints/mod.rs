@@ -14,7 +14,6 @@ use sk_protocol::storage::{
     Change, CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, FileError, FileTime, GUARDS_MAX,
     InodeId, LeaseMode, Lock, LockMode, NamesReply, Query, SessionId,
 };
-use sk_protocol::version::Version;
 
 pub use self::table::Checkpoints;
 use super::stored::{Checkpoint, SavedFiles, Tail};
@@ -23,8 +22,6 @@ use super::{Names, Outcome};
 /// These two bound the time for which one command holds up all others.
 const INODES_MAX: usize = 100_000;
 const SAVED_BYTES_MAX: u64 = 64 << 20;
-/// Before this version, any change to a folder in which a job has made very many names voids its checkpoint.
-const REMOVALS_ARE_WATCHED_SINCE: Version = Version(14);
 
 impl Checkpoint {
     fn job(&self) -> JobId {
@@ -151,8 +148,9 @@ impl Names {
         let names = (spec.made.names.iter())
             .filter_map(|(parent, name)| Some((*parent, name.clone(), self.tree.find(*parent, name).ok()??)))
             .collect();
+        // Under the older rules, any change to one of these folders voids the checkpoint, and not only a removal.
         let versions = (spec.made.folders.iter())
-            .filter(|_| self.rack_version() < REMOVALS_ARE_WATCHED_SINCE)
+            .filter(|_| !self.has_revised_rules())
             .filter_map(|&folder| Some((folder, self.tree.inode(folder).ok()?.attributes.version)))
             .collect();
         let saved = Arc::new(SavedFiles { spec, tops, inodes, names, versions });

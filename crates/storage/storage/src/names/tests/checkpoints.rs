@@ -373,7 +373,7 @@ fn compaction_recalls_no_lease_on_a_guarded_file() {
 #[test]
 fn in_a_folder_with_very_many_of_a_jobs_names_only_a_removal_voids_its_checkpoint() {
     let mut scene = Scene::new();
-    scene.rack.names.high_water.version = sk_protocol::version::Version(14);
+    scene.rack.apply(Command::ReviseRules);
     scene.save_with(|spec| spec.made.folders = [InodeId::FILES].into());
     scene.restart_from_snapshot();
     scene.rack.create(scene.other, InodeId::FILES, "notes", FileKind::Regular);
