@@ -84,7 +84,7 @@ async fn suspend(monitor: &Monitor, job: &Job, running: &Running, wanted: Wanted
     };
     check_locks()?;
     job.presence.lock().await.is_paused = true;
-    running.shim.order(FreezerOrder::Suspend).await?;
+    monitor.files.sparing_scratch(job.node.attempt, running.shim.order(FreezerOrder::Suspend)).await?;
     check_locks()?;
     // Frozen, it could not delete files that find no room before they are refused for good.
     let settling = monitor.files.settle_scratch(&monitor.mounts, job.node.attempt);
