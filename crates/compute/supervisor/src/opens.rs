@@ -4,10 +4,10 @@
 
 use std::io;
 
+use sk_shared_memory::SharedFiles;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use crate::filter::own::has_own_filter;
-use crate::job::Job;
 use crate::output_files::read_descriptor;
 use crate::procfs;
 use crate::registers::{answered, arguments, call_site, failure, replaced};
@@ -25,13 +25,13 @@ pub struct InjectedCall {
 }
 
 /// We make a memfd with `O_TMPFILE`, which `F_GETFL` then shows. If this opens one again with that flag, gives the call without it.
-pub fn reopening_memfd(job: &Job, thread: &ThreadMemory, entry: &Registers) -> Option<Registers> {
+pub fn reopening_memfd(files: &SharedFiles, thread: &ThreadMemory, entry: &Registers) -> Option<Registers> {
     let (number, mut arguments, flag) = (entry.orig_rax as i64, arguments(entry), libc::O_TMPFILE as u64);
     let path = [libc::SYS_open, libc::SYS_openat].iter().position(|&it| it == number)?;
     (arguments[path + 1] & flag == flag).then_some(())?;
     let (holder, descriptor) = read_descriptor(thread, arguments[path])?;
     procfs::open_file(holder.0, descriptor).filter(|(kind, _)| kind.is_file())?;
-    job.shared_files.seals(&procfs::descriptor_path(holder.0, descriptor))?;
+    files.seals(&procfs::descriptor_path(holder.0, descriptor))?;
     arguments[path + 1] &= !flag;
     Some(replaced(entry, number, &arguments))
 }

@@ -275,7 +275,7 @@ impl Trap<'_> {
                     tracee.set_registers(&appending)?;
                     flags |= libc::O_ASYNC;
                 } else if let Some(reopening) =
-                    opens::reopening_memfd(job, &thread, &direct_io::without_flag(&self.entry))
+                    opens::reopening_memfd(&job.shared_files, &thread, &direct_io::without_flag(&self.entry))
                 {
                     tracee.set_registers(&reopening)?;
                 } else if flags & libc::O_DIRECT != 0 {
