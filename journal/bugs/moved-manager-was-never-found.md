@@ -11,3 +11,5 @@
 **Test.** `the_managers_can_be_moved_one_by_one`, whose script failed before.
 
 **Cost.** About 100 bytes in each echo. A command that runs through the moves of all three managers still loses them.
+
+**An independent test of the fix, by a model,** found that a fenced node forgets what it has learnt, since it starts afresh from its rack.toml. If that still has none of the managers' addresses, it never rejoins. The manual says to change every machine's file.

@@ -13,3 +13,4 @@
 **Cost.** New fields and two commands, from version 14. A job whose whole submission has ended still cannot be requeued: keeping scripts and environments would shrink the history by as much.
 
 **An independent test of the fix, by a model,** found that `requeuehold` took over a hold of root's, that a revoked user's job could requeue a cancelled task, and that `wait` missed a task that was requeued after its end. Each is fixed, and its script is a test.
+It also found that a leader of the last release ignored the new fields, so `sbatch` now checks the rack's version itself. That script, `upgrade_drops_part_of_a_dependency.py`, needs the old release, and CI does not run it.

@@ -73,6 +73,9 @@ impl ManagerClient {
         if spec.queueing != Queueing::default() {
             self.require(sharing::SINCE, "a job with --hold, --begin, --nice or --qos").await?;
         }
+        if spec.dependency.needs_strict_queue() {
+            self.require(STRICT_QUEUE_SINCE, "this form of --dependency").await?;
+        }
         let (token, mut since, spec) = (Token(rand::random()), Since::NotYet, Box::new(spec));
         let began = Instant::now();
         loop {
