@@ -139,19 +139,14 @@ mod known_issues {
 
     #[test]
     fn a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it() {
-        let rack = with_attacks(Rack::up(""));
-        let is_stuck = |_| {
-            let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
-            assert_eq!(job.read_line(), "ready");
-            let shim = procfs::shims(rack.pid("compute-0"))[0];
-            kill_with_its_node(&rack, shim);
+        sk_testkit::may_fail_with("the shim was stuck", || {
+            let rack = with_attacks(Rack::up(""));
+            let (_job, shim) = kill_a_node_whole(&rack);
             std::thread::sleep(std::time::Duration::from_secs(2));
             let is_stuck = procfs::is_alive(shim);
             rack.start("compute-0");
             wait_until("the shim is gone", || !procfs::is_alive(shim));
-            is_stuck
-        };
-        let was_stuck = (0..10).any(is_stuck);
-        sk_testkit::must_fail_with("the shim was stuck", || assert!(!was_stuck, "the shim was stuck"));
+            assert!(!is_stuck, "the shim was stuck");
+        });
     }
 }
