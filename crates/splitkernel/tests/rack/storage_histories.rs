@@ -374,8 +374,14 @@ fn freeze_and_replace(rack: &Rack) -> (u32, String, sk_testkit::Running) {
 #[test]
 fn a_storage_node_that_was_replaced_keeps_out_though_it_reaches_no_manager() {
     let rack = storage_rack(3);
+    let managers = ["manager-0", "manager-1", "manager-2"];
+    // This ends its links, on which it would find the new view when it wakes.
+    rack.freeze("storage-1");
+    managers.iter().for_each(|node| rack.kill(node));
+    managers.iter().for_each(|node| rack.start(node));
+    managers.iter().for_each(|node| rack.wait_for_state(node, "up"));
     let (old, old_address, _replacement) = freeze_and_replace(&rack);
-    ["manager-0", "manager-1", "manager-2"].iter().for_each(|node| rack.kill(node));
+    managers.iter().for_each(|node| rack.kill(node));
     sk_testkit::procfs::signal(old, sk_testkit::procfs::Signal::CONT);
     wait_until("it serves no more", || std::net::TcpStream::connect(&old_address).is_err());
 }
