@@ -11,3 +11,6 @@
 **Test.** `a_job_whose_lines_cannot_be_cut_from_a_shared_file_adds_one_whole_run_to_it`, which fails without the fix. `a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else` allows only one outcome again.
 
 **Cost.** Such a job loses its progress. Its first line after each checkpoint waits for one log entry. That entry needs version 14, so lines can still be repeated during an upgrade.
+
+**What a later test found.** The first fix had the job append to both of its files, so a shared `-e` file left `1 1 2 3` in an `-o` file of its own. Each file is now judged by itself:
+`a_job_that_begins_again_for_a_shared_file_empties_only_the_file_that_is_its_own`.

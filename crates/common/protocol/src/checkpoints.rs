@@ -12,8 +12,18 @@ use crate::typed_number;
 use crate::version::Version;
 
 pub const SINCE: Version = Version(13);
-/// A job that begins again for this reason does not empty its output files. Managers store it, so never reword it.
-pub const OUTPUT_IS_MINGLED: &str = "what it has printed since its checkpoint must stay among others' lines";
+
+/// Why a job begins again if its output cannot be cut back. `kept` says which of its `-o` and `-e` files it must then not empty.
+///
+/// Managers store this text and compare it later, so never reword it.
+pub fn mingled_output_reason(kept: [bool; 2]) -> String {
+    let place = match kept {
+        [true, false] => " in its output file",
+        [false, true] => " in its error file",
+        _ => "",
+    };
+    format!("what it has printed since its checkpoint must stay among others' lines{place}")
+}
 
 const KEPT_BIT: u64 = 1 << 63;
 const GENERATION_SHIFT: u32 = 54;

@@ -95,7 +95,8 @@ pub struct BatchOutput {
     #[serde(with = "sk_protocol::path_bytes::optional")]
     pub input: Option<PathBuf>,
     /// Keep what is in the output files, such as what earlier attempts wrote.
-    pub append: bool,
+    /// For the output file, and for the error file.
+    pub append: [bool; 2],
 }
 
 /// Where all that a job had printed at a checkpoint is to be found. It is stored with the checkpoint.

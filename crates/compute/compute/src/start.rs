@@ -157,7 +157,7 @@ impl Monitor {
         loop {
             let (number, order) = orders.next().await;
             match order {
-                Order::Start { virtual_node, spec, array_task, may_have_run, keeps_output } => {
+                Order::Start { virtual_node, spec, array_task, may_have_run, keeps_output, keeps_errors } => {
                     let (attach, attached) = oneshot::channel();
                     let job = Arc::new(Job::new(virtual_node, spec.clone(), Arrival::Start));
                     *job.attach.lock() = Some(attach);
@@ -170,6 +170,7 @@ impl Monitor {
                                 array_task,
                                 may_have_run,
                                 keeps_output,
+                                keeps_errors,
                             }
                             .run(attached),
                         );

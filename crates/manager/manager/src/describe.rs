@@ -94,10 +94,10 @@ impl Queue {
             } else if start.order > after {
                 let (virtual_node, spec) = self.grant(attempt, node, start.stay);
                 let (array_task, may_have_run) = (job.array_task(), self.is_from_an_earlier_era(job));
-                let keeps_output = job.keeps_output();
+                let [keeps_output, keeps_errors] = job.kept_files();
                 orders.push((
                     start.order,
-                    Order::Start { virtual_node, spec, array_task, may_have_run, keeps_output },
+                    Order::Start { virtual_node, spec, array_task, may_have_run, keeps_output, keeps_errors },
                 ));
             }
             orders.extend(

@@ -26,9 +26,12 @@ pub enum Order {
         spec: Arc<JobSpec>,
         array_task: Option<ArrayTask>,
         may_have_run: bool,
-        /// Its output files have others' lines, so it appends whatever its open mode.
+        /// Its output file has others' lines, so it appends whatever its open mode.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         keeps_output: bool,
+        /// The same for its error file.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        keeps_errors: bool,
     },
     /// The job gets `SIGTERM` first, unless it is to die `at_once`. The attempt may have ended already.
     Stop { attempt: AttemptId, state: JobState, reason: String, at_once: bool },

@@ -35,6 +35,7 @@ pub struct Attempt {
     pub array_task: Option<ArrayTask>,
     pub may_have_run: bool,
     pub keeps_output: bool,
+    pub keeps_errors: bool,
 }
 
 /// Where a job's standard streams lead.
@@ -98,6 +99,7 @@ impl Attempt {
             array_task,
             may_have_run: false,
             keeps_output: false,
+            keeps_errors: false,
         }
     }
 
@@ -230,7 +232,8 @@ impl Attempt {
             output: batch.output.as_ref().map(expand),
             error: batch.error.as_ref().map(expand),
             input: batch.input.as_ref().map(expand),
-            append: self.keeps_output || batch.open_mode.keeps_contents(attempt.attempt == 0),
+            append: [self.keeps_output, self.keeps_errors]
+                .map(|is_kept| is_kept || batch.open_mode.keeps_contents(attempt.attempt == 0)),
         }
     }
 

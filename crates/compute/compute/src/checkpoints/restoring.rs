@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
-use sk_protocol::checkpoints::{Generation, OUTPUT_IS_MINGLED};
+use sk_file_client::Printing;
+use sk_protocol::checkpoints::{Generation, mingled_output_reason};
 use sk_protocol::codec;
 use sk_protocol::job::{JobState, Orphans, Progress};
 use sk_protocol::memory::JobKey;
@@ -60,13 +61,22 @@ pub async fn claim(monitor: &Monitor, job: &Job, from: JobKey) -> anyhow::Result
     if let Some((mark, batch)) =
         output::earlier_mark(job)?.zip(job.spec.batch.as_ref()).filter(|_| saver != attempt)
     {
+        let (mut is_mingled, mut own_files) = (false, Vec::new());
         for file in output::printed_files(job, &mark) {
             // If it can, an output file keeps all that earlier attempts have printed, as after any requeue.
             let is_to_be_cut = !batch.open_mode.keeps_contents(false)
                 || !checkpoint.has_room_to_copy(file, job.node.user.uid).await;
-            if is_to_be_cut && !checkpoint.cut_tail(file).await {
-                return Err(give_up(job, OUTPUT_IS_MINGLED));
+            if is_to_be_cut {
+                match checkpoint.cut_tail(file).await {
+                    Ok(()) if file.printing == Printing::IsHarmless => own_files.push(file.inode),
+                    outcome => is_mingled |= outcome == Err(FileError::Exists),
+                }
             }
+        }
+        if is_mingled {
+            let streams = [mark.spans.first(), mark.spans.last()].map(|span| span.copied().flatten());
+            let kept = streams.map(|span| span.is_none_or(|span| !own_files.contains(&span.inode)));
+            return Err(give_up(job, &mingled_output_reason(kept)));
         }
     }
     Ok(folder)

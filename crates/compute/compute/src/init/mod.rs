@@ -102,7 +102,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     if let Some(seed) = &seed {
         clocks::continue_from(seed.clocks).context("cannot set its clocks")?;
         let batch = launch.batch.as_mut().context("only a batch job can resume")?;
-        (batch.append, batch.input) = (true, None);
+        (batch.append, batch.input) = ([true; 2], None);
         // Its processes have an input, a folder and signal handlers of their own by now.
         (launch.program.directory_is_required, launch.program.ignored_signals) = (false, 0);
     }

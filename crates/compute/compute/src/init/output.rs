@@ -117,19 +117,19 @@ impl Outputs {
     ) -> anyhow::Result<([OwnedFd; 3], Self)> {
         let has_two = earlier.as_ref().map_or(batch.error != batch.output, |files| files.len() > 1);
         let (mut outputs, mut earlier) = (Self::default(), earlier.into_iter().flatten());
-        let mut add = |path: Option<&Path>| match (path, earlier.next().flatten()) {
+        let mut add = |path: Option<&Path>, append| match (path, earlier.next().flatten()) {
             (None, _) => anyhow::Ok(outputs.add(None, None, user)?),
             (_, Some((file, span))) => Ok(outputs.add(Some(file), Some(span), user)?),
             (Some(path), None) => {
-                let file = create(path, batch.append)
+                let file = create(path, append)
                     .with_context(|| format!("cannot create the output file {}", path.display()))?;
                 let span = first_span(&file)?;
                 Ok(outputs.add(Some(file), span, user)?)
             }
         };
-        let output = add(batch.output.as_deref())?;
+        let output = add(batch.output.as_deref(), batch.append[0])?;
         let error = match &batch.error {
-            Some(path) if has_two => add(Some(path))?,
+            Some(path) if has_two => add(Some(path), batch.append[1])?,
             _ => output.try_clone()?,
         };
         // Two paths can lead to one file, whose contents must be printed again only once.

@@ -257,11 +257,11 @@ impl Checkpoint {
 
     /// For a claimed checkpoint. Removes what the job has printed since, unless others' or synced bytes would go too.
     ///
-    /// Says whether the job can resume without repeating lines.
-    pub async fn cut_tail(&self, output: PrintedFile) -> bool {
+    /// Fails with `Exists` if the job cannot resume without repeating lines.
+    pub async fn cut_tail(&self, output: PrintedFile) -> Result<()> {
         let change = CheckpointChange::CutTail { id: self.standby.id, inode: InodeId(output.inode) };
         // The job's pid 1 copies the earlier output if it finds the tail still there.
-        self.client.session.change_checkpoint(change).await != Err(FileError::Exists)
+        self.client.session.change_checkpoint(change).await
     }
 
     /// Whether a second copy of the file would take no room that the user's job may need.

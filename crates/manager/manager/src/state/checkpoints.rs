@@ -16,7 +16,7 @@
 
 use std::sync::Arc;
 
-use sk_protocol::checkpoints::OUTPUT_IS_MINGLED;
+use sk_protocol::checkpoints::mingled_output_reason;
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
 use sk_protocol::job::{JobReport, JobState, Outcome, Recipients, Timestamp};
 use sk_protocol::manager::OrderNumber;
@@ -55,9 +55,11 @@ impl Job {
         Some(lack.as_ref().map_or(refusal.into(), |lack| format!("{refusal} (before the failure: {lack})")))
     }
 
-    pub(crate) fn keeps_output(&self) -> bool {
+    /// Whether this attempt must keep what is in its `-o` file, and in its `-e` file.
+    pub(crate) fn kept_files(&self) -> [bool; 2] {
         let recovery = self.recovery.as_deref().filter(|it| it.attempt == self.attempt);
-        recovery.is_some_and(|it| it.refusal.as_deref() == Some(OUTPUT_IS_MINGLED))
+        let is_meant = |&kept: &_| recovery.is_some_and(|it| it.refusal == Some(mingled_output_reason(kept)));
+        [[true, false], [false, true], [true; 2]].into_iter().find(is_meant).unwrap_or_default()
     }
 
     /// Whether `node_failures` counts the present attempt.

@@ -187,3 +187,23 @@ fn a_job_whose_lines_cannot_be_cut_from_a_shared_file_adds_one_whole_run_to_it()
         assert_eq!((finish(&rack, id).1, &*words(&rack, name)), (resumes, expected));
     }
 }
+
+#[test]
+fn a_job_that_begins_again_for_a_shared_file_empties_only_the_file_that_is_its_own() {
+    let rack = Rack::up("--compute 1");
+    let script = format!("{AT}; say() {{ echo $1; echo $1 >&2; }}; say 1; at act; say 2; at go");
+    let ids = ["-o own0 -e shared0", "-o shared1 -e own1"]
+        .map(|files| submit(&rack, &format!("--requeue --open-mode truncate -D /rack {files}"), &script));
+    let names = ["own0", "own1", "shared0", "shared1"];
+    let all_print =
+        |word| wait_until("all have printed", || names.iter().all(|it| words(&rack, it).ends_with(word)));
+    all_print("1");
+    rack.shell("", "echo a | tee -a /rack/shared?");
+    rack.cli(&format!("checkpoint {}", ids.join(" "))).succeeded();
+    touch(&rack, "act");
+    all_print("2");
+    rack.shell("", "echo b | tee -a /rack/shared?");
+    crash_node_of(&rack, &ids[0]);
+    ids.iter().for_each(|id| _ = finish(&rack, id));
+    assert_eq!(names.map(|it| words(&rack, it)), ["1 2", "1 2", "1 a 2 b 1 2", "1 a 2 b 1 2"]);
+}
