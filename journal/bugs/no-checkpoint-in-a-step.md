@@ -11,3 +11,5 @@
 **Test.** `a_job_moves_and_resumes_within_a_step_whose_tasks_still_die_with_their_srun`, `a_job_in_a_step_gets_its_checkpoints`. Both fail without the fix.
 
 **Cost.** The new field needs version 14. A step of several tasks is still refused until its input has ended, since a descriptor is in flight until then. A batch job's input ends at once unless it has `-i`.
+
+**What a later test found.** `srun` then hung if its caller had blocked `SIGCHLD`. It now also looks once a second: `a_step_ends_although_its_caller_has_blocked_sigchld`.

@@ -11,3 +11,5 @@
 **Test.** `no_path_to_a_standard_stream_lets_a_job_truncate_its_output`, which fails without the fix.
 
 **Cost.** A truncation of a running job's output file looks its path up twice. If a rename of that file holds the second lookup up, the truncation fails after 8 s. `ftruncate` on descriptor 1 itself still empties the file, as under Slurm.
+
+**What a later test found.** Under `umask 222`, that second `open` of a new file failed. `srun` now skips it for an empty file. This has no test in the suite.

@@ -165,3 +165,9 @@ fn a_drained_node_gets_no_step_when_the_next_ones_drain_begins() {
     assert_eq!(login.end_of(&id), "COMPLETED");
     assert_eq!(login.read("slurm-1.out"), "compute-0\ncompute-1\n");
 }
+
+#[test]
+fn a_step_ends_although_its_caller_has_blocked_sigchld() {
+    let script = "timeout -s KILL 60 env --block-signal=CHLD srun -l sleep 0.5; echo $?";
+    assert_eq!(Login::up("").output_of("", script), "0\n");
+}

@@ -198,7 +198,9 @@ fn is_for_each(pattern: &Path) -> bool {
 fn create(path: &Path, keeps_contents: bool) -> Result<File> {
     let file = File::options().create(true).append(true).custom_flags(OUTPUT_FILE_FLAGS).open(path);
     let file = file.with_context(|| format!("cannot create the output file {}", path.display()))?;
-    if !keeps_contents && file.metadata()?.is_file() {
+    // A file that has just been made may be read-only, because of the umask.
+    let found = file.metadata()?;
+    if !keeps_contents && found.is_file() && found.len() > 0 {
         // Unlike an `ftruncate`, this does nothing if the path leads to one of the job's own streams.
         File::create(path)?;
     }

@@ -92,7 +92,8 @@ async fn wait_for(mut child: Child, mut deaths: Signal) -> io::Result<ExitStatus
         if let Some(status) = child.try_wait()? {
             return Ok(status);
         }
-        deaths.recv().await;
+        // No signal comes if our caller has blocked `SIGCHLD`.
+        _ = tokio::time::timeout(Duration::from_secs(1), deaths.recv()).await;
     }
 }
 
