@@ -153,6 +153,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [copy-took-the-originals-credentials](bugs/copy-took-the-originals-credentials.md): `credentials --copy`, run as the manual said, deleted the original's authority.
 - [read-from-an-uncached-mount](bugs/read-from-an-uncached-mount.md): a `read` from mergerfs or the like succeeded, and left zeros in the buffer
 - [patches-changed-other-bytes](bugs/patches-changed-other-bytes.md): a mapping's patch changed sizes, missed races and filled the room for names
+- [folder-rename-hid-lost-stores](bugs/folder-rename-hid-lost-stores.md): on a login machine, a folder was renamed into place although its files had lost stores
 - [changes-that-missed-mappings](bugs/changes-that-missed-mappings.md): unlocks, truncations, holes and synced appends did not reach other nodes' mappings
 - [truncate-of-dev-stdout](bugs/truncate-of-dev-stdout.md): `truncate(2)` of `/dev/stdout`, and some paths through `/proc`, emptied a job's output
 - [resume-cut-synced-output](bugs/resume-cut-synced-output.md): a resume cut off output that another machine had synced
@@ -251,6 +252,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [a-snapshot-missed-a-waiting-write](bugs/a-snapshot-missed-a-waiting-write.md): a snapshot lacked a write that had waited for a buffer
 - [promises-under-moves](bugs/promises-under-moves.md): the tests under moves were ignored, and hid two bugs
 - [counts-across-a-move](bugs/counts-across-a-move.md): counts, CPU limits, timer ids and epoll edges began again at a move
+- [mount-lost-by-a-rename](bugs/mount-lost-by-a-rename.md): a login mount ended when a folder above it was renamed
 - [store-left-the-mtime](bugs/store-left-the-mtime.md): `make` missed a store to a mapping
 - [timeouts-passed-for-success](bugs/timeouts-passed-for-success.md): the file client's waits that went on after their time
 - [marker-in-a-users-quota](bugs/marker-in-a-users-quota.md): a removed log still counted against its user's quota
@@ -426,6 +428,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moved-manager-was-never-found](bugs/moved-manager-was-never-found.md): nodes kept a manager's old address for as long as they ran.
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
 - [detached-workers-were-charged-singly](bugs/detached-workers-were-charged-singly.md): a checkpoint charged detached workers once each for the pages that they shared
+- [patch-starved-by-a-writer](bugs/patch-starved-by-a-writer.md): an `msync`, and a snapshot behind it, waited for as long as another node wrote other bytes of a page
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
 - [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused beside many timers, and voided by another's new file

@@ -47,12 +47,16 @@ At first every truncation timed out: closing our own descriptor waited for the f
 With a thread that reads the part being cut off, the second lost a read in three runs of three. Both are gone. We wait for a slow drop however long it takes, and pass over the pages of a waiting read, which stay empty until the size has fallen.
 Growth never leaves the pages to the kernel now.
 
+**The fourth attempt.** A descriptor that is opened only for writing now goes through the cache, if the file may be mapped by then and it does not append. The kernel then keeps the page.
+Doing so for all such descriptors would cost every copy to the rack a second request for each `write`. Merging other machines' words is still not built: our own mapping would have to live in another process,
+since a store to it waits for a write-back that we must answer, and so does its end.
+
 **Still open.** A page that must go is removed whether or not it is pinned: unlike reclaim, `folio_unmap_invalidate` does not look at its count of references.
 
 | Case | Who drops | A local file system | NFS |
 |---|---|---|---|
 | Another machine changes the same page. The test loses a read within 30 such writes | We do | Does not arise | Loses it for a change to any page: `nfs_invalidate_mapping` calls `invalidate_inode_pages2` |
-| The same page is appended to, has a hole punched or the end put in it, or is written by a descriptor with `O_WRONLY` | We or the kernel | Keeps it: on ext4, none of 17,000 reads was lost beside each of these. Beside an `O_DIRECT` write to the page, ext4 lost 3 of 16,324, and `fsync` gave `EIO` | Not looked into |
+| The same page is appended to, has a hole punched or the end put in it, or is written by a descriptor with `O_WRONLY` from before the mapping's own | We or the kernel | Keeps it: on ext4, none of 17,000 reads was lost beside each of these. Beside an `O_DIRECT` write to the page, ext4 lost 3 of 16,324, and `fsync` gave `EIO` | Not looked into |
 | A shrink finds a page of the cut part dirty again. Or the file has an appender, whose offset would follow the old size | The kernel, in the whole file | Keeps it: on ext4, none of 10,000 reads was lost beside 80,000 truncations | Keeps it, by `truncate_pagecache` in `nfs_vmtruncate` |
 
 What is said of NFS, and the table below, are from the kernel's source, and were not run.

@@ -6,10 +6,10 @@
 
 **Cause.** Nobody tells a login mount of a `munmap`, so we took this for incurable. But the kernel writes the file back in that call, and from Linux 6.16 waits for our answers (`fuse_vma_close`). We gave those as soon as the bytes were in a buffer.
 
-**Fix.** Once a descriptor that could back a mapping has been closed, a write-back is answered when it is committed. So is every write-back on a mount that hears of no `sync`.
+**Fix.** Once a descriptor that could back a mapping has been closed, a write-back is answered when it is committed.
 
 **Test.** `a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_read_elsewhere_at_once`, which failed in its first round before.
 
-**Cost.** A store to a page that is being written back waits for that commit, and `munmap` waits for the storage nodes.
+**Cost.** A store to a page that is being written back waits for that commit, and `munmap` waits for the storage nodes. On a busy host, filling 256 MiB took 4.9 to 5.7 s before, and 5.1 to 7.9 after.
 
 **Left.** `munmap` cannot report a loss: the kernel only records the error for a later `fsync` or `close`, and a store makes no request that could be refused. A program that calls neither is not told, as on NFS or a full local disk.

@@ -104,7 +104,7 @@ impl FileClient {
             scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"))?,
             scratch_prober: Prober::default(),
         };
-        mounts.scratch_prober.start(mounts.scratch.directory().into(), InodeId::SCRATCH)?;
+        mounts.scratch_prober.start(mounts.scratch.whereabouts(), InodeId::SCRATCH)?;
         self.0.absent_names.start([&mounts.shared, &mounts.scratch].map(|mount| mount.directory().into()))?;
         Ok(mounts)
     }

@@ -17,7 +17,9 @@ mod watchdog;
 pub use attributes::{fresh_attributes, part_of};
 pub use killed::free_killed_servers;
 pub use ledger::Owner;
-pub use mount::{EmptyLoopDevice, Mount, MountSettings, detach_dead_mounts, device_of, limit_dirty_bytes};
+pub use mount::{
+    EmptyLoopDevice, Mount, MountSettings, Whereabouts, detach_dead_mounts, device_of, limit_dirty_bytes,
+};
 pub use name_cache::drop_unused_names;
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use probe::{Probe, ProbeState, time_if_runnable, waits_for_a_lock};

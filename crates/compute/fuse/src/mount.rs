@@ -35,12 +35,35 @@ pub struct MountSettings {
 pub struct Mount {
     directory: PathBuf,
     device: (u32, u32),
+    id: u64,
     /// Where the mount that this one replaced was.
     dead_binds: Vec<Place>,
     // Fields drop in order: the watchdog ends the connection, so the session has nobody to wait for.
     _watchdog: Option<Watchdog>,
     channel: Arc<OwnedFd>,
     session: BackgroundSession,
+}
+
+/// Finds a mount although a folder above it is renamed. A descriptor would do so too, but would keep the mount busy.
+#[derive(Clone)]
+pub struct Whereabouts {
+    first_path: PathBuf,
+    pub device: (u32, u32),
+    id: u64,
+}
+
+impl Whereabouts {
+    /// Gives nothing once it has been unmounted or replaced.
+    pub fn path(&self) -> Option<PathBuf> {
+        let is_there = |path: &Path| device_of(path).is_ok_and(|device| device == self.device);
+        let mut path = self.first_path.clone();
+        while !is_there(&path) {
+            let mounts = std::fs::read("/proc/thread-self/mountinfo").ok()?;
+            let place = crate::table::places_in(&mounts, self.device).find(|place| place.id == self.id)?;
+            path = Some(place.directory).filter(|newer| *newer != path)?;
+        }
+        Some(path)
+    }
 }
 
 impl Mount {
@@ -98,7 +121,9 @@ impl Mount {
 
         let directory = directory.canonicalize()?;
         let device = device_of(&directory)?;
-        let mount = Self { directory, device, dead_binds, _watchdog: None, channel, session };
+        let id =
+            rustix::fs::statx(CWD, &directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_mnt_id;
+        let mount = Self { directory, device, id, dead_binds, _watchdog: None, channel, session };
         tune(mount.connection(), "read_ahead_kb", settings.read_ahead_bytes / 1024);
         limit_dirty_bytes(mount.connection(), settings.dirty_bytes);
         Ok(mount)
@@ -106,7 +131,7 @@ impl Mount {
 
     /// Takes the place of the dead mount's binds too. This sends the file system requests.
     pub fn restore_binds(&mut self) {
-        for Place { directory, part, restrictions } in std::mem::take(&mut self.dead_binds) {
+        for Place { directory, part, restrictions, .. } in std::mem::take(&mut self.dead_binds) {
             let restore =
                 || replace::replace(replace::locate(&self.directory, &part)?, &directory, restrictions);
             if replace::is_dead(&directory)
@@ -128,7 +153,11 @@ impl Mount {
 
     /// False once somebody else has unmounted it.
     pub fn is_attached(&self) -> bool {
-        device_of(&self.directory).is_ok_and(|device| device == self.device)
+        self.whereabouts().path().is_some()
+    }
+
+    pub fn whereabouts(&self) -> Whereabouts {
+        Whereabouts { first_path: self.directory.clone(), device: self.device, id: self.id }
     }
 
     pub fn notifier(&self) -> Notifier {

@@ -8,6 +8,8 @@ use rustix::mount::MountAttrFlags;
 
 /// One of the places where a file system shows.
 pub struct Place {
+    /// The kernel gives it to another mount once this one is gone.
+    pub id: u64,
     pub directory: PathBuf,
     /// The part that shows there.
     pub part: PathBuf,
@@ -18,9 +20,10 @@ pub struct Place {
 pub fn places_in(table: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item = Place> {
     let wanted = format!("{major}:{minor}");
     table.split(|&byte| byte == b'\n').filter_map(move |line| {
-        let mut fields = line.split(|&byte| byte == b' ').skip(2);
+        let mut fields = line.split(|&byte| byte == b' ');
+        let id = str::from_utf8(fields.next()?).ok()?.parse().ok()?;
         let (device, part, directory, options) =
-            (fields.next()?, fields.next()?, fields.next()?, fields.next()?);
+            (fields.nth(1)?, fields.next()?, fields.next()?, fields.next()?);
         let restrictions = options.split(|&byte| byte == b',').filter_map(|option| match option {
             b"ro" => Some(MountAttrFlags::MOUNT_ATTR_RDONLY),
             b"noexec" => Some(MountAttrFlags::MOUNT_ATTR_NOEXEC),
@@ -28,6 +31,7 @@ pub fn places_in(table: &[u8], (major, minor): (u32, u32)) -> impl Iterator<Item
             _ => None,
         });
         (device == wanted.as_bytes()).then(|| Place {
+            id,
             directory: unescape(directory),
             part: unescape(part),
             restrictions: restrictions.collect(),

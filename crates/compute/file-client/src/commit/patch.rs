@@ -9,6 +9,7 @@ use std::time::Instant;
 use futures::future::try_join_all;
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{CommitMode, Extent, FileError};
+use sk_protocol::version::Version;
 use sk_storage_client::Session;
 
 use super::commit;
@@ -21,6 +22,31 @@ use crate::inode::{Inode, State};
 /// A commit names the extents that it replaces. A patch over more than this, which is more than a page can have, takes several.
 const REPLACED_EXTENTS_MAX: usize = 2 * PAGE_BYTES;
 
+/// How much of a patch one commit takes. It narrows with each failure, so that a writer of other bytes cannot keep a patch out.
+#[derive(Clone, Copy, Default)]
+struct Reach {
+    failures: u32,
+}
+
+impl Reach {
+    /// Each failure leaves a quarter, and this many leave one page.
+    const FAILURES_FOR_ONE_PAGE: u32 = 4;
+
+    fn end_from(self, start: u64) -> u64 {
+        let pages = 4_u64.pow(Self::FAILURES_FOR_ONE_PAGE.saturating_sub(self.failures));
+        if self.failures == 0 { u64::MAX } else { (start / PAGE_BYTES as u64 + pages) * PAGE_BYTES as u64 }
+    }
+
+    /// Whether the commit has only the stored bytes. That can take an extent for each word, so it is for one page that keeps changing.
+    fn is_exact(self) -> bool {
+        self.failures >= 2 * Self::FAILURES_FOR_ONE_PAGE
+    }
+
+    fn after_success(self) -> Self {
+        Self { failures: self.failures.min(Self::FAILURES_FOR_ONE_PAGE).saturating_sub(1) }
+    }
+}
+
 /// The patch must be the file's oldest batch. Gives the offsets of the words whose stores have lost a race.
 pub async fn commit_patch(session: &Session, inode: &Inode, patch: &Batch) -> Result<Vec<u64>> {
     let (mut raced, mut from) = (Vec::new(), 0);
@@ -28,11 +54,12 @@ pub async fn commit_patch(session: &Session, inode: &Inode, patch: &Batch) -> Re
         Err(FileError::ChunkGone) => {}
         outcome => return outcome.map(|()| raced),
     }
+    let mut reach = Reach::default();
     while from < patch.end() {
-        match merge_and_commit(session, inode, patch, from, &mut raced).await {
-            // Somebody else's change to these bytes has succeeded.
-            Err(FileError::ChunkGone) => {}
-            outcome => from = outcome?,
+        match merge_and_commit(session, inode, patch, from, reach, &mut raced).await {
+            // Somebody else's change to these bytes has succeeded. Before version 14 it may have been to any others.
+            Err(FileError::ChunkGone) => reach.failures += u32::from(session.has_version(Version(14)).await?),
+            outcome => (from, reach) = (outcome?, reach.after_success()),
         }
     }
     Ok(raced)
@@ -65,17 +92,21 @@ async fn merge_and_commit(
     inode: &Inode,
     patch: &Batch,
     from: u64,
+    reach: Reach,
     raced: &mut Vec<u64>,
 ) -> Result<u64> {
     let asked_at = Instant::now();
     let attributes = session.attributes(inode.id).await?;
     inode.learn(attributes, asked_at);
-    let (reader, ranges) = (RangeReader::committed(session, inode), covered_ranges(patch, from));
+    let (reader, mut ranges) = (RangeReader::committed(session, inode), covered_ranges(patch, from));
+    let end = reach.end_from(ranges.first().map_or(from, |first| first.start));
+    ranges.retain(|range| range.start < end);
+    ranges.iter_mut().for_each(|range| range.end = range.end.min(end));
     let reads = ranges.iter().map(|range| reader.read_with_sources(range.clone()));
     let (contents, sources): (Vec<_>, Vec<_>) = try_join_all(reads).await?.into_iter().unzip();
     let sources = sources.concat();
     let page_of = |extent: &Extent| extent.offset / PAGE_BYTES as u64 * PAGE_BYTES as u64;
-    let until = sources.get(REPLACED_EXTENTS_MAX).map_or(u64::MAX, page_of);
+    let until = sources.get(REPLACED_EXTENTS_MAX).map_or(end, page_of);
     let may_have_raced = {
         let state = inode.state.lock();
         state.mapping.must_check(state.pending.settled_count() + 1) && !had_current_pages(&state)
@@ -85,7 +116,7 @@ async fn merge_and_commit(
         Merged::new(patch, range.start, contents, may_have_raced)
     };
     let mut parts: Vec<_> = ranges.into_iter().zip(contents).map(merge).collect();
-    if is_scattered(&parts) {
+    if is_scattered(&parts) && !reach.is_exact() {
         parts.iter_mut().for_each(Merged::widen);
     }
     let old = parts.iter().flat_map(|part| &part.runs).flat_map(|run| clip(&sources, run)).collect();

@@ -7,11 +7,11 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, ThreadId};
 
+use sk_fuse::Whereabouts;
 use sk_sys::descriptors::spawn_apart;
 use tokio::sync::oneshot;
 
@@ -30,7 +30,7 @@ struct Worker {
 
 impl ReleaseBarrier {
     /// For the mount at `mount` in the calling thread's namespace, which `threads` serve.
-    pub fn start(&self, mount: PathBuf, threads: usize) -> io::Result<()> {
+    pub fn start(&self, mount: Whereabouts, threads: usize) -> io::Result<()> {
         let ((waiters, waiting), (handlers, handled)) =
             (mpsc::channel::<oneshot::Sender<()>>(), mpsc::channel());
         let ((tell_thread, thread), (hand_over, passed)) = (mpsc::channel(), mpsc::channel());
@@ -68,10 +68,10 @@ impl ReleaseBarrier {
 }
 
 /// Gives up if the mount is gone.
-fn pass(mount: &Path, threads: usize, handled: &Receiver<ThreadId>) -> Option<()> {
+fn pass(mount: &Whereabouts, threads: usize, handled: &Receiver<ThreadId>) -> Option<()> {
     let mut past_the_queue = HashSet::new();
     while past_the_queue.len() < threads {
-        let sentinel = File::open(mount).ok()?;
+        let sentinel = File::open(mount.path()?).ok()?;
         let opener = handled.try_recv().ok()?;
         if !past_the_queue.is_empty() {
             past_the_queue.insert(opener);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use sk_protocol::storage::{FileError, InodeId, Place};
+use sk_protocol::storage::{FileError, FileKind, InodeId, Place};
 
 use super::{OpenFiles, WRITE_TIMEOUT};
 use crate::Result;
@@ -119,15 +119,24 @@ impl OpenFiles {
     pub async fn prepare_rename(&self, job: Option<&Arc<JobRecord>>, (parent, name): &Place) -> Result<()> {
         let Some(job) = job else {
             // With no job to fail, as on a login machine, the rename itself reports the loss.
-            let Ok(inode) = self.inodes.get(self.session.lookup(*parent, name).await?.inode) else {
-                return Ok(());
-            };
-            if inode.state.lock().handles.may_be_mapped() {
-                self.collect_stores_for_rename(&inode).await;
+            let moving = self.session.lookup(*parent, name).await?;
+            let mut files = Vec::from_iter(self.inodes.get(moving.inode));
+            if moving.kind == FileKind::Directory {
+                files = self.inodes.being_written();
+                files.retain(|file| self.inodes.is_within(file.id, moving.inode));
             }
-            self.committer.commit_all(&inode).await;
-            let losses = &mut inode.state.lock().losses;
-            return losses.report_since(losses.reported(), None);
+            for inode in files {
+                let may_be_mapped = inode.state.lock().handles.may_be_mapped();
+                if may_be_mapped && inode.id == moving.inode {
+                    self.collect_stores_for_rename(&inode).await;
+                } else if may_be_mapped {
+                    self.kernel_cache.write_back(&inode).await;
+                }
+                self.committer.commit_all(&inode).await;
+                let losses = &mut inode.state.lock().losses;
+                losses.report_since(losses.reported(), None)?;
+            }
+            return Ok(());
         };
         if !job.mappable_files.lock().is_empty() {
             let moving = self.session.lookup(*parent, name).await?.inode;

@@ -29,7 +29,7 @@ mod unsaved_times;
 mod waiters;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -94,6 +94,8 @@ pub struct Inode {
     pub sharing: Sharing,
     /// It is a job's log, or a folder of them.
     pub is_log: AtomicBool,
+    /// The number of the folder in which the kernel has last been shown it.
+    last_folder: AtomicU64,
     pub state: Mutex<State>,
     /// How many of the file's batches have been committed or have failed.
     pub settled_batches: watch::Sender<u64>,
@@ -123,6 +125,7 @@ impl Inode {
             id: attributes.inode,
             sharing,
             is_log: (attributes.inode == InodeId::LOGS).into(),
+            last_folder: AtomicU64::default(),
             state: Mutex::new(State {
                 unsaved_times: UnsavedTimes::new(sharing != Sharing::Shared),
                 ..State::new(attributes, asked_at)

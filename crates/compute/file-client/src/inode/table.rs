@@ -1,6 +1,6 @@
 //! The inodes that the kernel knows, or that still have something to save.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -73,9 +73,17 @@ impl Inodes {
 
     /// Call it before the kernel learns of an entry.
     pub fn note_parent(&self, child: InodeId, parent: InodeId) {
-        if self.is_log(parent) {
-            _ = self.get(child).map(|child| child.is_log.store(true, Ordering::Relaxed));
-        }
+        let Ok(child) = self.get(child) else { return };
+        child.is_log.fetch_or(self.is_log(parent), Ordering::Relaxed);
+        child.last_folder.store(parent.0, Ordering::Relaxed);
+    }
+
+    /// Whether the inode is `top`, or was last reached through it.
+    pub fn is_within(&self, inode: InodeId, top: InodeId) -> bool {
+        let folder_of = |&id: &InodeId| Some(InodeId(self.get(id).ok()?.last_folder.load(Ordering::Relaxed)));
+        // Other machines' renames can make a circle of what we have seen.
+        let mut seen = HashSet::new();
+        std::iter::successors(Some(inode), folder_of).take_while(|&id| seen.insert(id)).any(|id| id == top)
     }
 
     /// Calls `at_last` if the kernel has no reference left.

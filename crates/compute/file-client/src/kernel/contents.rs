@@ -169,10 +169,10 @@ impl Volume {
                 || is_for_snapshot(&self.client)
                 || self.client.session.is_short_of_room()
                 || self.client.session.is_near_quota(known.uid));
-        // Nobody tells a login machine of a `munmap`, but that waits for its write-backs. So does a `sync` on some kernels.
+        // Nobody tells a login machine of a `munmap`, but that waits for its write-backs.
         let saves_stores = write.source == Source::WriteBack
             && self.root.is_unsupervised()
-            && (self.misses_syncs || file.inode.state.lock().handles.may_be_mapped_after_close());
+            && file.inode.state.lock().handles.may_be_mapped_after_close();
         let waits = waits || saves_stores;
         let clears_set_id = clears_set_id && known.mode != known.mode_without_set_id();
 
@@ -272,7 +272,8 @@ impl Volume {
         let (thread, refuse) = (request.pid(), |reply: ReplyXattr, ()| reply.error(Errno::EOPNOTSUPP));
         let may_be_written = |inode: &Arc<Inode>| {
             let state = inode.state.lock();
-            state.handles.may_be_mapped() || (state.handles.has_writer() && !self.direct_writes)
+            state.handles.may_be_mapped()
+                || (state.handles.has_writer() && (!self.direct_writes || self.root.is_unsupervised()))
         };
         match self.client.inodes.get(id).ok().filter(may_be_written) {
             Some(inode) if !self.client.kernel_cache.prober().is_probing(thread) => {

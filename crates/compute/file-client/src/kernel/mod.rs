@@ -145,8 +145,8 @@ impl Volume {
         let mount = Mount::new(volume, at, &settings)?;
         client.kernel_cache.attach(root.is_scratch(), &mount)?;
         if !root.is_scratch() {
-            client.kernel_cache.prober().start(mount.directory().into(), root.0)?;
-            client.files.release_barrier.start(mount.directory().into(), THREADS)?;
+            client.kernel_cache.prober().start(mount.whereabouts(), root.0)?;
+            client.files.release_barrier.start(mount.whereabouts(), THREADS)?;
         }
         if root.0 == InodeId::ROOT {
             client.loans.start(mount.directory())?;

@@ -5,7 +5,6 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::Builder;
@@ -15,7 +14,7 @@ use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, openat, statx};
 use rustix::io::Errno;
-use sk_fuse::{Probe, device_of, time_if_runnable};
+use sk_fuse::{Probe, Whereabouts, time_if_runnable};
 use sk_protocol::storage::{InodeId, Name};
 use sk_sys::descriptors::spawn_apart;
 use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
@@ -28,8 +27,7 @@ const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
 const RESIZE_ATTEMPTS: u32 = 20;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
 
-/// It is given the mount's path and device.
-type Order = Box<dyn FnOnce(PathBuf, (u32, u32)) + Send>;
+type Order = Box<dyn FnOnce(Whereabouts) + Send>;
 
 /// What a thread's `getattr` is to make of the kernel's size.
 #[derive(Clone, Copy)]
@@ -48,13 +46,12 @@ pub struct Prober {
 
 impl Prober {
     /// For the mount at `mount` in the calling thread's namespace, which the threads inherit.
-    pub fn start(&self, mount: PathBuf, top: InodeId) -> io::Result<()> {
+    pub fn start(&self, mount: Whereabouts, top: InodeId) -> io::Result<()> {
         _ = self.top.set(top);
         let (sender, orders) = mpsc::channel::<Order>();
-        let device = device_of(&mount)?;
         Builder::new().name("fuse-prober".into()).spawn(move || {
             for (order, mount) in orders.into_iter().zip(std::iter::repeat(mount)) {
-                _ = Builder::new().name("fuse-prober".into()).spawn(move || order(mount, device));
+                _ = Builder::new().name("fuse-prober".into()).spawn(move || order(mount));
             }
         })?;
         _ = self.orders.set(sender);
@@ -159,7 +156,7 @@ impl Prober {
     /// The files of which the thread's process has a shared, writable mapping: proc_pid_maps(5).
     pub async fn mapped_for_writing(&self, thread: u32) -> HashSet<InodeId> {
         let (tell, outcome) = oneshot::channel();
-        let order = move |_: PathBuf, (major, minor): (u32, u32)| {
+        let order = move |Whereabouts { device: (major, minor), .. }| {
             let device = format!("{major:02x}:{minor:02x}");
             let file_of = |line: &str| match line.split_ascii_whitespace().collect::<Vec<_>>()[..] {
                 [_, "rw-s", _, on, file, ..] if on == device => file.parse().ok().map(InodeId),
@@ -200,13 +197,13 @@ impl Prober {
         call: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (threads, (tell, outcome)) = (self.threads.clone(), oneshot::channel());
-        let order = move |mount: PathBuf, device| {
+        let order = move |mount: Whereabouts| {
             let (hand_over, result) = mpsc::channel();
             _ = spawn_apart("fuse-probe", move || {
                 let thread = sk_colocation::this_thread();
                 threads.lock().insert(thread, None);
                 // A login machine's mount may have been replaced.
-                if device_of(&mount).is_ok_and(|found| found == device) {
+                if let Some(mount) = mount.path() {
                     _ = hand_over.send(File::open(mount).and_then(|root| call(&root)));
                 }
                 threads.lock().remove(&thread);

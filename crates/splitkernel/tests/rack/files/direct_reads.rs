@@ -5,19 +5,23 @@ use sk_testkit::Rack;
 
 use super::{Puppet, SecondMount};
 
-/// The mapping `m` is of most of the first two pages of the file `f`, which is called `a`. The puppet reads into it, by a descriptor
+/// The mapping `m` is of the first two pages of the file `f`, which is called `a`. The puppet reads into it, by a descriptor
 /// with these flags, while another of its threads does something else, at least `rounds` times.
 fn are_reads_kept(rack: &Rack, flags: &str, meanwhile: &str, rounds: u32) -> bool {
+    are_reads_of_length_kept(rack, 8192, flags, meanwhile, rounds)
+}
+
+fn are_reads_of_length_kept(rack: &Rack, length: usize, flags: &str, meanwhile: &str, rounds: u32) -> bool {
     let mut user = Puppet::on_login_machine();
     user.run(&format!("chdir({:?}); f, g = (open(name, O_CREAT | O_RDWR) for name in 'ab')", rack.files()));
     user.run("write(g, b''.join(bytes([n]) * 8192 for n in range(200))); fsync(g); ftruncate(f, 1 << 20)");
-    user.run(&format!("m, g = mmap.mmap(f, 7680), open('b', {flags}); import ctypes as c, threading"));
+    user.run(&format!("m, g = mmap.mmap(f, {length}), open('b', {flags}); import ctypes as c, threading"));
     user.run(&format!(
         "rounds = []; work = lambda: [rounds.append(({meanwhile}) and 0) for _ in iter(int, 1)]"
     ));
     user.run("threading.Thread(daemon=True, target=work).start()");
     user.run(&format!("from itertools import count, takewhile; turns = takewhile(lambda n: n < 1000 or len(rounds) < {rounds}, count())"));
-    user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * 7680 for n in turns)")
+    user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * len(m) for n in turns)")
         == "True"
 }
 
@@ -91,6 +95,12 @@ fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_a_part_that_is_
         "threading.Thread(daemon=True, target=lambda: any(pread(f, 1, 900000) and 0 for _ in iter(int, 1)))";
     let cuts = "[ftruncate(f, pages << 12) for pages in (256, 200, 150, 100, 50)]";
     assert!(are_reads_kept(&Rack::up(""), DIRECT, &format!("rounds or {reader}.start(), {cuts}"), 30));
+}
+
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_a_new_descriptor_writes_to_the_same_page() {
+    let write = "(h := open('a', O_WRONLY)), pwrite(h, urandom(8), 8184), close(h)";
+    assert!(are_reads_of_length_kept(&Rack::up(""), 7680, DIRECT, write, 300));
 }
 
 /// Another machine does this to the file, which it calls `h`.
@@ -210,7 +220,13 @@ mod known_issues {
     fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_another_machine_changes_the_same_page() {
         let rack = Rack::up("");
         let other = SecondMount::of(&rack);
-        let are_kept = are_reads_kept(&rack, DIRECT, &elsewhere(&other, "pwrite(h, urandom(8), 8184)"), 3000);
+        let are_kept = are_reads_of_length_kept(
+            &rack,
+            7680,
+            DIRECT,
+            &elsewhere(&other, "pwrite(h, urandom(8), 8184)"),
+            3000,
+        );
         sk_testkit::must_fail_with("a read was lost", || assert!(are_kept, "a read was lost"));
     }
 }

@@ -132,16 +132,19 @@ fn a_client_that_was_killed_with_its_watchdog_while_it_dropped_pages_can_be_star
 mod known_issues {
     use super::*;
 
-    /// It does not show on Linux 7.3, where a signal ends that wait.
+    /// It does not show from Linux 7.3 on, where a signal ends that wait.
     #[test]
     fn a_client_that_drops_pages_dies_completely_though_its_watchdog_is_killed_with_it() {
-        sk_testkit::may_fail_with("the client was stuck", || {
-            let waiting = Waiting::to_drop_pages("mount");
-            kill_with_its_watchdogs(waiting.client);
-            std::thread::sleep(std::time::Duration::from_secs(2));
-            let is_stuck = procfs::is_alive(waiting.client);
-            waiting.start_it_again();
-            assert!(!is_stuck, "the client was stuck");
-        });
+        let waiting = Waiting::to_drop_pages("mount");
+        kill_with_its_watchdogs(waiting.client);
+        let release = rustix::system::uname().release().to_string_lossy().into_owned();
+        if release.split(['.', '-']).map_while(|number| number.parse::<u32>().ok()).ge([7, 3]) {
+            waiting.see_it_die();
+            return waiting.start_it_again();
+        }
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        let is_stuck = procfs::is_alive(waiting.client);
+        waiting.start_it_again();
+        sk_testkit::must_fail_with("the client was stuck", || assert!(!is_stuck, "the client was stuck"));
     }
 }

@@ -244,45 +244,50 @@ fn time_job_after_loss(rack: &Rack, lose: impl FnOnce(&Rack)) -> Duration {
 mod known_issues {
     use super::*;
 
+    /// The bound is missed by little, so this takes up to five racks.
+    fn see_a_wait_exceed_its_bound(time_job: impl Fn() -> Duration) {
+        sk_testkit::must_fail_with("it took", || {
+            for time in std::iter::repeat_with(time_job).take(5) {
+                assert!(time.as_secs() < 3, "it took {time:?}");
+            }
+        });
+    }
+
+    /// These nodes get a quarter of the time, in slices, as they would beside far more work than there are CPUs.
+    fn time_job_beside_starved(nodes: &[&str]) -> Duration {
+        let (rack, _puppets, lose) = holder_to_lose(|_| {});
+        std::thread::scope(|scope| {
+            let job = scope.spawn(|| time_job_after_loss(&rack, lose));
+            while !job.is_finished() {
+                nodes.iter().for_each(|node| rack.freeze(node));
+                std::thread::sleep(Duration::from_millis(150));
+                nodes.iter().for_each(|node| rack.resume(node));
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            job.join().unwrap()
+        })
+    }
+
     /// A node must outlive an outage of 2.5 s, which leaves a busy host too little for the rest.
     #[test]
     fn a_job_that_needs_a_lost_nodes_lease_ends_within_three_seconds() {
-        sk_testkit::may_fail_with("it took", || {
-            let (rack, _puppets, lose) = holder_to_lose(|_| {});
-            let time = time_job_after_loss(&rack, lose);
-            assert!(time.as_secs() < 3, "it took {time:?}");
+        see_a_wait_exceed_its_bound(|| {
+            time_job_beside_starved(&["compute-1", "manager-0", "manager-1", "manager-2"])
         });
     }
 
     /// The next leader begins to count the outage only once it is elected.
     #[test]
     fn a_lease_that_is_lost_along_with_the_names_leader_is_free_within_three_seconds() {
-        let (rack, _puppets, lose) = holder_to_lose(|_| {});
-        let leader = crate::storage::names_leader(&rack);
-        sk_testkit::may_fail_with("it took", || {
-            rack.freeze(&leader);
-            let time = time_job_after_loss(&rack, lose);
-            assert!(time.as_secs() < 3, "it took {time:?}");
+        see_a_wait_exceed_its_bound(|| {
+            let (rack, _puppets, lose) = holder_to_lose(|_| {});
+            rack.freeze(&crate::storage::names_leader(&rack));
+            time_job_after_loss(&rack, lose)
         });
     }
 
-    /// The storage nodes get a quarter of the time, in slices, as they would beside far more work than there are CPUs.
     #[test]
     fn a_starved_rack_waits_under_three_seconds_for_a_lost_node() {
-        let (rack, _puppets, lose) = holder_to_lose(|_| {});
-        let storage = ["storage-0", "storage-1", "storage-2"];
-        sk_testkit::may_fail_with("it took", || {
-            let time = std::thread::scope(|scope| {
-                let job = scope.spawn(|| time_job_after_loss(&rack, lose));
-                while !job.is_finished() {
-                    storage.iter().for_each(|node| rack.freeze(node));
-                    std::thread::sleep(Duration::from_millis(150));
-                    storage.iter().for_each(|node| rack.resume(node));
-                    std::thread::sleep(Duration::from_millis(50));
-                }
-                job.join().unwrap()
-            });
-            assert!(time.as_secs() < 3, "it took {time:?}");
-        });
+        see_a_wait_exceed_its_bound(|| time_job_beside_starved(&["storage-0", "storage-1", "storage-2"]));
     }
 }

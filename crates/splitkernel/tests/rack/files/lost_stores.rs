@@ -74,6 +74,18 @@ async fn an_exchange_and_any_end_of_an_exclusive_lock_report_lost_stores_on_a_lo
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_folders_rename_reports_the_lost_stores_of_its_own_files_on_a_login_machine() {
+    let rack = Rack::up("--node-disk 32M");
+    rack.shell("", "cd /rack; mkdir -p new/part other; truncate -s 600000 new/part/array");
+    let _ballast = fill(&rack).await;
+    let mut user = mapper(&rack, "files");
+    user.run(
+        "m = mapped('new/part/array', 600000); m.raw = b'x' * 600000; unmap(m); rename('other', 'moved')",
+    );
+    assert_eq!(user.ask("rename('new', 'done')"), "ENOSPC");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn another_jobs_mapping_stops_showing_stores_that_were_lost() {
     let rack = Rack::up("--node-disk 32M");
     rack.shell("", "truncate -s 600000 /rack/file");

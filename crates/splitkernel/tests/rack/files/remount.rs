@@ -73,3 +73,21 @@ fn a_mount_that_has_been_cut_off_for_the_grace_time_serves_no_cached_bytes_to_a_
     assert_eq!(seen, "[]");
     user.run("thread.join()");
 }
+
+#[test]
+fn a_mount_goes_on_when_a_folder_above_it_is_renamed() {
+    let rack = Rack::up("");
+    let [old, new] = ["old", "new"].map(|name| rack.dir().join(name));
+    fs::create_dir(&old).unwrap();
+    let mount = sk_testkit::start(rack.command("mount").arg(old.join("files")));
+    fs::write(rack.files().join("file"), "short").unwrap();
+    wait_until("it is mounted", || fs::read(old.join("files/file")).is_ok());
+    fs::rename(&old, &new).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    fs::write(rack.files().join("file"), "much longer").unwrap();
+    let text = fs::read_to_string(new.join("files/file"));
+    fs::rename(&new, &old).unwrap();
+    assert_eq!(text.unwrap(), "much longer");
+    rustix::mount::unmount(old.join("files"), rustix::mount::UnmountFlags::DETACH).unwrap();
+    mount.finish().succeeded();
+}
