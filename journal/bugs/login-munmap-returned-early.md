@@ -6,7 +6,8 @@
 
 **Cause.** Nobody tells a login mount of a `munmap`, so we took this for incurable. But the kernel writes the file back in that call, and from Linux 6.16 waits for our answers (`fuse_vma_close`). We gave those as soon as the bytes were in a buffer.
 
-**Fix.** Once a descriptor that could back a mapping has been closed, a write-back is answered when it is committed.
+**Fix.** Once a descriptor that could back a mapping has been closed, the file's latest write-back is answered only when all are committed.
+At first each one waited. An independent test, by a model, found that stores to every other page of 64M then took 46 s to save, where they had taken one.
 
 **Test.** `a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_read_elsewhere_at_once`, which failed in its first round before.
 

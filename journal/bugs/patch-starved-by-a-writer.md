@@ -8,6 +8,6 @@
 
 **Fix.** Each failure leaves the next commit a quarter of the pages, down to one. After four more failures, that page's commit has only the stored bytes, which no other bytes' writer can void. Each success widens the reach again.
 
-**Test.** `scattered_stores_are_saved_while_another_node_keeps_saving_other_bytes_of_their_page`.
+**Test.** `scattered_stores_are_saved_while_another_node_keeps_saving_other_bytes_of_their_page`, which runs the script that failed three times of three. Two shorter tests passed without the fix, and were dropped.
 
 **Cost.** A page that keeps changing can get an extent for each stored word. Until the rack has version 14, any write to the file still voids such a commit.

@@ -127,6 +127,11 @@ fn a_snapshot_has_the_writes_that_were_waiting_for_buffers() {
 }
 
 #[test]
+fn scattered_stores_are_saved_while_another_node_keeps_saving_other_bytes_of_their_page() {
+    assert_holds("snapshot_and_msync_starve_beside_a_writer");
+}
+
+#[test]
 fn a_buffer_can_grow_after_a_part_of_it_was_mapped_anew() {
     assert_holds("mremap_fails_after_a_part_was_mapped_anew");
 }

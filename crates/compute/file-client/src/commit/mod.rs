@@ -6,7 +6,7 @@ mod merge;
 mod patch;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sk_protocol::storage::{CommitMode, Extent, FileError, FileTime};
@@ -28,6 +28,8 @@ const DEFERRED_BYTES_MAX: usize = 1 << 20;
 const DEFERRED_PIECES_MAX: usize = 64;
 /// A larger batch is stored before it becomes a step.
 const CREDITED_BYTES_MAX: usize = 256 << 10;
+/// One call's write-backs mostly follow each other sooner than this.
+const WRITE_BACK_GAP: Duration = Duration::from_millis(2);
 
 /// Runs one task for each file that has sealed batches.
 pub struct Committer {
@@ -112,6 +114,20 @@ impl Committer {
             state.pending.sealed_count()
         };
         _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
+    }
+
+    /// For a write-back. The kernel sends few at a time, and its caller waits for them all. So only the last waits for the commit.
+    pub async fn commit_if_last(self: &Arc<Self>, inode: &Arc<Inode>) {
+        inode.later_write_back.send_replace(());
+        let mut later = inode.later_write_back.subscribe();
+        let commit = async {
+            tokio::time::sleep(WRITE_BACK_GAP).await;
+            self.commit_all(inode).await
+        };
+        tokio::select! {
+            () = commit => {}
+            _ = later.changed() => {}
+        }
     }
 
     /// Succeeds only if no write to the file was lost since this handle was opened.

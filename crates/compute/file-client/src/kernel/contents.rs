@@ -258,7 +258,7 @@ impl Volume {
                     client.files.sync_write(&file, write.thread, length).await?
                 }
                 // We would never learn whether the kernel passed an error on, so a loss is left to the next call.
-                (false, true) if saves_stores => client.committer.commit_all(&file.inode).await,
+                (false, true) if saves_stores => client.committer.commit_if_last(&file.inode).await,
                 (false, true) => client.committer.finish_write(&file).await?,
                 (false, false) => {}
             }

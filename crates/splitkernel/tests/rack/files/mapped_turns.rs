@@ -86,20 +86,6 @@ fn two_nodes_that_store_to_one_file_and_resize_it_at_once_never_wait_for_each_ot
 }
 
 #[test]
-fn scattered_stores_are_saved_while_another_node_keeps_saving_other_bytes_of_their_page() {
-    let (rack, mut filler, mut counter) = pair();
-    fs::write(rack.files().join("file"), vec![0; 1 << 20]).unwrap();
-    filler.run("m = mapped('file', 1 << 20)");
-    counter.run("f = open('file', O_WRONLY)");
-    // Setting the time commits the write, and waits for no mapping.
-    keep_doing(&mut counter, "pwrite(f, urandom(8), 0), utime(f)");
-    filler.run(r"import threading; m[8:] = b'\1\0\0\0\0\0\0\0' * 131071; thread = threading.Thread(None, msync, None, [m])");
-    assert_eq!(filler.ask("thread.start(); thread.join(60); thread.is_alive()"), "False");
-    let saved = fs::read(rack.files().join("file")).unwrap();
-    assert!(saved[8..].chunks(8).all(|word| word == 1_u64.to_le_bytes()));
-}
-
-#[test]
 fn a_mapping_reaches_what_another_node_has_appended_with_o_sync() {
     let (rack, mut reader, mut writer) = pair();
     fs::write(rack.files().join("log"), "x").unwrap();
