@@ -24,8 +24,8 @@ fn a_forgotten_node_is_not_listed_or_waited_for_until_it_comes_back() {
     assert_refused(rack.cli("submit -w compute-1 -- true"), "compute-1");
     assert!(!is_listed());
     rack.start("compute-1");
+    wait_until("it has joined", is_listed);
     assert_eq!(rack.shell("-w compute-1", "hostname").trim(), "compute-1");
-    assert!(is_listed());
 }
 
 #[test]
