@@ -422,6 +422,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [killed-sharer-left-its-space-unpaged](bugs/killed-sharer-left-its-space-unpaged.md): a thread that was killed as it got an agent kept its space from being paged.
 - [three-flaws-in-steps](bugs/three-flaws-in-steps.md): `srun` died over a quota, hung on unread input, and lacked some variables.
 - [blame-for-two-more-cuts](bugs/blame-for-two-more-cuts.md): a fourth sick memory node, or a cut domain of compute nodes, hung jobs.
 - [urgent-job-waited-for-its-victim](bugs/urgent-job-waited-for-its-victim.md): an urgent job waited for ever for a lock file of the job that had made way.

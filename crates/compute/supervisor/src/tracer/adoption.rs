@@ -121,17 +121,20 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
         Memory::Light(light) => {
             let mut area = None;
             match Paged::first_agent(job, &mut thread, &mut area) {
-                Err(_) if light.is_small() => {
-                    *memory = Memory::Light(Light {
+                // A thread's death says nothing about the others that use its space.
+                Err(error) if light.is_small() && error.raw_os_error() != Some(libc::ESRCH) => {
+                    let unwanted = Light {
                         is_wanted_for_saving: false,
                         is_wanted: false,
                         is_fresh: false,
                         has_refused_agent: light.is_wanted_for_saving,
-                        forbids_agent: light.is_wanted || !light.is_wanted_for_saving,
                         ..light
-                    });
+                    };
+                    *memory = Memory::Light(unwanted);
                     kill_stray_agents(tracees);
                     thread.give_up_agent(area)?;
+                    let forbids_agent = light.is_wanted || !light.is_wanted_for_saving;
+                    tracees.space_of_mut(tracee).memory = Memory::Light(Light { forbids_agent, ..unwanted });
                     return give_back(tracees, thread);
                 }
                 agent => {
