@@ -11,3 +11,5 @@
 **Test.** `files_leave_memory_nodes_on_their_file_system_the_room_that_admitted_jobs_count_on`, which failed without the fix.
 
 **Cost.** Where the two share a file system, files have up to half less room by default. A `spill` is protected up to three quarters of the space that was free at the start.
+
+**The first fix left files no room** when six memory nodes in networks of their own each claimed a share of one disk, as another bug's script showed. A storage node now honours claims only up to three quarters of the room.

@@ -42,7 +42,8 @@ pub struct Space {
     /// How many members may have their files on this file system.
     sharers: AtomicU64,
     /// What managers and memory nodes count on, of this file system's free space.
-    owed_to_neighbours: AtomicU64,
+    owed_to_managers: AtomicU64,
+    claimed_for_spilling: AtomicU64,
 }
 
 impl Space {
@@ -54,7 +55,8 @@ impl Space {
             names_bytes: 0.into(),
             names_file_bytes: 0.into(),
             sharers: 1.into(),
-            owed_to_neighbours: 0.into(),
+            owed_to_managers: 0.into(),
+            claimed_for_spilling: 0.into(),
         }
     }
 
@@ -95,7 +97,8 @@ impl Space {
             .into_iter()
             .map(|folder| bytes_below(folder) * (DISK_BYTES_PER_NAMES_BYTE - 1));
         let claims = here(Role::Memory).into_iter().map(SpillClaim::read);
-        self.owed_to_neighbours.store(managers.chain(claims).fold(0, u64::saturating_add), Ordering::Relaxed);
+        self.owed_to_managers.store(managers.sum(), Ordering::Relaxed);
+        self.claimed_for_spilling.store(claims.fold(0, u64::saturating_add), Ordering::Relaxed);
     }
 
     /// With chunks of `used_bytes` on the disk.
@@ -117,9 +120,12 @@ impl Space {
         // A file system that makes inodes as it needs them, such as Btrfs, says that it has none.
         let in_new_files =
             if disk.f_files == 0 { u64::MAX } else { spare_inodes.saturating_mul(CHUNK_BYTES_MAX as u64) };
+        // The claims may add up to more than there is, as when others have filled the disk since. Files keep a quarter.
+        let shared = free.saturating_add(used_bytes.saturating_mul(self.sharers.load(Ordering::Relaxed)));
+        let for_spilling = self.claimed_for_spilling.load(Ordering::Relaxed).min(shared / 4 * 3);
         let for_chunks = free
             .saturating_sub(reserved + owed_to_names)
-            .saturating_sub(self.owed_to_neighbours.load(Ordering::Relaxed))
+            .saturating_sub(self.owed_to_managers.load(Ordering::Relaxed) + for_spilling)
             .min(in_new_files);
         Ok(Room {
             capacity_bytes: self.capacity_bytes.min(used_bytes + for_chunks),
