@@ -138,6 +138,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [checking-moves-and-lent-names](checking-moves-and-lent-names.md): the same for moves, preemption, held frames and the faster file client
 - [checking-checkpoints-and-snapshots](checking-checkpoints-and-snapshots.md): the same for checkpoints, guards, snapshots, login leases and images
 - [the-mix-under-checkpoints](the-mix-under-checkpoints.md): the nine jobs with a checkpoint every 3 s, and little memory to spare
+- [what-the-fixes-cost](what-the-fixes-cost.md): the time of seven small operations before and after the fixes of 0.4.0, and what testing those fixes found
 - [checking-the-last-build](checking-the-last-build.md): what the last independent check found
 - [ten-times-the-size](ten-times-the-size.md): what would break first
 - [the-full-rack](the-full-rack.md): moves, resumes, lost domains and an upgrade on 128 separate machines, and a job of 200 GB
