@@ -308,7 +308,11 @@ fn check_that_a_lost_start_is_not_repeated(
     }
 
     rack.cli(&format!("wait {queued}")).succeeded();
-    assert_eq!(rack.cli(&format!("wait {ran}")).status.success(), has_record || gap == Gap::WasAway);
+    // The leader may store a record at any time, as when a replica lags for a moment.
+    let has_succeeded = rack.cli(&format!("wait {ran}")).status.success();
+    let is_on_record = has_succeeded || has_record || gap == Gap::WasAway;
+    let states = rack.cli(&format!("sacct -nPD -o State -j {ran}")).stdout;
+    assert_eq!(states, if is_on_record { "COMPLETED\n" } else { "NODE_FAIL\n" });
     for node in ["compute-1", "compute-2"] {
         assert_eq!(rack.shell("", &format!("cat /rack/{node}")), "ran\n");
     }
