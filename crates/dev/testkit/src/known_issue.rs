@@ -5,29 +5,15 @@
 
 use std::panic::{self, AssertUnwindSafe};
 
-/// Passes only if `test` panics with a message that contains `reason`.
+/// Passes only if `test` panics with a message that contains `reason`, and not for another, such as a broken set-up.
 #[track_caller]
 pub fn must_fail_with(reason: &str, test: impl FnOnce()) {
-    assert!(fails_with(reason, test), "it passed; if its bug is fixed, make it an ordinary test");
-}
-
-/// The same for a race, or a bug that only some machines have, so it also passes if `test` does.
-#[track_caller]
-pub fn may_fail_with(reason: &str, test: impl FnOnce()) {
-    if !fails_with(reason, test) {
-        println!("DID NOT SHOW: {reason}");
-    }
-}
-
-/// Panics if `test` fails for any other reason, such as a broken set-up.
-#[track_caller]
-fn fails_with(reason: &str, test: impl FnOnce()) -> bool {
-    let Err(panic) = panic::catch_unwind(AssertUnwindSafe(test)) else { return false };
+    let outcome = panic::catch_unwind(AssertUnwindSafe(test));
+    let Err(panic) = outcome else { panic!("it passed; if its bug is fixed, make it an ordinary test") };
     let message =
         panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
     assert!(message.is_some_and(|it| it.contains(reason)), "it failed, but not with `{reason}`: {message:?}");
     println!("EXPECTED FAILURE: {reason}");
-    true
 }
 
 #[cfg(test)]
@@ -37,9 +23,8 @@ mod tests {
     #[test]
     fn only_the_named_failure_is_expected() {
         must_fail_with("stale", || panic!("{} bytes", "stale"));
-        may_fail_with("stale", || {});
         assert!(panic::catch_unwind(|| must_fail_with("stale", || {})).is_err());
         assert!(panic::catch_unwind(|| must_fail_with("stale", || panic!("no rack"))).is_err());
-        assert!(panic::catch_unwind(|| may_fail_with("stale", || panic!("no rack"))).is_err());
+        assert!(panic::catch_unwind(|| must_fail_with("stale", || panic!("no rack"))).is_err());
     }
 }

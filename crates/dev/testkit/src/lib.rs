@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 pub use account::Account;
 pub use arbitrary::Fuzzer;
 pub use job::{Finished, Running, finish, start};
-pub use known_issue::{may_fail_with, must_fail_with};
+pub use known_issue::must_fail_with;
 pub use link::CuttableLink;
 pub use other_build::OtherBuild;
 pub use rack::{Node, Rack, binary};

@@ -29,6 +29,26 @@ fn kill_a_node_whole(rack: &Rack) -> (Running, u32) {
     (job, shim)
 }
 
+/// The shim cannot close that file without an answer from its own mount.
+fn job_whose_shim_has_a_dirty_file(rack: &Rack) -> (Running, u32) {
+    let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
+    assert_eq!(job.read_line(), "ready");
+    (job, procfs::shims(rack.pid("compute-0"))[0])
+}
+
+/// For a shim that has been killed with its node, which this starts again.
+fn is_stuck_until_its_node_starts(rack: &Rack, shim: u32) -> bool {
+    let mut is_stuck = false;
+    wait_until("the shim is gone or stuck", || {
+        is_stuck = waits_for_itself(shim);
+        is_stuck || !procfs::is_alive(shim)
+    });
+    rack.start("compute-0");
+    wait_until("the shim is gone", || !procfs::is_alive(shim));
+    wait_until("the node runs jobs", || rack.cli("run -- true").status.success());
+    is_stuck
+}
+
 fn kill_with_its_node(rack: &Rack, shim: u32) {
     let monitor = rack.pid("compute-0");
     let victims = [shim, procfs::zygote(monitor).unwrap(), monitor];
@@ -44,15 +64,7 @@ fn a_shim_that_was_killed_with_its_monitor_and_zygote_ends_when_its_node_starts_
     let was_stuck = |_| {
         let (_job, shim) = kill_a_node_whole(&rack);
         // A request that no thread of the mount has read yet is withdrawn, and the shim then dies by itself.
-        let mut is_stuck = false;
-        wait_until("the shim is gone or stuck", || {
-            is_stuck = waits_for_itself(shim);
-            is_stuck || !procfs::is_alive(shim)
-        });
-        rack.start("compute-0");
-        wait_until("the shim is gone", || !procfs::is_alive(shim));
-        wait_until("the node runs jobs", || rack.cli("run -- true").status.success());
-        is_stuck
+        is_stuck_until_its_node_starts(&rack, shim)
     };
     // About half of the rounds count.
     _ = (0..20).map(was_stuck).filter(|&counts| counts).nth(1);
@@ -81,9 +93,7 @@ fn a_shim_that_crashes_while_it_waits_for_itself_ends_its_job() {
 #[test]
 fn a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_files() {
     let rack = with_attacks(Rack::up(""));
-    let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
-    assert_eq!(job.read_line(), "ready");
-    let shim = procfs::shims(rack.pid("compute-0"))[0];
+    let (job, shim) = job_whose_shim_has_a_dirty_file(&rack);
     // A node of another rack that starts would free the shim, and then its job's pid 1 would tell.
     let init = procfs::descendants(shim).into_iter().find(|&pid| procfs::name_of(pid) == "job-init").unwrap();
     procfs::signal(init, Signal::STOP);
@@ -103,9 +113,7 @@ fn a_job_ends_though_the_first_thread_of_its_killed_shim_is_left_to_close_its_fi
 #[test]
 fn a_shim_that_is_stuck_closing_its_files_ends_when_its_node_starts_again() {
     let rack = with_attacks(Rack::up(""));
-    let mut job = rack.spawn("", &["/rack/hostile", "give_the_shim_a_dirty_file"]);
-    assert_eq!(job.read_line(), "ready");
-    let shim = procfs::shims(rack.pid("compute-0"))[0];
+    let (_job, shim) = job_whose_shim_has_a_dirty_file(&rack);
     kill_with_its_node(&rack, shim);
     rack.start("compute-0");
     wait_until("the shim is gone", || !procfs::is_alive(shim));
@@ -139,14 +147,14 @@ mod known_issues {
 
     #[test]
     fn a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it() {
-        sk_testkit::may_fail_with("the shim was stuck", || {
-            let rack = with_attacks(Rack::up(""));
-            let (_job, shim) = kill_a_node_whole(&rack);
-            std::thread::sleep(std::time::Duration::from_secs(2));
-            let is_stuck = procfs::is_alive(shim);
-            rack.start("compute-0");
-            wait_until("the shim is gone", || !procfs::is_alive(shim));
-            assert!(!is_stuck, "the shim was stuck");
+        let rack = with_attacks(Rack::up(""));
+        sk_testkit::must_fail_with("the shim was stuck", || {
+            // The first round shows it, unless a node of another rack starts just then and frees the shim.
+            for _ in 0..20 {
+                let (_job, shim) = job_whose_shim_has_a_dirty_file(&rack);
+                kill_with_its_node(&rack, shim);
+                assert!(!is_stuck_until_its_node_starts(&rack, shim), "the shim was stuck");
+            }
         });
     }
 }
