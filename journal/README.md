@@ -300,6 +300,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [size-lacked-shared-memory](bugs/size-lacked-shared-memory.md): a process's size left out its evicted shared pages
 - [size-counted-only-the-cache](bugs/size-counted-only-the-cache.md): a program that spills when it grows never saw itself grow, and was killed
 - [output-known-by-its-flags](bugs/output-known-by-its-flags.md): resumes repeated lines of an output file, and a renamed one was no longer watched after a move
+- [static-array-larger-than-the-node](bugs/static-array-larger-than-the-node.md): a program whose static arrays exceeded its node's RAM died as it started
 - [same-pids](bugs/same-pids.md): every job had the same pids, so the tasks of an array delivered each other's results
 - [node-names-were-not-host-names](bugs/node-names-were-not-host-names.md): a job could not reach its own node by the name that Slurm's variables gave
 - [spill-setting-ignored](bugs/spill-setting-ignored.md): `up --node-spill` succeeded on a running rack, whose memory nodes kept their old size

@@ -21,3 +21,5 @@ A second descriptor for the notifications would let the first close, but that fa
 
 On Linux 7.3 a shim that only evicts died by itself in 14 kills of 14. What stays is a read that fills a private mapping of a shared file, or the closing of that file if it is dirty. Its thread cannot simply have descriptors of its own, as a file client's do:
 closing a copy of that file's writes all of the file back.
+
+`a_shim_that_waits_for_itself_ends_though_its_monitor_and_zygote_are_killed_with_it` is expected to fail. It gives the shim such a dirty file, and so shows the bug in every run.

@@ -6,7 +6,7 @@
 use std::io;
 use std::ops::Range;
 
-use sk_sys::agent::{Area, checked};
+use sk_sys::agent::{Area, FINAL_CALL, checked};
 use sk_sys::call_table::{self, Entry};
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use zerocopy::IntoBytes;
@@ -98,6 +98,15 @@ impl Batch {
         self.call(libc::SYS_prctl, &[&[option as u64], arguments].concat())
     }
 
+    /// Sets where `/proc` and `brk` take the code, the data, the heap, the stack, the arguments and the environment to be.
+    pub fn set_landmarks(&mut self, landmarks: &[u64], auxiliary_vector: &[u8]) {
+        // The last field of `struct prctl_mm_map` is -1, which keeps the program's file.
+        let vector = [self.put(auxiliary_vector), auxiliary_vector.len() as u64 | u64::from(u32::MAX) << 32];
+        let map = [landmarks, &vector].concat();
+        let address = self.put_words(&map);
+        self.prctl(libc::PR_SET_MM, &[libc::PR_SET_MM_MAP as u64, address, size_of_val(&map[..]) as u64]);
+    }
+
     fn add(&mut self, number: i64, arguments: &[u64], may_fail: bool) -> Ticket {
         let mut entry = [number as u64, 0, 0, 0, 0, 0, 0, 0];
         entry[1..=arguments.len()].copy_from_slice(arguments);
@@ -131,6 +140,20 @@ pub struct Caller<'a> {
 }
 
 impl Caller<'_> {
+    /// The thread makes the calls for that from the `syscall` at `instruction`.
+    pub fn install_workspace(&mut self, instruction: u64) -> io::Result<()> {
+        let (tracee, workspace) = (self.tracee, self.workspace);
+        workspace.install(tracee, |arguments| {
+            tracee.set_registers(&Registers {
+                rip: instruction,
+                ..answered(&tracee.registers()?, FINAL_CALL)
+            })?;
+            self.run_until(Resume::Freely, Stop::Trapped)?;
+            self.swap_call(libc::SYS_mmap, arguments)?;
+            self.finish_call()
+        })
+    }
+
     pub fn batch(&self) -> Batch {
         let data_address = self.workspace.0 + DATA_OFFSET;
         Batch { entries: Vec::new(), may_fail: Vec::new(), data: Vec::new(), data_address }

@@ -117,12 +117,20 @@ impl<'a> Borrowed<'a> {
 
     /// Has a thread that is at a trapped call make one that cannot block, and returns its raw result. Its space has an agent in `area`.
     pub fn call(&mut self, area: Area, number: i64, arguments: &[u64]) -> io::Result<i64> {
+        let offset = agent::code().windows(2).position(|bytes| bytes == SYSCALL_INSTRUCTION);
+        self.call_and_trap_at(area.entry() + offset.expect("an agent makes calls") as u64, number, arguments)
+    }
+
+    /// The same with no agent, for a thread that was borrowed at a trapped call.
+    pub fn call_in_place(&mut self, number: i64, arguments: &[u64]) -> io::Result<i64> {
+        self.call_and_trap_at(call_site(&self.registers), number, arguments)
+    }
+
+    fn call_and_trap_at(&mut self, instruction: u64, number: i64, arguments: &[u64]) -> io::Result<i64> {
         self.tracee.set_registers(&replaced(&self.registers, number, arguments))?;
         self.run_until(Resume::ToSyscall, Stop::Syscall)?;
         let result = self.tracee.registers()?.rax as i64;
-        let offset = agent::code().windows(2).position(|bytes| bytes == SYSCALL_INSTRUCTION);
-        self.run_from(area.entry() + offset.expect("an agent makes calls") as u64, FINAL_CALL)?;
-        Ok(result)
+        self.run_from(instruction, FINAL_CALL).map(|()| result)
     }
 
     /// Returns whether the thread's process was stopped meanwhile, so that it must be interrupted.

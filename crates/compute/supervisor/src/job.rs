@@ -138,6 +138,12 @@ impl Job {
         self.machine.memory_bytes.max(1 << 40)
     }
 
+    /// Whether one mapping that fits its `--mem` can be more than this node's kernel will reserve.
+    pub fn is_larger_than_its_node(&self) -> bool {
+        let node = rustix::system::sysinfo();
+        self.machine.memory_bytes > (node.totalram + node.totalswap) * u64::from(node.mem_unit)
+    }
+
     pub fn note_unsaved(&self, feature: &'static str) {
         self.unsaved_feature.update(|first| first.or(Some(feature)));
     }

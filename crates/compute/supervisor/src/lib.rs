@@ -23,6 +23,7 @@ mod identity;
 mod inject;
 mod job;
 mod live_core;
+mod loader;
 mod opens;
 mod output_files;
 mod paged;

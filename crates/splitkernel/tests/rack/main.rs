@@ -32,6 +32,7 @@ mod inspect;
 mod isolation;
 mod job_starts;
 mod large_messages;
+mod large_programs;
 mod lifecycle;
 mod load_control;
 mod long_queues;

@@ -273,16 +273,6 @@ fn an_idle_jobs_shim_adds_little_to_what_it_shares_with_the_zygote() {
 mod known_issues {
     use super::*;
 
-    #[test]
-    fn a_static_array_can_be_larger_than_its_node() {
-        let run =
-            || _ = succeeds(&Rack::up(""), "", "static volatile char table[1000L << 30]; return table[0];");
-        match std::fs::read_to_string("/proc/sys/vm/overcommit_memory").unwrap().trim() {
-            "1" => run(),
-            _ => sk_testkit::must_fail_with("SIGSEGV", run),
-        }
-    }
-
     /// A node runs a job for each CPU, so this measures two and reckons with 64.
     #[test]
     fn a_small_job_for_each_of_many_cpus_leaves_the_monitor_within_its_bound() {

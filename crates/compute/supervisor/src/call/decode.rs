@@ -98,7 +98,9 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_pidfd_send_signal => {
             Call::KillByDescriptor { pidfd: a as i32, signal: b as i32, flags: d as u32 }
         }
-        libc::SYS_exit_group | libc::SYS_execve | libc::SYS_execveat => Call::EndOtherThreads,
+        libc::SYS_exit_group => Call::ExitGroup,
+        libc::SYS_execve => Call::Execute { environment: c },
+        libc::SYS_execveat => Call::Execute { environment: d },
         libc::SYS_stat | libc::SYS_lstat | libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => {
             Call::Continued
         }

@@ -86,8 +86,11 @@ pub enum Call {
         signal: i32,
         flags: u32,
     },
-    /// `exit_group` or `execve`.
-    EndOtherThreads,
+    ExitGroup,
+    /// `execve` or `execveat`.
+    Execute {
+        environment: u64,
+    },
     /// `PR_SET_CHILD_SUBREAPER`.
     SetSubreaper,
     /// `kill` with no signal, which asks whether a process exists.

@@ -207,7 +207,7 @@ pub fn rewire_if_left_out(
     give_back(tracees, thread)
 }
 
-fn give_back(tracees: &mut Tracees, thread: Borrowed) -> io::Result<()> {
+pub fn give_back(tracees: &mut Tracees, thread: Borrowed) -> io::Result<()> {
     let tracee = thread.tracee();
     let was_stopped = tracees.ready_for_exit(tracee, || thread.give_back())?;
     tracees.task_mut(tracee).must_pause |= was_stopped;

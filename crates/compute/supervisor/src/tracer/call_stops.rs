@@ -6,7 +6,7 @@ use sk_sys::ptrace::{Registers, Stop, Tracee};
 
 use super::tracees::ExitAction;
 use super::traps::{self, Trap};
-use super::{Tracer, effects, layout_calls, usage};
+use super::{Tracer, effects, large_programs, layout_calls, usage};
 use crate::filter::unsaved::CALLERS_CLOCKS;
 use crate::registers::{arguments, postponed};
 use crate::{opens, output_files, procfs};
@@ -94,6 +94,9 @@ impl Tracer {
             }
             ExitAction::InjectedCall(injected) => {
                 task.exit_action = injected.follow(tracee)?.map(ExitAction::InjectedCall)
+            }
+            ExitAction::RenewRseq(rseq) => {
+                task.exit_action = Some(ExitAction::InjectedCall(large_programs::renew(tracee, rseq)?))
             }
             ExitAction::EndPiece => self.remote_writes.end_piece(task, tracee, exit.rax as i64)?,
             ExitAction::EndPunch(punch) => {

@@ -222,7 +222,7 @@ fn unmapped_by(tracees: &Tracees, tracee: Tracee, call: &Call) -> impl Iterator<
             [Some(remap.kept().end..remap.from.end).filter(|cut| !cut.is_empty()), remap.onto.clone()]
         }
         // The child of a `vfork` leaves the space to its parent.
-        Call::EndOtherThreads if tracees.space_of(tracee).users.iter().all(is_own) => {
+        Call::ExitGroup | Call::Execute { .. } if tracees.space_of(tracee).users.iter().all(is_own) => {
             [Some(WHOLE_SPACE), None]
         }
         _ => [None, None],

@@ -203,7 +203,7 @@ fn victims(tracees: &Tracees, tracee: Tracee, stop: Stop) -> io::Result<(HashSet
     let all = || HashSet::<_>::from_iter(tracees.tasks().map(|(_, task)| task.process));
     let (mut targets, signal) = match stop {
         Stop::Trapped => match Call::decode(&tracee.registers()?) {
-            Call::EndOtherThreads => ([own].into(), SIGKILL),
+            Call::ExitGroup | Call::Execute { .. } => ([own].into(), SIGKILL),
             Call::Kill { target: target @ 1.., signal } => (only(tracee.resolve(target).ok()), signal),
             Call::Kill { target, signal } => {
                 (all().into_iter().filter(|&process| is_meant(tracee, target, process)).collect(), signal)

@@ -16,7 +16,8 @@ use crate::registers::postponed;
 /// For a trapped thread whose siblings have been paused. Returns true if it is to be resumed to die, without its call.
 pub fn yield_to_fatal_signal(tracees: &Tracees, caller: Tracee) -> io::Result<bool> {
     let (entry, process) = (caller.registers()?, tracees.task(caller).process);
-    if Call::decode(&entry) != Call::EndOtherThreads || is_stopped(tracees, process) {
+    if !matches!(Call::decode(&entry), Call::ExitGroup | Call::Execute { .. }) || is_stopped(tracees, process)
+    {
         return Ok(false);
     }
     let Some(signal) = tracees.threads_of(process).find_map(fatal_signal_for) else { return Ok(false) };

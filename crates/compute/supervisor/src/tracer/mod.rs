@@ -31,6 +31,7 @@ mod ignored_signals;
 mod inspection;
 mod killed_writes;
 mod kills;
+mod large_programs;
 mod late_exits;
 mod layout_calls;
 mod lifecycle;
@@ -340,6 +341,9 @@ impl Tracer {
         self.tracees.parking.unpark(tracee);
         if stop == Stop::Trapped && traps::refuse_if_not_ours(&self.job, tracee)? {
             return self.tracees.resume(tracee, 0);
+        }
+        if self.finish_exec(tracee, stop)? {
+            return Ok(());
         }
         if signal_waits::return_signal(&mut self.tracees, tracee, stop)?
             || self.remote_writes.defer(&mut self.tracees, tracee, stop)

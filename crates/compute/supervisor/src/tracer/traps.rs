@@ -15,8 +15,8 @@ use super::remote_writes::{NOBODY, RemoteWrites};
 use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Memory, Reason, Tracees};
 use super::{
-    adoption, cpu_time, direct_io, effects, file_mappings, former_sockets, ignored_signals, layout_calls,
-    seals, signals, unsaved_options, usage, virtual_node,
+    adoption, cpu_time, direct_io, effects, file_mappings, former_sockets, ignored_signals, large_programs,
+    layout_calls, seals, signals, unsaved_options, usage, virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -325,6 +325,10 @@ impl Trap<'_> {
             Call::Resize(Some(descriptor)) => {
                 output_files::answer_to_truncation(tracee, descriptor, self.entry.rsi)
             }
+            Call::Execute { environment } => {
+                large_programs::on_entry(job, self.stops, self.tracees, tracee, environment)?;
+                None
+            }
             Call::WriteRemotely
             | Call::Connect { .. }
             | Call::Accept
@@ -336,7 +340,7 @@ impl Trap<'_> {
             | Call::AddSeals { .. }
             | Call::Kill { .. }
             | Call::KillByDescriptor { .. }
-            | Call::EndOtherThreads
+            | Call::ExitGroup
             | Call::Other => None,
         })
     }

@@ -9,8 +9,7 @@ use std::io;
 use anyhow::{Context, Result, bail, ensure};
 use libc::*;
 use sk_manifest::{INIT_GROUP, INIT_SESSION, Live, Manifest, PeerCredentials, Pid, Process, State};
-use sk_sys::agent::FINAL_CALL;
-use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use sk_sys::ptrace::{Resume, Stop, Tracee};
 
 use super::spaces::Spaces;
 use super::stash::Stash;
@@ -19,11 +18,10 @@ use crate::addresses::overlap;
 use crate::batch::{Caller, Workspace};
 use crate::inject::syscall_instruction_in_vdso;
 use crate::job::Job;
-use crate::procfs;
-use crate::registers::answered;
 use crate::stops::Stops;
 use crate::tracer::tracees::{Task, Tracees};
 use crate::tracer::traps;
+use crate::{loader, procfs};
 
 /// Pid 1 has a second thread below it.
 const FIRST_HELPER: Pid = 3;
@@ -59,7 +57,7 @@ pub fn await_seed<'a>(
         caller.run_until(Resume::Freely, Stop::Trapped)?;
     }
     seed.set_blocked_signals(u64::MAX)?;
-    install_workspace(&mut caller)?;
+    caller.install_workspace(syscall_instruction_in_vdso(caller.tracee)?)?;
     let most = procfs::Limits::of(seed.0)?.get("Max open files")?.maximum.unwrap_or(u64::MAX);
     caller.make(|batch| {
         let limit = batch.put_words(&[most, most]);
@@ -74,19 +72,6 @@ fn workspace_for(tracee: Tracee, saved: Option<&Live>) -> io::Result<Workspace> 
     let (present, coming) =
         (procfs::mappings(tracee.0)?, saved.into_iter().flat_map(|live| &live.space.mappings));
     Workspace::outside(present.iter().map(|it| &it.range).chain(coming.map(|it| &it.range)))
-}
-
-/// For a thread at the entry to a trapped call, or at the exit from any.
-fn install_workspace(caller: &mut Caller) -> io::Result<()> {
-    let (tracee, workspace) = (caller.tracee, caller.workspace);
-    let instruction = syscall_instruction_in_vdso(tracee)?;
-    workspace.install(tracee, |arguments| {
-        tracee
-            .set_registers(&Registers { rip: instruction, ..answered(&tracee.registers()?, FINAL_CALL) })?;
-        caller.run_until(Resume::Freely, Stop::Trapped)?;
-        caller.swap_call(SYS_mmap, arguments)?;
-        caller.finish_call()
-    })
 }
 
 impl Family {
@@ -263,15 +248,17 @@ impl Builder<'_> {
         let empty = batch.reserve(1);
         let arguments = batch.put_words(&[empty, 0]);
         batch.call(SYS_setrlimit, &[RLIMIT_STACK.into(), stack]);
+        if let Some(rseq) = loader::Rseq::of(caller.tracee)? {
+            batch.call(SYS_rseq, &rseq.arguments_to_end());
+        }
         caller.run(batch)?;
         caller.swap_call(
             SYS_execveat,
             &[stash.inode(live.program), empty, arguments, empty, AT_EMPTY_PATH as u64],
         )?;
-        caller.run_until(Resume::ToSyscall, Stop::Executed)?;
-        caller.finish_call()?;
+        loader::run_exec(&mut caller)?;
         caller.workspace = workspace_for(caller.tracee, Some(live))?;
-        install_workspace(&mut caller)?;
+        caller.install_workspace(syscall_instruction_in_vdso(caller.tracee)?)?;
         let member = (caller.tracee, caller.workspace);
         self.family.0.insert(pid, member);
         Ok(())

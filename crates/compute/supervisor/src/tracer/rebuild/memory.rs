@@ -67,12 +67,7 @@ pub fn map_all(
         }
         advice.iter().for_each(|&advice| _ = batch.call(SYS_madvise, &[range.start, bytes, advice as u64]));
     }
-    // The last field of `struct prctl_mm_map` is -1, which keeps the program's file.
-    let vector =
-        [batch.put(&space.auxiliary_vector), space.auxiliary_vector.len() as u64 | u64::from(u32::MAX) << 32];
-    let map = [&space.landmarks[..], &vector].concat();
-    let address = batch.put_words(&map);
-    batch.prctl(PR_SET_MM, &[PR_SET_MM_MAP as u64, address, size_of_val(&map[..]) as u64]);
+    batch.set_landmarks(&space.landmarks, &space.auxiliary_vector);
     Ok(leader.run(batch).map(drop)?)
 }
 

@@ -7,6 +7,7 @@ use sk_sys::ptrace::{Registers, Tracee};
 
 use super::space::SpaceKey;
 use crate::futex_words::FutexWords;
+use crate::loader::Rseq;
 use crate::opens::InjectedCall;
 use crate::punch::Punch;
 use crate::remote_write::RemoteWrite;
@@ -46,6 +47,8 @@ pub struct Task {
     pub timers: Timers,
     /// In a leader: the thread that made the last of its process's children to end.
     pub bereaved_thread: Option<Tracee>,
+    /// In a leader: how many environment variables its process's latest `execve` passed. See `large_programs`.
+    pub passed_variables: Option<usize>,
     /// Job control has stopped it.
     pub is_stopped: bool,
     /// In a leader: its process's threads stop at every call until then. See `ignored_signals`.
@@ -96,6 +99,8 @@ pub enum ExitAction {
     CorrectUsage,
     /// Let the threads go on that it has not killed after all.
     EndKill,
+    /// Give it back the registration that we ended before its `execve`, which has failed.
+    RenewRseq(Rseq),
     /// Keep the job from being saved, unless the call has failed, as one does that only probes for a feature.
     NoteUnsaved(&'static str),
     /// Take a new timer's id from this address.
@@ -127,6 +132,7 @@ impl Task {
             returned_signal: None,
             timers: Timers::default(),
             bereaved_thread: None,
+            passed_variables: None,
             is_stopped: false,
             watched_until: None,
             is_vfork_child: false,
