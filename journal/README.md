@@ -264,6 +264,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lmdb-reader-let-in](bugs/lmdb-reader-let-in.md): an LMDB reader on a login machine was let into a database that another machine had mapped
 - [login-munmap-returned-early](bugs/login-munmap-returned-early.md): on a login machine, other machines read a file's old bytes after its `munmap`
 - [contended-create-gave-estale](bugs/contended-create-gave-estale.md): `open` with `O_CREAT` gave `ESTALE` while other nodes made and removed the name
+- [contended-create-hung](bugs/contended-create-hung.md): a login machine that lost the race to make a name waited for its own answer
 - [sampled-output-fingerprint](bugs/sampled-output-fingerprint.md): a resume replayed what another had written in the middle of a job's output
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [a-new-rack-was-not-ready](bugs/a-new-rack-was-not-ready.md): a new rack refused snapshots, and its tests missed write-behind

@@ -37,6 +37,11 @@ fn tasks_on_all_nodes_have_the_scripts_home() {
 }
 
 #[test]
+fn a_login_machine_and_jobs_can_keep_creating_and_removing_one_name() {
+    assert_holds("contended_create_hangs_a_login_machine_and_a_job");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

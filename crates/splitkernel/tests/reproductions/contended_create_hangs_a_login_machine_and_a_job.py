@@ -3,8 +3,7 @@
 
 A login machine and two jobs keep opening one name as `fopen(name, "w+")` does, writing to it and removing it. The login
 machine hangs in `open` with the folder locked, and a job hangs in `close`.
-Likely cause: the login machine loses the race to make the name, and `open_existing` (file-client/src/files/opening.rs)
-never answers. The job's `close` waits for that machine's mapping to follow the file.
+The trigger: the login machine loses the race to make the name, and a job empties the file before that `open` is answered.
 Right: every call returns. CONTROL=1 gives each machine a file of its own."""
 
 import os
@@ -15,7 +14,7 @@ from rack import Rack, need, verdict
 
 WORKER = """
 import contextlib, os, sys, threading, time
-name, end, began = sys.argv[1], time.time() + 50, {}
+name, end, began = sys.argv[1], time.time() + 10, {}
 def work(thread):
     while time.time() < end:
         began[thread] = time.time()

@@ -26,7 +26,13 @@ static PROTECTED_REGULAR: LazyLock<u8> = LazyLock::new(|| {
     text.trim().parse().unwrap_or(u8::MAX)
 });
 
-type Opened = (Answer, Arc<OpenFile>);
+/// The outcome of an `open` that the kernel takes for a creation.
+pub struct Opened {
+    pub file: Arc<OpenFile>,
+    attributes: Attributes,
+    /// False if another machine made the name first.
+    is_new: bool,
+}
 
 impl OpenFiles {
     /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere.
@@ -149,7 +155,6 @@ impl OpenFiles {
         new: NewInode,
         flags: OpenFlags,
         user: Option<&Identity>,
-        thread: u32,
     ) -> Result<Opened> {
         let sharing = self.inodes.get(parent)?.sharing;
         loop {
@@ -162,7 +167,7 @@ impl OpenFiles {
             // Another node was quicker. Leaving it to the kernel would do, but that tries only once more.
             match self.namespace.lookup(parent, &name).await {
                 Ok(found) => {
-                    let opened = self.open_existing(parent, found, &new, flags, user, thread).await;
+                    let opened = self.open_existing(parent, found, &new, flags, user).await;
                     match opened.inspect_err(|_| self.kernel_cache.forget(found.inode, 1)) {
                         Err(FileError::InodeGone) if found.kind == FileKind::Regular => {}
                         opened => return opened,
@@ -184,11 +189,11 @@ impl OpenFiles {
     ) -> Result<Opened> {
         let (sharing, asked_at) = (self.inodes.get(parent)?.sharing, Instant::now());
         let made = self.session.create_unnamed(parent, new, user).await?;
-        let (answer, file) = self.open_new(made, sharing, flags, asked_at).await?;
+        let opened = self.open_new(made, sharing, flags, asked_at).await?;
         if flags.0 & libc::O_EXCL == 0 {
-            file.inode.state.lock().await_first_name();
+            opened.file.inode.state.lock().await_first_name();
         }
-        Ok((answer, file))
+        Ok(opened)
     }
 
     async fn open_new(
@@ -204,7 +209,7 @@ impl OpenFiles {
         let file = self.add_handle(inode, flags.acc_mode(), hold);
         let guarded = self.guard_size(&file, flags).await;
         guarded.inspect_err(|_| self.kernel_cache.forget(attributes.inode, 1))?;
-        Ok(((attributes, None), file))
+        Ok(Opened { file, attributes, is_new: true })
     }
 
     /// The kernel takes the file for a new one, so it neither checks permissions nor truncates.
@@ -215,7 +220,6 @@ impl OpenFiles {
         caller: &NewInode,
         flags: OpenFlags,
         user: Option<&Identity>,
-        thread: u32,
     ) -> Result<Opened> {
         match found.kind {
             FileKind::Regular => {}
@@ -243,16 +247,25 @@ impl OpenFiles {
             self.set_attributes(found.inode, changes, user, None).await?;
         }
         let file = self.open(found.inode, flags, |_, _| Ok(())).await?;
+        Ok(Opened { file, attributes: found, is_new: false })
+    }
+
+    /// Call it last of all. The file's size cannot fall on this machine until the answer is sent, and other machines wait for that.
+    pub async fn answer_creation(&self, opened: &Opened, thread: u32) -> Result<Answer> {
+        if opened.is_new {
+            return Ok((opened.attributes, None));
+        }
+        let inode = opened.file.inode.clone();
         // The kernel takes the size in our answer with no lock, which could cut off another handle's write.
         let no_writes = self.keep_writes_out(&inode).await;
-        let answer = self.revalidator.for_change(found, false, thread).await?;
+        let answer = self.revalidator.for_change(opened.attributes, false, thread).await?;
         if no_writes.is_some() {
             self.runtime.spawn(async move {
                 Resizer::outwait_promise(&inode, thread).await;
                 drop(no_writes);
             });
         }
-        Ok((answer, file))
+        Ok(answer)
     }
 
     async fn keep_writes_out(&self, inode: &Arc<Inode>) -> Option<HeldLock> {

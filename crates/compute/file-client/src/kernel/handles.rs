@@ -99,10 +99,11 @@ impl Volume {
         let work = async move |client: Arc<Client>| {
             client.databases.claim_joined(thread).await?;
             let parent = root.inode(parent);
-            let (answer, file) = match name.clone() {
-                Some(name) => client.files.create(parent, name, inode, flags, user.as_ref(), thread).await?,
+            let opened = match name.clone() {
+                Some(name) => client.files.create(parent, name, inode, flags, user.as_ref()).await?,
                 None => client.files.create_unnamed(parent, inode, flags, user.as_ref()).await?,
             };
+            let file = opened.file.clone();
             if let Some(name) = name {
                 client.loans.note_creation(file.inode.id, (parent, name), thread).await;
             }
@@ -112,7 +113,7 @@ impl Volume {
                 let claimed = client.files.claim_or_release(&file).await;
                 claimed.inspect_err(|_| client.kernel_cache.forget(file.inode.id, 1))?;
             }
-            Ok((answer, file))
+            Ok((client.files.answer_creation(&opened, thread).await?, file))
         };
         self.serve(caller, reply, work, move |reply, ((attributes, _promise), file)| {
             let (attr, handle) = (root.attr(&attributes), FileHandle(file.id));

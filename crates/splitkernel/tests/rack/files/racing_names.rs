@@ -60,6 +60,17 @@ fn a_file_that_is_being_written_opens_while_another_node_makes_and_removes_its_n
 }
 
 #[test]
+fn a_login_machine_opens_a_shrinking_file_whose_name_it_has_lost_the_race_to_make() {
+    let rack = Rack::up("");
+    let (mut job, mut login) = (Puppet::on(&rack, "compute-0"), Puppet::on_login_machine());
+    job.run("f = open('file', O_CREAT | O_WRONLY); sizes = iter(range(1 << 20, 0, -1)); import ctypes; libc = ctypes.CDLL(None)");
+    super::coherence::keep_doing(&mut job, "ftruncate(f, next(sizes))");
+    super::coherence::keep_doing(&mut job, "libc.link(b'file', b'lock'), libc.unlink(b'lock')");
+    login.run(&format!("chdir({:?})", rack.files()));
+    login.run("[close(open('lock', O_CREAT | O_RDWR)) for _ in range(150)]");
+}
+
+#[test]
 fn dot_dot_is_right_after_a_rename_has_raced_a_swap() {
     let (_rack, mut job, mut swapper) = Puppet::pair();
     swapper.run("import ctypes; libc = ctypes.CDLL(None)");
