@@ -161,6 +161,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
 - [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment
 - [restart-hid-a-lost-copy](bugs/restart-hid-a-lost-copy.md): a restarted mount with `--write-behind` confirmed files that the last one had lost
+- [write-behind-lost-closed-files](bugs/write-behind-lost-closed-files.md): a mount with `--write-behind` that paused for 3 s lost closed files
 - [racing-resizes-missed-mappings](bugs/racing-resizes-missed-mappings.md): two nodes that resized a mapped file at once did not wait for each other's mappings
 - [joined-append-kept-an-old-layout](bugs/joined-append-kept-an-old-layout.md): a reader of a log got zeros, and a patch saved them
 - [old-racks-jobs-were-dropped](bugs/old-racks-jobs-were-dropped.md): copying a rack of format 3 or 4 dropped its queue, history and logs

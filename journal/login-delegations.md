@@ -29,3 +29,7 @@ The wrong guess was that a login machine is like a compute node. A compute node'
 | `rsync` opens each file for reading and writing, which takes a claim to map it | The claim is noted under the delegation, and stored only if that ends while the file is open | The claim is a lock, which would wait for all earlier steps |
 | Lending names to the kernel | No | A recall needs a descriptor of the mount, which would make `umount` fail after a copy |
 | A kernel that does not tell us of `sync` | It takes no delegations | Nothing else could save the steps on request |
+
+## Later
+
+Delegations were [taken away again](bugs/write-behind-lost-closed-files.md), also with `--write-behind`, because a short pause lost closed files. The second session for reading remains.

@@ -22,7 +22,6 @@ use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 pub use crate::callers::standbys::Printing;
@@ -34,7 +33,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
 use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
-use sk_storage_client::{Leasing, Session, StorageClient};
+use sk_storage_client::{Session, StorageClient};
 
 pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint, PrintedFile};
 pub use crate::client::hand_over::ShownOrphan;
@@ -88,7 +87,7 @@ impl FileClient {
         let session = Session::open(storage, holder.clone()).await.context("cannot open the rack's files")?;
         let client = Arc::new(Client::new(session, config.file_cache)?);
         if is_compute_node {
-            client.start_leasing(Leasing::Always);
+            client.start_leasing();
         } else {
             tokio::spawn(client.session.clone().keep_reader(holder));
         }
@@ -221,12 +220,6 @@ impl FileClient {
     /// Returns once all closed files and changes to names are durable. Fails if some may have been lost.
     pub async fn flush(&self) -> Result<(), FileError> {
         self.0.session.flush().await
-    }
-
-    /// For a login machine, before [`Self::mount_files`]. Changes can then be lost with the session after their calls have
-    /// returned, and programs would not notice if another session took over the mount.
-    pub fn allow_write_behind(&self) {
-        self.0.may_write_behind.store(true, Ordering::Relaxed);
     }
 
     /// Returns once all that a login machine has written or stored is durable. Fails if any was lost and no program was told.

@@ -15,8 +15,6 @@ use crate::harness::rack::{Rack, RackOptions, output_of};
 use crate::harness::stats::median;
 use crate::harness::workloads;
 
-const WRITE_BEHIND_MOUNT: &str = "import";
-
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
@@ -99,8 +97,8 @@ impl Part {
                 step("folder", 0, "the same in one of 200,000 (target: no more)"),
             ],
             Self::Login => vec![
-                on_login("upload", "write-behind: cp -a of 5,000 files in (target 5 s)"),
-                on_login("rsync", "write-behind: rsync -a of them in (target 5 s)"),
+                on_login("upload", "login: cp -a of 5,000 files in (target 5 s)"),
+                on_login("rsync", "login: rsync -a of them in (target 5 s)"),
                 Step { name: "publish", node: Some(0), label: None },
                 on_login("download", "login: rsync -a of a job's out (target 5 s)"),
             ],
@@ -133,7 +131,6 @@ pub fn run(options: Options) -> Result<()> {
     let host = tempfile::TempDir::with_prefix("sk-bench-file-work-")?;
     let login_cpus = Cpus::allowed()?.without(&cpus).unwrap_or_else(|_| cpus.clone());
     let bench = Bench { rack, cpus, login_cpus, host_folder: host.path().into() };
-    let _mount = bench.mount_with_write_behind()?;
     bench.prepare(&options)?;
 
     println!("{:<52}{:>8}{:>8}{:>8}  range", "seconds, median", "host", "rack", "ratio");
@@ -165,26 +162,6 @@ fn print_row(label: &str, times: &[[f64; 2]]) {
 }
 
 impl Bench {
-    /// A build that has no such mounts gets a link to its ordinary one.
-    fn mount_with_write_behind(&self) -> Result<Cleanup> {
-        let folder = self.rack.folder().join(WRITE_BEHIND_MOUNT);
-        fs::write(self.rack.files().join("mounted"), "")?;
-        let mut mount =
-            self.rack.command("mount --write-behind").arg(&folder).stderr(Stdio::null()).spawn()?;
-        while !folder.join("mounted").exists() {
-            if mount.try_wait()?.is_some() {
-                std::os::unix::fs::symlink(self.rack.files(), &folder)?;
-            }
-            std::thread::sleep(Duration::from_millis(50));
-        }
-        Ok(Cleanup::new(move || {
-            if mount.try_wait().is_ok_and(|status| status.is_none()) {
-                _ = kill_process(Pid::from_child(&mount), Signal::TERM);
-                _ = mount.wait();
-            }
-        }))
-    }
-
     fn prepare(&self, options: &Options) -> Result<()> {
         fs::set_permissions(&self.host_folder, fs::Permissions::from_mode(0o755))?;
         let prepare = std::path::absolute(workloads::path("files/prepare"))?;
@@ -200,7 +177,7 @@ impl Bench {
             fs::write(folder.join("revenue.py"), spilling)?;
         }
         // Through a login mount, which caches nothing for the compute nodes.
-        let mount = self.rack.folder().join(WRITE_BEHIND_MOUNT);
+        let mount = self.rack.files();
         output_of(Command::new("cp").arg("-a").args([&self.host_folder, &mount.join("file-work")]))?;
         output_of(Command::new("sync").arg("-f").arg(mount))?;
         self.rack.wait_until_replicated()
@@ -211,7 +188,6 @@ impl Bench {
             // As on a real login machine, it shares its CPUs with the mount.
             let mut command = self.login_cpus.command("./step");
             command.current_dir(self.rack.files().join("file-work"));
-            command.env("WRITE_BEHIND", self.rack.folder().join(WRITE_BEHIND_MOUNT).join("file-work"));
             return command;
         };
         let mut job = self.rack.command("run");

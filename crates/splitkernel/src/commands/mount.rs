@@ -27,10 +27,8 @@ const LOSS: &str = "this mount has lost the rack, so its last changes may not ha
 pub struct Arguments {
     /// Where the files appear, until this command is interrupted or the directory is unmounted
     directory: PathBuf,
-    // Gains over tenfold for copying small files in. Off because a closed file can then be lost while the program that wrote it
-    // lives on. Turn it on for a mount that serves one large copy. See journal/login-delegations.md.
-    /// For copying many small files in: save them a moment after they are closed, as a job does. If this machine goes silent, the
-    /// mount fails and does not come back. Once `sync -f DIRECTORY` has succeeded, all files are saved
+    /// For one long copy: if the rack gives this machine up, the mount fails and does not come back, so that a final
+    /// `sync -f DIRECTORY` vouches for every file. Despite the name, each file is saved as it is closed
     #[arg(long)]
     write_behind: bool,
 }
@@ -73,9 +71,6 @@ async fn serve(rack: &Rack, directory: &Path, write_behind: bool) -> Result<()> 
             Err(refusal @ ManagerError::Refused(_)) = manager.view() => return Err(refusal.into()),
             _ = interruptions.next() => return Ok(()),
         };
-        if write_behind {
-            client.allow_write_behind();
-        }
         let mut mount = client.mount_files(directory).with_context(|| {
             format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
         })?;

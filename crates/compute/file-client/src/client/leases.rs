@@ -10,12 +10,13 @@ use sk_storage_client::{LeaseUser, Leasing, Loss};
 
 use crate::client::Client;
 
-struct Dependents(Weak<Client>, Leasing);
+struct Dependents(Weak<Client>);
 
 impl Client {
-    pub fn start_leasing(self: &Arc<Self>, leasing: Leasing) {
-        let (_runtime, dependents) = (self.runtime.enter(), Dependents(Arc::downgrade(self), leasing));
-        self.session.start_leasing(leasing, Box::new(dependents), self.budget.unsaved_bytes as usize);
+    /// For a compute node alone. A login machine's programs would outlive its session, and miss the changes that were lost with it.
+    pub fn start_leasing(self: &Arc<Self>) {
+        let (_runtime, dependents) = (self.runtime.enter(), Dependents(Arc::downgrade(self)));
+        self.session.start_leasing(Leasing::Always, Box::new(dependents), self.budget.unsaved_bytes as usize);
     }
 }
 
@@ -61,10 +62,6 @@ impl LeaseUser for Dependents {
     fn lose(&self, loss: &Loss, since: Instant) {
         let Some(client) = self.0.upgrade() else { return };
         client.jobs.fail_those_that_changed_files(since, loss.error);
-        if self.1 == Leasing::InBursts {
-            // No program on a login machine may build on the lost steps, so its mount ends.
-            client.session.abort();
-        }
         for inode in loss.inodes.iter().filter_map(|&id| client.inodes.get(id).ok()) {
             let mut state = inode.state.lock();
             state.layouts.clear();

@@ -14,7 +14,6 @@ mod streams;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use sk_protocol::size::ByteSize;
 use sk_protocol::storage::InodeId;
@@ -51,8 +50,6 @@ pub struct Client {
     pub budget: Budget,
     pub jobs: Jobs,
     pub standbys: Arc<Standbys>,
-    /// A login machine's mount takes delegations, and must never come back once it has been given up.
-    pub may_write_behind: AtomicBool,
     pub absent_names: AbsentNames,
     pub inodes: Arc<Inodes>,
     pub kernel_cache: Arc<KernelCache>,
@@ -156,7 +153,6 @@ impl Client {
             budget,
             jobs: Jobs::default(),
             standbys,
-            may_write_behind: false.into(),
             absent_names: AbsentNames::default(),
             inodes,
             kernel_cache,

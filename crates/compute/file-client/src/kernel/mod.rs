@@ -19,7 +19,6 @@ use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use fuser::{
@@ -30,7 +29,6 @@ use parking_lot::Mutex;
 use sk_colocation::Colocation;
 use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread, StandIns};
 use sk_protocol::storage::{Attributes, Identity, InodeId, Place};
-use sk_storage_client::Leasing;
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
 
@@ -175,8 +173,6 @@ impl Volume {
             tracing::warn!(
                 "writes will be slow: to hear of `sync`, a mount needs Linux 6.18 and a loop device"
             );
-        } else if self.client.may_write_behind.load(Ordering::Relaxed) {
-            self.client.start_leasing(Leasing::InBursts);
         }
         if self.root.is_unsupervised() && config.kernel_abi() >= AWAITED_WRITE_BACKS {
             self.client.kernel_cache.spare_mapped_pages();

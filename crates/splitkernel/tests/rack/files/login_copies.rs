@@ -3,10 +3,9 @@
 use sk_testkit::procfs::Signal;
 use sk_testkit::{Rack, wait_until};
 
-use super::small_files::log_entries_for;
 use super::{Puppet, SecondMount, names_requests};
 
-/// Makes a folder, and enough files there for it to be delegated.
+/// Makes a folder, and enough files there for leases to be taken.
 const BEGIN_COPY: &str = "mkdir('copy'); [Path(f'copy/{n}').write_text(str(n)) for n in range(200)]";
 
 fn login_in(folder: &std::path::Path) -> Puppet {
@@ -22,19 +21,13 @@ fn write_behind(rack: &Rack) -> (SecondMount, Puppet) {
 }
 
 #[test]
-fn a_login_machine_copies_a_tree_in_and_out_in_fewer_requests_than_it_has_files() {
+fn a_login_machine_copies_a_tree_out_in_fewer_requests_than_it_has_files() {
     let rack = Rack::up("");
-    let (_mount, mut login) = write_behind(&rack);
-    login.run("chdir('..'); sh = lambda command: subprocess.run(command, shell=True, check=True)");
-    login.run("[(makedirs(f'tree/{n // 50}', exist_ok=True), Path(f'tree/{n // 50}/{n}').write_text(str(n) * n)) for n in range(1500)]");
-    let entries = log_entries_for(&rack, &mut login, "sh('rsync -a --inplace tree other')");
-    assert!(entries < 1500, "{entries} log entries for 1,500 files");
-    let entries = log_entries_for(&rack, &mut login, "sh('rsync -a tree/ other/renamed')");
-    assert!(
-        entries < 1500 + 1500,
-        "{entries} log entries for 1,500 files, and their renames, which are each saved"
-    );
-
+    let mut login = login_in(rack.dir());
+    login.run("sh = lambda command: subprocess.run(command, shell=True, check=True)");
+    let make_tree = "[(makedirs(f'tree/{n // 50}', exist_ok=True), Path(f'tree/{n // 50}/{n}').write_text(str(n) * n)) for n in range(1500)]";
+    login.run(make_tree);
+    Puppet::on(&rack, "compute-0").run(make_tree);
     rack.shell("", "cp -a /rack/tree /rack/copy");
     let before = names_requests(&rack);
     login.run("sh('rsync -a files/copy . && diff -r tree copy')");
@@ -72,15 +65,16 @@ fn a_login_machine_that_goes_silent_during_a_copy_holds_nobody_up_and_keeps_its_
 }
 
 #[test]
-fn a_mount_with_write_behind_that_goes_silent_is_soon_given_up_and_confirms_nothing_afterwards() {
+fn a_mount_with_write_behind_that_goes_silent_loses_no_closed_file_and_confirms_nothing_once_given_up() {
     let rack = Rack::up("");
-    rack.reconfigure(|config| config.grace_seconds = 3600);
+    rack.reconfigure(|config| config.grace_seconds = 5);
     let (mount, mut login) = write_behind(&rack);
+    login.run("flock(open('mounted', O_RDONLY), LOCK_EX)");
     login.run(&format!("{BEGIN_COPY}; kill({}, signal.SIGSTOP)", mount.process.pid()));
-    // That waits until the mount has been given up. What is left is a state that existed.
     let mut job = Puppet::on(&rack, "compute-0");
-    job.run("mkdir('copy/late'); count = len(listdir('copy')) - 1; texts = [Path(f'copy/{n}').read_text() for n in range(count)]");
-    assert_eq!(job.ask("texts[:-1] == list(map(str, range(count - 1)))"), "True");
+    // That waits until the mount has been given up.
+    job.run("flock(open('mounted', O_RDONLY), LOCK_EX)");
+    assert_eq!(job.ask("sum(it.read_text() == it.name for it in Path('copy').iterdir())"), "200");
 
     mount.signal(Signal::CONT);
     wait_until("the mount has failed", || !sk_testkit::procfs::is_alive(mount.process.pid()));

@@ -36,8 +36,7 @@ impl Session {
     }
 
     pub(crate) fn reader(&self) -> Option<Self> {
-        // A session with leases of its own needs none.
-        self.leases().is_none().then(|| self.0.reader.lock().clone())?
+        self.0.reader.lock().clone()
     }
 
     /// Gives the reader, if it should answer this query.
