@@ -3,13 +3,11 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::Command;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::cleanup::Cleanup;
 use crate::harness::cpus::Cpus;
 use crate::harness::rack::{Rack, RackOptions, output_of};
 use crate::harness::stats::median;

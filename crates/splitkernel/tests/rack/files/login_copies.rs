@@ -74,9 +74,10 @@ fn a_mount_with_write_behind_that_goes_silent_loses_no_closed_file_and_confirms_
     let mut job = Puppet::on(&rack, "compute-0");
     // That waits until the mount has been given up.
     job.run("flock(open('mounted', O_RDONLY), LOCK_EX)");
-    assert_eq!(job.ask("sum(it.read_text() == it.name for it in Path('copy').iterdir())"), "200");
+    let saved = job.ask("sum(it.read_text() == it.name for it in Path('copy').iterdir())");
 
     mount.signal(Signal::CONT);
+    assert_eq!(saved, "200");
     wait_until("the mount has failed", || !sk_testkit::procfs::is_alive(mount.process.pid()));
     assert_eq!(login.ask(&format!("fsync(open({:?}, O_RDONLY))", mount.folder)), "ENOTCONN");
     let restart = sk_testkit::finish(rack.command("mount --write-behind").arg(&mount.folder));

@@ -63,11 +63,11 @@ fn a_file_that_is_being_written_opens_while_another_node_makes_and_removes_its_n
 fn a_login_machine_opens_a_shrinking_file_whose_name_it_has_lost_the_race_to_make() {
     let rack = Rack::up("");
     let (mut job, mut login) = (Puppet::on(&rack, "compute-0"), Puppet::on_login_machine());
-    job.run("f = open('file', O_CREAT | O_WRONLY); sizes = iter(range(1 << 20, 0, -1)); import ctypes; libc = ctypes.CDLL(None)");
-    super::coherence::keep_doing(&mut job, "ftruncate(f, next(sizes))");
-    super::coherence::keep_doing(&mut job, "libc.link(b'file', b'lock'), libc.unlink(b'lock')");
+    job.run("import itertools; names = map(str, itertools.count())");
+    let publish = "f := open(name := next(names), O_CREAT | O_WRONLY), ftruncate(f, 9), rename(name, 'lock')";
+    super::coherence::keep_doing(&mut job, &format!("{publish}, [ftruncate(f, 8 - n) for n in range(9)]"));
     login.run(&format!("chdir({:?})", rack.files()));
-    login.run("[close(open('lock', O_CREAT | O_RDWR)) for _ in range(150)]");
+    login.run("[(close(open('lock', O_CREAT | O_RDWR)), unlink('lock')) for _ in range(300)]");
 }
 
 #[test]
