@@ -433,6 +433,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moved-manager-was-never-found](bugs/moved-manager-was-never-found.md): nodes kept a manager's old address for as long as they ran.
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
 - [detached-workers-were-charged-singly](bugs/detached-workers-were-charged-singly.md): a checkpoint charged detached workers once each for the pages that they shared
+- [one-panic-stopped-every-replica](bugs/one-panic-stopped-every-replica.md): a change that made the metadata service panic would have stopped it for good.
 - [patch-starved-by-a-writer](bugs/patch-starved-by-a-writer.md): an `msync`, and a snapshot behind it, waited for as long as another node wrote other bytes of a page
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`

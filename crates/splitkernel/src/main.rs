@@ -45,6 +45,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    sk_sys::panics::make_fatal();
     if std::env::args_os().nth(1).is_some_and(|command| command == "job-shim") {
         logging::start();
         sk_compute::job_shim();

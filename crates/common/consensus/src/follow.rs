@@ -92,6 +92,9 @@ impl<S: StateMachine> Replica<S> {
             if self.machine.snapshot_is_due() && !self.waits_for_its_disk() {
                 raft.trigger().snapshot().await?;
             }
+            if metrics.current_leader != Some(self.me) || metrics.snapshot != trimmed_for {
+                self.free_draft();
+            }
             if let Some(end) = metrics.snapshot.filter(|&end| trimmed_for.replace(end) != Some(end))
                 && let Some(index) =
                     self.log.excess(end, KEPT_LOG_BYTES.max(self.machine.snapshot_bytes() / 8))

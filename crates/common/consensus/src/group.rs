@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use futures::FutureExt;
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::raft::VoteRequest;
 use openraft::{BasicNode, ChangeMembers, Raft, ReadPolicy};
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::status::GroupStatus;
-use crate::{Encoded, LogId, MemberId, Types, era};
+use crate::{LogId, MemberId, Types, era};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,6 +28,9 @@ pub enum GroupError {
     /// The command may yet be applied, so send it again only if that does no harm.
     #[error("the group did not confirm in time")]
     Uncertain,
+    /// Nothing was done.
+    #[error("the request has met a bug in splitkernel, and was not carried out; the leader's log says more")]
+    Panicked,
 }
 
 /// This node's replica of a state machine that the nodes of its role keep together.
@@ -41,16 +45,17 @@ impl<S: StateMachine> Clone for Group<S> {
 impl<S: StateMachine> Group<S> {
     /// Returns once the command is durable on a quorum, and applied here. Concurrent commands share a sync.
     pub async fn propose(&self, command: &S::Command) -> Result<S::Reply, GroupError> {
-        let write = self.as_leader()?.client_write(Encoded::of(self.0.nonce, command));
-        let reply = self.while_leading(COMMIT_TIMEOUT, write).await?.data;
+        let write = self.0.write(self.as_leader()?, command).never_error();
+        let reply = self.while_leading(COMMIT_TIMEOUT, write).await??;
         Ok(*reply.downcast().expect("this process applied the command, and made the reply"))
     }
 
     /// Sees every command that any leader confirmed before the call. It costs a round trip, and no sync.
+    /// A panic in `read` fails only this call, so `read` must change nothing that others share.
     pub async fn read<T>(&self, read: impl FnOnce(&S) -> T) -> Result<T, GroupError> {
         let confirmation = self.as_leader()?.ensure_linearizable(ReadPolicy::ReadIndex);
         match self.while_leading(COMMIT_TIMEOUT, confirmation).await {
-            Ok(_) => Ok(self.read_local(read)),
+            Ok(_) => sk_sys::panics::contain(|| self.read_local(read)).ok_or(GroupError::Panicked),
             Err(_) => Err(GroupError::NotLeader(self.status().leader)),
         }
     }

@@ -5,6 +5,7 @@
 
 mod census;
 mod disk;
+mod draft;
 mod era;
 mod follow;
 mod group;

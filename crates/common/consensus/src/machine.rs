@@ -34,9 +34,12 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 const SNAPSHOT_RETRY_PAUSE: Duration = Duration::from_secs(3);
 
 /// State that every replica derives from the same commands in the same order. It lives in memory.
-pub trait StateMachine: Send + Sync + 'static {
-    type Command: Serialize + DeserializeOwned + Send + Sync;
+pub trait StateMachine: Sized + Send + Sync + 'static {
+    type Command: Clone + Serialize + DeserializeOwned + Send + Sync;
     type Reply: Send + Sync + 'static;
+
+    /// Copies the state for the leader's [draft](crate::draft). It may be absent only if proposers try their commands themselves.
+    const COPY_FOR_DRAFT: Option<fn(&Self) -> Self>;
 
     /// Must depend on nothing but the state and the command: no clock, no randomness, no hash order. Logs outlive
     /// releases, so what a command does must never change.

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::census::{Answer, Census, Obstacle, Overrides, Verdict};
 use crate::disk::{Disk, Unfailing};
+use crate::draft::Draft;
 use crate::identity::Identity;
 use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
@@ -67,6 +68,7 @@ pub struct Replica<S: StateMachine> {
     /// Goes with each command that this process proposes.
     pub nonce: u64,
     pub machine: Arc<Machine<S>>,
+    pub draft: tokio::sync::Mutex<Option<Draft<S>>>,
     pub status: watch::Sender<GroupStatus>,
     /// Absent until the census is complete.
     pub raft: OnceLock<Raft<Types, Driver<S>>>,
@@ -129,6 +131,7 @@ impl<S: StateMachine> Replica<S> {
             role: name.role,
             nonce: rand::random(),
             machine: Arc::new(machine),
+            draft: Default::default(),
             status,
             raft: OnceLock::new(),
             log,

@@ -27,6 +27,7 @@ pub mod measuring;
 pub mod mounts;
 pub mod network;
 pub mod pagemap;
+pub mod panics;
 pub mod paths;
 mod perf;
 pub mod probe;

@@ -51,6 +51,7 @@ enum Command {
 
 /// The reason for a failure comes last, and with no backtrace: the end of the output is often all that is kept.
 fn main() -> ExitCode {
+    sk_sys::panics::make_fatal();
     let outcome = run(Command::parse()).inspect_err(|error| eprintln!("FAILED: {error:#}"));
     if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

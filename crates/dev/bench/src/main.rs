@@ -99,6 +99,7 @@ enum Benchmark {
 }
 
 fn main() -> ExitCode {
+    sk_sys::panics::make_fatal();
     let outcome = match Benchmark::parse() {
         Benchmark::Slowdown(options) => slowdown::run(options),
         Benchmark::Matrix(options) => matrix::run(options),

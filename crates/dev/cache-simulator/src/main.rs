@@ -72,13 +72,13 @@ fn main() {
 }
 
 fn name_seeds_that_fail() {
-    std::panic::set_hook(Box::new(|panic| {
+    sk_sys::panics::make_fatal_after(|panic| {
         let (seed, memory) = RUN.get();
         let shared = if memory == Memory::AlsoShared { " --shared" } else { "" };
         eprintln!(
             "seed {seed} failed (`cargo run --release -p sk-cache-simulator -- --replay {seed}{shared}`): {panic}"
         );
-    }));
+    });
 }
 
 fn run_seed(seed: u64, memory: Memory, is_traced: bool) -> Tally {

@@ -62,7 +62,7 @@ enum Subject {
 
 fn main() -> ExitCode {
     let options = Options::parse();
-    std::panic::set_hook(Box::new(|panic| eprintln!("{}: {panic}", how_to_replay(SEED.get()))));
+    sk_sys::panics::make_fatal_after(|panic| eprintln!("{}: {panic}", how_to_replay(SEED.get())));
     let subject = if options.files {
         Subject::Files
     } else if options.loans {

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::leader::lending::Lenders;
 use crate::leader::{Ask, Leader, Upgraded};
 use crate::replicated::Replicated;
-use crate::state::{Command, Reply};
+use crate::state::{Command, Entry, Reply};
 
 const WAITING_MAX: usize = 1024;
 /// An entry ends with the request that takes it over this, so that a narrow link carries it in time.
@@ -21,10 +21,12 @@ const ENTRY_BYTES: usize = 64 << 10;
 const CLOCK_INTERVAL: Duration = Duration::from_millis(200);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
+type Answer = oneshot::Sender<Result<Reply, GroupError>>;
+
 struct Request {
     by: Option<AttemptId>,
     ask: Ask,
-    answer: oneshot::Sender<Result<Reply, GroupError>>,
+    answer: Answer,
 }
 
 pub struct Proposer {
@@ -141,16 +143,11 @@ async fn commit(
     first: Request,
     waiting: &mut mpsc::Receiver<Request>,
 ) -> bool {
-    leader.begin_entry(Timestamp::now(), group.status().era());
-    let (mut replies, mut next) = (Vec::new(), Some(first));
-    while let Some(Request { by, ask, answer }) = next {
-        if !answer.is_closed() {
-            replies.push((answer, leader.handle(by, ask)));
-        }
-        next = if leader.entry_bytes() < ENTRY_BYTES { waiting.try_recv().ok() } else { None };
-    }
+    let Some((entry, replies)) = write_entry(leader, group.status().era(), first, waiting) else {
+        return false;
+    };
     // Even an entry that changes nothing is committed, since only that shows the replies to be current.
-    let committed = match group.propose(&leader.finish_entry()).await {
+    let committed = match group.propose(&entry).await {
         Ok(false) => Err(GroupError::NotLeader(group.status().leader)),
         result => result.map(drop),
     };
@@ -158,4 +155,61 @@ async fn commit(
         _ = answer.send(committed.clone().map(|()| reply));
     }
     committed.is_ok()
+}
+
+/// Gives `None` if the leader panics. It is then of no further use, and the requests that it took have been answered.
+fn write_entry(
+    leader: &mut Leader,
+    era: u64,
+    first: Request,
+    waiting: &mut mpsc::Receiver<Request>,
+) -> Option<(Entry, Vec<(Answer, Reply)>)> {
+    let (mut answers, mut replies, mut next) = (Vec::new(), Vec::new(), Some(first));
+    let entry = sk_sys::panics::contain(|| {
+        leader.begin_entry(Timestamp::now(), era);
+        while let Some(Request { by, ask, answer }) = next {
+            if !answer.is_closed() {
+                answers.push(answer);
+                replies.push(leader.handle(by, ask));
+            }
+            next = if leader.entry_bytes() < ENTRY_BYTES { waiting.try_recv().ok() } else { None };
+        }
+        leader.finish_entry()
+    });
+    if let Some(entry) = entry {
+        return Some((entry, answers.into_iter().zip(replies).collect()));
+    }
+    // A panic in the scheduling pass is blamed on a request only if that was alone. The others are asked to try again.
+    let is_last_to_blame = replies.len() < answers.len() || answers.len() == 1;
+    if let Some(culprit) = answers.pop_if(|_| is_last_to_blame) {
+        _ = culprit.send(Err(GroupError::Panicked));
+    }
+    answers.into_iter().for_each(|answer| _ = answer.send(Err(GroupError::Uncertain)));
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::ids::JobId;
+    use sk_protocol::manager::Token;
+
+    use super::*;
+    use crate::leader::{JobIds, Submit};
+
+    #[test]
+    fn a_request_that_panics_the_leader_is_refused_and_those_beside_it_may_try_again() {
+        let ids_that_overflow = JobIds::Announced { earlier: JobId(u64::MAX), last: JobId(u64::MAX) };
+        let submit =
+            Submit { all_nodes_known: false, ..Submit::first_try(Token(1), crate::tests::attached(1, 1)) };
+        let (requests, mut waiting) = mpsc::channel(2);
+        let asks = [Command::Members(Vec::new()).into(), Ask::Submit(submit, ids_that_overflow)];
+        let answers = asks.map(|ask| {
+            let (answer, answered) = oneshot::channel();
+            assert!(requests.try_send(Request { by: None, ask, answer }).is_ok());
+            answered
+        });
+        assert!(write_entry(&mut Leader::default(), 0, waiting.try_recv().unwrap(), &mut waiting).is_none());
+        let errors = answers.map(|mut answered| answered.try_recv().unwrap().unwrap_err());
+        assert_eq!(errors, [GroupError::Uncertain, GroupError::Panicked]);
+    }
 }

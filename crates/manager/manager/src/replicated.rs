@@ -61,6 +61,9 @@ impl StateMachine for Replicated {
     /// Whether the entry was applied. The leader knows the answers to its commands already.
     type Reply = bool;
 
+    /// [`Leader`](crate::leader::Leader) has a draft of its own.
+    const COPY_FOR_DRAFT: Option<fn(&Self) -> Self> = None;
+
     fn apply(&mut self, entry: Entry) -> bool {
         let is_applied = self.state.apply_entry(entry);
         self.announce();

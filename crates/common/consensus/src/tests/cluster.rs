@@ -19,15 +19,21 @@ use crate::network::{Connection, Network};
 use crate::replica::Replica;
 use crate::{Group, MemberId, StateMachine};
 
+/// [`Ledger`] panics if it is given this number a second time.
+pub const ONLY_ONCE: u64 = 0xdead_0000_0000;
+
 /// Remembers every number, in order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Ledger(pub Vec<u64>);
 
 impl StateMachine for Ledger {
     type Command = u64;
     type Reply = usize;
 
+    const COPY_FOR_DRAFT: Option<fn(&Self) -> Self> = Some(Self::clone);
+
     fn apply(&mut self, number: u64) -> usize {
+        assert!(number != ONLY_ONCE || !self.0.contains(&number));
         self.0.push(number);
         self.0.len() - 1
     }

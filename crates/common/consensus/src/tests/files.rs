@@ -23,6 +23,8 @@ impl StateMachine for Idle {
     type Command = ();
     type Reply = ();
 
+    const COPY_FOR_DRAFT: Option<fn(&Self) -> Self> = None;
+
     fn apply(&mut self, (): ()) {}
 
     fn snapshot(&self) -> Vec<u8> {

@@ -3,4 +3,5 @@ mod faults;
 mod files;
 mod handover;
 mod histories;
+mod panics;
 mod undecodable;

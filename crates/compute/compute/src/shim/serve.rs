@@ -380,5 +380,5 @@ fn stop_for(reason: &KillReason) -> Notice {
 }
 
 fn name_job_in_panics(job: sk_protocol::ids::JobId) {
-    std::panic::set_hook(Box::new(move |panic| tracing::error!(%job, %panic, "a job's shim has failed")));
+    sk_sys::panics::make_fatal_after(move |panic| tracing::error!(%job, %panic, "a job's shim has failed"));
 }

@@ -76,7 +76,10 @@ impl Monitor {
             Request::CancelTasks { jobs, .. } => jobs.clone(),
             _ => Vec::new(),
         };
-        let response = self.carry_out(by, request).await.unwrap_or_else(|_| {
+        let response = self.carry_out(by, request).await.unwrap_or_else(|error| {
+            if error == GroupError::Panicked {
+                return Response::Refused(error.to_string());
+            }
             let status = self.group.status();
             Response::NotLeader { leader: status.leader, reason: status.waiting }
         });

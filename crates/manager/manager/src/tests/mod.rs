@@ -59,7 +59,7 @@ fn name(text: &str) -> NodeName {
     text.parse().unwrap()
 }
 
-fn attached(cpus: u32, memory_gib: u64) -> JobSpec {
+pub fn attached(cpus: u32, memory_gib: u64) -> JobSpec {
     let resources = Resources { cpus, memory: ByteSize(memory_gib * GIB), ..Resources::default() };
     JobSpec::new("job".into(), User { uid: UID, gid: UID, groups: Vec::new() }, resources)
 }

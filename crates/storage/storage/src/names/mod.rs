@@ -167,6 +167,8 @@ impl StateMachine for Names {
     type Command = Command;
     type Reply = Outcome<NamesReply>;
 
+    const COPY_FOR_DRAFT: Option<fn(&Self) -> Self> = Some(Self::clone);
+
     fn apply(&mut self, command: Command) -> Self::Reply {
         match command {
             Command::OpenSession { holder, token, now } => return self.open_session(holder, token, now),

@@ -36,7 +36,11 @@ pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> Names
         return NamesResponse::Answer(Ok(replica.leadership.silences_copy.to_reply()), None);
     }
     if leads {
-        let answer = lead(&replica, call).await;
+        let is_refusable = may_fail(&call.request);
+        let answer = match lead(&replica, call).await {
+            Err(GroupError::Panicked) if is_refusable => Ok(Err(FileError::Invalid)),
+            answer => answer,
+        };
         let marked = |answer| NamesResponse::Answer(answer, Some(replica.group.mark()));
         return answer.map_or(NamesResponse::NotLeader(None), marked);
     }
@@ -55,6 +59,21 @@ pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> Names
         }
     }
     NamesResponse::NotLeader(replica.client.address(leader).map(|address| (leader, address)))
+}
+
+/// Whether a program or the operator would get the error. The rack cannot do without its own requests, such as fences, so
+/// their senders are left to try again.
+fn may_fail(request: &NamesRequest) -> bool {
+    matches!(
+        request,
+        NamesRequest::Query(..)
+            | NamesRequest::Change(..)
+            | NamesRequest::Replay(..)
+            | NamesRequest::ChangeCheckpoint(..)
+            | NamesRequest::Administer(_)
+            | NamesRequest::AdministerOnce { .. }
+            | NamesRequest::Inventory
+    )
 }
 
 /// Storage nodes may ask anything, because they relay for others.

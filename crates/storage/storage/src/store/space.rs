@@ -23,7 +23,7 @@ const COMPACTION_PARTS: u64 = 32;
 const COMPACTION_CHUNKS_MAX: u64 = 64;
 /// A snapshot, a log that is as long, and the next snapshot.
 const DISK_BYTES_PER_NAMES_BYTE: u64 = 3;
-/// Besides the state itself, a member has all those in memory, and the next snapshot twice.
+/// Besides the state itself, a member has all those in memory, the next snapshot twice, and if it leads, a draft.
 const MEMORY_BYTES_PER_NAMES_BYTE: u64 = 8;
 const NAMES_BYTES_MAX: u64 = 8 << 30;
 
