@@ -394,6 +394,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
 - [set-id-bits-outlived-a-write](bugs/set-id-bits-outlived-a-write.md): a write left set-id bits that another machine had set, and so did `fallocate` in `/tmp`
 - [revocations-were-lost](bugs/revocations-were-lost.md): a revoked credential worked again after `recover`
+- [cut-off-node-missed-revocations](bugs/cut-off-node-missed-revocations.md): a compute node that heard no manager went on serving a revoked user.
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
 - [a-stalled-listing-locked-a-folder](bugs/a-stalled-listing-locked-a-folder.md): a job that stalled in a listing held up every change to that folder on its node; a slow holder of a lock still can
@@ -433,6 +434,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moved-manager-was-never-found](bugs/moved-manager-was-never-found.md): nodes kept a manager's old address for as long as they ran.
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
 - [detached-workers-were-charged-singly](bugs/detached-workers-were-charged-singly.md): a checkpoint charged detached workers once each for the pages that they shared
+- [fenced-node-forgot-the-managers](bugs/fenced-node-forgot-the-managers.md): a fenced node looked for the managers only at their old addresses.
+- [restarted-manager-locked-users-out](bugs/restarted-manager-locked-users-out.md): after a manager restarted, users got no answer while the storage nodes had no leader.
 - [one-panic-stopped-every-replica](bugs/one-panic-stopped-every-replica.md): a change that made the metadata service panic would have stopped it for good.
 - [patch-starved-by-a-writer](bugs/patch-starved-by-a-writer.md): an `msync`, and a snapshot behind it, waited for as long as another node wrote other bytes of a page
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped

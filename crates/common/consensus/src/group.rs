@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::FutureExt;
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::raft::VoteRequest;
-use openraft::{BasicNode, ChangeMembers, Raft, ReadPolicy};
+use openraft::{BasicNode, ChangeMembers, EntryPayload, Raft, ReadPolicy};
+use sk_protocol::codec;
 use sk_protocol::ids::{GroupId, LogMark, NodeName};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::status::GroupStatus;
-use crate::{LogId, MemberId, Types, era};
+use crate::{Encoded, LogId, MemberId, Types, era};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -70,6 +71,17 @@ impl<S: StateMachine> Group<S> {
     pub fn read_own_term<T>(&self, term: u64, read: impl FnOnce(&S) -> T) -> Option<T> {
         let applied = self.0.machine.applied.read();
         (applied.last?.leader_id == LeaderId { term, node_id: self.0.me }).then(|| read(&applied.state))
+    }
+
+    /// The commands in the log, whether or not they are committed. Gives `None` unless the disk is a voter's. This is slow.
+    pub fn commands_logged_as_voter(&self) -> Option<impl Iterator<Item = S::Command>> {
+        let members =
+            self.0.log.last_membership().unwrap_or_else(|| self.0.machine.applied.read().membership.clone());
+        members.voter_ids().find(|&voter| voter == self.0.me)?;
+        Some(self.0.log.entries().into_iter().filter_map(|entry| match entry.payload {
+            EntryPayload::Normal(Encoded::Command { command, .. }) => codec::decode_stored(&command).ok(),
+            _ => None,
+        }))
     }
 
     /// The last command that was applied here.

@@ -182,6 +182,10 @@ impl Log {
         excess.map(|(&index, _)| index)
     }
 
+    pub fn entries(&self) -> Vec<Entry> {
+        self.contents.lock().entries.values().cloned().collect()
+    }
+
     pub fn last_membership(&self) -> Option<StoredMembership> {
         self.contents.lock().entries.values().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => {

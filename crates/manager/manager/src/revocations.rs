@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sk_protocol::storage::{NamesReply, NamesRequest};
+use sk_protocol::storage::{DURABLE_COPIES, NamesReply, NamesRequest};
 use sk_protocol::version::Version;
 use sk_protocol::view::{Revocations, new_revocations};
-use sk_transport::Endpoint;
+use sk_transport::{Endpoint, RevocationSource};
 use tokio::time::{sleep, timeout};
 
 use crate::monitor::Monitor;
@@ -15,6 +15,8 @@ use crate::state::Command;
 const COPIED_SINCE: Version = Version(14);
 /// Long enough for an election among the storage nodes.
 const COPYING_TIMEOUT: Duration = Duration::from_millis(3500);
+/// If the storage nodes have no leader by then, the other nodes are asked what they remember.
+const ASK_PEERS_AFTER: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Monitor {
@@ -35,8 +37,28 @@ impl Monitor {
                 biased;
                 _ = censuses.changed() => endpoint.set_awaits_revocations(true),
                 () = self.keep_comparing_revocations(&endpoint) => {}
+                () = self.compare_with_peers_instead(&endpoint) => {}
             }
         }
+    }
+
+    /// A revocation is confirmed once two storage disks have it, and every running node hears of it. So all nodes are asked,
+    /// and one must have had the storage leader's list, or two must have read their replicas' disks.
+    async fn compare_with_peers_instead(&self, endpoint: &Endpoint) {
+        sleep(ASK_PEERS_AFTER).await;
+        while endpoint.awaits_revocations() {
+            let view = self.news.view.borrow().clone();
+            endpoint.revoke(&view.revoked, RevocationSource::Views);
+            let nodes = self.survey(|survey| survey.nodes());
+            let peers = Vec::from_iter(nodes.into_iter().map(|node| (node.name, node.address)));
+            let sources = endpoint.gather_revocations(peers).await;
+            let replicas = sources.iter().filter(|&&source| source == RevocationSource::OneReplica).count();
+            if sources.contains(&RevocationSource::MetadataService) || replicas >= DURABLE_COPIES {
+                endpoint.set_awaits_revocations(false);
+            }
+            sleep(ASK_PEERS_AFTER).await;
+        }
+        std::future::pending().await
     }
 
     async fn keep_comparing_revocations(&self, endpoint: &Endpoint) {
@@ -49,7 +71,10 @@ impl Monitor {
             let is_copied = view.version >= COPIED_SINCE;
             let all =
                 if is_copied { self.merge_with_storage(&view.revoked).await } else { view.revoked.clone() };
-            endpoint.revoke(&all);
+            endpoint.revoke(
+                &all,
+                if is_copied { RevocationSource::MetadataService } else { RevocationSource::Views },
+            );
             if is_copied || knows_version {
                 endpoint.set_awaits_revocations(false);
             }

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 /// Echoes come once a second. After an outage, TCP's backoff could leave the old link silent for as long again.
 const ECHO_TIMEOUT: Duration = Duration::from_millis(1500);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(2);
+pub const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(2);
 const URGENT_NICE: i32 = -20;
 
 /// Starts a thread for work whose delay would look like a failure. It runs ahead of others, where that is allowed.

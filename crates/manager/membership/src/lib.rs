@@ -6,6 +6,7 @@ mod heartbeat;
 mod membership;
 mod observer;
 mod probes;
+mod revocations;
 mod route;
 mod traffic;
 

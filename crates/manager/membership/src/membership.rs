@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_protocol::ids::{Incarnation, NodeId};
+use sk_protocol::ids::{Incarnation, NodeId, Role};
 use sk_protocol::manager::{NodeStatus, Request, Token};
 use sk_protocol::view::{MemberState, RackView};
 use sk_transport::{CallError, NodeContext};
@@ -56,6 +56,9 @@ impl Membership {
         let (node, view) = apply(&manager, application(Incarnation::default(), is_returning)).await?;
         tracing::info!(incarnation = %node.incarnation, "joined the rack");
         let heartbeats = Heartbeats::start(context, node, view)?;
+        if name.role == Role::Compute {
+            tokio::spawn(crate::revocations::follow(context.endpoint.clone(), heartbeats.clone()));
+        }
         Ok(Self { manager, prober: Prober::start(context, heartbeats.clone()), heartbeats, application })
     }
 

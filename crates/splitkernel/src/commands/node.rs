@@ -9,7 +9,9 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use sk_protocol::config::{NodeConfig, RackConfig};
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::size::ByteSize;
-use sk_transport::{Credential, CredentialError, Endpoint, Listener, Metrics, MetricsRpc, NodeContext, Peer};
+use sk_transport::{
+    Credential, CredentialError, Endpoint, Listener, Metrics, MetricsRpc, NodeContext, Peer, RevocationsRpc,
+};
 
 use crate::cpus::Cpus;
 use crate::host::{self, Disk};
@@ -64,6 +66,7 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     crate::trust::check(&path).map_err(|cause| CredentialError::File { path: path.clone(), cause })?;
     let credential = Credential::load(&path)?;
     let endpoint = Endpoint::new(&credential, config.trusted_network)?;
+    endpoint.keep_addresses_through_restarts();
     let holder = endpoint.identity();
     ensure!(holder.node() == Some(name), "{} belongs to {holder}; give {name} its own", path.display());
     if name.role == Role::Compute {
@@ -92,6 +95,8 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         let metrics = Metrics::for_node(name);
         let served = metrics.clone();
         listener.serve::<MetricsRpc, _>(move |_, ()| std::future::ready(served.encode()));
+        let served = endpoint.clone();
+        listener.serve::<RevocationsRpc, _>(move |_, ()| std::future::ready(served.revocations()));
         tracing::info!(node = %name, address, version = env!("CARGO_PKG_VERSION"), "starting");
         let rack_dir = rack.dir().into();
         run_monitor(NodeContext {

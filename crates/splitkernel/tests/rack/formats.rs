@@ -27,6 +27,7 @@ fn saved_examples_of_calls_are_still_read() {
     check_service::<MemoryRpc>();
     check_service::<MetricsRpc>();
     check_service::<NamesRpc>();
+    check_service::<sk_transport::RevocationsRpc>();
 }
 
 #[test]

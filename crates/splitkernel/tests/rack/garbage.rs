@@ -47,7 +47,7 @@ pub fn services_of(role: Role) -> Vec<Service> {
             consensus,
         ],
     };
-    services.push(Service::of::<MetricsRpc>());
+    services.extend([Service::of::<MetricsRpc>(), Service::of::<sk_transport::RevocationsRpc>()]);
     services
 }
 

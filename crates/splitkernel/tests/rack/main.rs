@@ -55,6 +55,7 @@ mod pager_limits;
 mod rebuilding;
 mod reproductions;
 mod resuming;
+mod revocations;
 mod runahead;
 mod saved_racks;
 mod security;

@@ -72,6 +72,11 @@ fn a_node_rejoins_after_the_storage_nodes_are_replaced() {
 }
 
 #[test]
+fn a_fenced_node_rejoins_after_all_managers_have_moved() {
+    assert_holds("paused_node_never_rejoins_after_the_managers_have_moved");
+}
+
+#[test]
 fn a_revoked_users_job_revives_no_task() {
     assert_holds("cancelled_task_revives_another_after_scancel");
 }

@@ -7,16 +7,18 @@ use sk_archive::Archive;
 use sk_protocol::archive::ArchiveRpc;
 use sk_protocol::storage::{ChunksRpc, NamesRpc};
 use sk_storage_client::StorageClient;
-use sk_transport::{Endpoint, NodeContext};
+use sk_transport::{Endpoint, NodeContext, RevocationSource};
 use tokio::sync::Notify;
 
 use crate::leader::{self, Replica};
-use crate::names::Names;
+use crate::names::{Command, Names};
 use crate::upkeep::{self, LocalDisk};
 use crate::{service, status};
 
-/// The view usually brings a new version first, so this need not wake for each entry of the log.
-const VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The view usually brings a new version or revocation first, so this need not wake for each entry of the log.
+const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A group that can elect a leader has usually done so by then, which saves reading the log twice.
+const READ_LOG_AFTER: Duration = Duration::from_secs(3);
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     context.endpoint.set_awaits_revocations(true);
@@ -25,7 +27,8 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let local = Arc::new(LocalDisk::open(&context, client.clone(), news.clone())?);
     let replica = Arc::new(Replica::start(&context, client, news).await?);
 
-    tokio::spawn(follow_version(replica.clone(), context.endpoint.clone()));
+    tokio::spawn(follow_own_log(replica.clone(), context.endpoint.clone()));
+    tokio::spawn(read_unapplied_revocations(replica.clone(), context.endpoint.clone()));
 
     let (listener, served) = (&context.listener, local.clone());
     listener
@@ -50,10 +53,29 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     Err(sk_sys::restart::replace_this_process().into())
 }
 
-/// The names group has the rack's version in its own log, so that it refuses older builds while no manager answers.
-async fn follow_version(replica: Arc<Replica>, endpoint: Endpoint) {
+/// The log has the rack's version and the revocations, so that they hold here while no manager answers.
+async fn follow_own_log(replica: Arc<Replica>, endpoint: Endpoint) {
     loop {
         endpoint.follow_rack_version(replica.group.read_local(Names::rack_version));
-        tokio::time::sleep(VERSION_CHECK_INTERVAL).await;
+        replica.group.read_local(|names| endpoint.revoke(names.revoked(), RevocationSource::Views));
+        tokio::time::sleep(LOG_CHECK_INTERVAL).await;
     }
+}
+
+/// Without a leader the log is not applied, but managers need its revocations before they serve users. Even an entry that
+/// was never committed is true, since the managers had committed it first.
+async fn read_unapplied_revocations(replica: Arc<Replica>, endpoint: Endpoint) {
+    tokio::time::sleep(READ_LOG_AFTER).await;
+    if endpoint.revocations().source == RevocationSource::MetadataService {
+        return;
+    }
+    tokio::task::spawn_blocking(move || {
+        let Some(commands) = replica.group.commands_logged_as_voter() else { return };
+        for command in commands {
+            if let Command::Revoke { revoked } = command {
+                endpoint.revoke(&revoked, RevocationSource::Views);
+            }
+        }
+        replica.group.read_local(|names| endpoint.revoke(names.revoked(), RevocationSource::OneReplica));
+    });
 }

@@ -13,7 +13,7 @@ use sk_protocol::storage::{
 };
 use sk_protocol::version::Version;
 use sk_protocol::view::RackView;
-use sk_transport::{Endpoint, NodeContext};
+use sk_transport::{Endpoint, NodeContext, RevocationSource};
 
 use crate::leader::Replica;
 use crate::names::Names;
@@ -131,7 +131,7 @@ async fn keep_reporting(endpoint: &Endpoint, local: &LocalDisk, replica: &Replic
             standing = tokio::time::timeout(ASK_TIMEOUT, ask(local)).await.ok();
             asked = Instant::now();
             if let Some(standing) = &standing {
-                endpoint.revoke(&standing.revoked);
+                endpoint.revoke(&standing.revoked, RevocationSource::MetadataService);
                 endpoint.set_awaits_revocations(false);
             }
         }

@@ -23,7 +23,7 @@ use sk_protocol::view::{RackView, Revocations, new_revocations};
 use crate::credentials::damaged;
 use crate::handshake::{Dial, Hello};
 use crate::tls::Tls;
-use crate::{CallError, Credential, CredentialError, Link, Peer, socket};
+use crate::{CallError, Credential, CredentialError, KnownRevocations, Link, Peer, RevocationSource, socket};
 
 /// The longest that making a connection may take, unless the caller gives less time.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,7 +41,7 @@ pub struct Endpoint {
     /// The rack's version, as far as this process has heard.
     rack_version: Arc<AtomicU32>,
     awaits_revocations: Arc<AtomicBool>,
-    revoked: Arc<RwLock<Revocations>>,
+    revoked: Arc<RwLock<KnownRevocations>>,
     trouble_observer: Arc<OnceLock<Observer>>,
 }
 
@@ -133,14 +133,23 @@ impl Endpoint {
     /// Follows the rack's version, and refuses from now on the credentials that it has revoked.
     pub fn follow_view(&self, view: &RackView) {
         self.follow_rack_version(view.version);
-        self.revoke(&view.revoked);
+        self.revoke(&view.revoked, RevocationSource::Views);
     }
 
     /// No revocation is ever forgotten, since news of them may arrive out of order.
-    pub fn revoke(&self, heard: &Revocations) {
-        let mut revoked = self.revoked.write();
-        let new = new_revocations(&revoked, heard);
-        revoked.extend(new);
+    pub fn revoke(&self, heard: &Revocations, source: RevocationSource) {
+        let mut known = self.revoked.write();
+        let new = new_revocations(&known.revoked, heard);
+        known.revoked.extend(new);
+        known.source = known.source.max(source);
+    }
+
+    pub fn revocations(&self) -> KnownRevocations {
+        self.revoked.read().clone()
+    }
+
+    pub fn awaits_revocations(&self) -> bool {
+        self.awaits_revocations.load(SeqCst)
     }
 
     /// While a node may have missed a revocation, it refuses all users' credentials.
@@ -150,13 +159,13 @@ impl Endpoint {
 
     /// Ask this before [`Self::is_revoked`].
     pub(crate) fn can_judge(&self, peer: &Peer, issued: Option<Timestamp>) -> bool {
-        !matches!((peer, issued), (Peer::User(_), Some(_))) || !self.awaits_revocations.load(SeqCst)
+        !matches!((peer, issued), (Peer::User(_), Some(_))) || !self.awaits_revocations()
     }
 
     /// `issued` is when the peer's own credential was made. A job has none, since its compute node speaks for it.
     pub(crate) fn is_revoked(&self, peer: &Peer, issued: Option<Timestamp>) -> bool {
         let (Peer::User(user), Some(issued)) = (peer, issued) else { return false };
-        self.revoked.read().get(&user.uid).is_some_and(|&until| issued <= until)
+        self.revoked.read().revoked.get(&user.uid).is_some_and(|&until| issued <= until)
     }
 
     /// `observer` is told of each peer to which a call fails or is slow, by this endpoint and all its clones.
@@ -171,6 +180,18 @@ impl Endpoint {
     /// From now on, this endpoint and its clones look for the node there, as well as where their callers say.
     pub fn learn_address(&self, name: NodeName, address: &str) {
         self.learnt_addresses.write().insert(name, address.into());
+    }
+
+    /// Has the learnt addresses outlast a monitor's restart of itself, since its copy of the rack's file may have none that still work.
+    pub fn keep_addresses_through_restarts(&self) {
+        let legacy = sk_sys::restart::legacy().unwrap_or_default();
+        for (name, address) in legacy.split(' ').filter_map(|pair| pair.split_once('=')) {
+            name.parse().into_iter().for_each(|name| self.learn_address(name, address));
+        }
+        let learnt = self.learnt_addresses.clone();
+        sk_sys::restart::set_legacy(move || {
+            learnt.read().iter().map(|(name, address)| format!("{name}={address} ")).collect()
+        });
     }
 
     pub fn latest_address(&self, name: NodeName, listed: &str) -> String {

@@ -1,0 +1,56 @@
+//! Revocations hold, and other users are served, while the managers or the storage nodes cannot be asked.
+
+use sk_protocol::compute::ATTACH_SERVICE;
+use sk_protocol::job::Timestamp;
+use sk_protocol::storage::NamesRequest;
+use sk_storage_client::StorageClient;
+use sk_testkit::{Rack, wait_until};
+use sk_transport::Peer;
+
+use crate::manager_loss::MANAGERS;
+use crate::storage_histories::FOUNDERS;
+
+#[test]
+fn users_can_list_and_cancel_jobs_when_the_managers_restart_while_the_storage_nodes_are_down() {
+    let rack = Rack::up("--compute 1 --memory 2");
+    let (alice, bob) = (rack.account(1001), rack.account(1002));
+    let job = bob.cli("submit --parsable --hold -- true").succeeded();
+    rack.cli("credentials --revoke 1001").succeeded();
+    [&FOUNDERS[..2], &MANAGERS].concat().iter().for_each(|node| rack.kill(node));
+    MANAGERS.iter().for_each(|node| rack.start(node));
+    assert_eq!(bob.cli("squeue -h -o %i").succeeded(), job);
+    bob.cli(&format!("scancel {job}")).succeeded();
+    assert!(alice.cli("jobs").refusal().contains("revoked"));
+}
+
+#[test]
+fn managers_with_old_disks_learn_of_a_revocation_from_storage_nodes_that_can_elect_no_leader() {
+    let rack = Rack::up("--compute 1 --memory 2");
+    let (alice, bob) = (rack.account(1001), rack.account(1002));
+    rack.cli("down").succeeded();
+    MANAGERS.iter().for_each(|node| rack.back_up(node));
+    rack.cli("up").succeeded();
+    rack.cli("credentials --revoke 1001").succeeded();
+    rack.wait_until_replicated();
+    rack.cli("down").succeeded();
+    MANAGERS.iter().for_each(|node| rack.restore(node));
+    [&FOUNDERS[..2], &MANAGERS].concat().iter().for_each(|node| rack.start(node));
+    wait_until("another user is served", || bob.cli("squeue").status.success());
+    assert!(alice.cli("jobs").refusal().contains("revoked"));
+}
+
+#[test]
+fn a_compute_node_that_hears_no_manager_learns_of_a_revocation_from_the_storage_nodes() {
+    let rack = Rack::up("--compute 1 --memory 2");
+    let (alice, name) = (rack.account(1001).endpoint(), "compute-0".parse().unwrap());
+    let (runtime, config) = (tokio::runtime::Runtime::new().unwrap(), rack.config());
+    let _inside = runtime.enter();
+    let connect = || runtime.block_on(alice.connect(name, &config.nodes[&name].address, ATTACH_SERVICE));
+    MANAGERS.iter().for_each(|node| rack.kill(node));
+    connect().unwrap();
+
+    // This is what managers on the other side of a cut would send.
+    let revoke = NamesRequest::Revoke { revoked: [(1001, Timestamp::now())].into() };
+    runtime.block_on(StorageClient::new(rack.endpoint(&Peer::Admin), &config).ask(revoke)).unwrap();
+    wait_until("the node refuses her", || connect().is_err_and(|refusal| refusal.is_revocation()));
+}
