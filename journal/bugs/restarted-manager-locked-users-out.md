@@ -6,7 +6,7 @@
 
 **Cause.** A manager's log may have lost a revocation, so it served no user until the storage leader had given it the list.
 
-**Fix.** Revocations only grow, so any copy can be merged, and no leader is needed. After 1.5 s the manager asks every node, and merges all answers (`transport/src/revocations.rs`).
+**Fix.** Revocations only grow, so any copy can be merged, and no leader is needed. After 1.5 s the manager asks every node, and merges all answers (`transport/src/endpoint/revocations.rs`).
 It then serves users if one running process has ever had the storage leader's list, or if two storage nodes have read their own logs. A confirmed revocation is in at least one of any two.
 
 Serving users after a mere timeout was not taken. Managers with old disks would then let a revoked user in.

@@ -6,39 +6,45 @@
 use openraft::Raft;
 use openraft::impls::ProgressResponder;
 
-use crate::machine::{Driver, StateMachine};
-use crate::replica::Replica;
-use crate::{AnyReply, Encoded, GroupError, Types};
+use crate::error::GroupError;
+use crate::machine::{Driver, Machine, StateMachine};
+use crate::{AnyReply, Encoded, Types};
 
-/// The state as it will be once all that this replica has logged in that term is applied.
-pub struct Draft<S> {
-    term: u64,
-    state: S,
-}
+/// A term, and the state as it will be once all that this replica has logged in that term is applied.
+pub struct Draft<S>(tokio::sync::Mutex<Option<(u64, S)>>);
 
-impl<S: StateMachine> Replica<S> {
+impl<S: StateMachine> Draft<S> {
+    pub fn none() -> Self {
+        Self(None.into())
+    }
+
     /// Logs the command unless it panics, and waits until it is applied.
-    pub async fn write(
+    pub async fn try_and_log(
         &self,
         raft: &Raft<Types, Driver<S>>,
+        machine: &Machine<S>,
+        term: u64,
+        nonce: u64,
         command: &S::Command,
     ) -> Result<AnyReply, GroupError> {
         let (encoded, (responder, outcome)) =
-            (Encoded::of(self.nonce, command), ProgressResponder::complete_only());
+            (Encoded::of(nonce, command), ProgressResponder::complete_only());
         // The lock gives the draft and the log the same order. The draft is put back only once Raft has the command too.
-        let mut kept = self.draft.lock().await;
+        let mut kept = self.0.lock().await;
         let mut draft = None;
         if let Some(copy) = S::COPY_FOR_DRAFT {
-            let term = self.status.borrow().term;
-            let mut state = match kept.take().filter(|draft| draft.term == term) {
-                Some(draft) => draft.state,
-                None => self.copy_once_applied(raft, copy).await.ok_or(GroupError::NotLeader(None))?,
+            let mut state = match kept.take() {
+                Some((made_in, state)) if made_in == term => state,
+                _ => {
+                    outwait_commands_under_way(raft, machine).await.ok_or(GroupError::NotLeader(None))?;
+                    copy(&machine.applied.read().state)
+                }
             };
             if sk_sys::panics::contain(|| state.apply(command.clone())).is_none() {
                 tracing::error!("a command has met a bug, and is refused");
                 return Err(GroupError::Panicked);
             }
-            draft = Some(Draft { term, state });
+            draft = Some((term, state));
         }
         raft.client_write_ff(encoded, Some(responder)).await.map_err(|_| GroupError::Uncertain)?;
         *kept = draft;
@@ -46,26 +52,27 @@ impl<S: StateMachine> Replica<S> {
         if let Ok(Ok(response)) = outcome.await {
             return Ok(response.data);
         }
-        self.draft.lock().await.take().into_iter().for_each(discard);
+        discard(self.0.lock().await.take());
         Err(GroupError::Uncertain)
     }
 
-    async fn copy_once_applied(&self, raft: &Raft<Types, Driver<S>>, copy: fn(&S) -> S) -> Option<S> {
-        let last =
-            raft.with_raft_state(|state| state.log_ids.last().map_or(0, |last| last.index)).await.ok()?;
-        self.machine.progress.subscribe().wait_for(|&applied| applied >= last).await.ok()?;
-        Some(copy(&self.machine.applied.read().state))
-    }
-
     /// A draft shares less and less memory with the applied state. One that is in use just now is left.
-    pub fn free_draft(&self) {
-        if let Some(draft) = self.draft.try_lock().ok().and_then(|mut kept| kept.take()) {
-            discard(draft);
-        }
+    pub fn free(&self) {
+        discard(self.0.try_lock().ok().and_then(|mut kept| kept.take()));
     }
 }
 
+async fn outwait_commands_under_way<S: StateMachine>(
+    raft: &Raft<Types, Driver<S>>,
+    machine: &Machine<S>,
+) -> Option<()> {
+    let last = raft.with_raft_state(|state| state.log_ids.last().map_or(0, |last| last.index)).await.ok()?;
+    machine.progress.subscribe().wait_for(|&applied| applied >= last).await.ok().map(drop)
+}
+
 /// Freeing a large state takes long enough to hold up other tasks.
-fn discard<S: StateMachine>(draft: Draft<S>) {
-    tokio::task::spawn_blocking(|| drop(draft));
+fn discard(draft: Option<impl Send + 'static>) {
+    if draft.is_some() {
+        tokio::task::spawn_blocking(|| drop(draft));
+    }
 }

@@ -93,7 +93,7 @@ impl<S: StateMachine> Replica<S> {
                 raft.trigger().snapshot().await?;
             }
             if metrics.current_leader != Some(self.me) || metrics.snapshot != trimmed_for {
-                self.free_draft();
+                self.draft.free();
             }
             if let Some(end) = metrics.snapshot.filter(|&end| trimmed_for.replace(end) != Some(end))
                 && let Some(index) =

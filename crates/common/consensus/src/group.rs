@@ -13,6 +13,7 @@ use sk_protocol::ids::{GroupId, LogMark, NodeName};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::error::GroupError;
 use crate::machine::{Driver, StateMachine};
 use crate::replica::Replica;
 use crate::status::GroupStatus;
@@ -20,19 +21,6 @@ use crate::{Encoded, LogId, MemberId, Types, era};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum GroupError {
-    /// Nothing was done. Ask the leader, if one is known.
-    #[error("this replica does not lead")]
-    NotLeader(Option<NodeName>),
-    /// The command may yet be applied, so send it again only if that does no harm.
-    #[error("the group did not confirm in time")]
-    Uncertain,
-    /// Nothing was done.
-    #[error("the request has met a bug in splitkernel, and was not carried out; the leader's log says more")]
-    Panicked,
-}
 
 /// This node's replica of a state machine that the nodes of its role keep together.
 pub struct Group<S: StateMachine>(pub(crate) Arc<Replica<S>>);
@@ -46,7 +34,8 @@ impl<S: StateMachine> Clone for Group<S> {
 impl<S: StateMachine> Group<S> {
     /// Returns once the command is durable on a quorum, and applied here. Concurrent commands share a sync.
     pub async fn propose(&self, command: &S::Command) -> Result<S::Reply, GroupError> {
-        let write = self.0.write(self.as_leader()?, command).never_error();
+        let (Replica { draft, machine, nonce, .. }, term) = (&*self.0, self.0.status.borrow().term);
+        let write = draft.try_and_log(self.as_leader()?, machine, term, *nonce, command).never_error();
         let reply = self.while_leading(COMMIT_TIMEOUT, write).await??;
         Ok(*reply.downcast().expect("this process applied the command, and made the reply"))
     }

@@ -7,6 +7,7 @@ mod census;
 mod disk;
 mod draft;
 mod era;
+mod error;
 mod follow;
 mod group;
 mod handover;
@@ -31,7 +32,8 @@ mod tests;
 mod witnesses;
 
 pub use disk::{Disk, Folder};
-pub use group::{Group, GroupError};
+pub use error::GroupError;
+pub use group::Group;
 pub use identity::rack_of;
 pub use log_file::{FORMAT as FILE_FORMAT, file_of, intact_records};
 pub use machine::{Predecessor, StateMachine};

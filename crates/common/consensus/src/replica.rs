@@ -68,7 +68,7 @@ pub struct Replica<S: StateMachine> {
     /// Goes with each command that this process proposes.
     pub nonce: u64,
     pub machine: Arc<Machine<S>>,
-    pub draft: tokio::sync::Mutex<Option<Draft<S>>>,
+    pub draft: Draft<S>,
     pub status: watch::Sender<GroupStatus>,
     /// Absent until the census is complete.
     pub raft: OnceLock<Raft<Types, Driver<S>>>,
@@ -131,7 +131,7 @@ impl<S: StateMachine> Replica<S> {
             role: name.role,
             nonce: rand::random(),
             machine: Arc::new(machine),
-            draft: Default::default(),
+            draft: Draft::none(),
             status,
             raft: OnceLock::new(),
             log,

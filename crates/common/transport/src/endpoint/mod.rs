@@ -1,6 +1,7 @@
 //! This process's identity on the rack's network, and its outgoing connections.
 
 pub(crate) mod relay;
+pub(crate) mod revocations;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,10 +21,11 @@ use sk_protocol::rpc::Service;
 use sk_protocol::version::{Version, Versions};
 use sk_protocol::view::{RackView, Revocations, new_revocations};
 
+use self::revocations::{KnownRevocations, RevocationSource};
 use crate::credentials::damaged;
 use crate::handshake::{Dial, Hello};
 use crate::tls::Tls;
-use crate::{CallError, Credential, CredentialError, KnownRevocations, Link, Peer, RevocationSource, socket};
+use crate::{CallError, Credential, CredentialError, Link, Peer, socket};
 
 /// The longest that making a connection may take, unless the caller gives less time.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);

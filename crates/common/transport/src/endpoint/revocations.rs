@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::ids::NodeName;
 use sk_protocol::view::Revocations;
 
-use crate::{Endpoint, Rpc};
+use super::Endpoint;
+use crate::Rpc;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
