@@ -149,6 +149,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [steps-kept-their-state-in-tmp](bugs/steps-kept-their-state-in-tmp.md): a script that emptied its temporary folders made steps erase earlier output.
 - [interrupted-backup](bugs/interrupted-backup.md): one interrupted run of the manual's backup stopped all later ones.
 - [nested-step-took-an-old-number](bugs/nested-step-took-an-old-number.md): a step that began on a job's second node was numbered 0 again, and emptied step 0's file.
 - [copy-took-the-originals-credentials](bugs/copy-took-the-originals-credentials.md): `credentials --copy`, run as the manual said, deleted the original's authority.

@@ -16,6 +16,8 @@ pub const RELAY_SOCKET: &str = "relay.sock";
 pub const JOB_COMMANDS_DIR: &str = "/run/splitkernel-bin";
 pub const SLURM_COMMANDS: [&str; 8] =
     ["sacct", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun", "sstat"];
+/// The file in which `srun` counts a job's steps and locks its CPUs.
+pub const STEPS_PATH: &str = "/run/splitkernel-job/steps";
 pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
 
 /// The service of the link between `run` and its job. `run` sends an [`Attach`], and gets a receipt for nothing

@@ -32,7 +32,7 @@ pub use sk_fuse::detach_dead_mounts;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
-use sk_protocol::storage::{FileError, InodeId, SessionHolder, scratch_name};
+use sk_protocol::storage::{FileError, FileKind, InodeId, SessionHolder, scratch_name};
 use sk_storage_client::{Session, StorageClient};
 
 pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint, PrintedFile};
@@ -133,14 +133,14 @@ impl FileClient {
         self.create_scratch_with(attempt, user, &[]).await
     }
 
-    /// The same, with subfolders that have the folder's own mode and owner.
+    /// The same, with empty subfolders and files that belong to `user`.
     pub async fn create_scratch_with(
         &self,
         attempt: AttemptId,
         user: &User,
-        subfolders: &[&str],
+        entries: &[(&str, FileKind)],
     ) -> Result<(), FileError> {
-        self.0.scratch.create(attempt, user, subfolders).await
+        self.0.scratch.create(attempt, user, entries).await
     }
 
     /// Call it once the job's processes are gone. What they left unsaved is dropped.

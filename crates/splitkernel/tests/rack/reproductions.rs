@@ -42,6 +42,16 @@ fn a_login_machine_and_jobs_can_keep_creating_and_removing_one_name() {
 }
 
 #[test]
+fn a_step_starts_under_a_umask_that_forbids_writing() {
+    assert_holds("strict_umask_fails_every_step");
+}
+
+#[test]
+fn a_moved_job_over_its_quota_starts_a_step() {
+    assert_holds("moved_job_over_its_quota_cannot_start_a_step");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

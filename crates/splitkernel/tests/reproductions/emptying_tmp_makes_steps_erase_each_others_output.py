@@ -10,7 +10,7 @@ import os
 
 from rack import Rack, verdict
 
-clean = "rm -rf /tmp/*" if os.environ.get("CONTROL") else "find /tmp -mindepth 1 -delete"
+clean = "rm -rf /tmp/*" if os.environ.get("CONTROL") else "find /tmp /var/tmp /dev/shm -mindepth 1 -delete"
 
 with Rack(compute=1) as rack:
     script = f"for part in a b c; do srun -o step-%J.out echo $part; sync step-*; {clean}; done"

@@ -73,8 +73,8 @@ impl Attempt {
             // If the node is fenced, `publish_files` below keeps the outcome from anybody.
             let make_tmp = async {
                 if !resumes {
-                    let subfolders = sandbox::scratch::subfolders(monitor.membership.view().version);
-                    _ = monitor.files.create_scratch_with(node.attempt, &node.user, &subfolders).await;
+                    let entries = sandbox::scratch::entries(monitor.membership.view().version);
+                    _ = monitor.files.create_scratch_with(node.attempt, &node.user, &entries).await;
                 }
             };
             let (shared_memory, ()) = tokio::join!(admitted, make_tmp);

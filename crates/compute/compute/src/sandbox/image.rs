@@ -17,7 +17,9 @@ use anyhow::{Context, ensure};
 use rustix::fs::{CWD, FileType, Mode, XattrFlags};
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags};
-use sk_protocol::compute::{JOB_COMMANDS_DIR, JOB_RACK_DIR, RELAY_SOCKET, SCRIPT_PATH, SLURM_COMMANDS};
+use sk_protocol::compute::{
+    JOB_COMMANDS_DIR, JOB_RACK_DIR, RELAY_SOCKET, SCRIPT_PATH, SLURM_COMMANDS, STEPS_PATH,
+};
 use sk_protocol::config::RackConfig;
 
 use super::mounts::{Access, attach, bind, copy_of, make_read_only};
@@ -265,6 +267,9 @@ fn make_rack_dir(config: &RackConfig) -> anyhow::Result<UnixListener> {
     let dir = Path::new(OWN_RACK_DIR);
     fs::create_dir_all(dir.join(Path::new(SCRIPT_PATH).strip_prefix(JOB_RACK_DIR)?).with_file_name(""))?;
     fs::write(dir.join("rack.toml"), toml::to_string(config)?)?;
+    // Where nothing is mounted on it, this mode makes every user's `open` fail with `EROFS`.
+    let steps = File::create(dir.join(Path::new(STEPS_PATH).strip_prefix(JOB_RACK_DIR)?))?;
+    steps.set_permissions(PermissionsExt::from_mode(0o666))?;
     let relay = UnixListener::bind(dir.join(RELAY_SOCKET))?;
     fs::set_permissions(dir.join(RELAY_SOCKET), PermissionsExt::from_mode(0o666))?;
     Ok(relay)

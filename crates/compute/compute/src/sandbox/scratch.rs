@@ -1,4 +1,4 @@
-//! A job's `/tmp` and `/var/tmp`. Both are in its one scratch folder on the storage nodes, and so move and end together.
+//! A job's `/tmp`, `/var/tmp` and file of steps. All are in its one scratch folder on the storage nodes, and so move and end together.
 
 use std::fs::File;
 use std::os::fd::AsFd;
@@ -7,6 +7,8 @@ use std::path::Path;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
+use sk_protocol::compute::STEPS_PATH;
+use sk_protocol::storage::FileKind;
 use sk_protocol::version::Version;
 
 use super::in_image;
@@ -14,10 +16,13 @@ use super::mounts::{Access, bind_open};
 
 /// Each subfolder's name, and where the job sees it.
 const PARTS: [(&str, &str); 2] = [("splitkernel-tmp", "/tmp"), ("splitkernel-var-tmp", "/var/tmp")];
+const STEPS_NAME: &str = "splitkernel-steps";
 
-/// The subfolders for a new job. It gets none while it could be moved to an older node, which shows the whole folder as `/tmp`.
-pub fn subfolders(rack: Version) -> Vec<&'static str> {
-    PARTS.into_iter().filter(|_| rack >= Version(13)).map(|(name, _)| name).collect()
+/// What a new job's folder begins with. It gets nothing that an older node, to which it could be moved, would not mount.
+pub fn entries(rack: Version) -> Vec<(&'static str, FileKind)> {
+    let folders =
+        PARTS.into_iter().filter(|_| rack >= Version(13)).map(|(name, _)| (name, FileKind::Directory));
+    folders.chain((rack >= Version(14)).then_some((STEPS_NAME, FileKind::Regular))).collect()
 }
 
 pub fn contains(path: &Path) -> bool {
@@ -27,14 +32,24 @@ pub fn contains(path: &Path) -> bool {
 /// Without subfolders the job has chosen the names in `folder`, so no link is followed.
 pub fn mount(folder: &Path) -> std::io::Result<()> {
     let whole = File::options().read(true).custom_flags(libc::O_PATH).open(folder)?;
+    let find = |name, flags| {
+        rustix::fs::openat(
+            &whole,
+            name,
+            flags | OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC,
+            Mode::empty(),
+        )
+    };
     for (name, place) in PARTS {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        match rustix::fs::openat(&whole, name, flags, Mode::empty()) {
+        match find(name, OFlags::DIRECTORY) {
             Err(Errno::NOENT | Errno::NOTDIR) => {
                 return bind_open(whole.as_fd(), &in_image("/tmp"), Access::Writable);
             }
             part => bind_open(part?.as_fd(), &in_image(place), Access::Writable)?,
         }
     }
-    Ok(())
+    match find(STEPS_NAME, OFlags::empty()) {
+        Err(Errno::NOENT) => Ok(()),
+        steps => bind_open(steps?.as_fd(), &in_image(STEPS_PATH), Access::Writable),
+    }
 }

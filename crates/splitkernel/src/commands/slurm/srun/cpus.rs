@@ -1,20 +1,18 @@
-//! How the steps of one job share its CPUs. They have no server, so they agree by locks on files in the job's `/tmp`.
+//! How the steps of one job share its CPUs.
 
-use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use sk_protocol::ids::NodeName;
 
-const LOCKS_DIR: &str = "/tmp/.srun";
+use super::ledger::{Entry, Ledger};
+
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// CPUs that no other step uses, until this is dropped.
 pub struct Claim {
     cpus: Vec<usize>,
-    _locks: Vec<File>,
+    _locks: Option<Ledger>,
 }
 
 impl Claim {
@@ -22,36 +20,32 @@ impl Claim {
     pub fn take(count: usize, may_overlap: bool) -> io::Result<Self> {
         let allowed = sched_getaffinity(None)?;
         Self::take_among(
-            "",
+            0,
             (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect(),
             count,
             may_overlap,
         )
     }
 
-    /// The same for another of the job's nodes, where it holds so many CPUs. That node chooses which they are.
-    pub fn take_on(node: NodeName, held: usize, count: usize, may_overlap: bool) -> io::Result<Self> {
-        Self::take_among(&format!("{node}-"), (0..held).collect(), count, may_overlap)
+    /// The same for the job's node with this index, where it holds so many CPUs. That node chooses which they are.
+    pub fn take_on(node: usize, held: usize, count: usize, may_overlap: bool) -> io::Result<Self> {
+        Self::take_among(node, (0..held).collect(), count, may_overlap)
     }
 
-    fn take_among(prefix: &str, mut others: Vec<usize>, count: usize, may_overlap: bool) -> io::Result<Self> {
+    fn take_among(node: usize, mut others: Vec<usize>, count: usize, may_overlap: bool) -> io::Result<Self> {
         if may_overlap || count == 0 {
-            return Ok(Self { cpus: others, _locks: Vec::new() });
+            return Ok(Self { cpus: others, _locks: None });
         }
-        let turn = open(&format!("{prefix}turn"))?;
-        turn.lock()?;
-        let (count, mut cpus, mut locks) = (count.min(others.len()), Vec::new(), Vec::new());
+        let (turn, locks) = (Ledger::open()?, Ledger::open()?);
+        turn.lock(Entry::Turn { node })?;
+        let (count, mut cpus) = (count.min(others.len()), Vec::new());
         loop {
             for &cpu in &others {
-                let lock = open(&format!("{prefix}cpu-{cpu}"))?;
-                match lock.try_lock() {
-                    Err(fs::TryLockError::WouldBlock) => continue,
-                    locked => locked?,
+                if locks.try_lock(Entry::Cpu { node, cpu })? {
+                    cpus.push(cpu);
                 }
-                cpus.push(cpu);
-                locks.push(lock);
                 if cpus.len() == count {
-                    return Ok(Self { cpus, _locks: locks });
+                    return Ok(Self { cpus, _locks: Some(locks) });
                 }
             }
             others.retain(|cpu| !cpus.contains(cpu));
@@ -74,12 +68,4 @@ pub fn confined_to<T>(cpus: Option<CpuSet>, start: impl FnOnce() -> T) -> io::Re
     let started = start();
     sched_setaffinity(None, &before)?;
     Ok(started)
-}
-
-pub fn open(name: &str) -> io::Result<File> {
-    File::options().create(true).append(true).open(path_of(name)?)
-}
-
-pub fn path_of(name: &str) -> io::Result<PathBuf> {
-    fs::create_dir_all(LOCKS_DIR).map(|()| Path::new(LOCKS_DIR).join(name))
 }

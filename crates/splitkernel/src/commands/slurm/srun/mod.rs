@@ -6,6 +6,7 @@
 
 mod cpus;
 mod defaults;
+mod ledger;
 mod numbers;
 mod step;
 

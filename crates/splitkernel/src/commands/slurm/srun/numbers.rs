@@ -1,34 +1,21 @@
 //! Numbers a job's steps. The count is kept on its first node.
 
-use std::fs::File;
 use std::io;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
+use sk_compute::HEAD_VARIABLE;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::JobId;
 
-use super::cpus::{open, path_of};
+use super::ledger::Ledger;
 
-/// Its length is the number of steps so far. Neither file has data, so a job whose user is over a quota can make them.
-const COUNT_FILE: &str = "steps";
-/// For scripts that empty `/tmp` between their steps.
-const COPY_OF_COUNT: &str = "/var/tmp/.srun-steps";
-/// On a job's other nodes, where its tasks run as child jobs, this link has its id.
-const HEAD_FILE: &str = "head";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
-pub fn note_head(job: JobId) -> io::Result<()> {
-    std::os::unix::fs::symlink(job.to_string(), path_of(HEAD_FILE)?)
-}
-
 /// The job of whose step this one is a part, if any.
-pub fn head() -> io::Result<Option<JobId>> {
-    match path_of(HEAD_FILE)?.read_link() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        target => Ok(target?.to_string_lossy().parse().ok().map(JobId)),
-    }
+pub fn head() -> Option<JobId> {
+    std::env::var(HEAD_VARIABLE).ok()?.parse().ok().map(JobId)
 }
 
 /// Runs an empty step on the job's first node, which uses up a number. It waits while the job is paused, or the managers
@@ -60,13 +47,8 @@ fn next_from(head: JobId) -> Result<u32> {
 }
 
 pub fn next() -> Result<u32> {
-    if let Some(head) = head()? {
-        return next_from(head);
+    match head() {
+        Some(head) => next_from(head),
+        None => Ok(Ledger::open()?.count_step()?),
     }
-    let steps = open(COUNT_FILE)?;
-    steps.lock()?;
-    let copy = File::options().create(true).append(true).open(COPY_OF_COUNT)?;
-    let number = steps.metadata()?.len().max(copy.metadata()?.len());
-    [copy, steps].iter().try_for_each(|file| file.set_len(number + 1))?;
-    Ok(number as u32)
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
+use sk_compute::{FileNaming, HEAD_VARIABLE, STEP_THREAD_PREFIX};
 use sk_protocol::compute::{ComputeRpc, JOB_COMMANDS_DIR};
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
@@ -150,7 +150,7 @@ impl Step {
         part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
         program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
         if !is_first {
-            part.head.map(numbers::note_head).transpose()?;
+            program.set_variable(HEAD_VARIABLE, part.head.map(|head| head.to_string()));
             // This node has temporary folders of its own.
             if program.variable("TMPDIR").is_some_and(|folder| std::fs::create_dir_all(folder).is_err()) {
                 program.set_variable("TMPDIR", Some("/tmp"));
@@ -164,16 +164,17 @@ impl Step {
         );
         let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;
         // Every step takes its job's nodes in the same order, so that no two wait for each other.
-        let claim_on = |&node: &NodeName| {
+        let claim_on = |(index, &node): (usize, &NodeName)| {
             let tasks = ranks_on(self.tasks, part.nodes.iter().position(|&used| used == node)? as u32).len();
             Some(Claim::take_on(
-                node,
+                index,
                 job.cpus as usize,
                 tasks * self.tasks.cpus_each as usize,
                 self.overlaps,
             ))
         };
-        let _claims = job.nodes[1..].iter().filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
+        let _claims =
+            job.nodes.iter().enumerate().skip(1).filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
 
         let mut naming = naming_of(&program, job, part.number);
         let streams = Streams::open(&self, &naming, !is_first)?;
@@ -231,7 +232,7 @@ impl Step {
         } else if job.node != job.first_node {
             set(&["JOB_NODELIST", "NODELIST"], &NodeList(job.nodes.clone()));
         }
-        Ok(Part { number, head: numbers::head()?.or(Some(job.id)), nodes, variables })
+        Ok(Part { number, head: numbers::head().or(Some(job.id)), nodes, variables })
     }
 
     /// Chooses again if a node's drain has begun meanwhile. The job's own nodes need no claim.
