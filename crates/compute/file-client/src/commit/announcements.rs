@@ -10,16 +10,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
 use sk_protocol::version::Version;
-use tokio::sync::Notify;
-use tokio::time::timeout;
 
 use super::Committer;
 use crate::Result;
 use crate::inode::{Inode, MappingClaim, Resizing};
+use crate::kernel_cache::repeat_during;
 
 /// The number in the second set that stands for version 0.
 pub const SAVED: u64 = 1 << 63;
@@ -94,18 +92,13 @@ impl Committer {
         if !inode.is_shared() {
             return work.await;
         }
-        let (_resizing, end) = (Resizing::begin(inode), Notify::new());
+        let _resizing = Resizing::begin(inode);
         *inode.is_extending.lock().await = kind == Resize::Extension;
         if kind == Resize::Extension && inode.state.lock().mapping.is_claimed() {
             // The kernel lacks even this call's own size until it has the answer.
             inode.state.lock().kernel_copy.forget();
         }
-        let giving_way = async {
-            while timeout(GIVING_WAY_PERIOD, end.notified()).await.is_err() {
-                self.give_way(inode, kind).await;
-            }
-        };
-        let outcome = join(work.inspect(|_| end.notify_one()), giving_way).await.0;
+        let outcome = repeat_during(work, GIVING_WAY_PERIOD, || self.give_way(inode, kind)).await;
         *inode.is_extending.lock().await = false;
         outcome
     }

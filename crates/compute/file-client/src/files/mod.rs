@@ -96,7 +96,7 @@ impl OpenFiles {
         id: InodeId,
         changes: AttributeChanges,
         user: Option<&Identity>,
-        turn: Option<&mut Turn>,
+        turn: Option<&Turn>,
     ) -> Result<Attributes> {
         let change = self.namespace.set_attributes(id, changes, user);
         match changes.size {

@@ -95,7 +95,7 @@ impl Volume {
             caller = caller.with_effect(Effect::Write(inode));
         }
         let job = caller.job().cloned();
-        let mut turn = self.client.truncations.turn_of(inode, thread);
+        let turn = self.client.truncations.turn_of(inode, thread);
         self.serve_attr(caller, reply, async move |client| {
             let may_be_by_path = changes.size.is_some() && job.is_some();
             if may_be_by_path && client.is_truncating_a_stream(inode, thread).await? {
@@ -127,7 +127,7 @@ impl Volume {
                     && client.session.leased(inode) == Some(state.attributes())
             };
             let current = client.inodes.get(inode).ok().filter(is_sole_change);
-            let changed = client.files.set_attributes(inode, changes, user.as_ref(), turn.as_mut()).await?;
+            let changed = client.files.set_attributes(inode, changes, user.as_ref(), turn.as_ref()).await?;
             client.standbys.before_showing(inode, job.as_ref()).await?;
             if let Some(known) = current.filter(|_| client.session.is_delegated(inode)) {
                 // Only this call has changed the permissions, and the kernel takes them before it returns.

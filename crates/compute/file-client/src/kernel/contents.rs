@@ -255,7 +255,8 @@ impl Volume {
             match (sync, waits || is_for_snapshot(&client)) {
                 (true, _) => {
                     client.prepare_for_sync(&file).await?;
-                    client.files.sync_write(&file, write.thread, length).await?
+                    let syncing = client.files.sync_write(&file, write.thread, length);
+                    client.truncations.make_way_during(&file.inode, syncing).await?
                 }
                 // We would never learn whether the kernel passed an error on, so a loss is left to the next call.
                 (false, true) if saves_stores => client.committer.commit_if_last(&file.inode).await,
@@ -330,6 +331,7 @@ impl Volume {
                     let change = client.namespace.extend(&file.inode, range.end);
                     client.committer.with_stores_saved(&file.inode, change).await
                 };
+                let extension = client.truncations.make_way_during(&file.inode, extension);
                 client.committer.resize(&file.inode, Resize::Extension, extension).await?;
             } else {
                 // It may be waiting for the mapping of a node whose change of size waits for this lock.

@@ -61,6 +61,21 @@ struct Notifiers {
     has_pruned: AtomicBool,
 }
 
+/// Does the `chore` after each `period` for which the `work` lasts. Neither holds the other up, and a chore is never cut short.
+pub async fn repeat_during<T, Chore: Future<Output = ()>>(
+    work: impl Future<Output = T>,
+    period: Duration,
+    chore: impl Fn() -> Chore,
+) -> T {
+    let end = Notify::new();
+    let chores = async {
+        while tokio::time::timeout(period, end.notified()).await.is_err() {
+            chore().await;
+        }
+    };
+    join(work.inspect(|_| end.notify_one()), chores).await.0
+}
+
 async fn drop_between_writes(
     gate: Arc<Gate>,
     notifiers: Arc<Notifiers>,
@@ -243,14 +258,8 @@ impl KernelCache {
 
     /// For any other request for which the kernel holds the lock, outside a `write`.
     pub async fn lend_lock_during<T>(inode: &Inode, work: impl Future<Output = T>) -> T {
-        let end = Notify::new();
-        let lending = async {
-            while tokio::time::timeout(LENDING_PERIOD, end.notified()).await.is_err() {
-                Self::lend_lock(inode).await;
-            }
-        };
         // The work goes on meanwhile, since the borrower may need what it holds.
-        join(work.inspect(|_| end.notify_one()), lending).await.0
+        repeat_during(work, LENDING_PERIOD, || Self::lend_lock(inode)).await
     }
 
     /// For a request that keeps writes out itself. Once it has been polled, it goes on even if it is dropped.

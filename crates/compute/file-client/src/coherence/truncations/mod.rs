@@ -7,6 +7,9 @@
 //! So a node where a file is open for reading and has such a writer *guards* its size, by a lease or by a shared lock of
 //! [`LockFamily::Size`]. A truncation is then refused, and takes a second lock. The guard sees that, keeps its writers
 //! out by the inode's lock, and makes way until the truncation is over and its kernel has the new size.
+//!
+//! A truncation waits for the guards while its own node's mapping stands still. So no guard may wait for another node's
+//! mapping, and a call that does so with the inode's lock [makes way itself](Truncations::make_way_during).
 
 pub mod turns;
 
@@ -26,14 +29,14 @@ use crate::coherence::pace::Paces;
 use crate::coherence::resizer::Resizer;
 use crate::commit::Committer;
 use crate::inode::Inode;
-use crate::kernel_cache::KernelCache;
+use crate::kernel_cache::{KernelCache, repeat_during};
 
 /// A truncation that is stuck holds other nodes' writers up for no longer than this.
 const TRUNCATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A truncation then fails. An honest `write` waits for its memory no longer than the grace time.
 const GUARD_TIMEOUT: Duration = Duration::from_secs(120);
-/// It fails sooner if it could not wait before its turn, and the guard's node may be waiting for this one's mapping.
-const LATE_GUARD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than a mapper that is not truncating the file usually takes to follow it.
+const MAKING_WAY_PERIOD: Duration = Duration::from_millis(100);
 /// A recall waits until these are stored, one commit each.
 const NOTED_GUARDS_MAX: usize = 32;
 /// Each file that a job guards makes a truncation of its others wait longer.
@@ -83,7 +86,7 @@ impl Truncations {
     pub async fn guard(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
         if needs_guard(inode) {
             let mut is_guarded = inode.is_guarded.lock().await;
-            if !*is_guarded && !self.is_guarded_by_lease(inode).await? {
+            if !*is_guarded && !self.note_under_lease(inode) {
                 self.store_guard(inode, &mut is_guarded).await?;
                 self.let_truncations_pass(inode).await?;
             }
@@ -97,12 +100,6 @@ impl Truncations {
         let outcome = self.guard(inode).await;
         self.resizer.finish_shrinking(inode).await;
         outcome
-    }
-
-    /// A truncation that has asked for the way may have recalled the leases before this one was granted.
-    async fn is_guarded_by_lease(&self, inode: &Inode) -> Result<bool> {
-        let is_in_time = inode.state.lock().guard.is_noted() || self.session.is_delegated(inode.id);
-        Ok(self.note_under_lease(inode) && (is_in_time || !self.is_held_elsewhere(inode, TRUNCATING).await?))
     }
 
     /// Says whether a lease keeps truncations out. Its end then finds the note.
@@ -214,6 +211,23 @@ impl Truncations {
         Ok(())
     }
 
+    /// For a call that has the inode's lock, copies nothing to the cache, and may wait for other nodes' mappings. It cannot
+    /// [lend](KernelCache::lend_lock_during) that lock, since the kernel's size will follow from its answer.
+    pub async fn make_way_during<T>(&self, inode: &Arc<Inode>, work: impl Future<Output = T>) -> T {
+        let make_way = || async {
+            if inode.is_guarded.try_lock().is_ok_and(|is_guarded| !*is_guarded) {
+                return;
+            }
+            self.committer.commit_all(inode).await;
+            let is_guarded = inode.is_guarded.lock().await;
+            if *is_guarded {
+                // It fails only if the file or the session is gone.
+                _ = self.let_truncations_pass(inode).await;
+            }
+        };
+        repeat_during(work, MAKING_WAY_PERIOD, make_way).await
+    }
+
     /// Gives up the guard while another node wants to truncate. Each side locks before it looks, so one of them sees the other.
     async fn let_truncations_pass(&self, inode: &Inode) -> Result<()> {
         let began = Instant::now();
@@ -259,19 +273,16 @@ impl Truncations {
         }
     }
 
-    async fn await_way(&self, inode: &Inode, patience: Duration) -> Result<()> {
-        timeout(patience, self.await_free(inode, GUARDING)).await.map_err(|_| FileError::Mapped)?
-    }
-
     async fn take_turn<T, Attempt: Future<Output = Result<T>>>(
         &self,
         inode: &Inode,
         truncate: impl Fn() -> Attempt,
     ) -> Result<T> {
         self.ask_for_way(inode).await?;
-        let may_be_awaited = inode.state.lock().mapping.is_claimed();
         loop {
-            self.await_way(inode, if may_be_awaited { LATE_GUARD_TIMEOUT } else { GUARD_TIMEOUT }).await?;
+            timeout(GUARD_TIMEOUT, self.await_free(inode, GUARDING))
+                .await
+                .map_err(|_| FileError::Mapped)??;
             match truncate().await {
                 Err(FileError::Locked) => {}
                 outcome => return outcome,

@@ -2,17 +2,16 @@
 //!
 //! During a truncation the kernel writes no page back and takes no size (`fuse_do_setattr`), so its node's mapping cannot follow
 //! the file. Whoever waits for that mapping waits for the truncation, which must therefore not wait for them. But the kernel asks
-//! about capabilities first, when it holds no lock. That is when the truncation waits for other mappers' truncations to end, and
-//! for the [guards](super) to make way.
+//! about capabilities first, when it holds no lock. That is when the truncation waits for other mappers' truncations to end.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_protocol::storage::{Change, FileError, InodeId, Lock, LockMode, TRUNCATING};
+use sk_protocol::storage::{FileError, InodeId, Lock, LockMode};
 use tokio::sync::OwnedMutexGuard;
 
-use super::{GUARD_TIMEOUT, Truncations};
+use super::Truncations;
 use crate::Result;
 use crate::callers::system_calls;
 use crate::coherence::resizer::outwait;
@@ -33,20 +32,15 @@ pub struct Turn {
     began: Instant,
     /// How this node has locked [`TURN`].
     mode: LockMode,
-    keeps_guards_away: bool,
     on_this_node: Option<OwnedMutexGuard<()>>,
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         let (truncations, inode) = (self.truncations.clone(), self.inode.clone());
-        let (mode, keeps_guards_away, on_this_node) =
-            (self.mode, self.keeps_guards_away, self.on_this_node.take());
+        let (mode, on_this_node) = (self.mode, self.on_this_node.take());
         self.truncations.runtime.spawn(async move {
             // An unlock fails only if the file or the session is gone.
-            if keeps_guards_away {
-                _ = truncations.set(&inode, TRUNCATING, LockMode::Unlocked).await;
-            }
             if mode != LockMode::Unlocked {
                 _ = truncations.lock_turn(&inode, LockMode::Unlocked).await;
             }
@@ -67,14 +61,7 @@ impl Truncations {
         drop(self.turn_of(inode.id, thread));
         let on_this_node = Some(inode.truncating.clone().lock_owned().await);
         let (began, mode) = (Instant::now(), LockMode::Unlocked);
-        let mut turn = Turn {
-            truncations: self.clone(),
-            inode: inode.clone(),
-            began,
-            mode,
-            keeps_guards_away: false,
-            on_this_node,
-        };
+        let mut turn = Turn { truncations: self.clone(), inode: inode.clone(), began, mode, on_this_node };
         if may_be_awaited {
             // The kernel would ignore our error, but the truncation meets it again.
             _ = self.await_other_nodes(&mut turn, size).await;
@@ -103,12 +90,7 @@ impl Truncations {
                 turn.mode = LockMode::Exclusive;
             }
         }
-        // An appender can yet make the file longer than `size`.
-        self.ask_for_way(inode).await?;
-        turn.keeps_guards_away = true;
-        // This recalls the leases, which may stand for guards.
-        self.session.change(Change::SetAttributes { inode: inode.id, changes: Default::default() }).await?;
-        self.await_way(inode, GUARD_TIMEOUT).await
+        Ok(())
     }
 
     async fn lock_turn(&self, inode: &Inode, mode: LockMode) -> Result<()> {
@@ -153,18 +135,12 @@ impl Truncations {
     pub async fn truncate<T>(
         &self,
         inode: &Arc<Inode>,
-        turn: Option<&mut Turn>,
+        turn: Option<&Turn>,
         change: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let is_alone = turn.as_ref().is_some_and(|turn| turn.mode == LockMode::Exclusive);
-        let change = async {
-            let outcome = change.await;
-            if turn.is_some_and(|turn| std::mem::take(&mut turn.keeps_guards_away)) {
-                self.set(inode, TRUNCATING, LockMode::Unlocked).await?;
-            }
-            outcome
-        };
+        let is_alone = turn.is_some_and(|turn| turn.mode == LockMode::Exclusive);
         let kind = if is_alone { Resize::InTurn } else { Resize::OutOfTurn };
-        self.committer.resize(inode, kind, self.committer.with_stores_saved(inode, change)).await
+        let change = self.make_way_during(inode, self.committer.with_stores_saved(inode, change));
+        self.committer.resize(inode, kind, change).await
     }
 }
