@@ -67,6 +67,11 @@ fn a_job_knows_when_its_time_is_up() {
 }
 
 #[test]
+fn three_machines_can_write_and_truncate_one_file_at_once() {
+    assert_holds("racing_truncations_hang_three_machines");
+}
+
+#[test]
 fn a_backup_works_after_an_interrupted_one() {
     assert_holds("interrupted_backup_stops_all_later_backups");
 }

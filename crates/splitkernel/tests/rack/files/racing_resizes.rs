@@ -1,6 +1,6 @@
 //! Two nodes that map a file change its size at the same moment.
 
-use sk_testkit::Rack;
+use sk_testkit::{Rack, wait_until};
 
 use super::Puppet;
 use super::mapped_turns::mapper;
@@ -67,4 +67,24 @@ fn a_truncation_that_the_kernel_refuses_holds_up_no_other_node() {
     assert_eq!(refused.ask("ftruncate(f, 3 << 20)"), "EFBIG");
     other.run("ftruncate(f, 100)");
     refused.run("ftruncate(f, 50)");
+}
+
+/// The guard's call has its inode's lock, and waits for a mapping that stands still. So does that of any node that is truncating.
+#[test]
+fn a_guard_makes_way_for_a_truncation_while_its_own_call_waits_for_a_mapping() {
+    let rack = Rack::up("--compute 3");
+    let [mut cutter, mut guard, mut onlooker, mut user] =
+        ["compute-0", "compute-1", "compute-2", "files"].map(|place| mapper(&rack, place));
+    user.run("Path('file').write_bytes(bytes(10)); m = mapped('file')");
+    guard.run("open('file', O_RDONLY); f = open('file', O_WRONLY | O_APPEND | O_SYNC)");
+    for call in ["write(f, bytes(90))", "posix_fallocate(f, 0, 100)", "ftruncate(f, 100)"] {
+        rack.freeze("mount");
+        guard.begin(&format!("{call} and None"));
+        wait_until("the file has grown", || onlooker.ask("stat('file').st_size") == "100");
+        cutter.begin("truncate('file', 10)");
+        wait_until("the file is cut", || onlooker.ask("stat('file').st_size") == "10");
+        rack.resume("mount");
+        assert_eq!([guard.outcome(), cutter.outcome()], ["None"; 2], "{call}");
+        assert_eq!(user.ask("msync(m)"), "None", "the rack gave the mount up first, after {call}");
+    }
 }
