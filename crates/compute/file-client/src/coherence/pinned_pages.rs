@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::resizer::Resizer;
 use crate::Result;
-use crate::inode::{Inode, State};
+use crate::inode::{Inode, State, whole_pages};
 use crate::kernel_cache::KernelCache;
 
 const PAGE_BYTES: u64 = sk_protocol::page::PAGE_BYTES as u64;
@@ -144,8 +144,7 @@ async fn try_to_drop(kernel_cache: &KernelCache, inode: &Arc<Inode>, bytes: Rang
         }
         let mut dropping = std::pin::pin!(kernel_cache.drop_outdated_pages(inode, pages.clone()));
         while timeout(LOOK_PERIOD, &mut dropping).await.is_err() {
-            let overlaps = |read: &&Range<u64>| read.start < pages.end && pages.start < read.end;
-            if let Some(read) = inode.state.lock().short_reads().iter().find(overlaps).map(whole_pages) {
+            if let Some(read) = inode.state.lock().first_short_read_in(&pages) {
                 // That read waits for the truncation's end. Its pages stay empty until then, so only the others need to go.
                 left.extend([pages.start..read.start, read.end..pages.end]);
                 break;
@@ -158,8 +157,4 @@ async fn try_to_drop(kernel_cache: &KernelCache, inode: &Arc<Inode>, bytes: Rang
         }
     }
     true
-}
-
-fn whole_pages(bytes: &Range<u64>) -> Range<u64> {
-    bytes.start / PAGE_BYTES * PAGE_BYTES..bytes.end.next_multiple_of(PAGE_BYTES)
 }

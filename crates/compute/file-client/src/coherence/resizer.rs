@@ -3,6 +3,7 @@
 //! Readers take no lock, and a `write` that holds the inode's lock may be waiting for their pages. So nothing here
 //! waits for that lock. The rules are the [ceiling's](crate::inode::Ceiling).
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -124,7 +125,7 @@ impl Resizer {
             let end = growth.first_written_page();
             let blank = inode.state.lock().ceiling.blank_below(growth.size.min(end));
             if let Some(from) = blank {
-                self.kernel_cache.drop_outdated_pages(inode, from..end).await;
+                self.drop_some_blank_pages(inode, from..end).await;
             }
             inode.state.lock().ceiling.is_about_to_rise = true;
             let padding = || inode.state.lock().ceiling.padding_below(growth.size);
@@ -135,6 +136,23 @@ impl Resizer {
             }
             Self::outwait_stragglers(inode).await;
         }
+    }
+
+    /// It stops at a read that waits for the kernel's size, which may not fall until our answer. That read's pages are not blank.
+    async fn drop_some_blank_pages(&self, inode: &Arc<Inode>, mut pages: Range<u64>) {
+        {
+            let mut state = inode.state.lock();
+            match state.first_short_read_in(&pages) {
+                Some(read) if read.start <= pages.start => {
+                    let ticket = state.ceiling.tick();
+                    return state.ceiling.end_drop(&read, ticket);
+                }
+                Some(read) => pages.end = read.start,
+                None => {}
+            }
+        }
+        let dropping = self.kernel_cache.drop_outdated_pages(inode, pages.clone());
+        await_drop_unless(dropping, || inode.state.lock().first_short_read_in(&pages).is_some()).await;
     }
 
     /// Returns once the thread has taken the size that it has just been promised.

@@ -36,6 +36,10 @@ pub(super) fn pages_of(bytes: &Range<u64>) -> Range<u64> {
     bytes.start / PAGE_BYTES..bytes.end.div_ceil(PAGE_BYTES)
 }
 
+pub fn whole_pages(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / PAGE_BYTES * PAGE_BYTES..bytes.end.next_multiple_of(PAGE_BYTES)
+}
+
 impl Exposure {
     /// Gives the ticket for [`Exposure::end_drop`].
     pub fn begin_drop(&mut self) -> u64 {

@@ -44,6 +44,7 @@ use self::cached_writes::CachedWrites;
 use self::ceiling::Ceiling;
 pub use self::ceiling::Descent;
 use self::exposure::Exposure;
+pub use self::exposure::whole_pages;
 use self::folder::{CachedListing, KernelPlace};
 use self::handle_counts::HandleCounts;
 use self::handles::ORPHAN_LIFETIME_MIN;
@@ -348,6 +349,12 @@ impl State {
 
     pub fn short_reads(&self) -> &[Range<u64>] {
         &self.short_reads
+    }
+
+    /// Gives its whole pages.
+    pub fn first_short_read_in(&self, pages: &Range<u64>) -> Option<Range<u64>> {
+        let reads = self.short_reads.iter().filter(|read| read.start < pages.end && pages.start < read.end);
+        reads.min_by_key(|read| read.start).map(whole_pages)
     }
 
     pub fn begin_short_read(&mut self, range: Range<u64>) {
