@@ -123,7 +123,7 @@ impl Reader {
         let mut state = inode.state.lock();
         // The kernel would show zeros for lost bytes that its size still counts.
         let would_be_padded = into_cache && state.size() < range.end.min(state.kernel_size.get());
-        let misses_lost_bytes = state.losses.of(file).is_err() && (would_be_padded || !file.is_onlooker());
+        let misses_lost_bytes = state.losses.are_missed_by(file) && (would_be_padded || !file.is_onlooker());
         if misses_lost_bytes || (into_cache && state.check_index().is_err()) {
             contents = contents.and(Err(FileError::Unreadable));
         }
@@ -211,7 +211,8 @@ impl Reader {
             self.kernel_cache.collect_stores(inode).await;
         }
         // What was lost must not pass for a hole.
-        if self.committer.sync(file).await.is_err() && !file.is_onlooker() {
+        self.committer.commit_all(inode).await;
+        if inode.state.lock().losses.are_missed_by(file) && !file.is_onlooker() {
             return Err(FileError::Unreadable);
         }
         let reader = RangeReader::committed(&self.session, inode);

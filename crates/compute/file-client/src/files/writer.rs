@@ -42,6 +42,8 @@ pub struct Write {
     pub append: bool,
     /// Its bytes are in the file already, so only the records of the kernel's cache must follow.
     pub is_committed: bool,
+    /// Its call waits for the commit, and fails if that does.
+    pub is_awaited: bool,
     /// It is an ordinary user's. Its kernel has cleared only the set-id bits that it knows of.
     pub clears_set_id: bool,
     /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
@@ -238,6 +240,9 @@ impl Writer {
         }
         let batch = state.pending.newest_batch();
         job.inspect(|job| state.losses.note_write(job, batch));
+        if !write.is_awaited {
+            state.losses.note_accepted(batch);
+        }
         if write.source == Source::WriteBack {
             state.losses.note_write_back(batch, &segment.range());
         }

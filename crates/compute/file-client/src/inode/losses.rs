@@ -20,6 +20,10 @@ pub struct Losses {
     reported_by_syncfs: u64,
     /// The count at the last loss of stores that no job answers for. No `close` need follow those.
     last_of_unsupervised_stores: u64,
+    /// The number of the newest batch with bytes whose writer does not wait for their commit.
+    last_accepted_batch: u64,
+    /// The count at the last loss that took such bytes. Any other only made the calls fail that brought its bytes.
+    last_of_accepted: u64,
     writers: Vec<Writer>,
 }
 
@@ -73,13 +77,22 @@ impl Losses {
     }
 
     pub fn add(&mut self, error: FileError) {
+        self.add_refusal(error);
+        self.last_of_accepted = self.count;
+    }
+
+    fn add_refusal(&mut self, error: FileError) {
         (self.count, self.last) = (self.count + 1, Some(error));
         self.last_of_all = self.count;
     }
 
     /// Every batch after the first `settled` is lost. The jobs that wrote them fail unless they hear of it.
     pub fn add_batches(&mut self, settled: u64, error: FileError, has_stores: bool) {
-        self.add(error);
+        if self.last_accepted_batch > settled {
+            self.add(error)
+        } else {
+            self.add_refusal(error)
+        }
         for writer in self.writers.iter_mut().filter(|writer| writer.last_batch > settled) {
             writer.last_batch = 0;
             writer.blame(error);
@@ -92,6 +105,7 @@ impl Losses {
     /// The batch after the first `settled` has lost its stores to the words at these offsets, and nothing else.
     pub fn add_race(&mut self, settled: u64, words: &[u64]) {
         (self.count, self.last) = (self.count + 1, Some(FileError::Mapped));
+        self.last_of_accepted = self.count;
         let count = self.count;
         let has_mapped = |writer: &Writer| words.iter().any(|&word| writer.has_mapped(&(word..word + 1)));
         for writer in self.storers(|writer| writer.last_batch > settled, has_mapped) {
@@ -133,6 +147,11 @@ impl Losses {
         self.concerning(file.job().as_ref(), file.losses_at_open)
     }
 
+    /// Whether the handle's user may count on bytes that are lost.
+    pub fn are_missed_by(&self, file: &OpenFile) -> bool {
+        self.last_of_accepted > file.losses_at_open && self.of(file).is_err()
+    }
+
     /// Whether the file must be remembered, even once it is closed, until a login machine's `syncfs` has told of its loss.
     pub fn await_syncfs(&self) -> bool {
         self.has_any() && self.last_of_unsupervised_stores > self.reported.max(self.reported_by_syncfs)
@@ -154,6 +173,11 @@ impl Losses {
                 job.remove_unheard_loss();
             }
         })
+    }
+
+    /// The batch has bytes whose writer goes on before they are committed.
+    pub fn note_accepted(&mut self, batch: u64) {
+        self.last_accepted_batch = batch;
     }
 
     pub fn note_write(&mut self, job: &Arc<JobRecord>, batch: u64) {

@@ -59,6 +59,7 @@ impl IncomingWrite {
                 source,
                 append: flags.0 & libc::O_APPEND != 0,
                 is_committed: false,
+                is_awaited: false,
                 clears_set_id: source != Source::WriteBack && is_by_ordinary_user(request),
                 sequence: request.request_id().0,
                 thread: request.pid(),
@@ -169,6 +170,7 @@ impl Volume {
                 || is_for_snapshot(&self.client)
                 || self.client.session.is_short_of_room()
                 || self.client.session.is_near_quota(known.uid));
+        write.is_awaited = waits || sync;
         // Nobody tells a login machine of a `munmap`, but that waits for its write-backs.
         let saves_stores = write.source == Source::WriteBack
             && self.root.is_unsupervised()

@@ -124,3 +124,32 @@ async fn a_write_to_a_full_rack_fails_although_its_neighbour_keeps_removing_file
     );
     assert_eq!(writer.ask("write(open('file', O_CREAT | O_WRONLY), bytes(600000))"), "ENOSPC");
 }
+
+/// SQLite takes `EIO` from a read for a sign that the database is corrupt.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_database_can_still_be_read_after_a_full_rack_has_refused_a_write() {
+    let rack = Rack::up("--node-disk 32M");
+    let mut user = super::mapped_turns::mapper(&rack, "files");
+    user.run("import sqlite3; sql = sqlite3.connect('data', isolation_level=None).execute");
+    user.run("sql('pragma journal_mode = wal'); sql('create table t (a)'); sql('insert into t values (7)')");
+    user.run("exec('def attempt(line):\\n try: return sql(line).fetchall()\\n except sqlite3.Error as it: return str(it)')");
+    let _ballast = fill(&rack).await;
+    assert_eq!(
+        user.ask("attempt('insert into t values (randomblob(9000000))')"),
+        "'database or disk is full'"
+    );
+    user.run("sql('pragma shrink_memory')");
+    assert_eq!(user.ask("attempt('select a from t')"), "[(7,)]");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_writer_reads_on_after_a_refused_write_but_not_after_the_loss_of_accepted_bytes() {
+    let rack = Rack::up("--node-disk 32M");
+    rack.shell("", "cd /rack; echo good | tee written > stored; truncate -s 600000 stored");
+    let _ballast = fill(&rack).await;
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f, g = open('written', O_RDWR), open('stored', O_RDWR); pread(f, 9, 0)");
+    assert_eq!([job.ask("write(f, b'x' * 600000)"), job.ask("pread(f, 9, 0)")], ["ENOSPC", r"b'good\n'"]);
+    assert_eq!(job.ask("m = mmap.mmap(g, 0); m[:] = b'x' * 600000; fsync(g)"), "ENOSPC");
+    sk_testkit::wait_until("the lost bytes are missed", || job.ask("pread(g, 9, 0)") == "EIO");
+}
