@@ -102,11 +102,25 @@ impl OpenFiles {
         Ok(())
     }
 
-    /// The kernel does not tell of a store to a mapping, so a job's `stat` has it written back to show its time.
+    /// The kernel does not tell of a store to a mapping, so a `stat` has it written back to show its time.
     pub async fn collect_stores_for_stat(&self, inode: &Inode, thread: u32) {
-        if inode.state.lock().may_have_stores() && system_calls::is_stat(thread).await {
+        if inode.state.lock().may_have_stores()
+            && system_calls::is_stat(thread).await
+            && !self.is_seen_unmapped(inode).await
+        {
             self.kernel_cache.try_to_write_back(inode).await;
         }
+    }
+
+    /// A login machine claims files that are only open. Opening one ourselves would break a write lease, which the holder of
+    /// its only handle may have: fcntl(2).
+    async fn is_seen_unmapped(&self, inode: &Inode) -> bool {
+        let Some(handle) = inode.state.lock().handles.only_unclosed() else { return false };
+        let file = self.handles.find(handle).filter(|file| file.job().is_none());
+        let Some(opener) = file.and_then(|file| file.opening_thread.get().copied()) else { return false };
+        let children = std::fs::read(format!("/proc/{opener}/task/{opener}/children"));
+        children.is_ok_and(|children| children.is_empty())
+            && !self.kernel_cache.prober().mapped_for_writing(opener).await.contains(&inode.id)
     }
 
     /// The kernel holds the lock of a file that it renames.

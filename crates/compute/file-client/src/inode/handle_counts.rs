@@ -8,6 +8,8 @@ use super::handles::OpenFile;
 #[derive(Default)]
 pub struct HandleCounts {
     open: usize,
+    /// The exclusive or of their ids.
+    ids: u64,
     reading: usize,
     writing: usize,
     appending: usize,
@@ -20,6 +22,11 @@ pub struct HandleCounts {
 impl HandleCounts {
     pub fn is_open(&self) -> bool {
         self.open > 0
+    }
+
+    /// The id of the file's handle, if it has just one, and no mapping can have outlived a descriptor.
+    pub fn only_unclosed(&self) -> Option<u64> {
+        (self.open == 1 && !self.may_be_mapped_after_close).then_some(self.ids)
     }
 
     pub fn readers(&self) -> usize {
@@ -57,6 +64,7 @@ impl State {
     pub fn add_handle(&mut self, file: &OpenFile) {
         let handles = &mut self.handles;
         handles.open += 1;
+        handles.ids ^= file.id;
         handles.reading += usize::from(file.access != OpenAccMode::O_WRONLY);
         handles.writing += usize::from(file.access != OpenAccMode::O_RDONLY);
         handles.mappable += usize::from(file.is_mappable());
@@ -69,6 +77,7 @@ impl State {
     pub fn end_handle(&mut self, file: &OpenFile) {
         let handles = &mut self.handles;
         handles.open -= 1;
+        handles.ids ^= file.id;
         handles.reading -= usize::from(file.access != OpenAccMode::O_WRONLY);
         handles.writing -= usize::from(file.access != OpenAccMode::O_RDONLY);
         handles.appending -= usize::from(file.has_appended());

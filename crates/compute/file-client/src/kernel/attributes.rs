@@ -43,7 +43,7 @@ impl Volume {
                 inode.state.lock().ceiling.note_reader(thread);
             }
             client.namespace.refresh_attributes(&inode).await?;
-            if job.is_some() {
+            if job.is_some() || root.is_unsupervised() {
                 client.files.collect_stores_for_stat(&inode, thread).await;
             }
             let is_fifo = inode.state.lock().attributes().kind == FileKind::Fifo;

@@ -140,3 +140,79 @@ fn a_mount_that_is_stopped_while_the_storage_nodes_pause_saves_the_stores_to_its
         wait_until("the stores are saved", || fs::read(rack.files().join(name)).unwrap() == [b'x'; 8192]);
     }
 }
+
+#[test]
+fn what_other_threads_store_while_a_process_calls_exec_is_published_by_that_call() {
+    const PROGRAM: &str = "import sys, threading, time
+m = mapped('file')
+def count(word=c.c_long.from_buffer(m)):
+    while True: word.value += 1
+threading.Thread(target=count).start()
+time.sleep(0.05)
+libc.execl(b'/bin/sh', b'sh', b'-c', b'echo; read line', None)";
+    let rack = Rack::up("--compute 2");
+    let [mut writer, mut reader] = ["compute-0", "compute-1"].map(|node| mapper(&rack, node));
+    let program = format!("{}\n{PROGRAM}", include_str!("mapper.py"));
+    writer.run("Path('file').write_bytes(bytes(8))");
+    for _ in 0..5 {
+        writer.run(&format!(
+            "child = subprocess.Popen([sys.executable, '-c', {program:?}], stdin=-1, stdout=-1)"
+        ));
+        writer.run("assert child.stdout.readline()");
+        let seen = reader.ask("Path('file').read_bytes()");
+        writer.run("child.communicate()");
+        assert_eq!(seen, writer.ask("Path('file').read_bytes()"));
+    }
+}
+
+#[test]
+fn a_store_on_a_login_machine_gives_its_file_a_new_time_at_once_and_only_once() {
+    let rack = Rack::up("");
+    let mut user = mapper(&rack, "files");
+    let stores = [
+        "m = mapped(name); m[0] = b'x'",
+        "m = libc.mmap(None, 1, 3, 1, open(name, O_RDWR), None); c.memset(m, 1, 1)",
+        "child = subprocess.Popen([sys.executable, '-c', 'import mmap; m = mmap.mmap(2, 0); m[0] = 1; input(1)'], \
+         stdin=-1, stdout=-1, stderr=open(name, O_RDWR)); child.stdout.read(1)",
+    ];
+    for (name, store) in stores.into_iter().enumerate() {
+        let time = || fs::metadata(rack.files().join(name.to_string())).unwrap().modified().unwrap();
+        user.run(&format!(
+            "name = '{name}'; Path(name).write_bytes(bytes(8192)); utime(name, (0, 0)); {store}"
+        ));
+        let first = time();
+        assert_ne!(first, std::time::UNIX_EPOCH, "{store}");
+        user.run(SYNCFS);
+        assert_eq!(time(), first, "{store}");
+    }
+}
+
+#[test]
+fn a_stat_on_a_login_machine_breaks_no_lease_on_a_file_that_is_not_mapped() {
+    let rack = Rack::up("");
+    let mut user = mapper(&rack, "files");
+    user.run(
+        "f = open('file', O_CREAT | O_RDWR); write(f, bytes(8192)); fsync(f); fcntl(f, F_SETLEASE, F_WRLCK)",
+    );
+    fs::metadata(rack.files().join("file")).unwrap();
+    assert_eq!(user.ask("fstat(f); fcntl(f, F_GETLEASE) == F_WRLCK"), "True");
+}
+
+mod known_issues {
+    use sk_testkit::must_fail_with;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_login_program_that_only_exits_hears_that_its_stores_are_lost() {
+        let rack = Rack::up("--node-disk 32M");
+        rack.shell("", "truncate -s 600000 /rack/file");
+        let mut user = mapper(&rack, "files");
+        user.run("m = mapped('file', 600000); m.raw");
+        let _ballast = fill(&rack).await;
+        user.run("m.raw = b'x' * 600000");
+        let has_heard = !user.0.finish().status.success();
+        let is_saved = rack.shell("", "tail -c 1 /rack/file") == "x";
+        must_fail_with("unheard", || assert!(has_heard || is_saved, "the loss went unheard"));
+    }
+}
