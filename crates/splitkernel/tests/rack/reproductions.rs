@@ -72,6 +72,11 @@ fn three_machines_can_write_and_truncate_one_file_at_once() {
 }
 
 #[test]
+fn munmap_on_a_login_machine_saves_its_stores_beside_another_mapper() {
+    assert_holds("munmap_beside_another_mapper_saves_nothing");
+}
+
+#[test]
 fn a_backup_works_after_an_interrupted_one() {
     assert_holds("interrupted_backup_stops_all_later_backups");
 }

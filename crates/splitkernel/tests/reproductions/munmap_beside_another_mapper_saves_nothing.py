@@ -35,8 +35,8 @@ with Rack(compute=1) as rack:
         (rack.files / name).write_bytes(b"0" * 2 * SLICE)
     reader = rack.spawn("run", "--mem=64M", "--", "/usr/bin/python3", "-c", READ, stdin=sp.PIPE)
     rack.children.append(sp.Popen([sys.executable, "-c", NEIGHBOUR, rack.files / ("other" if CONTROL else "array")]))
-    number, old, end = 0, [], time.monotonic() + 15
-    while time.monotonic() < end and len(old) < 5:
+    number, old, end = 0, [], time.monotonic() + 60
+    while time.monotonic() < end and len(old) < 5 and number < 100:
         number += 1
         # Python's own mappings keep a descriptor open.
         file = os.open(rack.files / "array", os.O_RDWR)

@@ -116,18 +116,23 @@ impl Committer {
         _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
     }
 
-    /// For a write-back. The kernel sends few at a time, and its caller waits for them all. So only the last waits for the commit.
-    pub async fn commit_if_last(self: &Arc<Self>, inode: &Arc<Inode>) {
-        inode.later_write_back.send_replace(());
-        let mut later = inode.later_write_back.subscribe();
-        let commit = async {
-            tokio::time::sleep(WRITE_BACK_GAP).await;
-            self.commit_all(inode).await
-        };
-        tokio::select! {
-            () = commit => {}
-            _ = later.changed() => {}
+    /// The same for a write-back. The kernel sends many small ones, so those that come during one commit share the next.
+    pub async fn commit_in_company(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let (batch, mut settled) =
+            (inode.state.lock().pending.newest_batch(), inode.settled_batches.subscribe());
+        if *settled.borrow() >= batch {
+            return;
         }
+        tokio::time::sleep(WRITE_BACK_GAP).await;
+        _ = settled.wait_for(|&count| count + 1 >= batch).await;
+        {
+            let mut state = inode.state.lock();
+            if state.pending.sealed_count() < batch {
+                self.seal(inode, &mut state);
+            }
+        }
+        let goal = batch.min(inode.state.lock().pending.sealed_count());
+        _ = settled.wait_for(|&count| count >= goal).await;
     }
 
     /// Succeeds only if no write to the file was lost since this handle was opened.

@@ -100,8 +100,6 @@ pub struct Inode {
     pub state: Mutex<State>,
     /// How many of the file's batches have been committed or have failed.
     pub settled_batches: watch::Sender<u64>,
-    /// Tells a write-back that waits for its commit that a later one has taken that over.
-    pub later_write_back: watch::Sender<()>,
     /// The last closes under way. The kernel does not wait for them, so whoever wants their locks must.
     pub releases: watch::Sender<usize>,
     /// Held while the kernel's pages are dropped, so that a second open cannot pass the first.
@@ -134,7 +132,6 @@ impl Inode {
                 ..State::new(attributes, asked_at)
             }),
             settled_batches: watch::Sender::new(0),
-            later_write_back: Default::default(),
             releases: watch::Sender::new(0),
             revalidating: Default::default(),
             touching: Default::default(),

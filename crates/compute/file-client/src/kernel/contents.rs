@@ -261,7 +261,7 @@ impl Volume {
                     client.truncations.make_way_during(&file.inode, syncing).await?
                 }
                 // We would never learn whether the kernel passed an error on, so a loss is left to the next call.
-                (false, true) if saves_stores => client.committer.commit_if_last(&file.inode).await,
+                (false, true) if saves_stores => client.committer.commit_in_company(&file.inode).await,
                 (false, true) => client.committer.finish_write(&file).await?,
                 (false, false) => {}
             }

@@ -145,6 +145,7 @@ fn a_mount_that_is_stopped_while_the_storage_nodes_pause_saves_the_stores_to_its
 fn what_other_threads_store_while_a_process_calls_exec_is_published_by_that_call() {
     const PROGRAM: &str = "import sys, threading, time
 m = mapped('file')
+if os.fork(): os._exit(os.wait()[1])
 def count(word=c.c_long.from_buffer(m)):
     while True: word.value += 1
 threading.Thread(target=count).start()
