@@ -6,11 +6,14 @@
 
 **Cause.** Nobody tells a login mount of a `munmap`, so we took this for incurable. But the kernel writes the file back in that call, and from Linux 6.16 waits for our answers (`fuse_vma_close`). We gave those as soon as the bytes were in a buffer.
 
-**Fix.** Once a descriptor that could back a mapping has been closed, the file's latest write-back is answered only when all are committed.
-At first each one waited. An independent test, by a model, found that stores to every other page of 64M then took 46 s to save, where they had taken one.
+**Fix.** Once a descriptor that could back a mapping has been closed, each write-back is answered only when it is committed. Those that come during one commit share the next.
+
+**Two wrong fixes,** each found by an independent test, by a model. At first every write-back began a commit of its own, and stores to every other page of 64M took 46 s to save.
+Then only the file's latest write-back waited. But that can be another process's, for which this `munmap` does not wait, and a job read old bytes after 15 of 46 (`munmap_on_a_login_machine_saves_its_stores_beside_another_mapper`).
 
 **Test.** `a_file_that_was_closed_filled_and_unmapped_on_a_login_machine_is_read_elsewhere_at_once`, which failed in its first round before.
 
 **Cost.** A store to a page that is being written back waits for that commit, and `munmap` waits for the storage nodes. On a busy host, filling 256 MiB took 4.9 to 5.7 s before, and 5.1 to 7.9 after.
+The kernel sends 32 write-backs at a time, so those scattered stores take 3.0 to 3.5 s. With the second wrong fix they took 0.5 to 0.7.
 
 **Left.** `munmap` cannot report a loss: the kernel only records the error for a later `fsync` or `close`, and a store makes no request that could be refused. A program that calls neither is not told, as on NFS or a full local disk.

@@ -10,6 +10,7 @@ Two `FALLOC_FL_ZERO_RANGE` calls that extended the file waited for each other fo
 **Fix.** The kernel asks about capabilities before a truncation, with no lock held. A mapper's truncation now waits there: first for a turn among the mappers, and then for the guards to make way (`coherence/truncations/turns.rs`).
 So once it has begun, it waits for nobody who can be waiting for it. A guard looks for a truncation after it has locked, as the truncation looks for guards. A turn lapses if the kernel refuses the call.
 A `fallocate` holds no write-back up, so its node follows the file meanwhile, and raises the size by a notice. It needs no turn.
+The early wait for the guards [left a circle, and is gone](guard-waited-for-a-mapping.md).
 
 **Test.** All of `files/racing_resizes.rs`. The three for these bugs failed before.
 

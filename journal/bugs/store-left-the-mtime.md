@@ -6,8 +6,12 @@
 
 **Cause.** Without its write-back cache, FUSE tells us of a store only when the page is written back.
 
-**Fix.** A job's `stat` of a file that is mapped for writing on its node has the dirty pages written back first. A login machine is left as it was, which POSIX allows. It cannot tell a mapped file from one that is open for reading and writing, and opening each would break programs' leases.
+**Fix.** A job's `stat` of a file that is mapped for writing on its node has the dirty pages written back first.
 
-**Tests.** `a_store_in_a_job_gives_its_file_a_new_time_at_once_and_only_once`. It was written with the fix.
+So does a `stat` on a login machine, which at first was left as it was. That machine cannot tell a mapped file from one that is open for reading and writing, and opening each would break programs' write leases.
+Only the holder of a file's one handle can have such a lease. So the file is left alone if that handle's opener has no mapping of it in `/proc`, has no children, and has closed none of its descriptors.
+If it has sent the descriptor to a stranger, whose stores we then miss, the time still changes late.
+
+**Tests.** `a_store_in_a_job_gives_its_file_a_new_time_at_once_and_only_once`. It was written with the fix. `a_store_on_a_login_machine_gives_its_file_a_new_time_at_once_and_only_once` failed before.
 
 **Cost.** Such a `stat` waits for the write-back. Any `getattr` of such a file looks at its caller's system call. Neither was timed.

@@ -18,7 +18,7 @@
 | For our own commit, before pages are dropped | Unchanged. It only saves a needless comparison or drop |
 | For a drop that needs a `write`'s locked page | Unchanged. A drop that is still under way keeps the next reads suspect |
 | For a stuck truncation, before the guard is taken again | Unchanged. That truncation is then refused, and asks again |
-| For the inode's lock, and then for pending commits, before a guard makes way (3 s each) | No limit. The circle that these broke no longer forms, since [a mapper's truncation waits for the guards before the kernel begins it](racing-resizes-missed-mappings.md). One that could not do so gives `EBUSY` after 10 s |
+| For the inode's lock, and then for pending commits, before a guard makes way (3 s each) | No limit. The circle that these broke no longer forms, since [no guard waits for a mapping](guard-waited-for-a-mapping.md) |
 | For an earlier cut, in a truncation (3 s) | It comes before the change, and gives `EBUSY` after 10 s. The kernel ignores a cut that begins during the truncation |
 | For an earlier cut, in a `write` (50 ms) | Unchanged. Its answer makes void a cut that the kernel has yet to take. Any other needed a guard that had made way too early, or a loss of writes, which fails that `write` |
 

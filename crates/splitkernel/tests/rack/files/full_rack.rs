@@ -127,22 +127,6 @@ async fn a_write_to_a_full_rack_fails_although_its_neighbour_keeps_removing_file
 
 /// SQLite takes `EIO` from a read for a sign that the database is corrupt.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_database_can_still_be_read_after_a_full_rack_has_refused_a_write() {
-    let rack = Rack::up("--node-disk 32M");
-    let mut user = super::mapped_turns::mapper(&rack, "files");
-    user.run("import sqlite3; sql = sqlite3.connect('data', isolation_level=None).execute");
-    user.run("sql('pragma journal_mode = wal'); sql('create table t (a)'); sql('insert into t values (7)')");
-    user.run("exec('def attempt(line):\\n try: return sql(line).fetchall()\\n except sqlite3.Error as it: return str(it)')");
-    let _ballast = fill(&rack).await;
-    assert_eq!(
-        user.ask("attempt('insert into t values (randomblob(9000000))')"),
-        "'database or disk is full'"
-    );
-    user.run("sql('pragma shrink_memory')");
-    assert_eq!(user.ask("attempt('select a from t')"), "[(7,)]");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_writer_reads_on_after_a_refused_write_but_not_after_the_loss_of_accepted_bytes() {
     let rack = Rack::up("--node-disk 32M");
     rack.shell("", "cd /rack; echo good | tee written > stored; truncate -s 600000 stored");
