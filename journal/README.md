@@ -477,6 +477,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [no-cache-on-a-jobs-other-node](bugs/no-cache-on-a-jobs-other-node.md): a job timed out while its task waited for cache on the job's own second node
 - [killed-at-the-old-limit](bugs/killed-at-the-old-limit.md): a job was killed at its old time limit after an extension had been confirmed
 - [urgent-job-never-started](bugs/urgent-job-never-started.md): an urgent job never started, or kept others suspended for nothing
+- [sigwait-got-the-wrong-signals](bugs/sigwait-got-the-wrong-signals.md): `sigwait` got a `SIGCHLD` that Linux drops, and `sigtimedwait` missed others
 - [freeze-gave-away-an-awaited-signal](bugs/freeze-gave-away-an-awaited-signal.md): a signal that came during a checkpoint killed a process that awaited it with `sigwait`
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced

@@ -27,4 +27,9 @@
 
 - A socket's timeout counts from the first interruption. The kernel keeps the time that is left only on the thread's stack, so we would have to stop at every `read` and `write` to know it. The call is late, but its result is right.
 - No call announces a signal from a terminal, `O_ASYNC`, urgent data or a parent's death. Only [watching every process with threads](another-thread-takes-the-signal.md) would cover those, at 120 µs a call.
-- Under a program's own filter, a `recv` with `MSG_WAITALL` still fails at a reset in place of giving its first part. If we kept that error back, another thread would take the stream for whole.
+- `SIGCONT` wakes every traced thread, whatever it blocks (`prepare_signal` in `kernel/signal.c`), so it still ends a message with credentials early.
+- Under a program's own filter that forbids `poll`, a `recv` with `MSG_WAITALL` still fails at a reset in place of giving its first part. If we kept that error back, another thread would take the stream for whole.
+
+Each has a test in `semantics::known_issues`.
+
+**A later fix.** Any filter of a program's own used to keep us from waiting in another call. We now run the filter on that call first (`under_a_filter_a_reset_costs_no_bytes_that_came_before`, which failed before).

@@ -23,3 +23,4 @@ We did not have the supervisor send them, since it does not know who is a step, 
 
 **What remains is a delay.** We do not see the kernel send a signal, so other threads run on until it is taken. They once could also [exit first](exit-overtakes-a-signal.md).
 A thread in `vfork` or another wait that only a kill ends takes no signal until that is over (`a_fatal_signal_ends_a_process_that_waits_in_vfork`). We could end it only with `SIGKILL`, which would give the wrong status.
+That wait ends only for a pending `SIGKILL`. The kernel turns another fatal signal into one only for a task that is not traced (`complete_signal` in `kernel/signal.c`), and a tracer can let go only of a task that has stopped.

@@ -1,9 +1,12 @@
 // Signals that a program ignores interrupt nothing.
 #include "check.h"
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <netinet/in.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/sem.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -215,6 +218,20 @@ PROMISE(ignored_signals_cost_no_bytes_that_came_before_a_reset) {
     FAILS(recv(ends[0], bytes, 2, MSG_WAITALL), ECONNRESET);
 }
 
+static void receive_until_reset_without(int call) {
+    struct sock_filter code[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, call, 0, 1),
+                                 BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code}) == 0);
+    ignored_signals_cost_no_bytes_that_came_before_a_reset();
+}
+
+PROMISE(under_a_filter_a_reset_costs_no_bytes_that_came_before) { receive_until_reset_without(SYS_mount); }
+
+// The reset must come while the call is being carried on, and not while its thread is stopped.
+PROMISE(under_a_filter_that_forbids_poll_a_reset_costs_no_bytes_that_came_before) {
+    for (int round = 0; round < (on_rack() ? 100 : 1); round++) CHECK(status_of(IN_CHILD(receive_until_reset_without(SYS_poll))) == 0);
+}
+
 static void reset_once_bytes_have_come(int end) {
     CHECK(setsockopt(end, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)) == 0);
     IN_CHILD(CHECK(recv(end, &(char){0}, 1, MSG_PEEK) == 1); usleep(300000));
@@ -346,14 +363,21 @@ PROMISE(a_local_message_is_carried_on_while_another_thread_forks) {
     CHECK(part.iov_base == data && message.msg_iov == &part && message.msg_controllen == 0);
 }
 
-PROMISE(ignored_signals_cut_no_local_message_short_that_names_its_sender) {
+static void receive_message_that_names_its_sender(void) {
     char bytes[2] = "", control[64];
     struct msghdr message = {NULL, 0, &(struct iovec){bytes, 2}, 1, control, sizeof control};
     int ends[2];
     CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && setsockopt(ends[0], SOL_SOCKET, SO_PASSCRED, &(int){1}, sizeof(int)) == 0);
-    be_pestered();
     IN_CHILD(for (int i = 0; i < 2; i++, usleep(300000)) CHECK(write(ends[1], bytes, 1) == 1));
     CHECK(recvmsg(ends[0], &message, MSG_WAITALL) == 2 && message.msg_controllen > 0);
+}
+
+PROMISE(ignored_signals_cut_no_local_message_short_that_names_its_sender) { be_pestered(), receive_message_that_names_its_sender(); }
+
+PROMISE(sigcont_cuts_no_local_message_short_that_names_its_sender) {
+    pid_t parent = getpid();
+    IN_CHILD(while (getppid() == parent) kill(parent, SIGCONT), usleep(2000));
+    for (int round = 0; round < (on_rack() ? 100 : 1); round++) receive_message_that_names_its_sender();
 }
 
 static void *keep_mapping(void *unused) {
@@ -432,6 +456,31 @@ PROMISE(an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread)
             start_thread(keep_masking, NULL), usleep(1000), set_a_timer();
             CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 3) == 0);
         })) == 0);
+}
+
+PROMISE(an_ignored_sigio_cuts_no_call_short_beside_another_thread) {
+    signal(SIGIO, SIG_IGN);
+    for (double end = now() + (on_rack() ? 60 : 0.5); now() < end;)
+        CHECK(status_of(IN_CHILD({
+            int ends[2];
+            CHECK(pipe(ends) == 0 && fcntl(ends[0], F_SETOWN, getpid()) == 0 && fcntl(ends[0], F_SETFL, O_ASYNC) == 0);
+            IN_CHILD(usleep(10000); CHECK(write(ends[1], "", 1) == 1));
+            start_thread(keep_masking, NULL);
+            bool is_cut_short = epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 19) != 0;
+            CHECK(!is_cut_short);
+        })) == 0);
+}
+
+PROMISE(an_ignored_signal_prolongs_no_timeout_of_a_socket) {
+    int ends[2];
+    struct timeval second = {1};
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends) == 0 && setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &second, sizeof second) == 0);
+    for (int round = 0; round < (on_rack() ? 20 : 1); round++) {
+        IN_CHILD(usleep(800000));
+        double began = now();
+        FAILS(read(ends[0], &(char){0}, 1), EAGAIN);
+        CHECK(now() - began < 1.7);
+    }
 }
 
 // For a job that `cancel` sends ignored signals.
@@ -518,19 +567,4 @@ PROMISE(ignored_signals_cost_no_count_of_bytes_when_a_waiting_sendfile_is_reset)
     reset_once_bytes_have_come(ends[1]);
     CHECK(sendfile(ends[0], file, &(off_t){0}, 4 * MIB) > 0);
     CHECK(write(ends[0], "", 1) == -1);
-}
-
-static void *await_sigchld(void *count) {
-    sigset_t set;
-    CHECK(sigemptyset(&set) == 0 && sigaddset(&set, SIGCHLD) == 0 && pthread_sigmask(SIG_BLOCK, &set, NULL) == 0);
-    for (;;) *(atomic_int *)count += sigwaitinfo(&set, NULL) == SIGCHLD;
-}
-
-// Linux drops the signal, since the thread that made the child does not block it.
-PROMISE(a_childs_end_that_its_creator_ignores_reaches_no_waiter) {
-    static atomic_int count;
-    start_thread(await_sigchld, &count);
-    for (int round = 0; round < 20; round++) CHECK(status_of(IN_CHILD(usleep(20000))) == 0);
-    // The waiter can still win a race for the signal as it comes back from a pause.
-    CHECK(count < 15);
 }

@@ -1,7 +1,7 @@
 //! A compute node can hold a whole job still, and let it go on unharmed.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::ids::{AttemptId, NodeName, Role};
@@ -45,20 +45,22 @@ impl Freezer {
     }
 }
 
-/// Runs the program as a job that is frozen for 5 ms in every 20.
-pub fn run_while_freezing(rack: &Rack, options: &str, program: &[&str]) -> Finished {
+/// Runs the program as a job that is frozen for 5 ms in every 20. With `eases_off`, the gaps grow with the job's age.
+pub fn run_while_freezing(rack: &Rack, options: &str, program: &[&str], eases_off: bool) -> Finished {
     let (freezer, is_over) = (Freezer::new(rack), AtomicBool::new(false));
     // So that even the shortest program is frozen as it starts.
     let job = rack.spawn(options, &[&["sh", "-c", r#"sleep 0.3; exec "$@""#, "sh"], program].concat());
     let attempt = wait_for("the job runs", || freezer.running_job());
     std::thread::scope(|scope| {
         let freezes = scope.spawn(|| {
-            let mut freezes = 0;
+            let (mut freezes, began) = (0, Instant::now());
             while !is_over.load(Relaxed) {
                 freezes += usize::from(freezer.ask(Request::Freeze { attempt }).is_ok());
                 std::thread::sleep(Duration::from_millis(5));
                 _ = freezer.ask(Request::Thaw { attempt });
+                let next = Instant::now() + if eases_off { began.elapsed() / 4 } else { Duration::ZERO };
                 std::thread::sleep(Duration::from_millis(15));
+                wait_until("the next freeze is due", || Instant::now() >= next || is_over.load(Relaxed));
             }
             freezes
         });

@@ -200,3 +200,8 @@ fn a_resume_keeps_output_that_another_machine_has_synced() {
 fn a_suspension_on_a_full_rack_harms_no_job() {
     assert_holds("suspension_on_a_full_rack_kills_a_job");
 }
+
+#[test]
+fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
+    assert_holds("sigwait_gets_a_sigchld_that_linux_drops");
+}

@@ -16,6 +16,17 @@ use crate::suspending::log;
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/semantics");
 const OPTIONS: &str = "-c 2 --mem 1G --cache 16M";
+/// These cannot get to their checks at fifty freezes a second, so their freezes become ever rarer.
+const NEEDING_RESPITE: [&str; 6] = [
+    // Each thaw uses the page that they wait to see evicted.
+    "evicted_robust_mutexes_report_their_owners_death",
+    "a_futex_wakes_after_its_word_is_evicted",
+    "a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call",
+    // Each freeze waits for all their faults, which leaves them little time to run.
+    "children_start_while_their_parent_always_has_a_fault_waiting",
+    "children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting",
+    "reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted",
+];
 
 /// Compiles `main.c` with one more file.
 pub fn build(file: &str) -> (TempDir, PathBuf) {
@@ -42,8 +53,13 @@ fn holds(file: &str, promise: &str) {
 
 fn holds_while_freezing(file: &str, promise: &str) {
     let rack = Rack::up("--compute 1");
-    crate::freezing::run_while_freezing(&rack, options_for(file), &[&rack.install(build(file).1), promise])
-        .succeeded();
+    crate::freezing::run_while_freezing(
+        &rack,
+        options_for(file),
+        &[&rack.install(build(file).1), promise],
+        NEEDING_RESPITE.contains(&promise),
+    )
+    .succeeded();
 }
 
 fn holds_while_moving(file: &str, promise: &str) {
@@ -78,16 +94,10 @@ fn options_for(file: &str) -> &'static str {
     if file == "progress" { "-c 1 --mem 1G --cache 16M" } else { OPTIONS }
 }
 
-macro_rules! unfrozen_promises {
-    ($($file:ident: [$($promise:ident),* $(,)?]),* $(,)?) => {
-        $($(#[test] fn $promise() { holds(stringify!($file), stringify!($promise)) })*)*
-    };
-}
-
 /// Each also holds while its job is frozen again and again.
 macro_rules! promises {
     ($($file:ident: [$($promise:ident),* $(,)?]),* $(,)?) => {
-        unfrozen_promises! { $($file: [$($promise),*]),* }
+        $($(#[test] fn $promise() { holds(stringify!($file), stringify!($promise)) })*)*
 
         mod moved {
             $($(#[test] fn $promise() { super::holds_while_moving(stringify!($file), stringify!($promise)) })*)*
@@ -96,23 +106,6 @@ macro_rules! promises {
             $($(#[test] fn $promise() { super::holds_while_freezing(stringify!($file), stringify!($promise)) })*)*
         }
     };
-}
-
-unfrozen_promises! {
-    // After a thaw the waiter goes on first, and takes the signal.
-    interruptions: [a_childs_end_that_its_creator_ignores_reaches_no_waiter],
-    // Each thaw fetches the mutexes, or has a waiter read again the word, that these wait to see evicted.
-    kernel_access: [
-        evicted_robust_mutexes_report_their_owners_death,
-        a_futex_wakes_after_its_word_is_evicted,
-    ],
-    agents: [a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call],
-    // With fifty freezes a second, these run out of time on a busy machine.
-    progress: [
-        children_start_while_their_parent_always_has_a_fault_waiting,
-        children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting,
-    ],
-    rack: [reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted],
 }
 
 promises! {
@@ -176,6 +169,8 @@ promises! {
         large_bss_and_data_are_paged,
     ],
     kernel_access: [
+        evicted_robust_mutexes_report_their_owners_death,
+        a_futex_wakes_after_its_word_is_evicted,
         system_calls_read_and_write_evicted_buffers,
         direct_io_loses_nothing_while_its_buffers_are_evicted,
         a_thread_can_be_joined_after_its_tid_word_is_evicted,
@@ -201,6 +196,11 @@ promises! {
         a_child_that_makes_no_call_is_paged_all_the_same,
         busy_processes_keep_neither_older_nor_younger_ones_waiting,
         stop_and_continue_work_on_a_paging_process,
+    ],
+    signal_waits: [
+        a_childs_end_that_its_creator_ignores_reaches_no_waiter,
+        a_signal_that_the_first_thread_ignores_reaches_no_thread_that_polls_for_it,
+        a_thread_that_polls_for_the_ends_of_its_children_misses_none,
     ],
     interruptions: [
         ignored_signals_neither_end_nor_prolong_a_wait,
@@ -247,6 +247,7 @@ promises! {
         the_other_actions_of_a_programs_own_filter_hold_for_supervised_calls,
     ],
     agents: [
+        a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call,
         a_subreaper_waits_for_its_descendants_and_for_nobody_else,
         a_group_may_be_stopped_while_its_members_get_their_agents,
         a_process_that_is_killed_as_it_gets_its_agent_leaves_no_memory_behind,
@@ -305,12 +306,15 @@ promises! {
         a_stack_shares_its_limit_with_the_same_neighbours_as_on_linux,
     ],
     progress: [
+        children_start_while_their_parent_always_has_a_fault_waiting,
+        children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting,
         children_start_while_their_parents_threads_keep_missing,
         children_read_all_they_inherit_while_their_parents_threads_keep_storing_to_it,
         forks_threads_and_layout_calls_end_while_other_threads_keep_missing,
         a_private_mapping_of_a_memfd_is_filled_without_waiting_for_itself,
     ],
     rack: [
+        reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted,
         a_kill_cuts_a_core_file_short,
         a_core_file_is_created_in_a_folder_that_is_being_listed_into_changing_memory,
         a_core_file_is_written_while_another_process_keeps_the_cache_in_a_call,
@@ -516,12 +520,47 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
     }
 }
 
-mod limits {
+#[test]
+fn under_a_filter_a_reset_costs_no_bytes_that_came_before() {
+    holds("interruptions", "under_a_filter_a_reset_costs_no_bytes_that_came_before");
+}
+
+mod known_issues {
+    use sk_testkit::must_fail_with;
+
     use super::*;
 
     #[test]
+    fn an_ignored_sigio_cuts_no_call_short_beside_another_thread() {
+        must_fail_with("!is_cut_short does not hold", || {
+            holds("interruptions", "an_ignored_sigio_cuts_no_call_short_beside_another_thread")
+        });
+    }
+
+    #[test]
+    fn an_ignored_signal_prolongs_no_timeout_of_a_socket() {
+        must_fail_with("began < 1.7 does not hold", || {
+            holds("interruptions", "an_ignored_signal_prolongs_no_timeout_of_a_socket")
+        });
+    }
+
+    #[test]
+    fn sigcont_cuts_no_local_message_short_that_names_its_sender() {
+        must_fail_with("msg_controllen > 0 does not hold", || {
+            holds("interruptions", "sigcont_cuts_no_local_message_short_that_names_its_sender")
+        });
+    }
+
+    #[test]
+    fn under_a_filter_that_forbids_poll_a_reset_costs_no_bytes_that_came_before() {
+        must_fail_with("MSG_WAITALL) == 1 does not hold", || {
+            holds("interruptions", "under_a_filter_that_forbids_poll_a_reset_costs_no_bytes_that_came_before")
+        });
+    }
+
+    #[test]
     fn a_fatal_signal_ends_a_process_that_waits_in_vfork() {
-        sk_testkit::must_fail_with("1, 3000) == 1 does not hold", || {
+        must_fail_with("1, 3000) == 1 does not hold", || {
             holds("signals", "a_fatal_signal_ends_a_process_that_waits_in_vfork")
         });
     }

@@ -2,8 +2,7 @@
 """W1, N91: unchanged programs run as on Linux, and ignored signals are hidden from them.
 
 A program stops work when its signal thread gets any signal from `sigwait`. A worker thread, which blocks none, runs 20 commands.
-Linux aims each SIGCHLD at that worker, and drops it. On the rack the signal thread gets the first one, so the work is cut short.
-Likely cause: `return_signal` in supervisor/src/tracer/signal_waits.rs puts back a SIGCHLD that the child's own creator ignores.
+Linux aims each SIGCHLD at that worker, and drops it. If the signal thread gets one, the work is cut short.
 Right: all 20 run. CONTROL=1 leaves SIGCHLD out of the awaited set."""
 
 import os

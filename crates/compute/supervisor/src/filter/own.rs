@@ -29,11 +29,21 @@ pub fn has_trapped(tracee: Tracee, entry: &Registers) -> io::Result<bool> {
     if tracee.event_message()? != u64::from(TAG) {
         return Ok(true);
     }
+    Ok(actions(tracee, entry).any(|action| action == SECCOMP_RET_TRACE))
+}
+
+/// Whether the program's own filters, if it has any, let the thread make a call of ours.
+pub fn allows(tracee: Tracee, call: &Registers) -> bool {
+    let own = procfs::later_filters(tracee.0).map(|all| all.saturating_sub(later::required().len()));
+    own.is_ok_and(|own| own == 0 || actions(tracee, call).eq(std::iter::repeat_n(SECCOMP_RET_ALLOW, own)))
+}
+
+/// What each of the program's own filters would do. The kernel shows none to a tracer that is itself under a filter.
+fn actions(tracee: Tracee, call: &Registers) -> impl Iterator<Item = u32> {
     // Ours are the oldest, since a process is paged before it adds one.
-    // The kernel shows none to a tracer that is itself under a filter, and then the tag must do.
-    let mut filters = (1 + later::required().len()..).map_while(|index| tracee.seccomp_filter(index).ok());
-    let data = describe(entry);
-    Ok(filters.any(|filter| run(&filter, &data) & SECCOMP_RET_ACTION_FULL == SECCOMP_RET_TRACE))
+    let filters = (1 + later::required().len()..).map_while(move |index| tracee.seccomp_filter(index).ok());
+    let data = describe(call);
+    filters.map(move |filter| run(&filter, &data) & SECCOMP_RET_ACTION_FULL)
 }
 
 fn describe(entry: &Registers) -> Data {

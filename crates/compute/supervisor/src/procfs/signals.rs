@@ -21,7 +21,7 @@ pub struct Signals {
     pub blocked: u64,
     /// With `SIG_IGN`.
     pub ignored: u64,
-    caught: u64,
+    pub caught: u64,
 }
 
 impl Signals {

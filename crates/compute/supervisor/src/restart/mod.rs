@@ -53,8 +53,12 @@ pub struct Restart {
     lent: Option<Lent>,
     /// The latest call that the kernel was to restart by itself, with the time that is left.
     sleep: Option<Box<Sleep>>,
-    /// The signals of the latest `sigwait` that was followed.
-    awaited: u64,
+    /// The signals of the latest `sigwait` that was followed, even if that is over.
+    pub awaited: u64,
+    /// Those of them that were pending as it began only because the thread is traced. If it takes one, it waits again.
+    unwanted: u64,
+    /// A child of the thread's has ended since a `sigwait` last gave it `SIGCHLD`.
+    pub is_owed_sigchld: bool,
     owed_error: Option<Box<OwedError>>,
 }
 
@@ -111,8 +115,8 @@ impl Restart {
     }
 
     /// For a `sigwait` that has just been trapped.
-    pub fn follow_signal_wait(&mut self, thread: &ThreadMemory, entry: &Registers) {
-        self.awaited = thread.read_words(entry.rdi).map_or(0, |[set]| set);
+    pub fn follow_signal_wait(&mut self, entry: &Registers, unwanted: u64) {
+        self.unwanted = unwanted;
         self.followed.get_or_insert(Followed {
             registers: *entry,
             number: entry.orig_rax,
@@ -225,8 +229,10 @@ impl Restart {
                 Ok(false)
             }
             (_, Kind::Wait) => {
+                let is_void = followed.number as i64 == libc::SYS_rt_sigtimedwait
+                    && self.drop_if_unwanted(tracee, &registers)?;
                 followed.phase = Phase::InterruptedAgain;
-                self.followed = Some(followed).filter(|_| registers.rax == EINTR);
+                self.followed = Some(followed).filter(|_| is_void || registers.rax == EINTR);
                 Ok(self.followed.is_some())
             }
             (_, Kind::WaitForSocket) => {
@@ -260,6 +266,15 @@ impl Restart {
                 Ok(written > 0 || [ERESTARTSYS, EINTR].contains(&registers.rax))
             }
         }
+    }
+
+    /// At the exit from a `sigwait`. Returns true if that now counts as interrupted.
+    fn drop_if_unwanted(&mut self, tracee: Tracee, exit: &Registers) -> io::Result<bool> {
+        if std::mem::take(&mut self.unwanted) & procfs::signal_set([exit.rax as i32]) == 0 {
+            self.is_owed_sigchld &= exit.rax as i32 != libc::SIGCHLD;
+            return Ok(false);
+        }
+        tracee.set_registers(&Registers { rax: EINTR, ..*exit }).map(|()| true)
     }
 
     /// At the entry to the `poll`. If the stack has no room for its argument, the transfer goes on without it.
@@ -322,9 +337,10 @@ pub fn end_replaced_wait(tracee: Tracee, entry: &Registers, result: u64) -> io::
     tracee.interrupt()
 }
 
-/// Whether a pause has taken the thread out of `sigwait`.
+/// Whether a pause has taken the thread out of `sigwait`, or has come just as that timed out.
 pub fn has_left_signal_wait(registers: &Registers) -> bool {
-    (registers.orig_rax as i64, registers.rax) == (libc::SYS_rt_sigtimedwait, EINTR)
+    registers.orig_rax as i64 == libc::SYS_rt_sigtimedwait
+        && [EINTR, -libc::EAGAIN as u64].contains(&registers.rax)
 }
 
 fn is_restartable_wait(registers: &Registers) -> bool {

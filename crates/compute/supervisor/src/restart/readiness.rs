@@ -9,7 +9,7 @@ use sk_sys::ptrace::Registers;
 
 use super::messages::swap;
 use super::sockets;
-use crate::filter::own::has_own_filter;
+use crate::filter::own;
 use crate::registers::replaced;
 use crate::thread_memory::ThreadMemory;
 
@@ -23,17 +23,16 @@ pub fn wait_before(thread: &ThreadMemory, rest: &Registers) -> Option<Registers>
         libc::SYS_sendto if rest.r10 as i32 & MSG_DONTWAIT == 0 => PollFlags::OUT,
         _ => return None,
     };
-    // A program's own filter might kill it for a call that it did not make.
-    if !sockets::would_wait_for_network(thread.tracee, rest.rdi, events)
-        || has_own_filter(thread.tracee.0).ok()?
-    {
+    if !sockets::would_wait_for_network(thread.tracee, rest.rdi, events) {
         return None;
     }
     let (place, request) = (
         rest.rsp.checked_sub(RED_ZONE_BYTES + 8)? & !7,
         u64::from(rest.rdi as u32) | u64::from(events.bits()) << 32,
     );
+    // A program's own filter might kill it for a call that it did not make.
     Some(replaced(rest, SYS_poll, &[place, 1, u64::MAX, request]))
+        .filter(|poll| own::allows(thread.tracee, poll))
 }
 
 /// The word below the thread's stack that holds the `struct pollfd` from the call's entry to its exit.

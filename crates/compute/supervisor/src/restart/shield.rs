@@ -9,7 +9,7 @@ use std::io;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::{sockets, transfers};
-use crate::filter::own::has_own_filter;
+use crate::filter::own;
 use crate::procfs::Signals;
 use crate::registers::replaced;
 use crate::thread_memory::ThreadMemory;
@@ -36,10 +36,10 @@ impl Shield {
         let is_fragile = sockets::names_senders(tracee, descriptor)
             && transfers::waits_for_all(thread, descriptor, entry.rdx);
         let is_firm = is_fragile && sockets::is_readable(tracee, descriptor);
+        let peek = replaced(entry, libc::SYS_recvfrom, &[descriptor, 0, 0, libc::MSG_PEEK as u64, 0, 0]);
         // A program's own filter might kill it for a call that it did not make.
-        if is_fragile && !is_firm && has_own_filter(tracee.0).is_ok_and(|has_one| !has_one) {
-            let peek = [descriptor, 0, 0, libc::MSG_PEEK as u64, 0, 0];
-            return Approach::Wait(Box::new(replaced(entry, libc::SYS_recvfrom, &peek)));
+        if is_fragile && !is_firm && own::allows(tracee, &peek) {
+            return Approach::Wait(Box::new(peek));
         }
         Approach::Receive { is_firm }
     }

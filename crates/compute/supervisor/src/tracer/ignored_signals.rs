@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 
 use sk_sys::ptrace::{Registers, Tracee};
 
-use super::tracees::{ExitAction, Task, Tracees};
+use super::signal_waits::{self, is_awaited, is_open};
+use super::tracees::{Task, Tracees};
 use crate::procfs::{self, Signals, signal_set};
 
 pub const WATCH_TIME: Duration = Duration::from_secs(10);
@@ -24,10 +25,10 @@ pub const WATCH_TIME: Duration = Duration::from_secs(10);
 /// Collects a dead thread. If it was the last of its process, the kernel signals the parent during this call.
 pub fn reap(tracees: &mut Tracees, dead: Tracee) {
     let creator = tracees.find(dead).filter(|task| task.process == dead).and_then(|task| task.creator);
-    if let Some(parent) =
-        creator.and_then(|it| Some(tracees.find(it)?.process)).filter(|&it| tracees.contains(it))
+    if let Some(creator) =
+        creator.filter(|&it| tracees.find(it).is_some_and(|it| tracees.contains(it.process)))
     {
-        tracees.task_mut(parent).bereaved_thread = creator;
+        signal_waits::before_childs_end(tracees, creator);
     }
     if let Some((parent, signal)) = parent_at_risk(tracees, dead) {
         for thread in tracees.threads_of(parent).collect::<Vec<_>>() {
@@ -55,11 +56,6 @@ fn parent_at_risk(tracees: &Tracees, child: Tracee) -> Option<(Tracee, i32)> {
     is_at_risk.then_some((parent, signal))
 }
 
-/// Whether the thread that a signal is aimed at waits for it. It then gets it, but if we paused it another might.
-pub fn is_awaited(thread: Tracee, signals: u64) -> bool {
-    procfs::awaited_signals(thread.0) & signals != 0
-}
-
 /// Such a thread is the one that the kernel wakes, and it restarts its call by itself.
 fn is_waiting_for_children(thread: Tracee) -> bool {
     matches!(procfs::blocked_call(thread.0), Some(libc::SYS_wait4 | libc::SYS_waitid))
@@ -70,16 +66,6 @@ fn parent_with_threads(tracees: &Tracees, child: Tracee) -> Option<Tracee> {
     // Most jobs with many children have no threads, and need no look in `/proc`.
     tracees.tasks().find(|&(thread, task)| task.process != thread)?;
     Some(Tracee(procfs::parent(child.0)?)).filter(|&parent| tracees.has_threads(parent))
-}
-
-/// Whether the program has the thread neither block nor wait for any of these signals.
-pub fn is_open(tracees: &Tracees, thread: Tracee, signals: u64) -> bool {
-    let blocked = match tracees.find(thread).and_then(|task| task.exit_action.as_ref()) {
-        Some(ExitAction::EndShield(shield)) => shield.own_mask(),
-        Some(ExitAction::InjectedCall(call)) => call.own_mask(),
-        _ => Signals::of(thread.0).map_or(u64::MAX, |it| it.blocked),
-    };
-    blocked & signals == 0 && !is_awaited(thread, signals)
 }
 
 /// For a thread that has stopped to take `signal`.

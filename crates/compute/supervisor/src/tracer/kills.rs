@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use libc::SIGKILL;
 use sk_sys::ptrace::{Stop, Tracee};
 
-use super::ignored_signals::{is_awaited, is_open};
 use super::killed_writes::is_write;
+use super::signal_waits::{is_awaited, is_open, kept_for_waiters};
 use super::signals::is_meant;
 use super::tracees::{ExitAction, Reason, Tracees};
 use crate::call::Call;
@@ -174,7 +174,7 @@ impl Kills {
                 tracees.threads_of(process).partition(|&it| tracees.paused_stop(it).is_some());
             *taker = held.into_iter().find(|&it| would_take(it, *signals));
             // It would put back a signal for a thread in `sigwait` again and again, while that thread stayed paused.
-            if taker.is_some_and(|it| would_take(it, tracees.awaited_signals(process))) {
+            if taker.is_some_and(|it| would_take(it, kept_for_waiters(tracees, process))) {
                 return false;
             }
             takers.extend(*taker);

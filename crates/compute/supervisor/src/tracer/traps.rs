@@ -16,7 +16,7 @@ use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Memory, Reason, Tracees};
 use super::{
     adoption, cpu_time, direct_io, effects, file_mappings, former_sockets, ignored_signals, large_programs,
-    layout_calls, seals, signals, unsaved_options, usage, virtual_node,
+    layout_calls, seals, signal_waits, signals, unsaved_options, usage, virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -258,12 +258,10 @@ impl Trap<'_> {
             }
             Call::Usage => self.follow_usage(),
             Call::TimedWait => {
-                let (thread, process) = (self.tracees.memory_of(tracee), self.tracees.task(tracee).process);
-                let has_siblings = self.tracees.has_threads(process);
-                let restart = &mut self.tracees.task_mut(tracee).restart;
-                restart.on_timed_wait(&thread, &self.entry, Instant::now());
-                if has_siblings && self.entry.orig_rax as i64 == libc::SYS_rt_sigtimedwait {
-                    restart.follow_signal_wait(&thread, &self.entry);
+                let thread = self.tracees.memory_of(tracee);
+                self.tracees.task_mut(tracee).restart.on_timed_wait(&thread, &self.entry, Instant::now());
+                if self.entry.orig_rax as i64 == libc::SYS_rt_sigtimedwait {
+                    signal_waits::begin(self.tracees, tracee, &self.entry);
                 }
                 None
             }

@@ -71,6 +71,8 @@ pub struct ReturnedSignal {
     pub signal: i32,
     /// The signals that the program has the thread block, while we have it block this one too.
     pub own_mask: Option<u64>,
+    /// When the thread began to wait for another to take it.
+    pub since: Option<Instant>,
 }
 
 /// What is left to do at the exit from a call, other than a layout call.
