@@ -17,6 +17,11 @@ fn every_documented_dependency_is_accepted() {
 }
 
 #[test]
+fn the_dashboard_shows_how_a_requeued_task_ended() {
+    assert_holds("dashboard_misses_a_requeued_task");
+}
+
+#[test]
 fn an_arrays_failed_task_can_be_requeued() {
     assert_holds("ended_job_cannot_be_requeued");
 }

@@ -14,9 +14,14 @@ use crate::users;
 /// As many as the manager remembers.
 const ENDED_JOBS_KEPT: usize = 20_000;
 const JOBS_SHOWN: usize = 200;
+/// Reading ended tasks again also reads all later jobs, so not every update does it.
+const UPDATES_PER_REREAD: u64 = 3;
 
 #[derive(Default)]
-pub struct Jobs(BTreeMap<JobId, Row>);
+pub struct Jobs {
+    rows: BTreeMap<JobId, Row>,
+    updates: u64,
+}
 
 #[derive(Clone, Serialize)]
 struct Row {
@@ -49,24 +54,40 @@ pub struct Selection {
 
 impl Jobs {
     /// Jobs after this one may have ended since the last update, given those that are `active` now.
+    ///
+    /// While an array goes on, its ended tasks can be requeued, and can end again between two updates.
     pub fn settled_up_to(&self, active: &[JobInfo]) -> JobId {
+        let array_of = |job: &JobInfo| job.array_task.map(|task| task.array);
+        let known = || self.rows.values().map(|row| &row.job);
+        let mut arrays: BTreeSet<_> =
+            known().filter(|job| !job.state.has_ended()).filter_map(array_of).collect();
+        if !self.updates.is_multiple_of(UPDATES_PER_REREAD) {
+            arrays = &arrays - &active.iter().filter_map(array_of).collect();
+        }
         let active: BTreeSet<_> = active.iter().map(|job| job.attempt.job).collect();
-        let first_gone = self.0.iter().find(|(id, row)| !row.job.state.has_ended() && !active.contains(id));
-        first_gone.map(|(id, _)| JobId(id.0 - 1)).or(self.0.keys().last().copied()).unwrap_or_default()
+        let first_changed = known().find(|job| match job.state.has_ended() {
+            true => array_of(job).is_some_and(|array| arrays.contains(&array)),
+            false => !active.contains(&job.attempt.job),
+        });
+        first_changed
+            .map(|job| JobId(job.attempt.job.0 - 1))
+            .or(self.rows.keys().last().copied())
+            .unwrap_or_default()
     }
 
     /// `jobs` must have all that have not ended.
     pub fn update(&mut self, jobs: impl Iterator<Item = JobInfo>) {
-        self.0.retain(|_, row| row.job.state.has_ended());
-        let excess = self.0.len().saturating_sub(ENDED_JOBS_KEPT);
-        (0..excess).for_each(|_| drop(self.0.pop_first()));
-        self.0.extend(jobs.map(|job| (job.attempt.job, Row::of(job))));
+        self.updates += 1;
+        self.rows.retain(|_, row| row.job.state.has_ended());
+        let excess = self.rows.len().saturating_sub(ENDED_JOBS_KEPT);
+        (0..excess).for_each(|_| drop(self.rows.pop_first()));
+        self.rows.extend(jobs.map(|job| (job.attempt.job, Row::of(job))));
     }
 
     /// Those that run, and the `ended` latest others that ran.
     pub fn recent(&self, ended: usize) -> BTreeSet<JobId> {
         let mut jobs: Vec<_> =
-            self.0.values().map(|row| &row.job).filter(|job| job.started.is_some()).collect();
+            self.rows.values().map(|row| &row.job).filter(|job| job.started.is_some()).collect();
         jobs.sort_by_key(|job| job.ended.map(Reverse));
         jobs.truncate(jobs.partition_point(|job| job.ended.is_none()) + ended);
         jobs.iter().map(|job| job.attempt.job).collect()
@@ -75,7 +96,7 @@ impl Jobs {
     /// Running jobs come first, then the queue in its order, then the latest to end.
     pub fn select(&self, filter: &Filter) -> Selection {
         let words = filter.words.to_lowercase();
-        let mut rows: Vec<_> = self.0.values().collect();
+        let mut rows: Vec<_> = self.rows.values().collect();
         rows.retain(|row| words.split_whitespace().all(|word| row.text.contains(word)));
         let mut counts = BTreeMap::new();
         rows.iter().for_each(|row| *counts.entry(row.group()).or_default() += 1);
