@@ -98,7 +98,7 @@ impl Committer {
             // The kernel lacks even this call's own size until it has the answer.
             inode.state.lock().kernel_copy.forget();
         }
-        let outcome = repeat_during(work, GIVING_WAY_PERIOD, || self.give_way(inode, kind)).await;
+        let outcome = repeat_during(Box::pin(work), GIVING_WAY_PERIOD, || self.give_way(inode, kind)).await;
         *inode.is_extending.lock().await = false;
         outcome
     }

@@ -225,7 +225,7 @@ impl Truncations {
                 _ = self.let_truncations_pass(inode).await;
             }
         };
-        repeat_during(work, MAKING_WAY_PERIOD, make_way).await
+        repeat_during(Box::pin(work), MAKING_WAY_PERIOD, make_way).await
     }
 
     /// Gives up the guard while another node wants to truncate. Each side locks before it looks, so one of them sees the other.

@@ -140,7 +140,8 @@ impl Truncations {
     ) -> Result<T> {
         let is_alone = turn.is_some_and(|turn| turn.mode == LockMode::Exclusive);
         let kind = if is_alone { Resize::InTurn } else { Resize::OutOfTurn };
-        let change = self.make_way_during(inode, self.committer.with_stores_saved(inode, change));
-        self.committer.resize(inode, kind, change).await
+        // Each of these futures has room for several of the one inside it, which together would overflow a FUSE thread's stack.
+        let change = Box::pin(self.committer.with_stores_saved(inode, Box::pin(change)));
+        self.committer.resize(inode, kind, Box::pin(self.make_way_during(inode, change))).await
     }
 }
