@@ -322,7 +322,8 @@ impl Budget {
     /// `overcharged` cached pages are really shared. `is_counted` says that no stored page is counted twice.
     pub fn record_peaks_without(&self, overcharged: u64, is_counted: bool) {
         let cached = self.sums.cached.get();
-        let total = if is_counted { self.charged_total() } else { cached };
+        // Relatives each cache their own copy of a stored page, so the cache can hold more than the total.
+        let total = if is_counted { self.charged_total() } else { cached.min(self.charged_total()) };
         let unpaged = self.unpaged() + self.immovable.get().max(self.pinned.get().min(cached));
         let raise = |peak: &Counter, pages: u64| peak.update(|old| old.max(pages));
         raise(&self.peak_cached, self.charged_pages().saturating_sub(overcharged));
