@@ -307,6 +307,13 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [size-counted-only-the-cache](bugs/size-counted-only-the-cache.md): a program that spills when it grows never saw itself grow, and was killed
 - [output-known-by-its-flags](bugs/output-known-by-its-flags.md): resumes repeated lines of an output file, and a renamed one was no longer watched after a move
 - [static-array-larger-than-the-node](bugs/static-array-larger-than-the-node.md): a program whose static arrays exceeded its node's RAM died as it started
+- [agent-counted-against-ulimit](bugs/agent-counted-against-ulimit.md): a paged process lost 66 MiB of its `ulimit -v` or `-d`
+- [failed-clones-left-the-range](bugs/failed-clones-left-the-range.md): failed clones gave a job another's pids, and scattered pids killed jobs with many threads
+- [locks-that-locked-nothing](bugs/locks-that-locked-nothing.md): `MAP_LOCKED` locked nothing, and a move ended `SHM_LOCK`
+- [efault-after-a-file-grew](bugs/efault-after-a-file-grew.md): a call kept giving `EFAULT` in a private mapping whose file had grown
+- [filters-kill-dumped-zeros](bugs/filters-kill-dumped-zeros.md): after a seccomp kill, the kernel dumped zeros for evicted pages
+- [peak-counted-workers-copies](bugs/peak-counted-workers-copies.md): after a move, a job's peak counted a shared table once for each worker
+- [exit-during-madvise](bugs/exit-during-madvise.md): a robust mutex stayed locked if its owner exited during another thread's `madvise`
 - [same-pids](bugs/same-pids.md): every job had the same pids, so the tasks of an array delivered each other's results
 - [node-names-were-not-host-names](bugs/node-names-were-not-host-names.md): a job could not reach its own node by the name that Slurm's variables gave
 - [spill-setting-ignored](bugs/spill-setting-ignored.md): `up --node-spill` succeeded on a running rack, whose memory nodes kept their old size

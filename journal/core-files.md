@@ -35,4 +35,4 @@ with `--mem 600M --cache 16M`. Its heap was read back with gdb, and was right bo
 
 A seccomp filter kills with no stop at which we could lower the limit. The kernel's whole file, with its zeros, is then there until ours replaces
 it, and on a machine whose `core_pattern` names a program, that program gets it. The case of such a pattern has only a unit test, since the
-pattern is the whole machine's.
+pattern is the whole machine's. [That file now has no memory at all](bugs/filters-kill-dumped-zeros.md).

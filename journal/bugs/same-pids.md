@@ -33,10 +33,11 @@ out, the job takes the next free range of its node's pool, which goes round 2,09
 
 **Cost.** It is within the noise of a busy machine. In three alternating runs, a thread took 104 to 139 µs before and 136 to 147 after, a `fork` 213 to 276 and 235 to 271, and a whole empty job 22.7 to 25.0 ms and 23.1 to 27.2.
 
-**What remains.** Forks that fail after they have drawn a pid are not seen, so more than 64 of those in a row, at a cgroup's `pids.max`, can carry the next child past its range.
+**What remains.** Failed forks could carry a child past its range, until [every `clone` stopped](failed-clones-left-the-range.md).
 A program that looks for a lock file's owner in `/proc`, as `ps -p` and psutil do, takes a living owner in another job for dead.
 For one live pid of another job on the node, `kill -0` gave 0 and `ps -p` gave 1. That is a limit. Nothing can be mounted on a `/proc/PID` that does not exist, so showing it would mean serving all of `/proc`, at
 [a dozen times the cost of a read](size-counted-only-the-cache.md). And the script would still be wrong whenever its jobs land on two nodes, as it is under Slurm.
+`ps_finds_the_owner_of_a_lock_file_in_another_job` is expected to fail.
 
 **Tests.** `jobs_and_their_steps_have_pids_of_their_own`, `jobs_that_outgrow_their_first_pids_do_not_get_each_others`, `the_jobs_of_64_full_nodes_begin_with_different_pids`,
 `a_pid_is_given_again_only_when_it_is_free_and_the_pool_has_gone_round`, `the_owner_of_a_lock_file_is_alive_to_other_jobs_on_its_node_until_its_job_ends`,

@@ -8,6 +8,8 @@
 
 **Fix.** None. Pinning lent pages has no end that we could see, since `splice` and `tee` pass them on to other pipes and sockets. Refusing `vmsplice` would break the programs that use it rightly, and leave their buffers alone until they are read. Linux does not promise the store either: natively, it was missing from the pipe after a `fork` between the call and the store.
 
-**Test.** None.
+A pipe's buffer just drops its reference (`fs/splice.c`), and `/proc` shows a frame's mappings but not its references.
+
+**Test.** `a_store_to_a_page_that_is_lent_to_a_pipe_shows_there`, expected to fail.
 
 **Cost.** None.

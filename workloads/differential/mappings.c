@@ -25,7 +25,7 @@ static void map(const char *what, int flags, int file, long offset) {
     int protection = random_protection();
     flags |= ONE_OF(MAP_FIXED, MAP_FIXED, MAP_FIXED, MAP_FIXED_NOREPLACE, 0);
     flags |= ONE_OF(0, 0, 0, MAP_POPULATE, MAP_NORESERVE, MAP_STACK);
-    // The rack does not lock such a mapping, so it is unlocked at once.
+    // The rack locks such a mapping only as it is touched, so it is unlocked at once.
     if (span.pages < 64 && below(16) == 0) munlockall(), flags |= MAP_LOCKED;
     // Whether a hint is taken depends on gaps and on huge pages.
     bool is_anywhere = !(flags & (MAP_FIXED | MAP_FIXED_NOREPLACE));

@@ -45,6 +45,8 @@ pub struct Process {
     pub crowd: Crowd,
     pipes: Arc<Pipes>,
     inside: OnceLock<Inside>,
+    /// The pages that have been poisoned since the supervisor last asked.
+    pub poisoned: Mutex<Vec<Page>>,
 }
 
 /// What needs the space's agent, which a forked child gets a moment after it is born.
@@ -72,19 +74,20 @@ struct Staging {
 
 impl Process {
     pub fn new(uffd: Userfaultfd, pipes: Arc<Pipes>) -> Self {
-        Self { uffd, crowd: Crowd::default(), pipes, inside: OnceLock::new() }
+        Self { uffd, crowd: Crowd::default(), pipes, inside: OnceLock::new(), poisoned: Mutex::default() }
     }
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
         let _ = scheduling::set_slice(agent.pid(), AGENT_SLICE);
         let _ = setpriority_process(Pid::from_raw(agent.pid()), NICENESS);
+        let slots = if agent.has_staging() { SLOTS } else { 0 };
         let inside = Inside {
             memory: ProcessMemory::of(&agent),
             pagemap: agent.by_pid(Pagemap::open)?,
             agent,
             memory_files: Default::default(),
             agent_cpu: Mutex::new(None),
-            staging: Mutex::new(Staging { free: (0..SLOTS).map(Slot).collect(), failures: 0 }),
+            staging: Mutex::new(Staging { free: (0..slots).map(Slot).collect(), failures: 0 }),
             has_huge_slots: OnceLock::new(),
             being_read: Mutex::default(),
         };
@@ -122,6 +125,7 @@ impl sk_cache::Process for Process {
     }
 
     fn poison(&self, page: Page) -> io::Result<()> {
+        self.poisoned.lock().push(page);
         self.uffd.poison(addresses_of(&(page..page + 1)))
     }
 
@@ -353,6 +357,17 @@ impl Inside {
             .filter(|(_, result)| *result != 0)
             .map(|(run, _)| run.clone())
             .collect())
+    }
+
+    /// It does nothing if a fill still has a slot.
+    pub fn give_up_staging(&self) -> io::Result<()> {
+        let mut staging = self.staging.lock();
+        if staging.free.len() < SLOTS.into() {
+            return Ok(());
+        }
+        staging.free.clear();
+        drop(staging);
+        self.agent.unmap_staging()
     }
 
     fn has_huge_slots(&self) -> bool {

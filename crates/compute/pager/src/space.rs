@@ -77,6 +77,17 @@ impl Space {
         self.cache().entry(self.id(), address / PAGE).has(Entry::CACHED | Entry::BUSY | Entry::STORED)
     }
 
+    /// The addresses of the pages that have been made to fail every access since the last call.
+    pub fn take_poisoned(&self) -> Vec<u64> {
+        self.0.paged.process.poisoned.lock().drain(..).map(|page| page * PAGE).collect()
+    }
+
+    /// Unmaps the agent's staging area, so that the space gets no more huge pages. No [`Change`] may be under way.
+    pub fn give_up_staging(&self) -> io::Result<()> {
+        let _no_fills = self.change(std::slice::from_ref(&(0..u64::MAX)));
+        self.0.paged.process.inside()?.give_up_staging()
+    }
+
     /// Stops evictions from `range`. It fetches nothing: touch the pages afterwards to bring them in.
     pub fn pin(&self, range: Range<u64>) -> Pin {
         let pages = pages_of(&range);

@@ -76,7 +76,8 @@ impl<'a> Borrowed<'a> {
                 if is_left_over(self.tracee, area)? { libc::MAP_FIXED } else { libc::MAP_FIXED_NOREPLACE };
             let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | placement;
             let protection = libc::PROT_READ | libc::PROT_EXEC;
-            let arguments = [area.entry(), Area::BYTES, protection as u64, flags as u64, u64::MAX, 0];
+            let arguments =
+                [area.entry(), Area::ESSENTIAL_BYTES, protection as u64, flags as u64, u64::MAX, 0];
             self.tracee.set_registers(&replaced(&self.registers, libc::SYS_mmap, &arguments))?;
             self.run_until(Resume::ToSyscall, Stop::Syscall)?;
             match checked(self.tracee.registers()?.rax as i64) {
@@ -101,7 +102,7 @@ impl<'a> Borrowed<'a> {
         self.tracee.set_registers(&replaced(
             &self.registers,
             libc::SYS_munmap,
-            &[area.entry(), Area::BYTES],
+            &[area.entry(), Area::ESSENTIAL_BYTES],
         ))?;
         self.run_until(Resume::ToSyscall, Stop::Syscall)
     }
@@ -175,7 +176,7 @@ impl<'a> Borrowed<'a> {
 
 /// Whether the area has only what an earlier attempt mapped there, whose thread was killed. A fork keeps the first page.
 fn is_left_over(tracee: Tracee, area: Area) -> io::Result<bool> {
-    let (all, code) = (area.range(), area.entry()..area.entry() + PAGE);
+    let (all, code) = (area.essential(), area.entry()..area.entry() + PAGE);
     let mappings = procfs::mappings_within(tracee.0, &all)?;
     let is_code = |it: &Mapping| it.is_anonymous() && it.protection == libc::PROT_READ | libc::PROT_EXEC;
     Ok(match &mappings[..] {

@@ -1,8 +1,8 @@
 //! Keeps a job's new pids inside a range that no other job on its node has. The job's pid 1 provides the ranges.
 //!
-//! We hear of a pid only after the kernel has given it. But the thread that made it waits for us, so each thread can have
-//! made only one that we have not seen. It is enough that the range always has a pid left for every thread.
+//! A `clone` can draw a pid even if it fails, so each stops at its entry, and goes on only once the range has a pid left for it.
 
+use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::unix::net::UnixStream;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sk_sys::ptrace::{PidNamespace, Tracee};
 
-/// For agents, and for forks that fail after they have drawn a pid.
+/// For agents and visitors, whose pids are drawn with no stop.
 const SLACK_PIDS: u32 = 64;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -75,20 +75,35 @@ pub struct Pids {
     namespace: PidNamespace,
     init: UnixStream,
     range: PidRange,
-    threads: u32,
+    /// The threads that have begun a `clone`, and have reported no child since.
+    cloning: HashSet<Tracee>,
 }
 
 impl Pids {
     pub fn new(first_process: Tracee, init: UnixStream) -> io::Result<Self> {
         init.set_read_timeout(Some(ANSWER_TIMEOUT))?;
-        Ok(Self { namespace: first_process.pid_namespace()?, init, range: PidRange::default(), threads: 1 })
+        Ok(Self {
+            namespace: first_process.pid_namespace()?,
+            init,
+            range: PidRange::default(),
+            cloning: HashSet::new(),
+        })
     }
 
-    /// Call it before the child or its parent goes on. The job now has so many `threads`.
-    ///
+    /// For a thread at the entry to a `clone`.
+    pub fn begin_clone(&mut self, thread: Tracee) -> io::Result<()> {
+        self.end_clone(thread);
+        self.cloning.insert(thread);
+        self.keep_enough()
+    }
+
+    /// Counts the pid that the thread's last `clone` may have drawn.
+    pub fn end_clone(&mut self, thread: Tracee) {
+        self.range.next += u32::from(self.cloning.remove(&thread));
+    }
+
     /// Returns the child's pid as the job sees it, or 0 if it is gone.
-    pub fn note_child(&mut self, child: Tracee, threads: usize) -> io::Result<i32> {
-        self.threads = threads as u32;
+    pub fn note_child(&mut self, child: Tracee) -> io::Result<i32> {
         // A child that is gone already has still used a pid. We then ask where the kernel has got to.
         let own_pid = self.namespace.id_of(child.0).unwrap_or(0);
         self.note(own_pid).map(|()| own_pid)
@@ -106,8 +121,7 @@ impl Pids {
     }
 
     /// Call it after the last [`Self::choose_next`].
-    pub fn take_new_range(&mut self, threads: usize) -> io::Result<()> {
-        self.threads = threads as u32;
+    pub fn take_new_range(&mut self) -> io::Result<()> {
         self.note(0)
     }
 
@@ -125,9 +139,16 @@ impl Pids {
 
     /// As [`Self::note_child`], for a pid as the job sees it, such as an agent's.
     pub fn note(&mut self, own_pid: i32) -> io::Result<()> {
-        let (pid, needed) = (own_pid as u32, self.threads + SLACK_PIDS);
-        self.range.next = self.range.next.max(pid + 1);
-        if !self.range.pids.contains(&pid) || !self.range.has_left(needed) {
+        let pid = own_pid as u32;
+        // After a pid outside the range, only pid 1 knows where the kernel has got to.
+        self.range.next =
+            if self.range.pids.contains(&pid) { self.range.next.max(pid + 1) } else { self.range.pids.end };
+        self.keep_enough()
+    }
+
+    fn keep_enough(&mut self) -> io::Result<()> {
+        let needed = self.cloning.len() as u32 + SLACK_PIDS;
+        if !self.range.has_left(needed) {
             self.range = PidRange::request(&self.init, needed).map_err(|error| {
                 io::Error::other(format!("its compute node could not give it {needed} more pids ({error})"))
             })?;

@@ -20,7 +20,7 @@ use crate::procfs::{Mapping, own_path};
 
 /// In a segment's mode: it goes with its last attachment.
 pub const SHM_DEST: u32 = 0o1000;
-const SHM_LOCKED: u32 = 0o2000;
+pub const SHM_LOCKED: u32 = 0o2000;
 const INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Default)]

@@ -51,6 +51,7 @@ mod old_racks;
 mod operators;
 mod outside_programs;
 mod own_disks;
+mod paged_processes;
 mod pager_limits;
 mod rebuilding;
 mod reproductions;

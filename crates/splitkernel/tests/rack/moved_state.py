@@ -304,6 +304,15 @@ def read_mapping():
     assert not any(mapping[::4096])
 
 
+def locked_segment():
+    lock, locked = 11, 0o2000
+    segment, status = LIBC.shmget(0, 1 << 20, 0o600), (ctypes.c_uint * 28)()
+    assert LIBC.shmctl(segment, lock, None) == 0
+    yield
+    assert (LIBC.shmctl(segment, 2, status), LIBC.shmctl(segment, 0, None)) == (0, 0)
+    assert status[5] & locked
+
+
 def removed_ipc_objects():
     def make_and_remove():
         ids = LIBC.shmget(0, 4096, 0o600), LIBC.semget(0, 1, 0o600), LIBC.msgget(0, 0o600)

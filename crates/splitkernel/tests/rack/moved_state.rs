@@ -67,6 +67,11 @@ fn moved_children_keep_their_users_peaks_and_signalfds_and_can_still_be_given_a_
 }
 
 #[test]
+fn a_locked_segment_is_still_locked_after_a_move() {
+    is_kept("locked_segment");
+}
+
+#[test]
 fn the_id_of_a_removed_ipc_object_names_no_other_after_a_move() {
     is_kept("removed_ipc_objects");
 }

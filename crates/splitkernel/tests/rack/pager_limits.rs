@@ -6,7 +6,7 @@ use sk_testkit::{Rack, finish, procfs};
 
 const HEADERS: [&str; 8] = ["fcntl", "stdlib", "string", "time", "unistd", "sys/mman", "sys/shm", "sys/wait"];
 
-fn install(rack: &Rack, main: &str) -> String {
+pub fn install(rack: &Rack, main: &str) -> String {
     let (source, program) = (rack.dir().join("main.c"), rack.dir().join("program"));
     let headers = HEADERS.map(|header| format!("#include <{header}.h>\n")).concat();
     std::fs::write(&source, format!("{headers}int main(void) {{ {main} }}")).unwrap();
@@ -14,7 +14,7 @@ fn install(rack: &Rack, main: &str) -> String {
     rack.install(program)
 }
 
-fn succeeds(rack: &Rack, options: &str, main: &str) -> serde_json::Value {
+pub fn succeeds(rack: &Rack, options: &str, main: &str) -> serde_json::Value {
     let (job, report) = rack.run_with_report(options, &[&install(rack, main)]);
     job.succeeded();
     report
@@ -156,19 +156,20 @@ fn a_job_that_is_far_over_its_reservation_for_a_moment_is_killed() {
     }
 }
 
+/// The filter refuses `clone`, and outlasts `execve`.
+const GROW_UNDER_A_FILTER: &str = r#"
+    unsigned long rules[] = {0x20, 0x3801000015, 0x5000100000006, 0x7fff000000000006}, filter[] = {4, rules};
+    if (!getenv("FILTERED")) return prctl(22, 2, filter) || setenv("FILTERED", "", 1) || execl("/rack/program", "", NULL);
+    for (int left = atoi(getenv("MEBIBYTES")); left--; usleep(1000)) {
+        static char *volatile block;
+        block = memset(malloc(1 << 20), 1, 1 << 20);
+    }
+    sleep(1);"#;
+
 #[test]
 fn a_process_that_cannot_have_an_agent_runs_unpaged_until_it_is_large() {
-    // The filter refuses `clone`, and outlasts `execve`.
-    const MAIN: &str = r#"
-        unsigned long rules[] = {0x20, 0x3801000015, 0x5000100000006, 0x7fff000000000006}, filter[] = {4, rules};
-        if (!getenv("FILTERED")) return prctl(22, 2, filter) || setenv("FILTERED", "", 1) || execl("/rack/program", "", NULL);
-        for (int left = atoi(getenv("MEBIBYTES")); left--; usleep(1000)) {
-            static char *volatile block;
-            block = memset(malloc(1 << 20), 1, 1 << 20);
-        }
-        sleep(1);"#;
     let rack = Rack::up("");
-    let program = install(&rack, MAIN);
+    let program = install(&rack, GROW_UNDER_A_FILTER);
     let run = |script: &str| rack.run("--mem 1G --cache 16M", &["sh", "-c", script]);
     run("ulimit -v 60000; exec dd if=/dev/zero of=/dev/null bs=30M count=20").succeeded();
     run(&format!("MEBIBYTES=40 exec {program}")).succeeded();
@@ -209,6 +210,29 @@ fn an_evicted_futex_can_be_taken_while_another_thread_advises_on_its_page() {
         pthread_create(&adviser, NULL, advise, table);
         for (char *word = table; word < table + BYTES; word += 64 << 12)
             if (syscall(FUTEX, word, LOCK_PI, 0, NULL) || syscall(FUTEX, word, UNLOCK_PI)) return 1;";
+    succeeds(&Rack::up(""), "-c 2 --cache 16M", MAIN);
+}
+
+#[test]
+fn an_evicted_robust_mutex_reports_an_owner_that_exits_while_another_thread_advises_on_its_page() {
+    const MAIN: &str = "
+        enum { BYTES = 64 << 20, STEP = 1 << 20, EXIT = 60, ROBUST = 1, OWNER_DIED = 130 };
+        static char *table, *thread, attributes[8], byte;
+        static int locked[2], go[2];
+        void *advise(void *unused) { for (;;) madvise(table, BYTES, MADV_DONTFORK), madvise(table, BYTES, MADV_DOFORK); }
+        void *own(void *mutex) { pthread_mutex_lock(mutex), write(locked[1], &byte, 1), read(go[0], &byte, 1), syscall(EXIT, 0); }
+        table = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        pipe(locked), pipe(go), pthread_mutexattr_setrobust(attributes, ROBUST);
+        char *owners[BYTES / STEP], *volatile others = malloc(BYTES);
+        for (long at = 0; at < BYTES; at += STEP) {
+            pthread_mutex_init(table + at, attributes), pthread_create(owners + at / STEP, NULL, own, table + at);
+            read(locked[0], &byte, 1);
+        }
+        for (int round = 0; round < 3; round++) memset(others, 1, BYTES);
+        for (int count = 0; count < 2; count++) pthread_create(&thread, NULL, advise, NULL);
+        usleep(100000), close(go[1]);
+        for (long at = 0; at < BYTES; at += STEP) pthread_join(owners[at / STEP], NULL);
+        for (long at = 0; at < BYTES; at += STEP) if (pthread_mutex_trylock(table + at) != OWNER_DIED) return 1;";
     succeeds(&Rack::up(""), "-c 2 --cache 16M", MAIN);
 }
 
@@ -272,6 +296,13 @@ fn an_idle_jobs_shim_adds_little_to_what_it_shares_with_the_zygote() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    fn a_large_process_is_paged_though_its_filter_forbids_clone() {
+        let rack = Rack::up("");
+        let script = format!("MEBIBYTES=300 {}", install(&rack, GROW_UNDER_A_FILTER));
+        sk_testkit::must_fail_with("could not be paged", || _ = rack.shell("--mem 1G", &script));
+    }
 
     /// A node runs a job for each CPU, so this measures two and reckons with 64.
     #[test]

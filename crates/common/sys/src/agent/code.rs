@@ -30,6 +30,8 @@ pub struct Area(u64);
 
 impl Area {
     pub const BYTES: u64 = STAGING + (64 << 20);
+    /// The start of the area. The rest is for staging, which an agent can do without.
+    pub const ESSENTIAL_BYTES: u64 = SCRATCH + PAGE;
 
     /// Where an area may be, in order of preference.
     ///
@@ -56,6 +58,10 @@ impl Area {
 
     pub fn range(self) -> Range<u64> {
         self.0..self.0 + Self::BYTES
+    }
+
+    pub fn essential(self) -> Range<u64> {
+        self.0..self.0 + Self::ESSENTIAL_BYTES
     }
 
     /// Where [`code`] goes, and where a thread starts running it.
@@ -254,7 +260,7 @@ sk_agent_code_end:
     SCRATCH = const SCRATCH,
     HEADER_BYTES = const HEADER_BYTES,
     CALL_BYTES = const CALL_BYTES,
-    WRITABLE_BYTES = const Area::BYTES - REQUEST,
+    WRITABLE_BYTES = const Area::ESSENTIAL_BYTES - REQUEST,
     FINAL_CALL = const FINAL_CALL,
     READ_WRITE = const libc::PROT_READ | libc::PROT_WRITE,
     MAP_FLAGS = const libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED | libc::MAP_NORESERVE,

@@ -12,6 +12,8 @@ use std::io::{self, PipeReader, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -67,6 +69,7 @@ struct Task {
     area: Area,
     channel: Mutex<Channel>,
     pipe: OnceLock<PipeReader>,
+    has_staging: AtomicBool,
 }
 
 struct Channel {
@@ -116,9 +119,43 @@ impl Agent {
         self.0.area.data()
     }
 
-    /// 64 MiB of untouched private memory, 2 MiB-aligned, that forked children do not inherit.
+    /// 64 MiB of untouched private memory, 2 MiB-aligned, that forked children do not inherit. It may not be mapped.
     pub fn staging(&self) -> Range<u64> {
         self.0.area.staging()
+    }
+
+    pub fn has_staging(&self) -> bool {
+        self.0.has_staging.load(SeqCst)
+    }
+
+    /// The part of its area that is mapped.
+    pub fn mapped(&self) -> Range<u64> {
+        if self.has_staging() { self.area().range() } else { self.area().essential() }
+    }
+
+    /// Maps the rest of its area, unless the program has memory there. No fork may be under way.
+    pub fn map_staging(&self) -> io::Result<()> {
+        let (start, bytes) = (self.area().essential().end, Area::BYTES - Area::ESSENTIAL_BYTES);
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
+        let map = [start, bytes, (libc::PROT_READ | libc::PROT_WRITE) as u64, flags as u64, u64::MAX];
+        if self.run(&[Syscall::new(libc::SYS_mmap, &map)], &[])? == [start as i64] {
+            self.0.has_staging.store(true, SeqCst);
+            checked(
+                self.run(
+                    &[Syscall::new(libc::SYS_madvise, &[start, bytes, libc::MADV_DONTFORK as u64])],
+                    &[],
+                )?[0],
+            )?;
+        }
+        Ok(())
+    }
+
+    pub fn unmap_staging(&self) -> io::Result<()> {
+        let rest = [self.area().essential().end, Area::BYTES - Area::ESSENTIAL_BYTES];
+        if self.run(&[Syscall::new(libc::SYS_munmap, &rest)], &[])? == [0] {
+            self.0.has_staging.store(false, SeqCst);
+        }
+        Ok(())
     }
 
     /// Copies up to 32 KiB of `data` to [`Agent::data_address`], then makes up to 512 calls in order.

@@ -61,7 +61,14 @@ impl Agent {
         socket.set_read_timeout(Some(Duration::from_millis(500)))?;
         socket.set_write_timeout(Some(Duration::from_secs(5)))?;
         let channel = Mutex::new(Channel { socket, buffer: Vec::new() });
-        Ok(Self(Arc::new(Task { pid: host_pid, pidfd, area, channel, pipe: OnceLock::new() })))
+        Ok(Self(Arc::new(Task {
+            pid: host_pid,
+            pidfd,
+            area,
+            channel,
+            pipe: OnceLock::new(),
+            has_staging: false.into(),
+        })))
     }
 
     /// Has it call `mmap` on one of our files, and returns the raw result. The descriptor in `arguments` is ignored.

@@ -56,7 +56,7 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
         libc::SYS_memfd_create if is_plain_memfd(b as u32) => {
             LayoutCall::CreateMemfd { name: a, flags: b as u32 }
         }
-        libc::SYS_setrlimit | libc::SYS_prlimit64 => LayoutCall::SetStackLimit,
+        libc::SYS_setrlimit | libc::SYS_prlimit64 => LayoutCall::SetLimit,
         libc::SYS_seccomp => LayoutCall::AddFilter,
         libc::SYS_prctl if a as i32 == PR_SET_SECCOMP => LayoutCall::AddFilter,
         libc::SYS_fork => LayoutCall::Fork,
@@ -98,6 +98,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_pidfd_send_signal => {
             Call::KillByDescriptor { pidfd: a as i32, signal: b as i32, flags: d as u32 }
         }
+        libc::SYS_clone | libc::SYS_vfork => Call::CloneInSpace,
         libc::SYS_exit_group => Call::ExitGroup,
         libc::SYS_execve => Call::Execute { environment: c },
         libc::SYS_execveat => Call::Execute { environment: d },

@@ -39,7 +39,8 @@ pub enum LayoutCall {
         name: u64,
         flags: u32,
     },
-    SetStackLimit,
+    /// On the stack, the data or the address space.
+    SetLimit,
     /// Adds a seccomp filter, which may forbid the calls that create an agent.
     AddFilter,
     Fork,
@@ -86,6 +87,8 @@ pub enum Call {
         signal: i32,
         flags: u32,
     },
+    /// Makes a thread, or a process that shares its address space.
+    CloneInSpace,
     ExitGroup,
     /// `execve` or `execveat`.
     Execute {

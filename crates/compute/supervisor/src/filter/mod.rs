@@ -106,8 +106,6 @@ fn layout_rules() -> Rules {
     madvise.push((vec![argument(2).is(MADV_MERGEABLE)], Refuse(EINVAL)));
     // What kernels before 6.13 accepted.
     let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
-    let clone =
-        vec![(vec![argument(0).has_any(CLONE_UNTRACED)], Trap), (vec![!argument(0).has_any(CLONE_VM)], Trap)];
     let prctl = vec![(vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)), unsaved::prctl_clause()];
     vec![
         (SYS_mmap, mmap),
@@ -119,7 +117,7 @@ fn layout_rules() -> Rules {
         (SYS_process_madvise, vec![(hints.map(|hint| !argument(3).is(hint)).into(), Refuse(EINVAL))]),
         (SYS_brk, always(Trap)),
         (SYS_mlock2, always(Trap)),
-        (SYS_clone, clone),
+        (SYS_clone, always(Trap)),
         (SYS_prctl, prctl),
         (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
     ]
@@ -137,7 +135,8 @@ fn process_rules() -> Rules {
         [any_of([any, argument(flags).has_any(WNOHANG)], Trap), trap_if_not_null(flags + 1)].concat()
     };
     let probe = vec![(vec![argument(1).is(0), !argument(0).is(0), !argument(0).has_any(i32::MIN)], Trap)];
-    let mut prlimit = vec![(vec![!argument(1).is(RLIMIT_STACK as i32)], Allow)];
+    let limits = [RLIMIT_STACK, RLIMIT_DATA, RLIMIT_AS].map(|it| it as i32);
+    let mut prlimit = vec![(limits.map(|it| !argument(1).is(it)).into(), Allow)];
     prlimit.extend(trap_if_not_null(2));
     let mut fcntl = any_of(
         [F_ADD_SEALS, F_GET_SEALS, F_NOTIFY, F_OFD_SETLK, F_OFD_SETLKW]
@@ -149,6 +148,7 @@ fn process_rules() -> Rules {
     vec![
         (SYS_fcntl, fcntl),
         (SYS_fork, always(Trap)),
+        (SYS_vfork, always(Trap)),
         (SYS_set_tid_address, always(Trap)),
         (SYS_sysinfo, always(Trap)),
         (SYS_mlock, always(Trap)),
@@ -167,7 +167,7 @@ fn process_rules() -> Rules {
         (SYS_shmctl, any_of([IPC_RMID, SHM_LOCK, SHM_UNLOCK].map(|command| argument(1).is(command)), Trap)),
         (SYS_shmat, always(Trap)),
         (SYS_shmdt, always(Trap)),
-        (SYS_setrlimit, vec![(vec![argument(0).is(RLIMIT_STACK as i32)], Trap)]),
+        (SYS_setrlimit, any_of(limits.map(|it| argument(0).is(it)), Trap)),
         (SYS_prlimit64, prlimit),
         (SYS_seccomp, vec![(vec![argument(0).is(SECCOMP_SET_MODE_FILTER as i32)], Trap)]),
         (SYS_wait4, wait(argument(0).is(-1), 2)),

@@ -15,7 +15,7 @@ use super::attachments::Attachments;
 use super::files::file_parts;
 use super::heap::Heap;
 use super::layout::{Layout, Traits};
-use super::limits::Lifted;
+use super::limits::{Lifted, can_spare_staging};
 use super::unpaged::Unpaged;
 use crate::addresses::{ALL_ADDRESSES, PAGE, overlap};
 use crate::filter::LARGE_FILE_MAPPING;
@@ -50,9 +50,9 @@ impl Paged {
     /// Gives a light process an agent, and does nothing yet that could not be undone. After a failure, any `area` that has
     /// been mapped for the agent is still there.
     pub fn first_agent(job: &Job, thread: &mut Borrowed, area: &mut Option<Area>) -> io::Result<NewAgent> {
-        let _limits = Lifted::new(thread.tracee().0)?;
+        let (may_stage, _limits) = (can_spare_staging(thread.tracee()), Lifted::new(thread.tracee().0)?);
         let area = *area.insert(thread.install_agent_code()?);
-        start_agent(job, thread, area, Source::Device(job.userfaultfd_device.as_fd()))
+        start_agent(job, thread, area, Source::Device(job.userfaultfd_device.as_fd()), may_stage)
     }
 
     /// Adopts a light process. Its other threads may be running, but none may be in a layout call.
@@ -89,7 +89,7 @@ impl Paged {
     /// Pages the anonymous memory that the process has already, and a fresh program's large data segments.
     fn take_over_mappings(&mut self, job: &Job, tracee: Tracee, is_fresh: bool) -> io::Result<()> {
         let mut mappings = procfs::mappings(self.agent.pid())?;
-        mappings.retain(|mapping| overlap(&mapping.range, &self.area().range()).is_none());
+        mappings.retain(|mapping| overlap(&mapping.range, &self.agent.mapped()).is_none());
         self.extend_stack(job, tracee, &mut mappings)?;
         let ranges: Vec<_> =
             mappings.iter().filter(|it| it.is_anonymous()).map(|it| it.range.clone()).collect();
@@ -124,10 +124,10 @@ impl Paged {
     ///
     /// If its thread is killed before that has an agent, `forked` is left as it was.
     pub fn inherit(job: &Job, thread: &mut Borrowed, forked: &mut Option<ForkedSpace>) -> io::Result<Self> {
-        let _limits = Lifted::new(thread.tracee().0)?;
+        let (may_stage, _limits) = (can_spare_staging(thread.tracee()), Lifted::new(thread.tracee().0)?);
         let ForkedSpace { space, area, .. } = forked.as_ref().expect("it is given");
         let (agent, AgentResources { anchor, .. }) =
-            start_agent(job, thread, *area, Source::Fork(space.userfaultfd()))?;
+            start_agent(job, thread, *area, Source::Fork(space.userfaultfd()), may_stage)?;
         let ForkedSpace { space, layout, attachments, heap, .. } = forked.take().expect("it is given");
         let _arguments = pin_arguments(&space, &agent)?;
         space.attach(agent.clone())?;
@@ -164,6 +164,7 @@ pub(super) fn start_agent(
     thread: &mut Borrowed,
     area: Area,
     source: Source,
+    may_stage: bool,
 ) -> io::Result<NewAgent> {
     let own_pid = thread.create_agent(area)?;
     job.subreapers.borrow_mut().note_agent(own_pid);
@@ -173,5 +174,8 @@ pub(super) fn start_agent(
     let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());
     let resources = agent.set_up(job.notification_fd()?, source, own_pid)?;
     agent.confine(&job.agent_filter)?;
+    if may_stage {
+        agent.map_staging()?;
+    }
     Ok((agent, resources))
 }

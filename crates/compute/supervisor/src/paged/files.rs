@@ -131,6 +131,11 @@ impl Paged {
         Some(!rustix::io::pread(&file, &mut [0], offset).is_ok_and(|read| read == 1))
     }
 
+    /// Whether the page at `address` is part of a paged mapping of a file.
+    pub fn is_from_file(&self, address: u64) -> bool {
+        self.layout.at(address).is_some_and(|traits| traits.file.is_some())
+    }
+
     /// Lets the next access to that page look at the file again. No layout call may be in progress.
     pub fn clear_poison(&self, address: u64) -> io::Result<()> {
         let page = page_start(address);

@@ -60,6 +60,25 @@ impl Drop for Lifted {
 /// An agent and the workspace of a description take about 100 MiB of addresses. A process must have this much to spare.
 const SPARE_BYTES_MIN: u64 = 2 * Area::BYTES;
 
+/// An agent's staging area counts against a process's limits, so it gets one only if they are at least this.
+const LIMIT_FOR_STAGING_MIN: u64 = 128 * Area::BYTES;
+
+pub fn allows_staging(limit: u64) -> bool {
+    limit >= LIMIT_FOR_STAGING_MIN
+}
+
+/// Says yes if the thread is gone.
+pub fn can_spare_staging(tracee: Tracee) -> bool {
+    ["Max address space", "Max data size"]
+        .into_iter()
+        .filter_map(|name| soft_limit(tracee, name))
+        .all(allows_staging)
+}
+
+pub fn soft_limit(tracee: Tracee, name: &str) -> Option<u64> {
+    procfs::Limits::of(tracee.0).and_then(|limits| limits.get(name)).ok()?.current
+}
+
 impl Paged {
     /// The option of `ulimit` whose limit is so tight that the process would miss what an agent takes of it.
     pub fn limit_against_agent(tracee: Tracee, tasks_with_agents: u64) -> io::Result<Option<&'static str>> {
@@ -82,7 +101,8 @@ impl Paged {
         for (name, used) in
             [("Max address space", sizes.mapped_bytes), ("Max data size", sizes.writable_bytes)]
         {
-            let wanted = used.saturating_sub(Area::BYTES) + more_bytes;
+            let wanted =
+                used.saturating_sub(self.agent.mapped().end - self.agent.mapped().start) + more_bytes;
             if limits.get(name)?.current.is_some_and(|limit| wanted > limit) {
                 return Ok(false);
             }

@@ -90,7 +90,7 @@ impl Paged {
 
     /// What we have mapped in the space, and the program knows nothing of.
     pub fn own_ranges(&self) -> Vec<Range<u64>> {
-        [self.area().range(), self.anchor.clone()]
+        [self.agent.mapped(), self.anchor.clone()]
             .into_iter()
             .chain(self.attachments.placeholders())
             .collect()

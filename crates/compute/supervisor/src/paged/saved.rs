@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use sk_manifest::{FileIndex, PagedPart, Paging, Reader, Refusal};
+use sk_manifest::{FileIndex, Live, PagedPart, Paging, Reader, Refusal};
 use sk_pager::Origin;
 use sk_sys::agent::{AgentResources, Source, checked};
 use sk_sys::ptrace::Tracee;
@@ -17,6 +17,7 @@ use super::adopt::start_agent;
 use super::attachments::Attachment;
 use super::heap::Heap;
 use super::layout::{Layout, Traits};
+use super::limits::allows_staging;
 use super::unpaged::Unpaged;
 use crate::addresses::ALL_ADDRESSES;
 use crate::batch::Workspace;
@@ -48,19 +49,19 @@ impl Paged {
 
     /// The agent's area and the anchor, which a rebuilt process gets afresh.
     pub fn agent_ranges(&self) -> [Range<u64>; 2] {
-        [self.area().range(), self.anchor.clone()]
+        [self.agent.mapped(), self.anchor.clone()]
     }
 
     /// Adopts a process whose mappings are in place. Those in `ranges` are paged, and its table comes next in `from`.
     pub fn restore(
         job: &Job,
         thread: &mut Borrowed,
-        saved: &Paging,
+        live: &Live,
         ranges: &[Range<u64>],
-        is_forked: bool,
         from: &mut Reader,
         file: impl Fn(FileIndex) -> Arc<File>,
     ) -> io::Result<Self> {
+        let saved = &live.space.paging;
         let mut layout = Layout::new(saved.has_had_stacks);
         for PagedPart { range, file: behind, wiped_on_fork, omitted_on_fork, locked, grows_down } in
             saved.parts.clone()
@@ -72,9 +73,13 @@ impl Paged {
             );
         }
 
+        let may_stage = [libc::RLIMIT_AS, libc::RLIMIT_DATA]
+            .iter()
+            .all(|&it| allows_staging(live.limits[it as usize][0]));
         let area = thread.install_agent_code()?;
         let device = Source::Device(job.userfaultfd_device.as_fd());
-        let (agent, AgentResources { userfaultfd, anchor }) = start_agent(job, thread, area, device)?;
+        let (agent, AgentResources { userfaultfd, anchor }) =
+            start_agent(job, thread, area, device, may_stage)?;
         let registrar = Userfaultfd::from(userfaultfd.try_clone()?);
         let origin_at = |address| layout.at(address).map_or(Origin::Zero, |traits| traits.origin_at(address));
         let space = job.memory.restore_space(userfaultfd.into(), agent.clone(), from, origin_at)?;
@@ -82,7 +87,7 @@ impl Paged {
         let mut paged = Self {
             layout,
             heap: Heap::restore(saved.heap),
-            unpaged: Unpaged::new(is_forked).into(),
+            unpaged: Unpaged::new(live.is_only_forked).into(),
             ..Self::empty(space, agent, anchor)?
         };
         for range in ranges {

@@ -71,7 +71,7 @@ impl Paged {
     pub(super) fn follow_growth(&mut self, change: &mut Change, range: &Range<u64>) -> io::Result<()> {
         let (pid, gaps) = (self.agent.pid(), self.layout.gaps(range));
         let mut mappings = procfs::mappings_within(pid, range)?;
-        mappings.retain(|it| it.is_anonymous() && overlap(&it.range, &self.area().range()).is_none());
+        mappings.retain(|it| it.is_anonymous() && overlap(&it.range, &self.agent.mapped()).is_none());
         for gap in gaps {
             let mut unclaimed: RangeSet<u64> = self.space.paged_within(&gap).into_iter().collect();
             for grown in mappings.iter().filter_map(|it| overlap(&it.range, &gap)) {

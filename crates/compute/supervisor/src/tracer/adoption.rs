@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use sk_sys::ptrace::Tracee;
 
 use super::charges::Charges;
+use super::crashes::empty_core_filter;
 use super::rewiring::rewire;
 use super::signals::kill;
 use super::tracees::{AddressSpace, Light, Memory, Tracees};
@@ -169,6 +170,9 @@ pub fn adopt(job: &Job, tracees: &mut Tracees, charges: &Charges, mut thread: Bo
         paged.measure_unpaged(Instant::now(), tracees.count());
     }
     tracees.space_of_mut(tracee).memory = Memory::Paged(paged);
+    if job.has_added_filters.get() && has_own_filter(tracee.0)? {
+        empty_core_filter(tracees.space_of_mut(tracee), tracee);
+    }
     show_true_size(job, tracees, &mut thread)?;
     give_back(tracees, thread)?;
     charges.update(tracees);

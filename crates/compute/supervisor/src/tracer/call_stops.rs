@@ -6,7 +6,7 @@ use sk_sys::ptrace::{Registers, Stop, Tracee};
 
 use super::tracees::ExitAction;
 use super::traps::{self, Trap};
-use super::{Tracer, effects, large_programs, layout_calls, usage};
+use super::{Tracer, effects, file_mappings, large_programs, layout_calls, usage};
 use crate::filter::unsaved::CALLERS_CLOCKS;
 use crate::registers::{arguments, postponed};
 use crate::{opens, output_files, procfs};
@@ -27,6 +27,7 @@ impl Tracer {
             ..
         } = self;
         let entry = traps::entry(job, tracee)?;
+        file_mappings::forget_ends_of_files(tracees.space_of(tracee))?;
         Trap {
             tracee,
             entry,

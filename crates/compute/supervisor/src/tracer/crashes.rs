@@ -110,7 +110,7 @@ impl Crashes {
         if !CORE_SIGNALS.contains(&libc::WTERMSIG(status)) {
             return Ok(false);
         }
-        // A seccomp filter kills without a stop. The kernel's file is then whole and wrong, until ours replaces it.
+        // A seccomp filter kills without a stop. The kernel's file then has no memory, and ours replaces it.
         if !self.by_process.contains_key(&process) {
             self.by_process.extend(Crash::of(tracee)?.map(|crash| (process, crash)));
         }
@@ -196,6 +196,26 @@ impl Crashes {
         }
         Ok(true)
     }
+}
+
+/// For a process that has a seccomp filter of its own, or is about to. That can kill it with no stop at which to lower its limit.
+/// So if it is paged, the kernel is told to dump none of its memory, rather than zeros for the evicted pages.
+pub fn empty_core_filter(space: &mut AddressSpace, user: Tracee) {
+    if space.paged().is_some() && space.own_core_filter.is_none() {
+        let own = sk_sys::procfs::read(user.0, "coredump_filter");
+        space.own_core_filter = own.and_then(|digits| procfs::number(digits.trim(), 16)).ok();
+        set_core_filter(user, 0);
+    }
+}
+
+/// For a process that has left this space by an `execve`, and so is no longer paged.
+pub fn restore_core_filter(former_space: &AddressSpace, process: Tracee) {
+    former_space.own_core_filter.into_iter().for_each(|own| set_core_filter(process, own));
+}
+
+/// It fails only if the thread is gone, or the kernel makes no core files.
+fn set_core_filter(thread: Tracee, kinds: u64) {
+    _ = std::fs::write(format!("/proc/{}/coredump_filter", thread.0), kinds.to_string());
 }
 
 /// How much to copy at once. We must not wait for room that only we can free.

@@ -83,6 +83,13 @@ fn stop_all(tracees: &mut Tracees, key: SpaceKey) -> bool {
     })
 }
 
+/// Lets the next accesses beyond the ends of files look at those files again. A thread that has yet to meet the poison faults anew.
+pub fn forget_ends_of_files(space: &AddressSpace) -> io::Result<()> {
+    let Some(paged) = space.paged().filter(|_| space.layout_call.is_none()) else { return Ok(()) };
+    let mut beyond = paged.space().take_poisoned().into_iter().filter(|&address| paged.is_from_file(address));
+    beyond.try_for_each(|address| paged.clear_poison(address))
+}
+
 /// The pager fails an access beyond the end of a file by poisoning the page, which the kernel may report as bad hardware,
 /// and goes on reporting after the file has grown. Returns whether the signal is such a stale one.
 pub fn correct_bus_error(space: &AddressSpace, tracee: Tracee) -> io::Result<bool> {

@@ -18,7 +18,7 @@ impl Tracer {
         self.visitors.push(visitor);
         self.job.sizes.borrow_mut().counters.note_birth(visitor, visitor);
         self.job.unfiltered_visitors.borrow_mut().insert(visitor);
-        self.job.pids.borrow_mut().note_child(visitor, self.tracees.count()).map(drop)
+        self.job.pids.borrow_mut().note_child(visitor).map(drop)
     }
 
     pub(super) fn forget_if_visitor(&mut self, dead: Tracee) {

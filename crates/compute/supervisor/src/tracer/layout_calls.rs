@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::charges::Charges;
+use super::crashes::empty_core_filter;
 use super::remote_writes::RemoteWrites;
 use super::signals::kill;
 use super::tracees::{CallInProgress, Memory, Tracees};
@@ -82,6 +83,9 @@ pub fn begin(
     call: LayoutCall,
 ) -> io::Result<Option<i64>> {
     let space = tracees.space_of_mut(tracee);
+    if call == LayoutCall::AddFilter {
+        empty_core_filter(space, tracee);
+    }
     let Memory::Paged(paged) = &mut space.memory else {
         if let LayoutCall::Map(map) = &call {
             paged::count_if_shared(job, tracee, map);
@@ -99,6 +103,9 @@ pub fn begin(
     };
     let unpaged_bytes = paged.unpaged_bytes();
     let plan = paged.plan(job, tracee, entry, call)?;
+    if let Plan::Answer(result) = plan {
+        paged.lock_if_asked(job, tracee, entry, result)?;
+    }
     if paged.unpaged_bytes() > unpaged_bytes {
         charges.make_room(tracees);
     }
@@ -188,7 +195,8 @@ pub fn end(
     else {
         return Ok(None);
     };
-    match paged.finish(job, tracee, effect, result.unwrap_or(failure(libc::ENOSYS))) {
+    let finished = paged.finish(job, tracee, effect, result.unwrap_or(failure(libc::ENOSYS)));
+    match finished.and_then(|result| paged.lock_if_asked(job, tracee, &registers, result).map(|()| result)) {
         Ok(result) => Ok(Some(Registers { rax: result as u64, ..registers })),
         Err(error) => Err(io::Error::other(OutOfStep::NotFollowed(error))),
     }

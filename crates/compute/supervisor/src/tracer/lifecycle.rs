@@ -2,7 +2,7 @@
 
 use std::io;
 
-use sk_sys::ptrace::{Registers, Tracee};
+use sk_sys::ptrace::{Registers, Stop, Tracee};
 
 use super::charges::Charges;
 use super::tracees::{Light, Memory, Task, Tracees};
@@ -29,7 +29,9 @@ pub fn add_child(
     let is_fork = flags & libc::CLONE_VM == 0;
     let space = if is_fork {
         let memory = memory_for_child(job, tracees, parent)?;
-        tracees.add_space(memory)
+        let space = tracees.add_space(memory);
+        tracees.space_mut(space).own_core_filter = tracees.space_of(parent).own_core_filter;
+        space
     } else {
         tracees.task(parent).space
     };
@@ -44,7 +46,8 @@ pub fn add_child(
         Task { creator, tid_address, is_vfork_child, holds_up_parent, is_guest, ..Task::new(process, space) },
     );
     job.shared_files.touches().note_thread(child.0 as u32, process.0 as u32);
-    let own_pid = job.pids.borrow_mut().note_child(child, tracees.count())?;
+    job.pids.borrow_mut().end_clone(parent);
+    let own_pid = job.pids.borrow_mut().note_child(child)?;
     job.resumed.borrow_mut().note_birth(own_pid);
     job.sizes.borrow_mut().counters.note_birth(process, child);
     if process == child {
@@ -85,6 +88,20 @@ pub fn begin_program(job: &Job, tracees: &mut Tracees, charges: &Charges, tracee
     tracees.task_mut(tracee).must_pause = is_wanted;
     charges.expect_growth(tracees, tracee, if is_wanted { 0 } else { mapped_bytes });
     Ok(())
+}
+
+/// Parks a thread that has called `exit` while another's layout call holds memory, where its futex words could not be fetched.
+pub fn delays_exit(tracees: &mut Tracees, tracee: Tracee, registers: &Registers) -> bool {
+    let memory = tracees.memory_of(tracee);
+    let must_wait = registers.orig_rax as i64 == libc::SYS_exit
+        && memory.changing.as_ref().is_some_and(|held| !held.is_empty())
+        && !procfs::is_dying(tracee.0);
+    if must_wait {
+        // A kill would end the wait with no further stop.
+        let task = tracees.task_mut(tracee);
+        task.resumed_words = Some(FutexWords::for_exit(&memory, task.tid_address));
+    }
+    must_wait && !tracees.admit(tracee, Stop::Exiting)
 }
 
 /// Notes that the thread is exiting, and keeps in the cache what the kernel is about to store to for it.

@@ -89,6 +89,7 @@ impl Scan {
         let threads = self.job.memory.has_stored_pages().then(|| tracees.tasks()).into_iter().flatten();
         self.job.sizes.borrow_mut().scan(now, threads.map(|(thread, task)| (thread, task.process)))?;
         tracees.fail_orphaned_accesses();
+        tracees.spaces().try_for_each(file_mappings::forget_ends_of_files)?;
         restart_futex_waits(tracees, now);
         end_outdated_shields(tracees);
         ignored_signals::review_watches(tracees, now);

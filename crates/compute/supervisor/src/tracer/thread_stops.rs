@@ -6,7 +6,9 @@ use std::time::Instant;
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
 use super::tracees::Reason;
-use super::{Tracer, adoption, file_mappings, ignored_signals, killed_writes, layout_calls, lifecycle};
+use super::{
+    Tracer, adoption, crashes, file_mappings, ignored_signals, killed_writes, layout_calls, lifecycle,
+};
 use crate::inject::{Borrowed, Position};
 use crate::registers::failure;
 
@@ -40,6 +42,7 @@ impl Tracer {
         // Whichever thread called `execve`, it now has the leader's id, and the leader is gone.
         let was_leader = tracee.event_subject().is_ok_and(|former| former == tracee);
         let creator = self.tracees.task(tracee).creator;
+        crashes::restore_core_filter(self.tracees.space_of(tracee), tracee);
         self.remove(tracee)?;
         self.tracees.add_light_process(tracee);
         self.tracees.task_mut(tracee).creator = creator;
@@ -66,6 +69,9 @@ impl Tracer {
         self.tracees.task_mut(tracee).exit_action = None;
         // A thread that is killed skips the stops that would have told us how its last call went.
         let registers = tracee.registers()?;
+        if lifecycle::delays_exit(&mut self.tracees, tracee, &registers) {
+            return Ok(());
+        }
         killed_writes::undo(&self.job, tracee, &registers);
         let result = Some(registers.rax as i64).filter(|&result| result != failure(libc::ENOSYS));
         if let Some(child) = lifecycle::unreported_child(&self.tracees, tracee, &registers) {
@@ -94,6 +100,7 @@ impl Tracer {
         self.remote_writes.forget(tracee);
         self.sealing.forget(tracee);
         self.errands.forget(tracee);
+        self.job.pids.borrow_mut().end_clone(tracee);
         self.charges.follow_parting(&mut self.tracees, tracee, |tracees| tracees.remove(tracee));
         ended
     }

@@ -157,6 +157,9 @@ impl Trap<'_> {
     /// Returns the call's result if we answer it ourselves, and `None` if the kernel is to run it.
     fn begin(&mut self, call: Call) -> io::Result<Option<i64>> {
         let (job, tracee) = (self.job, self.tracee);
+        if matches!(call, Call::CloneInSpace | Call::Layout(LayoutCall::Fork)) {
+            job.pids.borrow_mut().begin_clone(tracee)?;
+        }
         Ok(match call {
             Call::CreateSegment { bytes } => self.create_segment(bytes)?,
             Call::ControlSegment => self.run_then(ExitAction::ListSegments),
@@ -338,6 +341,7 @@ impl Trap<'_> {
             | Call::AddSeals { .. }
             | Call::Kill { .. }
             | Call::KillByDescriptor { .. }
+            | Call::CloneInSpace
             | Call::ExitGroup
             | Call::Other => None,
         })

@@ -1,7 +1,7 @@
 //! Gives a job pids that no other job on its node has.
 //!
 //! Programs name work files, locks and seeds after their pids, but every pid namespace counts from 1. So a job holds a
-//! *range* of its node's `table`, and we point its namespace's `ns_last_pid` there. The supervisor sees each new pid, and
+//! *range* of its node's `table`, and we point its namespace's `ns_last_pid` there. The supervisor sees each `clone`, and
 //! asks for another range before this one can run out. Only a member of the namespace can set that counter.
 
 mod table;
@@ -132,9 +132,9 @@ impl PidAllocator {
         self.give_back_unused(retired)
     }
 
-    /// A job that is starting thousands of threads needs more at each request, so it gets more than it asks for if it can.
+    /// A job gets far more than it asks for, so that it seldom has to ask, unless pids in use leave no such gap.
     fn take_range(&self, needed: u32) -> io::Result<Range<u32>> {
-        for count in [3 * needed + SPARE_PIDS, needed + needed / 8 + SPARE_PIDS / 8] {
+        for count in [3 * needed + SPARE_PIDS, needed + needed / 8] {
             if let Some(pids) = self.table.take_next(count)? {
                 return Ok(pids);
             }

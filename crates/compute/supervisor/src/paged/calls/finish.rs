@@ -14,6 +14,7 @@ use super::{Effect, Held, Kind};
 use crate::addresses::overlap;
 use crate::job::Job;
 use crate::paged::Paged;
+use crate::paged::limits::can_spare_staging;
 use crate::procfs::{self, Mapping};
 use crate::registers::failure;
 
@@ -67,7 +68,12 @@ impl Paged {
             (Kind::CreateMemfd(seals), Some(descriptor)) if seals != Seals::SEAL => {
                 job.shared_files.set_seals(&procfs::descriptor_path(tracee.0, descriptor as i32), seals);
             }
-            (Kind::SetStackLimit, Some(_)) => self.follow_stack_limit(job, tracee)?,
+            (Kind::SetLimit, Some(_)) => {
+                self.follow_stack_limit(job, tracee)?;
+                if self.agent.has_staging() && !can_spare_staging(tracee) {
+                    self.space.give_up_staging()?;
+                }
+            }
             (Kind::Fork(fork), _) => drop(fork),
             // A call that fails may still have unmapped what it was to replace.
             _ => self.forget_what_is_gone(held.take())?,

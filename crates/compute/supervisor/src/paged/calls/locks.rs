@@ -4,11 +4,14 @@ use std::io;
 use std::ops::Range;
 
 use libc::*;
+use sk_sys::agent::checked;
+use sk_sys::ptrace::{Registers, Tracee};
 
 use crate::addresses::{PAGE, overlap};
-use crate::call::Remap;
+use crate::call::{Call, LayoutCall, Remap};
 use crate::job::Job;
 use crate::paged::Paged;
+use crate::paged::limits::soft_limit;
 use crate::registers::failure;
 
 impl Paged {
@@ -20,6 +23,31 @@ impl Paged {
             self.look_up_locks(range)?;
         }
         self.pin_locked_ranges();
+        Ok(())
+    }
+
+    /// For a layout call that has just been finished. We take `MAP_LOCKED` away, since the kernel would fill the mapping before
+    /// the pager had it. Its pages are locked as they are touched instead, if `ulimit -l` and half of the cache have room for them all.
+    pub fn lock_if_asked(
+        &mut self,
+        job: &Job,
+        tracee: Tracee,
+        entry: &Registers,
+        result: i64,
+    ) -> io::Result<()> {
+        if let Call::Layout(LayoutCall::Map(map)) = Call::decode(entry)
+            && map.has(MAP_LOCKED)
+            && self.locked_bytes() + map.length
+                <= soft_limit(tracee, "Max locked memory")
+                    .unwrap_or(u64::MAX)
+                    .min(job.memory.cache_bytes() / 2)
+            && let Ok(start) = checked(result)
+            && self.call(SYS_mlock2, &[start, map.length, MLOCK_ONFAULT.into()])? == 0
+        {
+            let range = start..start + map.length;
+            self.finish_lock(&range, true, true)?;
+            self.look_up_shared_locks(job, &range)?;
+        }
         Ok(())
     }
 
@@ -53,6 +81,11 @@ impl Paged {
             }
         }
         Ok(())
+    }
+
+    fn locked_bytes(&self) -> u64 {
+        let shared = self.shared_locks.iter().map(|(range, _)| range.clone());
+        self.layout.locked().chain(shared).map(|range| range.end - range.start).sum()
     }
 
     pub(super) fn has_shared_lock_in(&self, range: &Range<u64>) -> bool {

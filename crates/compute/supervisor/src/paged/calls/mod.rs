@@ -69,7 +69,7 @@ enum Kind {
         aside: Option<Range<u64>>,
     },
     CreateMemfd(Seals),
-    SetStackLimit,
+    SetLimit,
     Fork(Fork),
 }
 

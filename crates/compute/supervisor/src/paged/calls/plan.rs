@@ -104,7 +104,7 @@ impl Paged {
                 registers = self.open_memfd(tracee, entry, flags)?;
                 Kind::CreateMemfd(first_seals(flags))
             }
-            LayoutCall::SetStackLimit => Kind::SetStackLimit,
+            LayoutCall::SetLimit => Kind::SetLimit,
             LayoutCall::AddFilter | LayoutCall::MakeWritable(_) => return Ok(Plan::Ignore),
             LayoutCall::Fork => Kind::Fork(self.space().begin_fork()),
         };
@@ -132,7 +132,7 @@ impl Paged {
     }
 
     fn is_agents_own(&self, range: &Range<u64>) -> bool {
-        overlap(range, &self.area().range()).or(overlap(range, &self.anchor)).is_some()
+        overlap(range, &self.agent.mapped()).or(overlap(range, &self.anchor)).is_some()
             || self.attachments.has_placeholder_in(range)
     }
 }

@@ -107,7 +107,7 @@ impl Family {
                 builder.end(process.pid, *status)?;
             }
         }
-        job.pids.borrow_mut().take_new_range(builder.tracees.count())?;
+        job.pids.borrow_mut().take_new_range()?;
         Ok(builder.family)
     }
 

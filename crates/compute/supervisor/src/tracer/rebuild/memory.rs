@@ -13,7 +13,7 @@ use crate::addresses::PAGE;
 use crate::batch::{Batch, Caller};
 use crate::job::Job;
 use crate::procfs;
-use crate::segments::SHM_DEST;
+use crate::segments::{SHM_DEST, SHM_LOCKED};
 
 const LAST_ADDRESS: u64 = (1 << 47) - PAGE;
 /// The end of the workspace, where the kernel's own mappings wait while all else is unmapped.
@@ -107,6 +107,10 @@ pub fn create_segments(job: &Job, seed: &mut Caller, manifest: &Manifest) -> Res
             seed.call(SYS_shmget, &[*key as u64, *bytes, flags as u64])? == *id as u64,
             "segment {id} got another id"
         );
+        if segment.mode & SHM_LOCKED != 0 {
+            // A lower limit on locks here must not cost the job its move.
+            seed.make(|batch| _ = batch.try_call(SYS_shmctl, &[*id as u64, SHM_LOCK as u64]))?;
+        }
         job.segments.borrow_mut().restore(segment, &job.shared_files)?;
         if !contents.is_empty() {
             let start = seed.call(SYS_shmat, &[*id as u64])?;

@@ -143,15 +143,8 @@ impl Rebuilt<'_> {
         let paged = space.mappings.iter().filter(|it| it.backing == Backing::Anonymous { is_paged: true });
         let ranges: Vec<_> = paged.map(|mapping| mapping.range.clone()).collect();
         let mut thread = Borrowed::new(self.stops, process, Position::Trapped)?;
-        let paged = Paged::restore(
-            self.job,
-            &mut thread,
-            &space.paging,
-            &ranges,
-            self.live.is_only_forked,
-            from,
-            |index| files[&index].clone(),
-        )?;
+        let paged =
+            Paged::restore(self.job, &mut thread, self.live, &ranges, from, |index| files[&index].clone())?;
         self.tracees.space_of_mut(process).memory = Memory::Paged(paged);
         self.job.sizes.borrow_mut().peaks.carry_over(process, usage.peak_bytes, usage_of_children.peak_bytes);
         if let Some(counters) = self.live.counters {

@@ -17,6 +17,8 @@ pub struct AddressSpace {
     pub left_out: Vec<Tracee>,
     /// The one layout call in progress.
     pub layout_call: Option<CallInProgress>,
+    /// Its `coredump_filter` as the program had it, if we have emptied that. See `crashes`.
+    pub own_core_filter: Option<u64>,
 }
 
 pub enum Memory {
@@ -38,7 +40,7 @@ pub struct CallInProgress {
 
 impl AddressSpace {
     pub fn new(memory: Memory) -> Self {
-        Self { memory, users: Vec::new(), left_out: Vec::new(), layout_call: None }
+        Self { memory, users: Vec::new(), left_out: Vec::new(), layout_call: None, own_core_filter: None }
     }
 
     /// For a layout call that touches no paged memory. Its end matters only if another thread could page some meanwhile.

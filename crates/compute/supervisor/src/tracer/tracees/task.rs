@@ -59,7 +59,7 @@ pub struct Task {
     pub holds_up_parent: bool,
     /// It is a process that was made in another's address space, so its [`Self::tid_address`] outlasts a kill.
     pub is_guest: bool,
-    /// Present if it was killed as we resumed it, and so may exit with no further stop.
+    /// Present if it may exit with no further stop, as when it was killed just as we resumed it.
     pub resumed_words: Option<FutexWords>,
     /// Present once it is exiting.
     pub exit_words: Option<FutexWords>,

@@ -1,0 +1,16 @@
+# `MAP_LOCKED` locked nothing, and a move ended `SHM_LOCK`
+
+**Found by.** A review of what the manual admitted, by a model.
+
+**How it showed.** The pages of a mapping of 2 MiB with `MAP_LOCKED` were evicted. After a move, a segment's mode lacked `SHM_LOCKED`.
+
+**Cause.** We take `MAP_LOCKED` away, because the kernel would fill the mapping before the pager had it, and never locked it afterwards. A rebuild restored only a segment's permissions.
+
+**Fix.** The agent locks the new mapping with `MLOCK_ONFAULT`, if the process's locks then fit its `ulimit -l` and half of the cache. A rebuild locks segments again.
+
+**Tests.** `a_mapping_that_is_made_locked_stays_on_its_node`, `a_locked_segment_is_still_locked_after_a_move`.
+
+**Cost.** Those pages stay on the compute node.
+
+**Still open.** `mlockall`, and `MAP_LOCKED` beyond that bound, succeed and lock nothing. For a process that is larger than its cache there are only three answers. Locking breaks the cache's bound, by up to the whole job, which its node may not hold.
+Failing breaks programs that run today, such as servers that exit if `mlockall` fails. We keep the third, which costs only time. `a_process_that_has_locked_all_its_memory_keeps_it_on_its_node` is expected to fail.
