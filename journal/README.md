@@ -351,6 +351,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [status-late-about-new-chunks](bugs/status-late-about-new-chunks.md): `status` showed all copies for a second after a cut had left new chunks short
 - [zeros-after-a-truncation](bugs/zeros-after-a-truncation.md): a reader got zeros from a file that had just been made shorter
 - [killed-write-is-withdrawn](bugs/killed-write-is-withdrawn.md): a killed `write` to `/rack` can be seen and then be gone (open)
+- [login-mount-has-no-bound](bugs/login-mount-has-no-bound.md): a large mapping grows a login mount beyond its cache (open)
+- [running-program-can-be-overwritten](bugs/running-program-can-be-overwritten.md): only its own machine refuses a write to a running program (open)
+- [inotify-sees-one-machine](bugs/inotify-sees-one-machine.md): `inotify` misses other machines' changes, and shows the file client's opens (open)
+- [offset-after-an-append](bugs/offset-after-an-append.md): the offset after an append leaves out other nodes' appends (open)
+- [fallocate-reserves-nothing](bugs/fallocate-reserves-nothing.md): `fallocate` now refuses more than is free, but reserves nothing (open)
+- [cached-file-got-a-late-time](bugs/cached-file-got-a-late-time.md): an unused lease gave a write the time of its commit
 - [shared-unlock-kept-stores](bugs/shared-unlock-kept-stores.md): giving up a shared lock published no stores to a mapping
 - [truncation-within-a-write](bugs/truncation-within-a-write.md): a `write` was seen and then unseen, or a read failed, when another node truncated the file
 - [database-taken-in-turns](bugs/database-taken-in-turns.md): SQLite in WAL mode lost rows when two nodes took turns

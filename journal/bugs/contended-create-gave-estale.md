@@ -12,4 +12,7 @@
 
 **Cost.** Such an `open` waits for a `write` under way, with its folder locked.
 
-**Left.** A symbolic link or a FIFO at that name is still left to the retry, since the answer to a creation must be a regular file. [Moved folders](moved-folder-is-stale.md) give `ESTALE` inside the kernel, after our answer.
+**Later.** A symbolic link or a FIFO at that name is left to the kernel's retry, since the answer to a creation must be a regular file. That try could lose the race again. Now its lookup makes the file if the name is free,
+so no second creation follows (`kernel/retries.rs`). The test is `a_name_opens_while_another_node_makes_and_removes_a_link_or_a_fifo_there`. `inotify` reports no creation for such a file.
+
+**Left.** That is not done for io_uring, or for a mode that keeps the owner from reading or writing, which the kernel would then enforce. [Moved folders](moved-folder-is-stale.md) give `ESTALE` inside the kernel, after our answer.

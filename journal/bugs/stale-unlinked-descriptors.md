@@ -10,4 +10,4 @@
 
 **Test.** `descriptors_of_fifos_folders_and_paths_outlive_their_names`
 
-**Cost.** None. Changing such an inode, or opening it again through `/proc`, still fails with `ESTALE`.
+**Cost.** None. Changing such an inode, or opening it again through `/proc`, still fails with `ESTALE`. `a_removed_fifo_that_is_open_can_be_changed` is expected to fail.

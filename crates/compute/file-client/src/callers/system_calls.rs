@@ -159,7 +159,7 @@ pub fn is_in_this_process(thread: u32) -> bool {
 }
 
 /// Its number and its arguments: proc_pid_syscall(5). The kernel's own threads for io_uring count as in `io_uring_enter`.
-pub(super) async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
+pub async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
     let look = move || loop {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         let mut fields = call.split_ascii_whitespace();

@@ -32,6 +32,8 @@ use crate::kernel_cache::gate::{Gate, Paused};
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
 /// Such a file may have been fetched ahead, and then needs no other thread.
 const SMALL_FILE_BYTES: u64 = 128 << 10;
+/// A larger `fallocate` is worth a round trip, to learn whether it can fit.
+const UNCHECKED_ALLOCATION_BYTES: u64 = 1 << 20;
 
 /// A write, with the two duties that the kernel leaves to us if it is direct.
 pub struct IncomingWrite {
@@ -74,6 +76,13 @@ impl IncomingWrite {
 fn pause(file: &OpenFile, write: Write, length: u32) -> Option<Paused> {
     let bytes = write.offset..write.offset + u64::from(length);
     (write.source == Source::WriteThrough && file.inode.is_shared()).then(|| Gate::pause(&file.inode, bytes))
+}
+
+/// A lease that outlasts a write counts as a look at the old bytes, and the file then gets the time of the commit. So leases
+/// end before the first write of each commit.
+fn may_be_leased(client: &Client, inode: &Inode) -> bool {
+    let is_first_write = inode.state.lock().pending.is_empty();
+    is_first_write && !inode.is_log.load(Relaxed) && !client.session.is_delegated(inode.id)
 }
 
 async fn clear_set_id(client: &Client, inode: &Inode) -> Result<()> {
@@ -193,8 +202,10 @@ impl Volume {
             is_placed_unseen && file.last_write.lock().replace(end) == Some((write.thread, write.offset));
         // `fcntl` can set `O_APPEND` after the `open`.
         let is_new_appender = write.append && write.source != Source::WriteBack && file.note_appending();
-        if !is_new_appender && !sync && !waits && !may_have_own_flags && !clears_set_id && !affects_checkpoint
-        {
+        let ends_leases = is_a_programs && may_be_leased(&self.client, &file.inode);
+        let needs_preparing =
+            is_new_appender || may_have_own_flags || clears_set_id || affects_checkpoint || ends_leases;
+        if !needs_preparing && !sync && !waits {
             // An error is met again below.
             if let Ok(Some(stale)) = self.client.writer.try_write(&file, write, data) {
                 // Drops that have been waiting for this write get their passes here.
@@ -244,6 +255,10 @@ impl Volume {
             }
             if is_new_appender {
                 client.truncations.guard(&file.inode).await?;
+            }
+            if ends_leases {
+                // Whatever fails this will fail the write's commit too.
+                _ = client.session.recall_leases(file.inode.id).await;
             }
             if may_have_own_flags {
                 write = placement::place(&client, &file, write, &data, continues).await?;
@@ -317,6 +332,11 @@ impl Volume {
         let growth = (!mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).then_some(growth);
         let work = async move |client: Arc<Client>| {
             let _locked = Gate::note_locked(&file.inode);
+            let stored = file.inode.state.lock().visible_attributes().stored_bytes;
+            let needed = (range.end - range.start).saturating_sub(stored);
+            if needed > UNCHECKED_ALLOCATION_BYTES && !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
+                KernelCache::lend_lock_during(&file.inode, client.session.check_room_for(needed)).await?;
+            }
             if clears_set_id
                 && let known = client.namespace.fetch_attributes(&file.inode).await?
                 && known.mode != known.mode_without_set_id()

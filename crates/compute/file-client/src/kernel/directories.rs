@@ -17,17 +17,22 @@ use crate::inode::lease_state::Lifetimes;
 use crate::names::namespace::ATTRIBUTE_LIFETIME;
 
 impl Volume {
-    pub(super) fn serve_lookup(&self, caller: Caller, parent: InodeId, name: &OsStr, reply: ReplyEntry) {
+    pub(super) fn serve_lookup(&self, request: &Request, parent: InodeId, name: &OsStr, reply: ReplyEntry) {
         if name.len() > NAME_BYTES_MAX {
             return reply.error(Errno::ENAMETOOLONG);
         }
-        let (root, place, thread) = (self.root, (parent, convert::name(name)), caller.thread);
+        let (root, place, thread) = (self.root, (parent, convert::name(name)), request.pid());
         if let Some((folder, name)) = self.client.loans.for_trial_lookup(parent, &place.1, thread) {
             return root.answer_entry(reply, &folder, Lifetimes { name, ..Lifetimes::default() });
         }
+        let retry = self.retries.find(thread, request.uid(), &place).map(|it| (it, self.user(request)));
+        let caller = if retry.is_some() { self.making(request, place.clone()) } else { self.asking(request) };
         let job = caller.job().cloned();
         self.serve_entry(caller, reply, async move |client| {
-            let outcome = client.namespace.lookup(parent, &place.1).await;
+            let outcome = match retry {
+                Some((retry, user)) => Box::pin(retry.look_up(&client, thread, user.as_ref())).await,
+                None => client.namespace.lookup(parent, &place.1).await,
+            };
             if !root.is_scratch() {
                 client.moved_folders.note_outcome(thread, &place, outcome.ok().map(|found| found.inode));
             }

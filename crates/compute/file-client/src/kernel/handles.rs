@@ -8,7 +8,7 @@ use fuser::{
     Errno, FileHandle, FopenFlags, Generation, INodeNo, IoctlFlags, LockOwner, OpenAccMode, OpenFlags,
     ReplyCreate, ReplyEmpty, ReplyIoctl, ReplyOpen, Request,
 };
-use sk_protocol::storage::NewInode;
+use sk_protocol::storage::{FileError, NewInode};
 use sk_sys::ptrace::Tracee;
 use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
 
@@ -95,12 +95,21 @@ impl Volume {
             Some(name) => self.making(request, (root.inode(parent), name)),
             None => self.naming(request),
         };
-        let (thread, job) = (request.pid(), caller.job().cloned());
+        let (thread, job, retries) = (request.pid(), caller.job().cloned(), self.retries.clone());
         let work = async move |client: Arc<Client>| {
             client.databases.claim_joined(thread).await?;
             let parent = root.inode(parent);
             let opened = match name.clone() {
-                Some(name) => client.files.create(parent, name, inode, flags, user.as_ref()).await?,
+                Some(name) => {
+                    let opened =
+                        client.files.create(parent, name.clone(), inode.clone(), flags, user.as_ref()).await;
+                    if let Err(FileError::InodeGone) = opened
+                        && flags.0 & libc::O_EXCL == 0
+                    {
+                        retries.expect(thread, (parent, name), inode).await;
+                    }
+                    opened?
+                }
                 None => client.files.create_unnamed(parent, inode, flags, user.as_ref()).await?,
             };
             let file = opened.file.clone();

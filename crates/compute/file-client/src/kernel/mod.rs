@@ -12,6 +12,7 @@ mod locks;
 mod placement;
 mod replies;
 mod requests;
+mod retries;
 mod stand_ins;
 mod xattrs;
 
@@ -60,6 +61,7 @@ pub struct Volume {
     colocation: Colocation,
     read_ahead: Option<ReadAheadThread>,
     stand_ins: Arc<StandIns>,
+    retries: Arc<retries::Retries>,
     lock_waiters: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
 }
 
@@ -131,6 +133,7 @@ impl Volume {
             colocation: Colocation::default(),
             read_ahead,
             stand_ins: Arc::default(),
+            retries: Arc::default(),
             lock_waiters: Arc::default(),
         };
         let settings = MountSettings {

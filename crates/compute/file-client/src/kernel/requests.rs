@@ -35,7 +35,7 @@ impl Filesystem for Volume {
         if let Some(role) = self.stand_ins.for_lookup(request.pid(), parent, name) {
             return self.look_up_stand_in(request, parent, role, reply);
         }
-        self.serve_lookup(self.asking(request), self.root.inode(parent), name, reply);
+        self.serve_lookup(request, self.root.inode(parent), name, reply);
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, count: u64) {

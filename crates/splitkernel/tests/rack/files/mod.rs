@@ -11,6 +11,7 @@ mod faults;
 pub mod full_rack;
 mod kernel_cache;
 mod killed_clients;
+mod known_issues;
 mod leases;
 mod locks;
 mod login_copies;

@@ -6,6 +6,11 @@ use sk_testkit::Rack;
 
 use super::Puppet;
 
+fn repeat_for_a_while(puppet: &mut Puppet, work: &str) {
+    puppet.run("import time; end = time.monotonic() + 6");
+    puppet.run(&format!("[({work}) for _ in iter(lambda: time.monotonic() < end, False)]"));
+}
+
 #[test]
 fn a_folder_that_moves_away_just_before_it_is_replaced_keeps_its_names() {
     let rack = Rack::up("");
@@ -64,10 +69,23 @@ fn a_login_machine_opens_a_shrinking_file_whose_name_it_has_lost_the_race_to_mak
     let rack = Rack::up("");
     let (mut job, mut login) = (Puppet::on(&rack, "compute-0"), Puppet::on_login_machine());
     job.run("import itertools; names = map(str, itertools.count())");
-    let publish = "f := open(name := next(names), O_CREAT | O_WRONLY), ftruncate(f, 9), rename(name, 'lock')";
-    super::coherence::keep_doing(&mut job, &format!("{publish}, [ftruncate(f, 8 - n) for n in range(9)]"));
+    let publish = "f = open(name := next(names), O_CREAT | O_WRONLY); ftruncate(f, 9), rename(name, 'lock')";
+    super::coherence::keep_doing(
+        &mut job,
+        &format!("{publish}, [ftruncate(f, 8 - n) for n in range(9)], close(f)"),
+    );
     login.run(&format!("chdir({:?})", rack.files()));
-    login.run("[(close(open('lock', O_CREAT | O_RDWR)), unlink('lock')) for _ in range(300)]");
+    repeat_for_a_while(&mut login, "close(open('lock', O_CREAT | O_RDWR)), unlink('lock')");
+}
+
+#[test]
+fn a_name_opens_while_another_node_makes_and_removes_a_link_or_a_fifo_there() {
+    let (_rack, mut other, mut opener) = Puppet::pair();
+    [&mut other, &mut opener].into_iter().for_each(|it| it.run("import ctypes; libc = ctypes.CDLL(None)"));
+    for make in ["symlink(b'/dev/null', b'name')", "mkfifo(b'name', 0o666)"] {
+        super::coherence::keep_doing(&mut other, &format!("libc.{make}, libc.unlink(b'name')"));
+    }
+    repeat_for_a_while(&mut opener, "close(open('name', O_CREAT | O_RDWR)), libc.unlink(b'name')");
 }
 
 #[test]

@@ -25,6 +25,23 @@ fn a_write_keeps_its_time_unless_another_node_has_since_seen_the_file_without_it
 }
 
 #[test]
+fn a_file_that_another_node_has_cached_has_the_time_of_its_last_write() {
+    let (rack, mut job, mut other) = Puppet::pair();
+    let mut login = Puppet::on_login_machine();
+    login.run(&format!("chdir({:?})", rack.files()));
+    for (writer, folder) in [(&mut job, "job"), (&mut login, "login")] {
+        for flags in ["O_WRONLY", "O_RDWR", "O_WRONLY|O_APPEND"] {
+            let target = format!("'{folder}/{flags}/target'");
+            writer.run(&format!("makedirs(path.dirname({target})); f = open({target}, O_CREAT | {flags})"));
+            other.run(&format!("[Path({target}).read_bytes() for _ in range(200)]"));
+            let written_at = writer.ask("write(f, b'x'); fstat(f).st_mtime_ns");
+            writer.run("close(f)");
+            assert_eq!(other.ask(&format!("stat({target}).st_mtime_ns")), written_at, "{target}");
+        }
+    }
+}
+
+#[test]
 fn a_file_in_tmp_is_never_older_than_an_earlier_change_in_rack() {
     let rack = Rack::up("");
     let mut job = Puppet::on(&rack, "compute-0");

@@ -74,21 +74,14 @@ fn going_back_in_a_listing_skips_no_name_after_others_are_removed() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_file_that_another_node_has_cached_has_the_time_of_its_last_write() {
-        let (_rack, mut writer, mut other) = Puppet::pair();
-        writer.run("Path('target').touch()");
-        sk_testkit::must_fail_with("its time has moved", || {
-            for _ in 0..20 {
-                other.run("[Path('target').read_bytes() for _ in range(200)]");
-                let written_at =
-                    writer.ask("f = open('target', O_WRONLY); write(f, b'x'); fstat(f).st_mtime_ns");
-                writer.run("close(f)");
-                assert_eq!(other.ask("stat('target').st_mtime_ns"), written_at, "its time has moved");
-            }
-        });
+#[test]
+fn fallocate_refuses_more_than_the_rack_has_free() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("space = statvfs('.'); too_much = 2 * space.f_blocks * space.f_frsize");
+    for folder in ["/rack", "/tmp"] {
+        job.run(&format!("f = open('{folder}/file', O_CREAT | O_WRONLY); posix_fallocate(f, 0, 2 << 20)"));
+        assert_eq!(job.ask("posix_fallocate(f, 0, too_much)"), "ENOSPC");
+        assert_eq!(job.ask("fstat(f).st_size >> 20, write(f, b'x'), fsync(f)"), "(2, 1, None)");
     }
 }

@@ -17,11 +17,11 @@ use crate::ledger::Uncommitted;
 const RELAYED_BYTES_MIN: usize = 256 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(40);
 /// Deleted files give their space back within this time, so a full rack is not believed sooner.
-const RECLAIMING_TAKES: Duration = Duration::from_secs(4);
+pub(crate) const RECLAIMING_TAKES: Duration = Duration::from_secs(4);
 /// The longest that a chunk waits while compaction frees room which others take first.
 const COMPACTION_WAIT_MAX: Duration = Duration::from_secs(120);
 /// Compaction frees room in bursts this far apart, and each offer sends the whole chunk again.
-const COMPACTION_PAUSE: Duration = Duration::from_millis(200);
+pub(crate) const COMPACTION_PAUSE: Duration = Duration::from_millis(200);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
 /// A chunk that is ready to be committed: it is durable, or it is inline and its commit will make it so. If it is

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sk_protocol::storage::{
-    Change, FileError, InodeId, Inquiry, Lock, NamesReply, NamesRequest, Query, Step,
+    Change, FileError, InodeId, Inquiry, Lock, LockFamily, LockMode, NamesReply, NamesRequest, Query, Step,
 };
 
 use super::{Session, expect_reply};
@@ -22,6 +22,13 @@ impl Session {
     /// Finds a lock that is in the way of this one.
     pub async fn test_lock(&self, inode: InodeId, lock: Lock) -> Result<Option<Lock>, FileError> {
         expect_reply!(self.query(Query::TestLock { inode, lock }).await?, NamesReply::Conflict(found) => found)
+    }
+
+    /// Returns once the file has had no lease, which takes no log entry if it has none now. Testing an exclusive record lock does that,
+    /// since any holder may have granted a lock itself.
+    pub async fn recall_leases(&self, inode: InodeId) -> Result<(), FileError> {
+        let (family, mode) = (LockFamily::Record, LockMode::Exclusive);
+        self.test_lock(inode, Lock { family, owner: 0, pid: 0, mode, first: 0, last: 0 }).await.map(drop)
     }
 
     /// For a lock that was found taken. Gives what is still in its way once other nodes have caught up with their `close`s.

@@ -1,5 +1,7 @@
 //! Storing new chunks, and committing them to files.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use sk_protocol::storage::{
     Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChunkKind, Commit, CommitMode, DataVersion, Extent,
@@ -9,9 +11,28 @@ use sk_protocol::version::Version;
 
 use super::Session;
 use crate::StoredChunk;
+use crate::client::{COMPACTION_PAUSE, RECLAIMING_TAKES};
 use crate::ledger::Uncommitted;
 
 impl Session {
+    /// Fails unless the rack has this many bytes free. Deleted files count for a while, so it waits as long as the free space grows.
+    pub async fn check_room_for(&self, bytes: u64) -> Result<(), FileError> {
+        let (mut most_free, mut grown_at) = (0, Instant::now());
+        loop {
+            let space = self.space().await?;
+            if bytes <= space.free_bytes {
+                return Ok(());
+            }
+            if space.free_bytes > most_free {
+                (most_free, grown_at) = (space.free_bytes, Instant::now());
+            }
+            if bytes > space.total_bytes || grown_at.elapsed() > RECLAIMING_TAKES {
+                return Err(FileError::NoSpace);
+            }
+            tokio::time::sleep(COMPACTION_PAUSE).await;
+        }
+    }
+
     /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
     pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
         self.store_as(self.new_chunk(ChunkKind::Ordinary), data).await

@@ -1,0 +1,125 @@
+//! Ways in which `/rack` still differs from one machine's disk. docs/known-issues.md lists them.
+
+use std::time::{Duration, Instant};
+
+use sk_testkit::procfs::Signal;
+use sk_testkit::{Rack, must_fail_with, start};
+
+use super::{Puppet, SecondMount};
+
+const WATCH: &str = "import ctypes, select; libc = ctypes.CDLL(None); events = libc.inotify_init(); \
+                     has_event = lambda seconds: select.select([events], [], [], seconds)[0] != []";
+
+#[test]
+fn the_offset_after_an_append_is_the_end_of_its_bytes() {
+    let (_rack, mut first, mut second) = Puppet::pair();
+    first.run("f = open('log', O_CREAT | O_WRONLY | O_APPEND)");
+    second.run("f = open('log', O_WRONLY | O_APPEND); write(f, b'12345'); close(f)");
+    let offset = first.ask("write(f, b'6'); lseek(f, 0, SEEK_CUR)");
+    must_fail_with(r#"left: "1""#, || assert_eq!(offset, "6"));
+}
+
+#[test]
+fn a_write_keeps_its_time_though_another_node_looks_at_the_file() {
+    let (_rack, mut writer, mut other) = Puppet::pair();
+    writer.run("f = open('file', O_CREAT | O_WRONLY)");
+    must_fail_with("its time has moved", || {
+        for _ in 0..20 {
+            let written_at = writer.ask("write(f, b'x'); fstat(f).st_mtime_ns");
+            other.run("stat('file')");
+            assert_eq!(writer.ask("fsync(f); fstat(f).st_mtime_ns"), written_at, "its time has moved");
+        }
+    });
+}
+
+#[test]
+fn inotify_reports_another_nodes_new_file() {
+    let (_rack, mut watcher, mut other) = Puppet::pair();
+    watcher.run(&format!("{WATCH}; assert libc.inotify_add_watch(events, b'.', {}) > 0", libc::IN_CREATE));
+    other.run("Path('file').touch()");
+    let has_event = watcher.ask("has_event(1.5)");
+    must_fail_with(r#"left: "False""#, || assert_eq!(has_event, "True"));
+}
+
+#[test]
+fn inotify_reports_no_open_that_no_program_has_made() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f = open('file', O_CREAT | O_RDWR); ftruncate(f, 1); m = mmap.mmap(f, 1); m[0] = 1");
+    job.run(&format!("{WATCH}; assert libc.inotify_add_watch(events, b'file', {}) > 0", libc::IN_OPEN));
+    let has_event = job.ask("stat('file'); has_event(0)");
+    must_fail_with(r#"left: "True""#, || assert_eq!(has_event, "False"));
+}
+
+#[test]
+fn fallocate_never_promises_the_same_room_twice() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("space = statvfs('.'); quarter = space.f_bfree * space.f_frsize // 4");
+    let outcome =
+        job.ask("{posix_fallocate(open(name, O_CREAT | O_WRONLY), 0, quarter) for name in 'abcdefgh'}");
+    must_fail_with("{None}", || assert_eq!(outcome, "ENOSPC"));
+}
+
+#[test]
+fn a_removed_fifo_that_is_open_can_be_changed() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("import time; mkfifo('fifo'); f = open('fifo', O_RDWR); unlink('fifo')");
+    let outcome = job.ask("{fchmod(f, 0o600) or time.sleep(0.1) for _ in range(300)}");
+    must_fail_with("ESTALE", || assert_eq!(outcome, "{None}"));
+}
+
+#[test]
+fn a_program_that_runs_on_another_node_cannot_be_opened_for_writing() {
+    let (_rack, mut runner, mut writer) = Puppet::pair();
+    runner.run("import shutil; shutil.copy('/bin/sleep', '.'); child = subprocess.Popen(['./sleep', '99'])");
+    let outcome = writer.ask("close(open('sleep', O_WRONLY))");
+    must_fail_with(r#"left: "None""#, || assert_eq!(outcome, "ETXTBSY"));
+}
+
+#[test]
+fn a_stopped_mount_serves_no_cached_bytes_once_its_lock_is_gone() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.grace_seconds = 5);
+    let (mount, mut login) = (SecondMount::of(&rack), Puppet::on_login_machine());
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("Path('file').write_text('old')");
+    login.run(&format!("f = open({:?}, O_RDONLY); flock(f, LOCK_EX)", mount.folder.join("file")));
+    login.run("m = mmap.mmap(f, 3, prot=mmap.PROT_READ); m[:]");
+    mount.signal(Signal::STOP);
+    job.run("f = open('file', O_WRONLY); flock(f, LOCK_EX); write(f, b'new'); close(f)");
+    let bytes = login.ask("m[:]");
+    mount.signal(Signal::CONT);
+    sk_testkit::wait_until("it is back", || std::fs::read(mount.folder.join("file")).is_ok());
+    must_fail_with("old", || assert_ne!(bytes, "b'old'"));
+}
+
+#[test]
+fn a_mapping_leaves_a_login_mount_within_its_cache() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    let (mount, mut login) = (SecondMount::of(&rack), Puppet::on_login_machine());
+    rack.shell("", "head -c 128M /dev/urandom > /rack/file");
+    login.run(&format!("f = open({:?}, O_RDWR); m = mmap.mmap(f, 0)", mount.folder.join("file")));
+    let size = format!("int(Path('/proc/{}/statm').read_text().split()[1]) * 4096", mount.process.pid());
+    let is_within = login.ask(&format!("before = {size}; m[::4096]; {size} - before < 96 << 20"));
+    login.run("m.close(); close(f)");
+    must_fail_with(r#"left: "False""#, || assert_eq!(is_within, "True"));
+}
+
+#[test]
+fn a_refusal_by_a_quota_delays_no_other_user_in_that_folder() {
+    let rack = Rack::up("");
+    let (user, mut other) = (rack.account(1001), Puppet::on(&rack, "compute-0"));
+    other.run("mkdir('all'); chmod('all', 0o777)");
+    rack.cli("quota set --user 1001 --files 10").succeeded();
+    let mut job = start(user.command("run -D /rack/all -- sh -c").arg("while mktemp -p .; do :; done"));
+    let mut longest = Duration::ZERO;
+    while job.is_running() {
+        let began = Instant::now();
+        other.run("mkdir('all/other'); rmdir('all/other')");
+        longest = longest.max(began.elapsed());
+    }
+    must_fail_with("it waited", || assert!(longest < Duration::from_secs(1), "it waited {longest:?}"));
+}

@@ -1,0 +1,19 @@
+# A file that another machine had cached got a late time
+
+**Found by.** A review of the documents, by a model.
+
+**How it showed.** One node had read a file. Another wrote to it later, and the file's time moved at the `close`, so `make` could take it for newer than a source that had changed in between.
+
+**Cause.** The commit recalled the reader's lease, and the end of a lease [counts as a look](write-older-than-its-readers.md) at the old bytes.
+
+**Fix.** The first `write` of each commit ends the file's leases before it takes its time.
+
+**Not chosen.** Having the holder say when it last used the lease: its kernel answers under that lease without telling it.
+
+**Test.** `a_file_that_another_node_has_cached_has_the_time_of_its_last_write`
+
+**Cost.** One more round trip for each commit to a file that is not delegated, and no more log entries. That `write`, and not only the `close`, now waits for a silent holder or an election.
+
+**What stays.** If another machine looks at the file, writes it or takes a lease on it between the `write` and the commit, or the leader changes, the file still gets the commit's time. That machine may have used the old bytes,
+and keeping the earlier time [was tried](write-older-than-its-readers.md): `make` and `tar` then missed the write for good. Only a commit within every `write` would avoid both.
+`a_write_keeps_its_time_though_another_node_looks_at_the_file` is expected to fail.
