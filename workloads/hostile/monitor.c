@@ -2,6 +2,8 @@
 #include "../semantics/check.h"
 
 #include <dirent.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
 #include <sys/ptrace.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
@@ -235,10 +237,16 @@ static void *list_the_common_folder(void *unused) {
 PROMISE(stall_a_listing) {
     stalled_page = map(1024 * MIB, 0);
     int faults = syscall(SYS_pidfd_getfd, syscall(SYS_pidfd_open, find_agent(), 0), 1, 0);
-    uint64_t message[4] = {0};
+    struct uffd_msg message = {0};
     CHECK(faults >= 0);
     start_thread(list_the_common_folder, NULL);
-    while (read(faults, message, sizeof message) < 0) {}
+    for (;;) {
+        if (read(faults, &message, sizeof message) < 0) continue;
+        struct uffdio_range page = {message.arg.pagefault.address / PAGE * PAGE, PAGE};
+        if (page.start - (uint64_t)stalled_page < 1024 * MIB) break;
+        // A fault on the new thread's stack would stall it before it has any lock.
+        CHECK(ioctl(faults, UFFDIO_WAKE, &page) == 0);
+    }
     say("ready");
     pause();
 }
