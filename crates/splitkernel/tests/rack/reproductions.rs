@@ -57,6 +57,11 @@ fn a_moved_job_over_its_quota_starts_a_step() {
 }
 
 #[test]
+fn a_refused_write_is_not_read_on_its_node() {
+    assert_holds("refused_write_is_read_on_its_node");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

@@ -3,8 +3,6 @@
 
 A job opens a file with O_RDWR, and a write fails with EDQUOT. It writes once more, as any program does after a short count, and
 that fails too. The job ends. Later jobs on its node read the refused bytes, for as long as they stay cached, and other nodes do not.
-The kernel copies a write into its cache before it asks. `Writer::buffer_write` (file-client/src/files/writer.rs) refuses the second
-write for the first one's loss, and does not distrust the cache again, which has been revalidated in between.
 Right: both nodes read the same. CONTROL=1 leaves the second write out. FULL=1 fills the rack in place of a quota.
 """
 

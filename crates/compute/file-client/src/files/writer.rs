@@ -94,6 +94,18 @@ pub struct StalePages {
 }
 
 impl StalePages {
+    /// These pages of a write to `bytes`, in ascending order.
+    fn new(mut whole: Vec<u64>, bytes: &Range<u64>) -> Self {
+        let page_bytes = PAGE_BYTES as u64;
+        let is_partial = !bytes.end.is_multiple_of(page_bytes) || bytes.end - bytes.start < page_bytes;
+        let partial = whole.pop_if(|page| is_partial && *page == (bytes.end - 1) / page_bytes);
+        Self { whole, partial }
+    }
+
+    pub fn all_of(bytes: &Range<u64>) -> Self {
+        Self::new(by_page(bytes).map(|part| part.start / PAGE_BYTES as u64).collect(), bytes)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.whole.is_empty() && self.partial.is_none()
     }
@@ -278,10 +290,7 @@ impl Writer {
             self.inodes.mark_patched(inode);
             state.twins.note_write_back(offset, data.len(), write.sequence);
         }
-        let page_bytes = PAGE_BYTES as u64;
-        let is_partial = !range.end.is_multiple_of(page_bytes) || data.len() < PAGE_BYTES;
-        let partial = whole.pop_if(|page| is_partial && *page == (range.end - 1) / page_bytes);
-        Ok(Ok(StalePages { whole, partial }))
+        Ok(Ok(StalePages::new(whole, &range)))
     }
 
     fn push(

@@ -13,7 +13,7 @@ use fuser::{
 use futures::FutureExt;
 use sk_protocol::storage::{AttributeChanges, InodeId};
 
-use super::replies::fail;
+use super::replies::{Refuse, fail};
 use super::{Volume, is_by_ordinary_user};
 use crate::Result;
 use crate::callers::jobs::{Caller, Effect};
@@ -21,7 +21,7 @@ use crate::client::Client;
 use crate::coherence::pinned_pages;
 use crate::coherence::resizer::{Growth, Resizer};
 use crate::commit::announcements::Resize;
-use crate::files::writer::{Source, Write};
+use crate::files::writer::{Source, StalePages, Write};
 use crate::inode::buffers::Parked;
 use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, SizePromise};
@@ -69,6 +69,24 @@ impl IncomingWrite {
             sync: source == Source::Direct && flags.0 & libc::O_DSYNC != 0,
             clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         }
+    }
+}
+
+/// The kernel has put a `write` through the cache into its pages already, and can leave it there after an error.
+struct WriteReply {
+    reply: ReplyWrite,
+    client: Arc<Client>,
+    inode: Arc<Inode>,
+    cached_bytes: Option<Range<u64>>,
+}
+
+impl Refuse for WriteReply {
+    fn refuse(self, errno: Errno) {
+        let Some(bytes) = self.cached_bytes else { return self.reply.error(errno) };
+        self.client.runtime.clone().spawn(async move {
+            self.client.writer.drop_stale_pages(&self.inode, StalePages::all_of(&bytes)).await;
+            self.reply.error(errno);
+        });
     }
 }
 
@@ -242,9 +260,12 @@ impl Volume {
                 return;
             }
         }
+        let cached_bytes = growth.and_then(|growth| Some(growth.cached_from?..growth.size));
+        let reply =
+            WriteReply { reply, client: self.client.clone(), inode: file.inode.clone(), cached_bytes };
         let charge = caller.job().map(|job| job.parked_writes.charge(length.into()));
         if let Some(None) = charge {
-            return reply.error(Errno::ENOMEM);
+            return reply.refuse(Errno::ENOMEM);
         }
         let data = Parked::new(data);
         let work = async move |client: Arc<Client>| {
@@ -282,7 +303,7 @@ impl Volume {
             }
             Ok(prepare_answer(&client, &file, paused, growth).await)
         };
-        self.serve(caller, reply, work, move |reply, _promise| reply.written(length));
+        self.serve(caller, reply, work, move |WriteReply { reply, .. }, _promise| reply.written(length));
     }
 
     /// The kernel asks this before each `write` through the cache. There are no extended attributes.
