@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use sk_protocol::compute::{Attach, VISIT_SERVICE};
 use sk_protocol::job::{Exit, JobState, Outcome};
-use sk_transport::{Link, Listener, Peer};
+use sk_transport::{Endpoint, Link, Listener, Peer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
@@ -37,15 +37,22 @@ impl Attached for Requests {
     }
 }
 
-pub fn offer(listener: &Listener, jobs: Arc<Jobs>) {
+pub fn offer(listener: &Listener, endpoint: Endpoint, jobs: Arc<Jobs>) {
     let (mut links, mut turns) = (listener.accept(VISIT_SERVICE), HashMap::new());
     tokio::spawn(async move {
         while let Some((peer, link)) = links.recv().await {
             let own =
                 turns.entry(peer.to_string()).or_insert_with(|| Arc::new(Semaphore::new(VISITS_A_USER_MAX)));
             if let Ok(turn) = own.clone().try_acquire_owned() {
+                let revocation = endpoint.await_revocation(&peer, &link);
                 let visit = serve(jobs.clone(), peer, link);
-                tokio::spawn(async move { drop((visit.await, turn)) });
+                tokio::spawn(async move {
+                    tokio::select! {
+                        _ = visit => {}
+                        () = revocation => {}
+                    }
+                    drop(turn);
+                });
             }
         }
     });

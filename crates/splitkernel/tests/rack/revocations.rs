@@ -4,7 +4,7 @@ use sk_protocol::compute::ATTACH_SERVICE;
 use sk_protocol::job::Timestamp;
 use sk_protocol::storage::NamesRequest;
 use sk_storage_client::StorageClient;
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::{Rack, procfs, wait_until};
 use sk_transport::Peer;
 
 use crate::manager_loss::MANAGERS;
@@ -53,4 +53,26 @@ fn a_compute_node_that_hears_no_manager_learns_of_a_revocation_from_the_storage_
     let revoke = NamesRequest::Revoke { revoked: [(1001, Timestamp::now())].into() };
     runtime.block_on(StorageClient::new(rack.endpoint(&Peer::Admin), &config).ask(revoke)).unwrap();
     wait_until("the node refuses her", || connect().is_err_and(|refusal| refusal.is_revocation()));
+}
+
+#[test]
+fn a_revocation_ends_the_shells_that_visit_a_job_and_leaves_the_job() {
+    let rack = Rack::up("--compute 1 --memory 2");
+    let alice = rack.account(1001);
+    let job = alice.cli("submit --parsable -- sleep 1000").succeeded();
+    let is_running = || rack.json(&format!("jobs {job}"))[0]["state"] == "RUNNING";
+    wait_until("it takes visitors", || {
+        alice.cli(&format!("srun --jobid {job} --overlap true")).status.success()
+    });
+    let mut shell = sk_testkit::start(&mut alice.command(&format!("srun --jobid {job} --overlap sh")));
+    shell.write_line("trap '' TERM; echo ready; exec tail -f /dev/null");
+    assert_eq!(shell.read_line(), "ready");
+    let monitor = rack.pid("compute-0");
+    let has_visitor = || procfs::descendants(monitor).into_iter().any(|pid| procfs::name_of(pid) == "tail");
+    wait_until("the visitor runs", has_visitor);
+    // A hostile client would not give up by itself.
+    shell.signal(procfs::Signal::STOP);
+    rack.cli("credentials --revoke 1001").succeeded();
+    wait_until("the visitor has ended", || !has_visitor());
+    assert!(is_running());
 }

@@ -8,9 +8,10 @@ use sk_protocol::ids::NodeName;
 use sk_protocol::view::Revocations;
 
 use super::Endpoint;
-use crate::Rpc;
+use crate::{Link, Peer, Rpc};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Every node offers it, since protocol version 14.
 pub struct RevocationsRpc;
@@ -40,6 +41,16 @@ pub enum RevocationSource {
 }
 
 impl Endpoint {
+    /// Ends once the credential with which that peer made the link has been revoked.
+    pub fn await_revocation(&self, peer: &Peer, link: &Link) -> impl Future<Output = ()> + use<> {
+        let (endpoint, peer, issued) = (self.clone(), peer.clone(), link.credential_issued);
+        async move {
+            while !endpoint.is_revoked(&peer, issued) {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            }
+        }
+    }
+
     /// Adds these peers' revocations to our own. Gives the source of each that answered.
     pub async fn gather_revocations(
         &self,
