@@ -180,3 +180,18 @@ os.fsync(file)";
     fs::remove_file(rack.files().join("table")).unwrap();
     wait_until("all is freed", || kept_bytes(&rack) == 0 && rack.used_bytes("storage") < 1 << 20);
 }
+
+#[test]
+fn bytes_that_died_before_a_snapshot_are_freed_when_the_disks_are_full() {
+    const PREPARE: &str = "import os
+file = os.open('/rack/table', os.O_WRONLY | os.O_CREAT)
+for length in 1 << 20, 460 << 10:
+    for number in range(128): os.pwrite(file, os.urandom(length), number << 20)
+    os.fsync(file)";
+    let rack = Rack::up("--compute 1 --memory 2 --node-disk 200M");
+    rack.run("", &["python3", "-c", PREPARE]).succeeded();
+    let sum = rack.shell("", "cksum < /rack/table");
+    rack.cli("snapshot create early").succeeded();
+    rack.shell("", "dd if=/dev/urandom of=/rack/new bs=1M count=16 conv=fsync");
+    assert_eq!(rack.shell("", "cksum < /rack/table; cksum < /rack/.snapshots/early/table"), sum.repeat(2));
+}

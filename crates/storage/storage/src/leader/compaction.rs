@@ -23,16 +23,16 @@ const PAUSE_WHEN_URGENT: Duration = Duration::from_millis(100);
 const MEMORY: Duration = Duration::from_secs(2);
 const FILES_AT_ONCE: usize = 8;
 
-struct Effort {
+pub struct Effort {
     /// Chunks of which this share is in use, or more, are left alone.
-    used_share_max: f64,
+    pub used_share_max: f64,
     steps_at_once: usize,
 }
 
 /// Leaves most of the leader to its clients.
-const ROUTINE: Effort = Effort { used_share_max: 0.75, steps_at_once: 2 };
+pub const ROUTINE: Effort = Effort { used_share_max: 0.75, steps_at_once: 2 };
 /// Writers are waiting, so it is worth copying seven bytes to free one.
-const URGENT: Effort = Effort { used_share_max: 0.875, steps_at_once: 8 };
+pub const URGENT: Effort = Effort { used_share_max: 0.875, steps_at_once: 8 };
 
 /// Tells compaction that writers have met full disks, and tells them whether waiting will help.
 #[derive(Default)]
@@ -48,6 +48,10 @@ impl RoomDemand {
         *self.wanted_at.lock() = Some(Instant::now());
         self.alarm.notify_one();
         is_recent(&self.freed_at)
+    }
+
+    pub fn note_progress(&self) {
+        *self.freed_at.lock() = Some(Instant::now());
     }
 
     pub fn is_urgent(&self) -> bool {
@@ -86,7 +90,7 @@ pub fn wasteful_files(names: &Names) -> BTreeSet<InodeId> {
 }
 
 /// The files that urgent compaction is sure to shrink, those with most dead bytes first.
-async fn files_with_dead_bytes(replica: &Replica) -> Vec<InodeId> {
+pub async fn files_with_dead_bytes(replica: &Replica) -> Vec<InodeId> {
     let (mut files, mut next) = (Vec::new(), Some(InodeId(0)));
     while let Some(first) = next {
         next =
@@ -127,7 +131,7 @@ async fn compact(
         let _turn = turns.acquire().await;
         let Ok(session) = session.get_or_try_init(|| open_session(replica)).await else { return };
         match rewrite(replica, session, inode, &extents, ChunkKind::Compacted).await {
-            Ok(()) => *replica.leadership.room_demand.freed_at.lock() = Some(Instant::now()),
+            Ok(()) => replica.leadership.room_demand.note_progress(),
             Err(error) => tracing::debug!(%inode, %error, "cannot compact a file"),
         }
     };

@@ -1,6 +1,7 @@
 //! Compacts the files that snapshots show. Under a schedule that is nearly all, and plain compaction leaves them alone.
 //!
-//! It looks at every version of a wasteful file, so it does so only once after each change to the list of snapshots.
+//! It looks at every version of a wasteful file, so it does so only once after each change to the list of snapshots,
+//! and while writers meet full disks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,31 +12,51 @@ use sk_file_tree::{Inode, lines_up};
 use sk_protocol::storage::{ChunkId, ChunkKind, Extent, InodeId};
 
 use super::Replica;
-use super::compaction::{Victims, wasteful_files};
+use super::compaction::{Effort, ROUTINE, URGENT, Victims, files_with_dead_bytes, wasteful_files};
 use super::rewrite::{copy, open_session};
 use crate::names::Names;
 
 const TICK: Duration = Duration::from_secs(2);
-/// Chunks of which the file and its snapshots show this share, or more, are left alone.
-const SHOWN_SHARE_MAX: f64 = 0.75;
+/// A writer is refused after a few seconds without progress.
+const LOOKS_PER_TICK: u32 = 8;
 
 pub async fn run(replica: &Replica) {
     let (mut seen_changes, mut due) = (0, BTreeSet::new());
     loop {
-        tokio::time::sleep(TICK).await;
+        let is_urgent = await_tick_or_full_disks(replica).await;
         let Some(changes) = replica.group.read_local(Names::settled_snapshot_changes) else { continue };
+        if is_urgent && replica.group.read_local(|names| !names.snapshots().is_empty()) {
+            for file in files_with_dead_bytes(replica).await {
+                if replica.group.read_local(|names| names.is_shown_by_a_snapshot(file))
+                    && replica.leadership.room_demand.is_urgent()
+                {
+                    relocate(replica, file, &URGENT).await;
+                }
+            }
+        }
         if std::mem::replace(&mut seen_changes, changes) != changes {
             due = replica.group.read_local(wasteful_files);
         }
         for file in std::mem::take(&mut due) {
-            if relocate(replica, file).await.is_none() {
+            if relocate(replica, file, &ROUTINE).await.is_none() {
                 due.insert(file);
             }
         }
     }
 }
 
-async fn relocate(replica: &Replica, file: InodeId) -> Option<()> {
+/// Returns whether writers have met full disks.
+async fn await_tick_or_full_disks(replica: &Replica) -> bool {
+    for _ in 0..LOOKS_PER_TICK {
+        tokio::time::sleep(TICK / LOOKS_PER_TICK).await;
+        if replica.leadership.room_demand.is_urgent() {
+            return true;
+        }
+    }
+    false
+}
+
+async fn relocate(replica: &Replica, file: InodeId, effort: &Effort) -> Option<()> {
     let versions = replica.group.read_local(|names| names.versions_to_relocate(file))?;
     let mut victims = Victims::default();
     for (id, shown) in tokio::task::spawn_blocking(move || shown_by(&versions)).await.ok()? {
@@ -45,7 +66,7 @@ async fn relocate(replica: &Replica, file: InodeId) -> Option<()> {
         });
         let bytes: f64 = shown.extents.iter().map(|extent| f64::from(extent.length)).sum();
         let share = chunk.map_or(1.0, |chunk| bytes / f64::from(chunk.length));
-        if share < SHOWN_SHARE_MAX {
+        if share < effort.used_share_max {
             shown.extents.into_iter().for_each(|extent| victims.add(extent, share));
         }
         tokio::task::consume_budget().await;
@@ -58,6 +79,7 @@ async fn relocate(replica: &Replica, file: InodeId) -> Option<()> {
     for extents in steps {
         if let Some((old, chunk)) = copy(replica, &session, extents, ChunkKind::Compacted).await.ok()? {
             session.rewrite(file, &old, chunk, true).await.ok()?;
+            replica.leadership.room_demand.note_progress();
         }
     }
     Some(())

@@ -15,6 +15,12 @@ impl Names {
         (self.has_version_14() && !self.tree.needs_pruning()).then_some(self.snapshots.changes)
     }
 
+    /// In its present version, or an older one.
+    pub fn is_shown_by_a_snapshot(&self, id: InodeId) -> bool {
+        self.tree.inode(id).is_ok_and(|inode| self.tree.is_in_a_snapshot(inode))
+            || self.tree.versions(id).nth(1).is_some()
+    }
+
     /// A file's present value and then its old ones, unless it cannot be rewritten just now.
     pub fn versions_to_relocate(&self, id: InodeId) -> Option<Vec<Arc<Inode>>> {
         self.tree.inode(id).ok().filter(|_| !self.rewrite_would_void_a_checkpoint(id))?;
