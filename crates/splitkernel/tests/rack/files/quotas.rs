@@ -206,3 +206,31 @@ assert os.pread(file, 1 << 20, 0)[::2] == b'x' * (48 << 10)";
     assert!(usage(&rack, 1001, "bytes") < 2 * MIB);
     assert_over_quota(&user, "head -c 8K /dev/zero >> /rack/all/new");
 }
+
+#[test]
+fn overwriting_works_under_a_limit_that_was_set_far_below_a_very_sparse_file() {
+    overwrite_after_a_limit_is_set_below_single_bytes("range(0, 20_000 * 8192, 8192)");
+}
+
+#[test]
+fn overwriting_works_under_a_limit_that_was_set_far_below_a_file_that_was_written_backwards() {
+    overwrite_after_a_limit_is_set_below_single_bytes("reversed(range(20_000))");
+}
+
+fn overwrite_after_a_limit_is_set_below_single_bytes(offsets: &str) {
+    let scatter = format!(
+        "import os
+file = os.open('/rack/all/scattered', os.O_CREAT | os.O_WRONLY)
+for at in {offsets}: os.pwrite(file, b'x', at)
+os.fsync(file)"
+    );
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    user.shell("head -c 4000 /dev/zero > /rack/all/small").succeeded();
+    sk_testkit::finish(user.command("run -- /usr/bin/python3 -c").arg(scatter)).succeeded();
+    rack.cli("quota set --user 1001 --bytes 10K").succeeded();
+    let grow = "dd if=/dev/urandom of=/rack/all/probe count=32 conv=fsync";
+    wait_until("the node has heard of the limit", || !user.shell(grow).status.success());
+    user.shell("dd if=/dev/urandom of=/rack/all/small bs=16 count=100 conv=notrunc oflag=sync").succeeded();
+    assert_over_quota(&user, "head -c 8K /dev/zero >> /rack/all/new");
+}

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use super::Replica;
 use super::defragmentation::defragment;
 use super::rewrite::open_session;
-use crate::names::Kept;
+use crate::names::{Command, Kept};
 
 /// A search looks at every inode, so one that was in vain is not repeated sooner.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(10);
@@ -50,10 +50,10 @@ pub async fn run(replica: &Replica) {
     }
 }
 
-/// Returns whether it has rewritten any file.
+/// Returns whether it has rewritten any file, or found more of the extents to be due to holes.
 async fn join_extents(replica: &Replica, uid: u32) -> bool {
     let Ok(session) = open_session(replica).await else { return false };
-    let (mut next, mut has_rewritten) = (Some(InodeId(0)), false);
+    let (mut next, mut has_rewritten, mut bytes) = (Some(InodeId(0)), false, 0);
     while let Some(first) = next {
         let mut files = Vec::new();
         next = replica.group.read_local(|names| names.find_charged_for_extents(first, uid, &mut files));
@@ -62,8 +62,14 @@ async fn join_extents(replica: &Replica, uid: u32) -> bool {
                 replica.group.read_local(|names| names.next_to_defragment(file, 0, Kept::Copied).is_some());
             has_rewritten |=
                 is_due && defragment(replica, &session, file, Kept::Copied, || true).await.is_ok();
+            bytes += replica.group.read_local(|names| names.extent_bytes_if_joined(file)).unwrap_or(0);
         }
         tokio::task::yield_now().await;
     }
-    has_rewritten
+    let (excused, is_known_to_all) =
+        replica.group.read_local(|names| (names.excused_extent_bytes(uid), names.has_revised_rules()));
+    let has_logged = bytes != excused
+        && is_known_to_all
+        && replica.group.propose(&Command::ExcuseExtents { uid, bytes }).await.is_ok();
+    has_rewritten || (has_logged && bytes > excused)
 }

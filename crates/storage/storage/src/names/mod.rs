@@ -78,6 +78,8 @@ pub struct Names {
     lock_offers: BTreeMap<AttemptId, stored::LockOffer>,
     snapshots: stored::Snapshots,
     quotas: BTreeMap<u32, Quota>,
+    /// See [`Command::ExcuseExtents`].
+    excused_extent_bytes: BTreeMap<u32, u64>,
     usage: Usage,
     foreign_links: foreign_links::ForeignLinks,
     feed: Feed,
@@ -157,6 +159,12 @@ pub enum Command {
     /// Since version 14. The first builds of that version refused some changes that later ones take, and their logs must be
     /// applied as they were then. The later rules hold from this entry on.
     ReviseRules,
+    /// Since version 14. This much of what a user's extents are charged is due to holes, so no rewrite can free it, and it
+    /// does not count as an overdraft.
+    ExcuseExtents {
+        uid: u32,
+        bytes: u64,
+    },
     /// Does nothing while anything is delegated.
     TakeSnapshots(FileTime),
     /// One step in freeing what only deleted snapshots showed.
@@ -215,6 +223,7 @@ impl StateMachine for Names {
                 })?;
             }
             Command::ReviseRules => self.has_revised_rules = true,
+            Command::ExcuseExtents { uid, bytes } => self.excuse_extents(uid, bytes),
             Command::TakeSnapshots(now) => self.take_snapshots(now),
             Command::PruneSnapshots => self.prune_snapshots(),
             Command::ForgetCheckpoints(ids) => self.forget_checkpoints(ids),
@@ -292,6 +301,7 @@ impl From<Names> for stored::Snapshot {
             credits: names.credits,
             snapshots: names.snapshots,
             quotas: names.quotas,
+            excused_extent_bytes: names.excused_extent_bytes,
             foreign_links: names.foreign_links.iter().collect(),
             checkpoints: names.checkpoints.iter().cloned().collect(),
             lock_offers: names.lock_offers.into_iter().collect(),
@@ -317,6 +327,7 @@ impl From<stored::Snapshot> for Names {
             credits: stored.credits,
             snapshots: stored.snapshots,
             quotas: stored.quotas,
+            excused_extent_bytes: stored.excused_extent_bytes,
             usage: Usage::default(),
             foreign_links: Default::default(),
             checkpoints: Checkpoints::default(),

@@ -213,9 +213,29 @@ impl Names {
     /// See [`OVERDRAFT_BYTES`].
     pub fn is_overdrawn(&self, uid: u32) -> bool {
         let (charge, most) = (self.charge_to(uid), self.quotas.get(&uid).and_then(|quota| quota.bytes));
-        most.is_some_and(|most| {
-            charge.bytes().saturating_sub(most).min(charge.extent_bytes) >= OVERDRAFT_BYTES
-        })
+        let joinable_bytes = charge.extent_bytes.saturating_sub(self.excused_extent_bytes(uid));
+        most.is_some_and(|most| charge.bytes().saturating_sub(most).min(joinable_bytes) >= OVERDRAFT_BYTES)
+    }
+
+    pub fn excused_extent_bytes(&self, uid: u32) -> u64 {
+        self.excused_extent_bytes.get(&uid).copied().unwrap_or(0)
+    }
+
+    pub(super) fn excuse_extents(&mut self, uid: u32, bytes: u64) {
+        self.excused_extent_bytes.remove(&uid);
+        self.excused_extent_bytes.extend((bytes > 0).then_some((uid, bytes)));
+    }
+
+    /// What the file's extents would be charged if all that touch were joined. No overwrite changes it.
+    pub fn extent_bytes_if_joined(&self, id: InodeId) -> Option<u64> {
+        let inode = self.tree.inode(id).ok()?;
+        let mut end = None;
+        let runs =
+            inode.file().ok()?.extents.ending_after(0).filter(|it| end.replace(it.end()) != Some(it.offset));
+        Some(
+            Charge::of_parts(inode.attributes.stored_bytes, runs.count() as u64, xattr_bytes(&inode.xattrs))
+                .extent_bytes,
+        )
     }
 
     /// Adds the user's files in one page whose extents count towards the quota. Returns where the next page begins.

@@ -46,6 +46,8 @@ pub struct Snapshot {
     pub revoked: sk_protocol::view::Revocations,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub has_revised_rules: bool,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub excused_extent_bytes: BTreeMap<u32, u64>,
 }
 
 /// The snapshots of the users' files.
