@@ -39,7 +39,11 @@ impl Monitor {
             let one_copy = nodes.iter().map(|node| node.used_bytes).sum::<u64>() / COPIES as u64;
             let others = nodes.iter().filter(|node| node.name != name && node.state == NodeState::Up);
             let rooms: Vec<_> = others
-                .map(|node| (node.name, node.capacity_bytes - node.capacity_bytes / WRITERS_PARTS))
+                .map(|node| {
+                    let measured = survey.heard(node.name).and_then(|status| status.capacity_bytes);
+                    let bytes = measured.unwrap_or(node.capacity_bytes);
+                    (node.name, bytes - bytes / WRITERS_PARTS)
+                })
                 .collect();
             let mut domains = survey.state.members.view.domains.group(rooms.iter().copied());
             if domains.len() < COPIES {

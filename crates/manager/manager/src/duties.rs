@@ -161,7 +161,7 @@ impl Monitor {
         self.alarm.notify_one();
     }
 
-    fn introduction(&self, replaces: Option<LogMark>) -> Introduction {
+    pub fn introduction(&self, replaces: Option<LogMark>) -> Introduction {
         let group = self.group.id().expect("a replica that has caught up knows its group");
         Introduction {
             group,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use sk_consensus::GroupStatus;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{AttemptId, NodeId, NodeName, Role};
+use sk_protocol::job::Timestamp;
 use sk_protocol::manager::{NodeInfo, NodeState, NodeStatus, RackStatus, Response};
 use sk_protocol::placement::COPIES;
 use sk_protocol::storage::NamesRequest;
@@ -111,6 +112,7 @@ impl Survey<'_> {
             reservable_bytes: members.reservable_bytes(),
             version: members.view.version,
             upgrade: self.upgrade(&nodes),
+            lost_jobs: queue.describe_loss(Timestamp::now()),
             nodes,
         }
     }

@@ -42,6 +42,7 @@ fn describe(status: &RackStatus) -> String {
         lines.push(format!("Upgrade   under way, to version {}", upgrade.to));
         lines.extend(upgrade.waits_for.iter().map(|obstacle| format!("Waits for {obstacle}")));
     }
+    lines.extend(status.lost_jobs.iter().map(|which| format!("Lost      {which}")));
     lines.extend(status.problems.iter().map(|problem| format!("Problem   {problem}")));
     lines.join("\n")
 }

@@ -300,3 +300,25 @@ fn the_removed_log_of_a_job_that_died_with_its_node_does_not_pass_for_an_empty_o
     rack.cli(&format!("logs --remove {job}")).succeeded();
     assert!(rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
 }
+
+#[test]
+fn only_the_archives_counters_are_left_once_all_has_expired_though_its_servers_crashed() {
+    let rack = Rack::up("--memory 2");
+    rack.reconfigure(|config| {
+        (config.keep_logs_days, config.keep_records_days) = (seconds(1.0), seconds(2.0))
+    });
+    let await_only_counters = || {
+        let inodes = || crate::files::names_detail(&rack, "archive_inodes");
+        let job = submit(&rack, "--mem 32M", "true");
+        wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
+        wait_until("only the folder and six counters are left", || inodes() == 7);
+    };
+    await_only_counters();
+    for node in STORAGE_NODES {
+        cancel_arrays(&rack, 3, 50);
+        rack.kill(node);
+        rack.start(node);
+        rack.wait_until_replicated();
+    }
+    await_only_counters();
+}

@@ -12,6 +12,7 @@ mod compute_faults;
 mod container_images;
 mod containment;
 mod core_files;
+mod crowding;
 mod dashboard;
 mod dead_shims;
 mod domains;

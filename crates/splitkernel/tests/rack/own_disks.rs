@@ -5,7 +5,7 @@ use std::process::Command;
 
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::RackId;
-use sk_testkit::{Rack, finish, wait_until};
+use sk_testkit::{Rack, finish, procfs, wait_until};
 
 use crate::archive::{archive_a_job, assert_accounts_admit_a_gap};
 use crate::batch::submit;
@@ -278,11 +278,40 @@ fn a_job_is_not_ended_because_its_node_had_yet_to_hear_of_recover() {
     rack.cli(&format!("wait {job}")).succeeded();
 }
 
-mod limits {
+/// Queues a job, and at once gives all managers the disks that they had before. Leaves the rack up.
+fn lose_a_queued_job(rack: &Rack, down_meanwhile: &[&str]) -> String {
+    submit(rack, "--hold", "true");
+    rack.cli("down").succeeded();
+    MANAGERS.iter().for_each(|node| rack.back_up(node));
+    rack.cli("up").succeeded();
+    assert!(!rack.cli("status").succeeded().contains("Lost"));
+    let managers = MANAGERS.map(|node| rack.pid(node));
+    down_meanwhile.iter().for_each(|node| rack.kill(node));
+    let job = submit(rack, "--hold", "true");
+    managers.into_iter().for_each(|pid| procfs::signal(pid, procfs::Signal::KILL));
+    rack.cli("down").succeeded();
+    MANAGERS.iter().for_each(|node| rack.restore(node));
+    rack.cli("up").succeeded();
+    job
+}
+
+#[test]
+fn status_says_which_jobs_were_lost_when_all_managers_got_old_disks() {
+    let rack = storage_rack(3);
+    let job = lose_a_queued_job(&rack, &[]);
+    rack.reconfigure(|_| {});
+    let status = rack.cli("status").succeeded();
+    assert!(status.contains("\nLost ") && status.contains("any job after job 1 "), "{status}");
+    wait_until("`wait` says so too", || rack.cli(&format!("wait {job}")).refusal().contains("was lost"));
+}
+
+mod known_issues {
+    use sk_testkit::must_fail_with;
+
     use super::*;
 
     #[test]
-    fn a_loss_that_no_manager_or_client_saw_leaves_an_earlier_state() {
+    fn a_loss_of_files_that_no_manager_or_client_saw_is_reported() {
         let rack = storage_rack(3);
         save(&rack, 0..9);
         lose(&rack, "storage-2");
@@ -290,8 +319,17 @@ mod limits {
         drop(write_after_two_backups(&rack));
         rack.cli("down").succeeded();
         put_in_two_old_disks(&rack);
-        rack.cli("up").succeeded();
+        let up = rack.cli("up");
+        must_fail_with("unnoticed", || assert!(!up.status.success(), "the loss went unnoticed"));
         assert_eq!(rack.shell("", "cat /rack/log"), "");
         verify(&rack, 0..9);
+    }
+
+    #[test]
+    fn a_job_that_only_the_managers_knew_of_outlasts_old_disks_in_all_of_them() {
+        let rack = storage_rack(3);
+        let job = lose_a_queued_job(&rack, &FOUNDERS);
+        assert_eq!(rack.json("jobs 1")[0]["state"], "PENDING");
+        must_fail_with("you have no job", || drop(rack.cli(&format!("jobs {job}")).succeeded()));
     }
 }

@@ -238,6 +238,22 @@ fn chunks_leave_the_metadata_service_some_inodes() {
 }
 
 #[test]
+fn a_drain_is_refused_while_others_have_filled_a_disk_that_had_room_when_its_node_joined() {
+    let (rack, disks) = rack_on_small_disks("96M");
+    rack.cli("up --storage 4").succeeded();
+    (0..30).for_each(|number| save_a_mebibyte(rack.files().join(number.to_string())).unwrap());
+    rack.wait_until_replicated();
+    let stranger = disks[0].0.join("stranger");
+    fs::write(&stranger, vec![1; 48 << 20]).unwrap();
+    wait_until("it is refused", || {
+        rack.cli("drain --undo storage-3").succeeded();
+        rack.cli("drain --no-wait storage-3").stderr.contains("do not fit")
+    });
+    fs::remove_file(stranger).unwrap();
+    wait_until("it is taken", || rack.cli("drain --no-wait storage-3").status.success());
+}
+
+#[test]
 fn managers_refuse_jobs_for_which_their_disks_lack_room() {
     let rack = Rack::empty();
     let script = r#"mkdir -p "$0"; mount -t tmpfs -o size=48M,mode=700 disk "$0""#;

@@ -207,6 +207,7 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
     NodeStatus {
         epoch: standing.map(|standing| standing.epoch).unwrap_or_default(),
         used_bytes: local.store.used_bytes(),
+        capacity_bytes: Some(local.store.room().capacity_bytes),
         ready,
         fully_replicated: shortfall.is_none(),
         note: group.waiting.clone().filter(|_| !is_spare).or(shortfall),

@@ -74,6 +74,9 @@ pub struct NodeStatus {
     pub filled: Vec<Filled>,
     /// A memory node's.
     pub room: Option<Room>,
+    /// What a storage node can hold now. Other users of its file system make that differ from when it joined.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity_bytes: Option<u64>,
     /// A compute node's last order, if it has no job left of those so far, nor any output for their `run` commands.
     pub idle_after: Option<OrderNumber>,
     /// A compute node's jobs that have hardly used their CPUs for a while.

@@ -26,6 +26,9 @@ pub struct RackStatus {
     pub nodes: Vec<NodeInfo>,
     pub version: Version,
     pub upgrade: Option<Upgrade>,
+    /// Which jobs may be gone, if the managers' log has lately lost its end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_jobs: Option<String>,
 }
 
 /// Some node runs a build that is newer than the rack's version.

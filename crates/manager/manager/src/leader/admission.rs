@@ -20,6 +20,8 @@ use crate::state::{Admitted, Application, CAPACITY_BYTES_MAX, Members, RackState
 /// For new work, and once more for the children of running jobs. No one user may fill more than half of either bound.
 pub const ACTIVE_JOBS_MAX: usize = 250_000;
 const ACTIVE_BYTES_MAX: usize = 256 << 20;
+/// Even when others have filled the queue, a user may have one part in this many of either bound.
+const ASSURED_PARTS: usize = 1000;
 const REQUEUES_MAX: u32 = 3;
 const CPUS_MAX: u32 = 1 << 14;
 const INCARNATION_MAX: Incarnation = Incarnation(1 << 60);
@@ -126,7 +128,8 @@ fn check_queue_has_room(queue: &Queue, spec: &JobSpec) -> Result<(), String> {
         let usage = usages.fold(more, |sum, (_, &usage)| sum.plus(usage));
         usage.jobs > ACTIVE_JOBS_MAX / part || usage.bytes > ACTIVE_BYTES_MAX / part
     };
-    if !exceeds(spec.user.uid..=spec.user.uid, 2) && !exceeds(0..=u32::MAX, 1) {
+    let own = || spec.user.uid..=spec.user.uid;
+    if !exceeds(own(), ASSURED_PARTS) || (!exceeds(own(), 2) && !exceeds(0..=u32::MAX, 1)) {
         return Ok(());
     }
     let Some(parent) = spec.parent.map(|parent| &queue.jobs[&parent]) else {

@@ -58,6 +58,18 @@ impl Monitor {
             };
             match self.propose_for(by, Ask::Submit(submit.clone(), ids)).await? {
                 Reply::NeedsIds => {}
+                reply @ Reply::Submitted(_)
+                    if submit.spec.batch.is_some() && matches!(ids, JobIds::Announced { .. }) =>
+                {
+                    // An announced id may never have been given. This is proof that it was, so that a loss of the job is
+                    // reported. The job is queued whether or not the storage nodes answer.
+                    _ = timeout(
+                        limit / 2,
+                        self.storage.ask(NamesRequest::Introduce(self.introduction(None))),
+                    )
+                    .await;
+                    return Ok(reply);
+                }
                 reply => return Ok(reply),
             }
         }

@@ -11,6 +11,7 @@ pub(crate) mod ending;
 pub(crate) mod environments;
 mod experience;
 pub(crate) mod history;
+mod loss;
 mod lost_on;
 mod members;
 mod moving;
@@ -394,7 +395,7 @@ impl RackState {
                     members.begin_era(began, now);
                     members.raise_version(high_water.version);
                     queue.rack_version = members.view.version;
-                    queue.begin_era(began);
+                    queue.begin_era(began, now);
                 }
             }
             Command::RaiseVersion { as_of, .. } if as_of != known.epoch => {}
@@ -466,7 +467,7 @@ impl RackState {
                 *era = next;
                 let began = Timestamp(next.saturating_mul(1000));
                 members.begin_era(began, now);
-                queue.begin_era(began);
+                queue.begin_era(began, now);
             }
             Command::Start(grant) => queue.start(now, grant, members)?,
             Command::Fail { jobs, outcome } => queue.fail_queued(now, jobs, &outcome),

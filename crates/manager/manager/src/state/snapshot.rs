@@ -44,6 +44,7 @@ impl RackState {
             checkpoints: queue.checkpoints.clone(),
             receipts: receipts.clone(),
             doubt: queue.doubt,
+            loss: queue.loss,
         }
     }
 
@@ -56,6 +57,7 @@ impl RackState {
             last_starts: state.last_starts.into_iter().map(|start| (start.0.name, start)).collect(),
             checkpoints: state.checkpoints,
             doubt: state.doubt,
+            loss: state.loss,
             rack_version: state.members.view.version,
             ..Queue::default()
         };

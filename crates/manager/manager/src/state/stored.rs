@@ -53,6 +53,16 @@ pub struct State {
     pub receipts: Receipts,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub doubt: Doubt,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss: Option<Loss>,
+}
+
+/// The latest time that the log may have lost its end.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The last job that the log still had.
+    pub after: JobId,
+    pub noticed: Timestamp,
 }
 
 /// The answers to the latest requests that had a [`Ticket`](sk_protocol::manager::Ticket).

@@ -87,6 +87,18 @@ fn one_user_cannot_fill_the_queue() {
 }
 
 #[test]
+fn two_users_cannot_keep_a_third_out_of_the_queue() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    let mut fill = |uid, tasks| {
+        let mut spec = array(tasks, Some(1));
+        spec.user.uid = uid;
+        (0..).take_while(|_| rack.try_submit(spec.clone()).is_ok()).count() * tasks as usize
+    };
+    let queued = [1, 2, 3].map(|uid| [10_000, 100].map(|tasks| fill(uid, tasks)).iter().sum::<usize>());
+    assert_eq!(queued, [ACTIVE_JOBS_MAX / 2, ACTIVE_JOBS_MAX / 2, 200]);
+}
+
+#[test]
 fn a_full_queue_refuses_no_child_of_a_running_job() {
     let mut rack = Rack::new(1, &[8, 8, 8]);
     let parent = rack.submit(attached(1, 1));

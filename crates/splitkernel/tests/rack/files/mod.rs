@@ -45,7 +45,7 @@ use sk_testkit::{Rack, Running};
 const PUPPET: [&str; 4] = ["python3", "-u", "-c", include_str!("puppet.py")];
 
 /// A figure of the names group's leader's.
-fn names_detail(rack: &Rack, name: &str) -> u64 {
+pub fn names_detail(rack: &Rack, name: &str) -> u64 {
     let nodes = rack.json("nodes");
     nodes.as_array().unwrap().iter().filter_map(|node| node["details"][name].as_u64()).sum()
 }

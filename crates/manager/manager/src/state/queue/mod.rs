@@ -78,6 +78,7 @@ pub struct Queue {
     pub(crate) history: History,
     pub(super) unarchived: Unarchived,
     pub(crate) doubt: Doubt,
+    pub(super) loss: Option<super::stored::Loss>,
     /// The jobs that have been given a node, and have yet to begin there.
     pub(super) yet_to_begin: BTreeSet<JobId>,
     /// A copy of the view's.
@@ -363,7 +364,8 @@ impl Queue {
     }
 
     /// The lost part of the log may have given out ids, and let jobs begin.
-    pub(super) fn begin_era(&mut self, began: Timestamp) {
+    pub(super) fn begin_era(&mut self, began: Timestamp, now: Timestamp) {
+        self.note_loss(now);
         self.last_of_earlier_eras = self.last_job;
         self.forget_all_checkpoints();
         self.last_job.0 = leap(self.last_job.0, began);
