@@ -156,6 +156,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [read-from-an-uncached-mount](bugs/read-from-an-uncached-mount.md): a `read` from mergerfs or the like succeeded, and left zeros in the buffer
 - [patches-changed-other-bytes](bugs/patches-changed-other-bytes.md): a mapping's patch changed sizes, missed races and filled the room for names
 - [folder-rename-hid-lost-stores](bugs/folder-rename-hid-lost-stores.md): on a login machine, a folder was renamed into place although its files had lost stores
+- [old-managers-lost-jobs-in-silence](bugs/old-managers-lost-jobs-in-silence.md): nothing told the operator which jobs old disks had lost.
 - [changes-that-missed-mappings](bugs/changes-that-missed-mappings.md): unlocks, truncations, holes and synced appends did not reach other nodes' mappings
 - [truncate-of-dev-stdout](bugs/truncate-of-dev-stdout.md): `truncate(2)` of `/dev/stdout`, and some paths through `/proc`, emptied a job's output
 - [resume-cut-synced-output](bugs/resume-cut-synced-output.md): a resume cut off output that another machine had synced
@@ -255,6 +256,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [cancelling-after-the-queues-fixes](bugs/cancelling-after-the-queues-fixes.md): the queue's fixes made `scancel` miss some jobs, and a step kill its job
 - [variables-after-a-move](bugs/variables-after-a-move.md): a step that began after a move was given its job's old node list
 - [repeated-lines-among-others](bugs/repeated-lines-among-others.md): with `--open-mode=truncate`, a resume repeated lines in a shared output file
+- [snapshot-kept-dead-bytes](bugs/snapshot-kept-dead-bytes.md): bytes that had died before a snapshot were not freed on full disks.
+- [drain-counted-on-old-capacities](bugs/drain-counted-on-old-capacities.md): a storage node could be drained though the other disks had filled since they joined.
+- [sparse-file-barred-overwrites](bugs/sparse-file-barred-overwrites.md): a limit below a very sparse file made every overwrite give `EDQUOT`.
 - [a-snapshot-missed-a-waiting-write](bugs/a-snapshot-missed-a-waiting-write.md): a snapshot lacked a write that had waited for a buffer
 - [promises-under-moves](bugs/promises-under-moves.md): the tests under moves were ignored, and hid two bugs
 - [counts-across-a-move](bugs/counts-across-a-move.md): counts, CPU limits, timer ids and epoll edges began again at a move
@@ -412,6 +416,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
 - [set-id-bits-outlived-a-write](bugs/set-id-bits-outlived-a-write.md): a write left set-id bits that another machine had set, and so did `fallocate` in `/tmp`
 - [revocations-were-lost](bugs/revocations-were-lost.md): a revoked credential worked again after `recover`
+- [revoked-credential-kept-its-visits](bugs/revoked-credential-kept-its-visits.md): a shell from `srun --jobid` outlived the revocation of its credential.
+- [users-crowd-each-other-out](bugs/users-crowd-each-other-out.md): two users could keep everybody out of the queue. Ports, CPUs and `drain` stay open.
 - [cut-off-node-missed-revocations](bugs/cut-off-node-missed-revocations.md): a compute node that heard no manager went on serving a revoked user.
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB
 - [a-job-took-every-port](bugs/a-job-took-every-port.md): a job that bound every port had its node fenced
