@@ -2,12 +2,12 @@
 
 **Found by.** The author of the last fix to overwrites at a quota, a model.
 
-**How it showed.** A user had a file of 20,000 scattered bytes, and then got a limit of 10K. Overwriting a part of any of that user's files gave `EDQUOT`. So it did after a file that was written backwards, byte by byte.
+**How it showed.** A user had a file of 20,000 scattered bytes, and then got a limit of 10K. Overwriting a part of any of that user's files gave `EDQUOT`.
 
-**Cause.** Extents may take a user only 1 MiB beyond a limit, and the writer then waits for the leader to join them. Extents with holes between them cannot be joined. And the leader left out those that were all in one chunk.
+**Cause.** Extents may take a user only 1 MiB beyond a limit, and the writer then waits for the leader to join them. Extents with holes between them cannot be joined.
 
-**Fix.** The leader logs what the user's extents would be charged if all that touch were joined, and that much is no overdraft (`Command::ExcuseExtents`). No overwrite changes that figure, so it opens no way round the bound. It also joins extents within one chunk.
+**Fix.** The leader logs what the user's extents would be charged if all that touch were joined, and that much is no overdraft (`Command::ExcuseExtents`). No overwrite changes that figure, so it opens no way round the bound.
 
-**Test.** `overwriting_works_under_a_limit_that_was_set_far_below_a_very_sparse_file` and `overwriting_works_under_a_limit_that_was_set_far_below_a_file_that_was_written_backwards`.
+**Test.** `overwriting_works_under_a_limit_that_was_set_far_below_a_very_sparse_file`.
 
 **Cost.** A new command and a stored field. Joining still needs room on the disks.

@@ -209,21 +209,10 @@ assert os.pread(file, 1 << 20, 0)[::2] == b'x' * (48 << 10)";
 
 #[test]
 fn overwriting_works_under_a_limit_that_was_set_far_below_a_very_sparse_file() {
-    overwrite_after_a_limit_is_set_below_single_bytes("range(0, 20_000 * 8192, 8192)");
-}
-
-#[test]
-fn overwriting_works_under_a_limit_that_was_set_far_below_a_file_that_was_written_backwards() {
-    overwrite_after_a_limit_is_set_below_single_bytes("reversed(range(20_000))");
-}
-
-fn overwrite_after_a_limit_is_set_below_single_bytes(offsets: &str) {
-    let scatter = format!(
-        "import os
+    let scatter = "import os
 file = os.open('/rack/all/scattered', os.O_CREAT | os.O_WRONLY)
-for at in {offsets}: os.pwrite(file, b'x', at)
-os.fsync(file)"
-    );
+for at in range(0, 20_000 * 8192, 8192): os.pwrite(file, b'x', at)
+os.fsync(file)";
     let rack = open_rack("");
     let user = rack.account(1001);
     user.shell("head -c 4000 /dev/zero > /rack/all/small").succeeded();

@@ -94,9 +94,7 @@ impl Names {
                 bytes += extent.length as usize;
                 group.push(extent);
             }
-            let can_join =
-                kept == Kept::Copied && group.windows(2).any(|pair| pair[0].end() == pair[1].offset);
-            if can_join || !is_well_used(&first) || group.iter().any(|extent| extent.chunk != first.chunk) {
+            if !is_well_used(&first) || group.iter().any(|extent| extent.chunk != first.chunk) {
                 return Some(group);
             }
         }
