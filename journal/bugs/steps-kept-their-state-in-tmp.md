@@ -11,3 +11,6 @@
 **Test.** `emptying_tmp_makes_no_step_take_an_earlier_number`, which now empties every temporary folder, `a_step_starts_under_a_umask_that_forbids_writing` and `a_moved_job_over_its_quota_starts_a_step`. Their scripts failed before.
 
 **Cost.** One more inode and one more mount for each job (not timed).
+
+**An independent test of the fix, by a model,** found two regressions. A child job knew its head from a variable, so a task that was given the script's environment began at step 0 again. A lock in the file now says that.
+And the file was private to the job's user, so `srun` failed once root's job had dropped its rights. CI's audit found a third: a new `srun` failed on a node of the last release, which has no such path.

@@ -45,7 +45,7 @@ pub use bounds::cgroup::delegated_cgroup;
 pub use bounds::priority::may_raise_priority;
 pub use bounds::process_table::STEP_THREAD_PREFIX;
 pub use init::{check_outlasts_job, is_job_terminating, job_visit};
-pub use program::{FileNaming, HEAD_VARIABLE, inherit_from_caller};
+pub use program::{FileNaming, inherit_from_caller};
 pub use shim::job_shim;
 use sk_protocol::job::User;
 pub use sk_sys::socket_list::can_list_sockets;

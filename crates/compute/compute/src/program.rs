@@ -11,8 +11,6 @@ use sk_protocol::job::{
     ArrayTask, CLUSTER_NAME, DEFAULT_PARTITION, JobSpec, Limit, Program, Tasks, Timestamp, VirtualNode,
 };
 
-/// On a job's other nodes, where its tasks run as child jobs, `srun` sets this to its id.
-pub const HEAD_VARIABLE: &str = "SPLITKERNEL_HEAD_JOB_ID";
 pub const LIMITS: [(Limit, Resource); 5] = [
     (Limit::CoreSize, Resource::Core),
     (Limit::CpuTime, Resource::Cpu),
@@ -99,7 +97,6 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         program.set_variable(key, value.map(|value| value.replace('\0', "")));
     }
     program.set_variable("SPLITKERNEL_CONTAINER_IMAGE", program.image.clone());
-    program.set_variable(HEAD_VARIABLE, None::<&str>);
     // The caller's own temporary folder is not in the job's `/tmp`, and anywhere else is read-only.
     program.environment.retain(|(key, value)| key != "TMPDIR" || !is_below_host_tmp(Path::new(value)));
 }

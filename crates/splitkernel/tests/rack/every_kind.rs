@@ -2,7 +2,7 @@
 
 use sk_testkit::{Rack, Running, wait_until};
 
-use crate::storage::{HOME_INODES, SCRATCH_SUBFOLDERS, names_leader, stored_inodes};
+use crate::storage::{HOME_INODES, SCRATCH_ENTRIES, names_leader, stored_inodes};
 
 /// Has the job add to its `/tmp` and check all that it holds.
 #[track_caller]
@@ -32,7 +32,7 @@ fn shared_sealed_mapped_and_scratch_data_outlive_a_memory_node_and_then_a_storag
     job.write_line("rest");
     let made: u64 = job.read_line().parse().unwrap();
     wait_until("the storage nodes have every name", || {
-        stored_inodes(&rack) == before + made + SCRATCH_SUBFOLDERS
+        stored_inodes(&rack) == before + made + SCRATCH_ENTRIES
     });
     job.finish().succeeded();
     wait_until("the memory is reclaimed", || rack.used_bytes("memory") == 0);

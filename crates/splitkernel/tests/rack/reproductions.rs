@@ -62,6 +62,16 @@ fn a_refused_write_is_not_read_on_its_node() {
 }
 
 #[test]
+fn a_nested_step_with_the_scripts_variables_gets_a_number_of_its_own() {
+    assert_holds("step_with_the_scripts_variables_erases_an_earlier_steps_output");
+}
+
+#[test]
+fn a_step_starts_once_roots_job_has_dropped_its_rights() {
+    assert_holds("srun_fails_once_roots_job_drops_its_rights");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

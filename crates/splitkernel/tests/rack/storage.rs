@@ -123,8 +123,8 @@ fn is_intact(rack: &Rack, node: &str) -> bool {
 
 /// A rack's first job makes the folder of homes, and its user's.
 pub const HOME_INODES: u64 = 2;
-/// A job's `/tmp` and `/var/tmp`, within its scratch folder.
-pub const SCRATCH_SUBFOLDERS: u64 = 2;
+/// A job's `/tmp`, `/var/tmp` and file of steps, within its scratch folder.
+pub const SCRATCH_ENTRIES: u64 = 3;
 
 pub fn stored_inodes(rack: &Rack) -> u64 {
     let nodes = rack.json("nodes");

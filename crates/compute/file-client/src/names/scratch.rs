@@ -142,7 +142,7 @@ impl ScratchFolders {
     pub async fn create(&self, attempt: AttemptId, user: &User, entries: &[(&str, FileKind)]) -> Result<()> {
         let folder = self.session.make_scratch(attempt, user.uid, user.gid).await?;
         for &(name, kind) in entries {
-            let mode = if kind == FileKind::Directory { 0o1777 } else { 0o600 };
+            let mode = if kind == FileKind::Directory { 0o1777 } else { 0o666 };
             let inode = NewInode::new(kind, mode, user.uid, user.gid);
             self.session
                 .change(Change::Create { parent: folder, name: name.as_bytes().into(), inode })

@@ -3,7 +3,7 @@
 use sk_testkit::{Rack, wait_until};
 
 use super::Puppet;
-use crate::storage::{HOME_INODES, SCRATCH_SUBFOLDERS, stored_inodes};
+use crate::storage::{HOME_INODES, SCRATCH_ENTRIES, stored_inodes};
 
 #[test]
 fn names_in_tmp_do_not_wait_for_storage_nodes() {
@@ -33,7 +33,7 @@ fn a_large_tmp_moves_to_storage_nodes_unnoticed_and_is_reclaimed() {
     let mut job = rack.spawn("-c 2", &["python3", "-u", "-c", include_str!("scratch.py")]);
     let made: u64 = job.read_line().parse().unwrap();
     wait_until("the storage nodes have every name", || {
-        stored_inodes(&rack) == before + made + SCRATCH_SUBFOLDERS
+        stored_inodes(&rack) == before + made + SCRATCH_ENTRIES
     });
     job.write_line("go on");
     job.finish().succeeded();

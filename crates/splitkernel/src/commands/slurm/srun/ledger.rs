@@ -9,16 +9,21 @@ use std::io;
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, fcntl};
 use sk_protocol::compute::STEPS_PATH;
+use sk_protocol::ids::JobId;
 
 /// A job that began before its rack was upgraded to protocol 14 keeps the file here.
 const OLDER_FOLDER: &str = "/tmp/.srun";
 /// Room for a node's turn and all its CPUs.
 const BYTES_PER_NODE: usize = 1 << 20;
+/// Beyond all nodes' bytes.
+const HEADS_OFFSET: usize = 1 << 40;
 
 /// What a step can lock. A `node` is an index into the job's nodes.
 #[derive(Clone, Copy)]
 pub enum Entry {
     Count,
+    /// On a job's other nodes its tasks run as child jobs, whose `srun` holds this to say whose they are.
+    Head(JobId),
     /// The right to collect a node's CPUs.
     Turn {
         node: usize,
@@ -35,7 +40,9 @@ pub struct Ledger(File);
 impl Ledger {
     pub fn open() -> io::Result<Self> {
         match File::options().write(true).open(STEPS_PATH) {
-            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::NotFound) =>
+            {
                 fs::create_dir_all(OLDER_FOLDER)?;
                 File::options().create(true).append(true).open(format!("{OLDER_FOLDER}/steps"))
             }
@@ -50,6 +57,14 @@ impl Ledger {
         let number = self.0.metadata()?.len();
         self.0.set_len(number + 1)?;
         Ok(number as u32)
+    }
+
+    /// The job of whose step this one is a part, if any.
+    pub fn head(&self) -> io::Result<Option<JobId>> {
+        let mut found = libc::flock { l_len: 0, ..Entry::Head(JobId(0)).lock() };
+        fcntl(&self.0, FcntlArg::F_OFD_GETLK(&mut found))?;
+        Ok((i32::from(found.l_type) != libc::F_UNLCK)
+            .then(|| JobId(found.l_start as u64 - HEADS_OFFSET as u64)))
     }
 
     pub fn lock(&self, entry: Entry) -> io::Result<()> {
@@ -69,6 +84,7 @@ impl Entry {
     fn lock(self) -> libc::flock {
         let offset = match self {
             Self::Count => 0,
+            Self::Head(job) => HEADS_OFFSET + job.0 as usize,
             Self::Turn { node } => 1 + node * BYTES_PER_NODE,
             Self::Cpu { node, cpu } => 2 + node * BYTES_PER_NODE + cpu,
         };

@@ -5,18 +5,12 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
-use sk_compute::HEAD_VARIABLE;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::JobId;
 
 use super::ledger::Ledger;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-
-/// The job of whose step this one is a part, if any.
-pub fn head() -> Option<JobId> {
-    std::env::var(HEAD_VARIABLE).ok()?.parse().ok().map(JobId)
-}
 
 /// Runs an empty step on the job's first node, which uses up a number. It waits while the job is paused, or the managers
 /// are out of reach. If the job ends, so do we.
@@ -47,8 +41,9 @@ fn next_from(head: JobId) -> Result<u32> {
 }
 
 pub fn next() -> Result<u32> {
-    match head() {
+    let ledger = Ledger::open()?;
+    match ledger.head()? {
         Some(head) => next_from(head),
-        None => Ok(Ledger::open()?.count_step()?),
+        None => Ok(ledger.count_step()?),
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use sk_compute::{FileNaming, HEAD_VARIABLE, STEP_THREAD_PREFIX};
+use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
 use sk_protocol::compute::{ComputeRpc, JOB_COMMANDS_DIR};
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use self::streams::Streams;
 use self::tasks::Children;
 use super::cpus::{self, Claim};
+use super::ledger::{Entry, Ledger};
 use super::numbers;
 use crate::commands::slurm::fields::nodes_of;
 use crate::job::Queue;
@@ -149,8 +150,9 @@ impl Step {
         program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_"));
         part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
         program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
+        let ledger = Ledger::open()?;
         if !is_first {
-            program.set_variable(HEAD_VARIABLE, part.head.map(|head| head.to_string()));
+            part.head.map(|head| ledger.lock(Entry::Head(head))).transpose()?;
             // This node has temporary folders of its own.
             if program.variable("TMPDIR").is_some_and(|folder| std::fs::create_dir_all(folder).is_err()) {
                 program.set_variable("TMPDIR", Some("/tmp"));
@@ -232,7 +234,7 @@ impl Step {
         } else if job.node != job.first_node {
             set(&["JOB_NODELIST", "NODELIST"], &NodeList(job.nodes.clone()));
         }
-        Ok(Part { number, head: numbers::head().or(Some(job.id)), nodes, variables })
+        Ok(Part { number, head: Ledger::open()?.head()?.or(Some(job.id)), nodes, variables })
     }
 
     /// Chooses again if a node's drain has begun meanwhile. The job's own nodes need no claim.
