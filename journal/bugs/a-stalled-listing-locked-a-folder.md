@@ -20,3 +20,6 @@ Linux does not say who holds a lock, so to go by the waiter alone would kill any
 Having the supervisor make each listing would not do, since a write and an `unlink` lock the folder as well. A mount for each user would give each its own locks, but the file client knows only one kernel copy of a file.
 
 **Cost.** A thread in each shim, with at most 1% of a CPU up to a few hundred threads. At first it [killed honest jobs](starved-job-taken-for-hostile.md) on a starved host.
+
+**A hang of its test.** `a_job_that_keeps_a_listings_page_locked_is_killed_once_its_node_waits_for_it` once hung on an overloaded host. Its program kept the first fault that it could take, which need not be the listing's.
+A job that holds no lock is never killed. The program now passes other faults on. That cause is from reading: the hang was not repeated.

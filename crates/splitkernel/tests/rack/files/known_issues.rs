@@ -123,3 +123,12 @@ fn a_refusal_by_a_quota_delays_no_other_user_in_that_folder() {
     }
     must_fail_with("it waited", || assert!(longest < Duration::from_secs(1), "it waited {longest:?}"));
 }
+
+#[test]
+fn getcwd_follows_a_folder_that_another_node_has_renamed() {
+    let (_rack, mut worker, mut other) = Puppet::pair();
+    worker.run("mkdir('old'); chdir('old')");
+    other.run("rename('old', 'new')");
+    let path = worker.ask("getcwd()");
+    must_fail_with("/rack/old", || assert_eq!(path, "'/rack/new'"));
+}

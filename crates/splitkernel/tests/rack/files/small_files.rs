@@ -5,7 +5,7 @@ use sk_testkit::{Rack, wait_until};
 use super::full_rack::fill;
 use super::{Puppet, names_detail, names_requests};
 
-/// How many requests the kernel has sent the monitor's file client. Each is one `read` of its threads, which make one more for a writer's `close`.
+/// How many requests the kernel has sent the monitor's file client. Each is one `read` of its threads.
 fn fuse_requests(monitor: u32) -> u64 {
     let threads = std::fs::read_dir(format!("/proc/{monitor}/task")).unwrap().flatten();
     let reads = |thread: std::fs::DirEntry| {
@@ -93,7 +93,7 @@ fn a_small_file_is_made_as_tar_does_in_a_dozen_requests_and_a_share_of_a_log_ent
     job.run("make = lambda name: (f := open(name, O_CREAT | O_EXCL | O_WRONLY, 0o600), write(f, b'x' * 100), utime(f, (1, 1)), fchmod(f, 0o644), close(f))");
     let requests =
         requests_for(rack.pid("compute-0"), &mut job, "[(make(f'a{n}'), stat(f'a{n}')) for n in range(500)]");
-    assert!(requests < 500 * 13, "{requests} requests for 500 files");
+    assert!(requests < 500 * 12, "{requests} requests for 500 files");
     let entries = log_entries_for(&rack, &mut job, "[make(f'b{n}') for n in range(1000)]");
     assert!(entries < 300, "{entries} log entries for 1,000 files");
     let entries =
