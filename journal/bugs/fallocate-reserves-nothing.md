@@ -10,6 +10,9 @@
 
 **Test.** `fallocate_refuses_more_than_the_rack_has_free`
 
+**A flaw in that fix.** An independent test of it, by a model, found that the call hung if another machine truncated the file during the check. The check lent the inode's lock to a task that waited for the kernel's size to fall,
+which it cannot within a `fallocate`. It now waits as the rest of that call does (`fallocate_returns_although_another_node_truncates_during_its_check_for_room`).
+
 **Cost.** One round trip for such a call. A refusal takes 4 s, unless the size exceeds the whole rack's.
 
 **What stays.** Nothing is reserved. `fallocate` promises that no write to the range fails for lack of room, but a chunk is never changed, so each overwrite needs new room, and a snapshot keeps the old. No finite reservation covers that.

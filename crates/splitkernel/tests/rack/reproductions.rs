@@ -57,6 +57,11 @@ fn a_moved_job_over_its_quota_starts_a_step() {
 }
 
 #[test]
+fn fallocate_returns_although_another_node_truncates_during_its_check_for_room() {
+    assert_holds("fallocate_hangs_if_another_node_truncates_during_its_check");
+}
+
+#[test]
 fn a_refused_write_is_not_read_on_its_node() {
     assert_holds("refused_write_is_read_on_its_node");
 }

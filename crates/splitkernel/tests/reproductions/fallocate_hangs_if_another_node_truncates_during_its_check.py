@@ -2,8 +2,6 @@
 """W1: unchanged programs run as on one ordinary machine. No node fails here.
 
 A job writes to a file, and asks `fallocate` for more than is free. Another machine truncates the file meanwhile. The call never returns.
-Cause, by reading: `serve_fallocate` (file-client/src/kernel/contents.rs) lends the inode's lock while it checks for room. The guard
-of the file's size borrows it, and waits for the kernel's size to fall, which it cannot during a `fallocate`.
 Right: the call gives ENOSPC after 4 s. CONTROL=1 leaves the truncation out."""
 
 import os

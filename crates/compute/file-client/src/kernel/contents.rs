@@ -353,22 +353,24 @@ impl Volume {
         let growth = (!mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).then_some(growth);
         let work = async move |client: Arc<Client>| {
             let _locked = Gate::note_locked(&file.inode);
-            let stored = file.inode.state.lock().visible_attributes().stored_bytes;
-            let needed = (range.end - range.start).saturating_sub(stored);
-            if needed > UNCHECKED_ALLOCATION_BYTES && !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
-                KernelCache::lend_lock_during(&file.inode, client.session.check_room_for(needed)).await?;
-            }
             if clears_set_id
                 && let known = client.namespace.fetch_attributes(&file.inode).await?
                 && known.mode != known.mode_without_set_id()
             {
                 clear_set_id(&client, &file.inode).await?;
             }
-            let punching =
-                async { if punches { client.writer.punch(&file, range.clone()).await } else { Ok(()) } };
+            let allocation = async {
+                let stored = file.inode.state.lock().visible_attributes().stored_bytes;
+                let needed = (range.end - range.start).saturating_sub(stored);
+                if needed > UNCHECKED_ALLOCATION_BYTES && !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE)
+                {
+                    client.session.check_room_for(needed).await?;
+                }
+                if punches { client.writer.punch(&file, range.clone()).await } else { Ok(()) }
+            };
             if growth.is_some() {
                 let extension = async {
-                    punching.await?;
+                    allocation.await?;
                     client.committer.sync(&file).await?;
                     file.inode.state.lock().kernel_size.let_grow(range.end);
                     let change = client.namespace.extend(&file.inode, range.end);
@@ -378,7 +380,7 @@ impl Volume {
                 client.committer.resize(&file.inode, Resize::Extension, extension).await?;
             } else {
                 // It may be waiting for the mapping of a node whose change of size waits for this lock.
-                KernelCache::lend_lock_during(&file.inode, punching).await?;
+                KernelCache::lend_lock_during(&file.inode, allocation).await?;
             }
             let promise = prepare_answer(&client, &file, None, growth).await;
             if growth.is_some() {
