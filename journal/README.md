@@ -501,6 +501,14 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [killed-at-the-old-limit](bugs/killed-at-the-old-limit.md): a job was killed at its old time limit after an extension had been confirmed
 - [urgent-job-never-started](bugs/urgent-job-never-started.md): an urgent job never started, or kept others suspended for nothing
 - [sigwait-got-the-wrong-signals](bugs/sigwait-got-the-wrong-signals.md): `sigwait` got a `SIGCHLD` that Linux drops, and `sigtimedwait` missed others
+- [upgrade-stranded-a-suspended-job](bugs/upgrade-stranded-a-suspended-job.md): a suspended job waited for ever after an upgrade of the C library, and ended if its program was overwritten
+- [arrival-marked-a-neighbours-file-deleted](bugs/arrival-marked-a-neighbours-file-deleted.md): an arriving job made a neighbour's program look deleted
+- [move-merged-hard-links](bugs/move-merged-hard-links.md): a move gave a program the name of its hard link
+- [move-made-the-script-new](bugs/move-made-the-script-new.md): a move made a job's script newer than its results
+- [undo-left-a-new-ctime](bugs/undo-left-a-new-ctime.md): undoing a write left a new `ctime`
+- [resume-repeated-a-line-of-equal-length](bugs/resume-repeated-a-line-of-equal-length.md): a resumed job repeated another's line of the same length
+- [trial-hid-a-socket](bugs/trial-hid-a-socket.md): a suspension that was called off hid a socket in `/tmp`
+- [move-repeated-a-listing](bugs/move-repeated-a-listing.md): a move repeated a listing in `/dev/shm`
 - [freeze-gave-away-an-awaited-signal](bugs/freeze-gave-away-an-awaited-signal.md): a signal that came during a checkpoint killed a process that awaited it with `sigwait`
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced

@@ -458,6 +458,17 @@ PROMISE(an_ignored_timers_first_signal_cuts_no_call_short_beside_another_thread)
         })) == 0);
 }
 
+PROMISE(an_ignored_timer_from_before_an_execve_cuts_no_call_short) {
+    if (argument) {
+        start_thread(keep_masking, NULL);
+        CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){0}, 1, 50) == 0);
+        return;
+    }
+    signal(SIGALRM, SIG_IGN);
+    for (int round = 0; round < 20; round++)
+        CHECK(status_of(IN_CHILD(ualarm(40000, 0); CHECK(execl("/proc/self/exe", "child", __func__, "again", NULL) == 0))) == 0);
+}
+
 PROMISE(an_ignored_sigio_cuts_no_call_short_beside_another_thread) {
     signal(SIGIO, SIG_IGN);
     for (double end = now() + (on_rack() ? 60 : 0.5); now() < end;)

@@ -20,20 +20,23 @@ pub async fn open_checkpoint(
     job: &Job,
 ) -> anyhow::Result<Option<(Source, Option<CheckpointFolder>)>> {
     let has_private_network = job.spec.batch.as_ref().is_some_and(|batch| batch.private_network);
-    let folder = match job.arrival {
+    let (folder, overwritten) = match job.arrival {
         Arrival::Start => return Ok(None),
         Arrival::Trial { folder } => {
             let (path, generation) = (checkpoint_path(monitor, folder), Some(Generation::PINNED));
-            return Ok(Some((Source { path, generation, is_trial: true, has_private_network }, None)));
+            return Ok(Some((
+                Source { path, generation, is_trial: true, overwritten: Vec::new(), has_private_network },
+                None,
+            )));
         }
         Arrival::Move => {
             monitor.files.share_scratch(job.node.memory_id()).await.context("its checkpoint is gone")?;
-            CheckpointFolder::adopt(&monitor.files, job.node.memory_id())
+            (CheckpointFolder::adopt(&monitor.files, job.node.memory_id()), Vec::new())
         }
         Arrival::Restore { from, .. } => restoring::claim(monitor, job, from).await?,
     };
     let (path, generation) = (folder.path(monitor), job.earlier.get().and_then(|it| it.generation));
-    Ok(Some((Source { path, generation, is_trial: false, has_private_network }, Some(folder))))
+    Ok(Some((Source { path, generation, is_trial: false, overwritten, has_private_network }, Some(folder))))
 }
 
 /// A trial always fails here, and is stopped as completed if the job could be rebuilt.
@@ -71,7 +74,9 @@ pub async fn take_over(
     }
     if let Some(progress) = job.earlier.get() {
         // The job has executed its programs again, so from here on the file client gives it no later version's pages.
-        restoring::check_code(monitor, job, progress).await?;
+        if let Some(reason) = monitor.files.find_overwritten(&progress.code).await? {
+            bail!(reason);
+        }
     }
     if output::is_rewritten(job_files, job).await? {
         return Err(restoring::give_up(job, "its output file has been rewritten since its checkpoint"));

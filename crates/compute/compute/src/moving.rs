@@ -137,8 +137,21 @@ pub async fn save_ahead(
     Ok(())
 }
 
-pub async fn drain_frozen_output(job: &Job) -> anyhow::Result<OutputMark> {
-    FileClient::unless_held_up(async { Ok(job.drain_output().await) }).await
+pub async fn drain_frozen_output(job: &Job, running: &Running) -> anyhow::Result<OutputMark> {
+    let draining = async {
+        let mut mark = job.drain_output().await;
+        for span in &mut mark.spans {
+            // Another job may have emptied the file, and printed just as much.
+            if let Some(span) = span
+                && !span.is_shared()
+                && running.files.is_output_replaced(span.inode, span.end).await?
+            {
+                span.own_bytes = 0;
+            }
+        }
+        Ok(mark)
+    };
+    FileClient::unless_held_up(draining).await
 }
 
 async fn save(
@@ -158,13 +171,13 @@ async fn save(
     running.shim.flush().await?;
     let flushed = began.elapsed();
     let freeze = async {
-        let held = running.shim.save(checkpoint_path(monitor, checkpoint)).await??;
+        let held = running.shim.save(checkpoint_path(monitor, checkpoint), false).await??;
         if let Some(generation) = generation {
             running.shim.order(FreezerOrder::Keep(generation)).await?;
         }
         job.clock.set_running(false);
         let saved = began.elapsed();
-        anyhow::Ok((held, saved, drain_frozen_output(job).await?))
+        anyhow::Ok((held, saved, drain_frozen_output(job, running).await?))
     };
     let (held, saved, output_mark) = files.sparing_scratch(job.node.attempt, freeze).await?;
     let shared = FileClient::unless_held_up(files.save_shared_files(&running.files, false));

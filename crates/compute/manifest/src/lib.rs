@@ -52,6 +52,9 @@ pub struct Manifest {
     /// What times(2) would have returned, at the moment of `clocks`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ticks: Option<u64>,
+    /// When its first node wrote its script, since 1970. The shim fills this in.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub script_time: Option<Duration>,
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.
@@ -83,6 +86,7 @@ pub struct Seed {
     pub pids: BTreeSet<Pid>,
     pub clocks: Clocks,
     pub container_image: Option<u64>,
+    pub script_time: Option<Duration>,
 }
 
 /// Why a job was not described. It has come to no harm.
@@ -118,6 +122,7 @@ impl Manifest {
             pids: pids.collect(),
             clocks: self.clocks,
             container_image: self.container_image,
+            script_time: self.script_time,
         }
     }
 
@@ -152,10 +157,11 @@ impl Manifest {
 
     /// The inodes of `volume` that the job has open or mapped, or works in. Some may have no name left.
     pub fn held_inodes(&self, volume: Volume) -> impl Iterator<Item = u64> {
-        self.inodes.iter().filter_map(move |inode| match inode {
+        let numbers = self.inodes.iter().filter_map(move |inode| match inode {
             Inode::Stored { volume: its, number, .. } if *its == volume => Some(*number),
             _ => None,
-        })
+        });
+        BTreeSet::from_iter(numbers).into_iter()
     }
 }
 

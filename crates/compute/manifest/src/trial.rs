@@ -23,7 +23,7 @@ impl Manifest {
             if let FileKind::Socket(socket) = &mut file.kind
                 && (socket.name.is_some() || !has_private_network && socket.has_network_address())
             {
-                (socket.address, socket.state) = (None, SocketState::Unconnected);
+                (socket.address, socket.name, socket.state) = (None, None, SocketState::Unconnected);
             }
         }
     }

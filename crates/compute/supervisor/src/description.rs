@@ -1,9 +1,11 @@
 //! Writes a described job to a checkpoint file, and opens such a file in the shim that is to rebuild the job.
 
+use std::collections::HashMap;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
-use sk_manifest::{AddressSpace, Manifest, PagerState, Reader, Writer};
+use sk_manifest::{AddressSpace, InodeIndex, Manifest, PagerState, Reader, Writer};
 use sk_pager::{JobMemory, Space};
 use sk_shared_memory::SharedFiles;
 use sk_sys::agent::Agent;
@@ -18,18 +20,32 @@ pub struct Description {
     pub manifest: Manifest,
     /// One for each live process.
     spaces: Vec<(Agent, Space)>,
+    /// For each regular file that is not shared memory, a link in `/proc` that leads to it.
+    pub links: HashMap<InodeIndex, PathBuf>,
+}
+
+/// Where a checkpoint may have a copy of one of the job's files, in case that has changed since.
+pub struct Spare {
+    pub path: PathBuf,
+    /// It is known to have changed.
+    pub is_needed: bool,
 }
 
 /// A checkpoint file whose beginning has been read and checked.
 pub struct Checkpoint {
     pub pager: PagerState,
     pub manifest: Manifest,
+    pub spares: HashMap<InodeIndex, Spare>,
     pub(crate) rest: Reader,
 }
 
 impl Description {
-    pub(crate) fn new(manifest: Manifest, spaces: Vec<(Agent, Space)>) -> Self {
-        Self { manifest, spaces }
+    pub(crate) fn new(
+        manifest: Manifest,
+        spaces: Vec<(Agent, Space)>,
+        links: HashMap<InodeIndex, PathBuf>,
+    ) -> Self {
+        Self { manifest, spaces, links }
     }
 
     /// The job must have stayed frozen since it was described, and have been flushed since.
@@ -61,7 +77,7 @@ impl Checkpoint {
         }
         match class.difference_from(&manifest.class) {
             Some(difference) => Err(io::Error::other(format!("this node is of another class: {difference}"))),
-            None => Ok(Self { pager, manifest, rest: file }),
+            None => Ok(Self { pager, manifest, spares: HashMap::new(), rest: file }),
         }
     }
 

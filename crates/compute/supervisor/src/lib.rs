@@ -63,7 +63,7 @@ use sk_shared_memory::SharedFiles;
 use sk_sys::alarm::Waker;
 use sk_sys::ptrace::Tracee;
 
-pub use crate::description::{Checkpoint, Description};
+pub use crate::description::{Checkpoint, Description, Spare};
 pub use crate::filter::Extras;
 use crate::job::Job;
 use crate::pids::Pids;

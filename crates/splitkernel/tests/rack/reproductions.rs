@@ -227,6 +227,46 @@ fn a_suspension_on_a_full_rack_harms_no_job() {
 }
 
 #[test]
+fn an_arriving_job_leaves_its_neighbours_program_its_name() {
+    assert_holds("arriving_job_makes_a_neighbours_program_look_deleted");
+}
+
+#[test]
+fn a_move_keeps_the_names_of_hard_links() {
+    assert_holds("move_gives_a_program_the_name_of_its_hard_link");
+}
+
+#[test]
+fn a_resume_repeats_no_line_of_a_task_that_emptied_its_file() {
+    assert_holds("resume_repeats_the_line_of_a_task_that_emptied_its_file");
+}
+
+#[test]
+fn a_move_keeps_the_scripts_time() {
+    assert_holds("move_makes_the_script_newer_than_its_results");
+}
+
+#[test]
+fn a_write_that_a_resume_has_undone_leaves_no_new_ctime() {
+    assert_holds("resume_fails_tar_for_a_write_that_was_undone");
+}
+
+#[test]
+fn a_suspension_that_is_called_off_hides_no_socket() {
+    assert_holds("called_off_suspension_hides_a_socket_in_tmp");
+}
+
+#[test]
+fn undoing_a_touch_of_its_program_ends_no_suspended_job() {
+    assert_holds("undoing_a_touch_kills_other_jobs");
+}
+
+#[test]
+fn a_move_repeats_no_listing_in_shared_memory() {
+    assert_holds("move_repeats_a_listing_in_dev_shm");
+}
+
+#[test]
 fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
     assert_holds("sigwait_gets_a_sigchld_that_linux_drops");
 }

@@ -521,6 +521,11 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
 }
 
 #[test]
+fn an_ignored_timer_from_before_an_execve_cuts_no_call_short() {
+    holds("interruptions", "an_ignored_timer_from_before_an_execve_cuts_no_call_short");
+}
+
+#[test]
 fn under_a_filter_a_reset_costs_no_bytes_that_came_before() {
     holds("interruptions", "under_a_filter_a_reset_costs_no_bytes_that_came_before");
 }

@@ -76,13 +76,15 @@ async fn save(
     let freeze = async {
         // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
         job.drain_output().await;
-        let saved = running.shim.save(folder.path(monitor)).await??;
+        let saved = running.shim.save(folder.path(monitor), purpose == Purpose::Suspension).await??;
         let obstacle = if purpose == Purpose::Standby { &saved.standby_obstacle } else { &saved.tie_to_node };
         if let Some(obstacle) = obstacle {
             bail!(obstacle.clone());
         }
-        let (kept, output_mark) =
-            tokio::join!(running.shim.order(FreezerOrder::Keep(generation)), drain_frozen_output(job));
+        let (kept, output_mark) = tokio::join!(
+            running.shim.order(FreezerOrder::Keep(generation)),
+            drain_frozen_output(job, running)
+        );
         let mut output_mark = output_mark?;
         if purpose == Purpose::Standby {
             output_mark.fingerprint = Some(output::fingerprint(&running.files, &output_mark).await?);
@@ -109,7 +111,8 @@ async fn save(
         folders: vec![attempt, folder.name()],
         in_rack: saved.in_rack,
         in_tmp: saved.in_tmp,
-        code,
+        // A suspended job has spare copies of the code that its note lists.
+        code: if purpose == Purpose::Standby || progress.code.is_empty() { code } else { Vec::new() },
         outputs: if purpose == Purpose::Standby {
             output::printed_files(job, &output_mark)
         } else {

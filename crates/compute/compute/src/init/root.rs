@@ -4,11 +4,13 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use nix::sched::CloneFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::mount::MountFlags;
+use sk_manifest::Seed;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::storage::HOMES_NAME;
 
@@ -35,8 +37,9 @@ pub fn prepare() -> anyhow::Result<()> {
         .context("cannot mount /proc")
 }
 
-/// `saved_image` is the inode number of a resumed job's container image.
-pub fn enter(launch: &Launch, saved_image: Option<u64>) -> anyhow::Result<()> {
+/// A resumed job has a `seed`.
+pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<()> {
+    let (saved_image, script_time) = seed.map_or((None, None), |it| (it.container_image, it.script_time));
     limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
     limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
     bind(&launch.files, in_image("/rack"), Access::Writable)?;
@@ -47,7 +50,12 @@ pub fn enter(launch: &Launch, saved_image: Option<u64>) -> anyhow::Result<()> {
             format!("cannot put the rack's folder {} at {}", folder.display(), path.display())
         })?;
     }
-    launch.script.as_deref().map(add_script).transpose().context("cannot put the script in place")?;
+    launch
+        .script
+        .as_deref()
+        .map(|script| add_script(script, script_time))
+        .transpose()
+        .context("cannot put the script in place")?;
     add_files_alias(launch).context("cannot link to the rack's files")?;
     cover_proc(&launch.machine_files, launch.user.uid == 0)?;
     host::enter(launch).context("cannot give it its node's name")?;
@@ -66,10 +74,11 @@ pub fn enter(launch: &Launch, saved_image: Option<u64>) -> anyhow::Result<()> {
 }
 
 /// It is read-only, so that a script which writes beside `$0` fails, and does not lose what it wrote.
-fn add_script(script: &[u8]) -> io::Result<()> {
+fn add_script(script: &[u8], time: Option<Duration>) -> io::Result<()> {
     let path = in_image(SCRIPT_PATH);
     cover(&path.with_file_name(""), || {
         std::fs::write(&path, script)?;
+        time.into_iter().try_for_each(|time| File::open(&path)?.set_modified(UNIX_EPOCH + time))?;
         Ok(rustix::fs::chmod(&path, Mode::from_bits_truncate(0o555))?)
     })
 }

@@ -104,7 +104,9 @@ impl State {
             FreezerOrder::Describe => {
                 self.on_its_cpus(move || saving::describe(&supervisor, None).map(drop)).await??
             }
-            FreezerOrder::Save(path) => return self.save(path).await.map(Answer::Saved),
+            FreezerOrder::Save { path, with_spare_files } => {
+                return self.save(path, with_spare_files).await.map(Answer::Saved);
+            }
             FreezerOrder::DumpCore(pid) => self.dump_core(pid).await?,
             FreezerOrder::Keep(generation) => {
                 self.memory.pages().keep(generation);
@@ -135,26 +137,30 @@ impl State {
     }
 
     /// After a refusal the job runs on, unless it was suspended.
-    async fn save(&mut self, path: PathBuf) -> anyhow::Result<Result<Saved, Refusal>> {
+    async fn save(
+        &mut self,
+        path: PathBuf,
+        with_spare_files: bool,
+    ) -> anyhow::Result<Result<Saved, Refusal>> {
         let (supervisor, memory, shared_memory) =
             (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
         let (is_suspended, sampler) = (self.is_suspended, self.sampler.clone());
         let hold = self.hold.take_if(|_| !is_suspended);
         let version = self.views.borrow().version;
         let work = move || {
-            let (hold, mut description) = match is_suspended {
+            let (hold, description) = match is_suspended {
                 true => (None, supervisor.describe(saving::DESCRIPTION_TIMEOUT)?),
                 false => saving::describe(&supervisor, hold)
                     .map(|(hold, description)| (Some(hold), description))?,
             };
-            description.manifest.reduce_for_rack(version)?;
             if shared_memory.has_xattrs() {
                 let feature = "saving extended attributes in /dev/shm";
                 version.require(sk_protocol::version::Version(14), feature).map_err(Refusal::Lasting)?;
             }
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
-            saving::write(description, &memory, &shared_memory, &path).map(|saved| (hold, saved))
+            saving::write(description, &memory, &shared_memory, &path, version, with_spare_files)
+                .map(|saved| (hold, saved))
         };
         Ok(self.on_its_cpus(work).await?.map(|(hold, saved)| {
             (self.hold, self.is_suspended) = (self.hold.take().or(hold), true);

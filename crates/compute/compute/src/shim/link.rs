@@ -91,8 +91,12 @@ impl Shim {
     }
 
     /// `path` is in the sandbox. The job's output and files are the caller's to settle afterwards.
-    pub async fn save(&self, path: PathBuf) -> anyhow::Result<Result<Saved, Refusal>> {
-        match self.ask(Question::Freezer(FreezerOrder::Save(path))).await? {
+    pub async fn save(
+        &self,
+        path: PathBuf,
+        with_spare_files: bool,
+    ) -> anyhow::Result<Result<Saved, Refusal>> {
+        match self.ask(Question::Freezer(FreezerOrder::Save { path, with_spare_files })).await? {
             Answer::Saved(outcome) => Ok(outcome),
             _ => bail!(DIED),
         }

@@ -70,7 +70,10 @@ pub enum FreezerOrder {
     /// Find out whether the job could be saved, and leave it as it was.
     Describe,
     /// Freeze the job, and write its checkpoint to this file. It then stays frozen until it is resumed or killed.
-    Save(PathBuf),
+    Save {
+        path: PathBuf,
+        with_spare_files: bool,
+    },
     /// Have the memory nodes keep the pages of a job that has been saved, as they are now.
     Keep(Generation),
     Forget {
@@ -110,6 +113,8 @@ pub struct Source {
     pub generation: Option<Generation>,
     /// The original is on this node, and the copy will never run.
     pub is_trial: bool,
+    /// The inodes of the rack's files in whose place it is to get their spare copies.
+    pub overwritten: Vec<u64>,
     pub has_private_network: bool,
 }
 

@@ -20,6 +20,7 @@ mod messages;
 mod process;
 mod saving;
 mod serve;
+pub mod spare_files;
 mod start;
 mod zygote;
 

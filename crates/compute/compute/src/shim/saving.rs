@@ -3,17 +3,20 @@
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use sk_manifest::{Refusal, Volume, Writer};
 use sk_pager::JobMemory;
 use sk_protocol::codec;
+use sk_protocol::compute::SCRIPT_PATH;
+use sk_protocol::version::Version;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Description, Hold, Supervisor};
 
-use super::holdings;
 use super::messages::{Saved, Source};
+use super::{holdings, spare_files};
+use crate::sandbox::in_image;
 
 pub const FREEZE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,10 +54,19 @@ pub fn write(
     memory: &JobMemory,
     shared_memory: &JobFolder,
     path: &Path,
+    version: Version,
+    with_spare_files: bool,
 ) -> Result<Saved, Refusal> {
     let began = Instant::now();
     description.manifest.container_image = super::container_image::inode_number()?;
+    let script_time = fs::metadata(in_image(SCRIPT_PATH)).and_then(|script| script.modified());
+    description.manifest.script_time = script_time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    description.manifest.reduce_for_rack(version)?;
+    let tie_to_node = holdings::tie_to_node(&description.manifest);
     let work = || {
+        if with_spare_files && tie_to_node.is_none() {
+            spare_files::save(&description, path)?;
+        }
         shared_memory.flush();
         memory.flush_frozen()?;
         let flushed = began.elapsed();
@@ -72,8 +84,7 @@ pub fn write(
         [Volume::Rack, Volume::Tmp].map(|it| description.manifest.held_inodes(it).collect());
     let standby_obstacle =
         description.manifest.has_datagram_socket().then(|| "it has a datagram socket".into());
-    let (code, tie_to_node) =
-        (holdings::code_files(&description.manifest), holdings::tie_to_node(&description.manifest));
+    let code = holdings::code_files(&description.manifest);
     Ok(Saved { in_rack, in_tmp, code, standby_obstacle, tie_to_node })
 }
 

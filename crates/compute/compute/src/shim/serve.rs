@@ -29,7 +29,7 @@ use super::freezer::Freezer;
 use super::holdings;
 use super::inspection::{admit_visitor, answer_later};
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Source, Status, ToShim};
-use super::{container_image, saving};
+use super::{container_image, saving, spare_files};
 use crate::announcements::Announcements;
 use crate::bounds::process_table;
 use crate::bounds::sampler::Sampler;
@@ -231,6 +231,9 @@ impl Tenant {
         let shared_memory = prepared.shared_memory.open(&memory, memory_bytes);
         if let Some(checkpoint) = &mut checkpoint {
             checkpoint.restore_shared_tree(&shared_memory.files())?;
+            checkpoint
+                .spares
+                .extend(source.iter().flat_map(|it| spare_files::list(&checkpoint.manifest, it)));
             // Pid 1 reads this only once it is launched, which waits for our answer.
             let (init, mut seed) = (prepared.pid_requests.try_clone()?, checkpoint.manifest.seed());
             // After a refusal, any other job is tried again later. This one would begin again.

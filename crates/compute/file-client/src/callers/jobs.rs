@@ -1,6 +1,7 @@
 //! Which job a request comes from, how long each has waited, and which are hit when unsaved changes are lost.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::Hasher;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{FileError, Identity, InodeId, MadeNames, Place};
+use twox_hash::XxHash3_64;
 
 use crate::callers::identity::{self, thread_file};
 use crate::callers::quota::Quota;
@@ -35,8 +37,8 @@ pub struct JobRecord {
     pub parked_writes: Arc<Quota>,
     /// The shared files that it may have mapped for writing.
     pub mappable_files: Mutex<BTreeSet<InodeId>>,
-    /// For each of its output files, by inode, how much it has appended through any descriptor.
-    pub printed_bytes: Mutex<BTreeMap<u64, u64>>,
+    /// For each of its output files, by inode, how much it has appended through any descriptor, and the hash of that.
+    pub printed: Mutex<BTreeMap<u64, (u64, XxHash3_64)>>,
     pub made_names: Mutex<MadeNames>,
     /// Set while it is being moved here, and its original still holds its locks.
     pub rehearsed_stay: Mutex<Option<AttemptId>>,
@@ -64,8 +66,11 @@ struct UnheardLosses {
 }
 
 impl JobRecord {
-    pub fn note_printed(&self, file: InodeId, bytes: u64) {
-        self.printed_bytes.lock().entry(file.0).and_modify(|printed| *printed += bytes);
+    pub fn note_printed(&self, file: InodeId, data: &[u8]) {
+        if let Some((bytes, hash)) = self.printed.lock().get_mut(&file.0) {
+            *bytes += data.len() as u64;
+            hash.write(data);
+        }
     }
 
     pub fn add_unheard_loss(&self, error: FileError) {
@@ -137,7 +142,7 @@ impl Jobs {
             mappable_files: Mutex::default(),
             read_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
-            printed_bytes: Mutex::default(),
+            printed: Mutex::default(),
             made_names: Mutex::default(),
             rehearsed_stay: Mutex::default(),
             shared_locks: Mutex::default(),

@@ -64,6 +64,13 @@ pub struct FoundCheckpoint {
     spec: CheckpointSpec,
 }
 
+impl FoundCheckpoint {
+    /// Whether it can be claimed only while this file has not been overwritten.
+    pub fn needs_unchanged(&self, inode: u64) -> bool {
+        self.spec.programs.iter().any(|(program, _)| program.0 == inode)
+    }
+}
+
 impl FileClient {
     /// Bounds the time for which saving a job waits for writes to the shared files, which other machines can hold up.
     pub async fn unless_held_up<T>(saving: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {

@@ -1,10 +1,12 @@
 //! What a compute monitor sees of one job's use of files.
 
+use std::hash::Hasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sk_protocol::storage::{FileError, InodeId, MadeNames};
+use twox_hash::XxHash3_64;
 
 use crate::callers::jobs::JobRecord;
 use crate::client::Client;
@@ -74,12 +76,22 @@ impl JobFiles {
 
     /// Call it before the job runs, with the inodes of its `-o` and `-e` files.
     pub fn set_outputs(&self, inodes: &[u64]) {
-        *self.record.printed_bytes.lock() = inodes.iter().map(|&inode| (inode, 0)).collect();
+        *self.record.printed.lock() = inodes.iter().map(|&inode| (inode, Default::default())).collect();
     }
 
     /// By inode, how much it has written to its output files.
     pub fn printed_bytes(&self) -> std::collections::BTreeMap<u64, u64> {
-        self.record.printed_bytes.lock().clone()
+        self.record.printed.lock().iter().map(|(&inode, &(bytes, _))| (inode, bytes)).collect()
+    }
+
+    /// For a frozen job. Whether other bytes than those that it has printed on this node come just before the `end` of an output file.
+    ///
+    /// It reads only a short output, since a long one is unlikely to be replaced by another of the very same length.
+    pub async fn is_output_replaced(&self, inode: u64, end: u64) -> Result<bool, FileError> {
+        const COMPARED_BYTES_MAX: u64 = 2 << 20;
+        let printed = self.record.printed.lock().get(&inode).map(|(bytes, hash)| (*bytes, hash.finish()));
+        let Some((bytes @ 1..=COMPARED_BYTES_MAX, hash)) = printed else { return Ok(false) };
+        Ok(XxHash3_64::oneshot(&self.read_committed(inode, end.saturating_sub(bytes)..end).await?) != hash)
     }
 
     /// Reads that the kernel's cache has answered are not counted.

@@ -288,7 +288,7 @@ impl Filesystem for Volume {
         let incoming = IncomingWrite::new(request, offset, write_flags, flags, owner);
         let (caller, file) = (self.saving(request), self.file(handle));
         if let Some(job) = caller.job().filter(|_| flags.0 & libc::O_APPEND != 0) {
-            job.note_printed(file.inode.id, data.len() as u64);
+            job.note_printed(file.inode.id, data);
         }
         self.serve_write(caller, file, incoming, data, reply);
     }

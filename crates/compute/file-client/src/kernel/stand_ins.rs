@@ -1,5 +1,6 @@
 //! Answers requests as a supervisor that rebuilds a job has asked. See [`sk_fuse::StandIns`].
 
+use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,7 @@ impl Volume {
         };
         // Other jobs use the names in `/rack` meanwhile.
         let (stand_ins, thread) = (self.stand_ins.clone(), (!is_scratch).then_some(caller.thread));
+        let folder = self.root.inode(INodeNo(stand_in.folder));
         let work = async move |client: Arc<Client>| {
             // The kernel would move a folder to the name that it stood in for. It learns the true place instead.
             if let Role::File(number) = stand_in.role
@@ -36,6 +38,12 @@ impl Volume {
                     client.moved_folders.show(found).await?;
                 }
                 return Err(FileError::IsDirectory);
+            }
+            if !is_scratch
+                && matches!(stand_in.role, Role::File(_))
+                && names_an_open_file(&client, folder, &stand_in).await
+            {
+                return Err(FileError::Exists);
             }
             stand_ins.plan(stand_in.clone(), thread);
             client.kernel_cache.drop_name_now(is_scratch, INodeNo(stand_in.folder), stand_in.name).await;
@@ -89,6 +97,16 @@ impl Volume {
             )
         });
     }
+}
+
+/// Dropping such a name would make `/proc` tell the file's users, in any job, that it has been deleted.
+async fn names_an_open_file(client: &Client, folder: InodeId, stand_in: &StandIn) -> bool {
+    // A folder that has been made up has no inode.
+    if client.inodes.get(folder).is_err() || stand_in.name.is_empty() {
+        return false;
+    }
+    let found = client.session.lookup(folder, stand_in.name.as_bytes()).await;
+    found.and_then(|it| client.inodes.get(it.inode)).is_ok_and(|it| it.state.lock().handles.is_open())
 }
 
 /// Counts a reference that is about to go to the kernel.

@@ -202,7 +202,13 @@ impl Tree {
         self.inodes.get(&folder).into_iter().flat_map(move |folder| {
             let dots =
                 [(1, "."), (2, "..")].map(|(place, name)| (place, OsStr::new(name), &folder.attributes));
-            let entries = folder.listing.range(..if after < FIRST_PLACE { u64::MAX } else { after }).rev();
+            let end = match after {
+                ..FIRST_PLACE => u64::MAX,
+                // A moved job goes on from the highest offset if its listing was over.
+                _ if after == i64::MAX as u64 => 0,
+                _ => after,
+            };
+            let entries = folder.listing.range(..end).rev();
             let entries = entries
                 .map(|(place, name)| (*place, &**name, &self.inodes[&folder.entries[name].0].attributes));
             dots.into_iter().filter(move |(place, ..)| *place > after).chain(entries)

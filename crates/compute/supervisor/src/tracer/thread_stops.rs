@@ -41,11 +41,13 @@ impl Tracer {
         self.has_begun = true;
         // Whichever thread called `execve`, it now has the leader's id, and the leader is gone.
         let was_leader = tracee.event_subject().is_ok_and(|former| former == tracee);
-        let creator = self.tracees.task(tracee).creator;
         crashes::restore_core_filter(self.tracees.space_of(tracee), tracee);
+        let former = self.tracees.task_mut(tracee);
+        let kept = (former.creator, std::mem::take(&mut former.timers));
         self.remove(tracee)?;
         self.tracees.add_light_process(tracee);
-        self.tracees.task_mut(tracee).creator = creator;
+        let task = self.tracees.task_mut(tracee);
+        (task.creator, task.timers) = kept;
         self.scan.look_soon();
         if !was_leader {
             let formers = self.tracees.tasks().filter(|&(id, task)| task.process == tracee && id != tracee);

@@ -60,12 +60,12 @@ fn a_job_never_goes_on_in_an_overwritten_program_but_may_read_one() {
     let rack = Rack::up("--compute 2");
     let install = |from: &str| _ = fs::copy(from, rack.files().join("tool")).unwrap();
     install("/bin/dash");
-    let run = format!("exec /rack/tool -c 'echo ready; sleep 1000; {AWAIT_GO}'");
-    let [moved, suspended] = [(); 2].map(|()| start(&rack, "", &run));
+    let run = |wait| start(&rack, "", &format!("exec /rack/tool -c 'echo ready; {wait}; exit'"));
+    let [moved, suspended] = ["sleep 1000", AWAIT_GO].map(run);
     let reader = start(&rack, "", &format!("exec 3< /rack/tool; echo ready; {AWAIT_GO}"));
     rack.cli(&format!("suspend {suspended} {reader}")).succeeded();
     rack.cli(&format!("move {moved}")).succeeded();
-    install("/bin/dash");
+    install("/bin/false");
 
     let reason = r#""tool", whose code it runs, has been overwritten"#;
     assert!(rack.cli(&format!("move {moved}")).refusal().contains(reason));
@@ -73,8 +73,35 @@ fn a_job_never_goes_on_in_an_overwritten_program_but_may_read_one() {
     rack.cli(&format!("wait {moved}"));
     rack.cli(&format!("resume {suspended} {reader}"));
     assert_eq!(finish(&rack, &reader).0, "ready\ndone\n");
-    wait_until("it has ended", || field(&rack, &suspended, "state") == "NODE_FAIL");
-    assert!(field(&rack, &suspended, "reason").contains(reason));
+    assert_eq!(finish(&rack, &suspended).0, "ready\ndone\n");
+}
+
+#[test]
+fn a_suspended_job_outlives_an_upgrade_of_its_c_library_and_can_still_be_moved() {
+    let (rack, system) = (Rack::up("--compute 2"), tempfile::tempdir_in("/var/lib").unwrap());
+    let install = |name: &str, from: &str| {
+        fs::copy(from, system.path().join("new")).unwrap();
+        fs::rename(system.path().join("new"), system.path().join(name)).unwrap()
+    };
+    install("libc.so.6", "/lib/x86_64-linux-gnu/libc.so.6");
+    install("sh", "/bin/dash");
+    fs::write(system.path().join("data"), "old\n").unwrap();
+    let script = format!("unset LD_LIBRARY_PATH; exec 3< data; echo ready; {AWAIT_GO}; cat <&3");
+    let id = start(&rack, "", &format!("cd {:?}; LD_LIBRARY_PATH=. exec ./sh -c '{script}'", system.path()));
+    let suspend = || {
+        rack.cli(&format!("suspend {id}")).succeeded();
+        assert!(rack.json(&format!("jobs {id}"))[0]["node"].is_null());
+    };
+    suspend();
+    install("libc.so.6", "/bin/false");
+    install("data", "/bin/false");
+    fs::remove_file(system.path().join("sh")).unwrap();
+    rack.cli(&format!("resume {id}")).succeeded();
+    wait_until("it runs again", || field(&rack, &id, "state") == "RUNNING");
+    rack.cli(&format!("move {id}")).succeeded();
+    suspend();
+    rack.cli(&format!("resume {id}")).succeeded();
+    assert_eq!(finish(&rack, &id).0, "ready\ndone\nold\n");
 }
 
 #[test]

@@ -122,8 +122,10 @@ impl Names {
             // Somebody has removed it.
             return;
         }
+        let changed = self.has_revised_rules().then_some(before.attributes.changed);
         let inode = self.tree.inode_mut(id).expect("it was just changed");
-        inode.attributes = Attributes { size, stored_bytes, accessed, modified, ..inode.attributes };
+        let changed = changed.unwrap_or(inode.attributes.changed);
+        inode.attributes = Attributes { size, stored_bytes, accessed, modified, changed, ..inode.attributes };
         inode.body = before.body.clone();
         self.feed.record(SessionId::default(), id, inode.attributes.version);
         self.count_extents(id);

@@ -158,8 +158,11 @@ impl<'a> Files<'a> {
         self.holders.iter().try_for_each(|holder| self.refuse_if_awaiting_a_writer(holder))?;
         self.rack_locks.finish()?;
         // A descriptor's lock would hide one that only a mapping keeps.
-        let is_mapped =
-            |inode| [false, true].iter().any(|&may_write| self.mapped.contains_key(&(inode, may_write)));
+        let is_mapped = |inode| {
+            self.inodes
+                .aliases(inode)
+                .any(|it| [false, true].iter().any(|&may_write| self.mapped.contains_key(&(it, may_write))))
+        };
         let mut of_open_files = self.seen_locks.iter().filter(|(_, kind)| *kind != LockKind::OfProcess);
         if of_open_files.any(|&(holder, _)| self.inode_of(holder).is_some_and(is_mapped)) {
             return not_now("it has a lock on a file that it has both open and mapped");

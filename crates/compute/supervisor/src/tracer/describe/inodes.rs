@@ -29,7 +29,10 @@ pub struct Inodes<'a> {
     /// The device of the kernel's own shared memory.
     pub kernel_memory: u64,
     pub all: Vec<Inode>,
-    known: HashMap<(u64, u64), InodeIndex>,
+    /// By device and number. A regular file is listed once for each name by which the job has reached it.
+    known: HashMap<(u64, u64), HashMap<PathBuf, InodeIndex>>,
+    /// For each regular file, a link in `/proc` that leads to it while the job is frozen.
+    pub links: HashMap<InodeIndex, PathBuf>,
 }
 
 impl<'a> Inodes<'a> {
@@ -42,19 +45,31 @@ impl<'a> Inodes<'a> {
             kernel_memory: Identity::of(own_path(&sample))?.device,
             all: Vec::new(),
             known: HashMap::new(),
+            links: HashMap::new(),
         })
     }
 
     /// `link` is one of those in `/proc` that lead straight to an inode.
     pub fn describe(&mut self, link: &Path) -> Result<InodeIndex> {
         let found = Identity::of(link)?;
-        if let Some(&index) = self.known.get(&(found.device, found.number)) {
+        // We reach shared memory through a mount of our own too.
+        let has_names = found.kind.is_file()
+            && ![self.kernel_memory, self.mounts.device(Volume::SharedMemory.path())].contains(&found.device);
+        let name = if has_names { fs::read_link(link)? } else { PathBuf::new() };
+        if let Some(&index) = self.known.get(&(found.device, found.number)).and_then(|it| it.get(&name)) {
             return Ok(index);
         }
         let inode = self.describe_new(link, found)?;
         let index = self.add(inode);
-        self.known.insert((found.device, found.number), index);
+        self.known.entry((found.device, found.number)).or_default().insert(name, index);
+        self.links.extend(has_names.then(|| (index, link.into())));
         Ok(index)
+    }
+
+    /// The places of the same inode under all its names.
+    pub fn aliases(&self, index: InodeIndex) -> impl Iterator<Item = InodeIndex> {
+        let names = self.known.values().find(|names| names.values().any(|&it| it == index));
+        names.into_iter().flat_map(|names| names.values().copied())
     }
 
     /// For what one of our links in `/proc` says.

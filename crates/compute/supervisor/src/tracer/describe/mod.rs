@@ -106,6 +106,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         in_mappings.extend(live.space.mappings.iter().filter_map(mapped_files::file_of));
         in_mappings.extend(live.space.paging.parts.iter().filter_map(|part| Some(part.file?.0)));
     }
+    let links = std::mem::take(&mut files.inodes.links);
     let ((inodes, files), resumed) = (files.finish(&in_mappings)?, job.resumed.borrow());
     let manifest = Manifest {
         class: identity::node_class()?,
@@ -119,6 +120,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         segments,
         vdso: crate::vdso::contents()?,
         container_image: None,
+        script_time: None,
         ipc_objects_made: job.ipc_objects_made.get(),
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
@@ -128,7 +130,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         later::require_trapping_all_opens();
         leaders.iter().try_for_each(|&leader| process::add_filters(stops, tracees, leader))?;
     }
-    Ok(Description::new(manifest, spaces))
+    Ok(Description::new(manifest, spaces, links))
 }
 
 /// As this node's kernel has counted them, with its children's.

@@ -14,8 +14,10 @@ use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use sk_sys::seccomp::NotificationFd;
 
 use super::names::Names;
+use super::spares;
 use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
 use crate::batch::{Batch, Caller};
+use crate::description::Spare;
 use crate::identity::{Identity, fingerprint};
 use crate::job::Job;
 use crate::procfs;
@@ -25,7 +27,13 @@ const FLAGS_OF_LOOKUP: i32 = O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_TMPFILE
 const TFD_IOC_SET_TICKS: u64 = 0x4008_5400;
 
 /// Returns what each inode is on this node.
-pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash) -> Result<Vec<Identity>> {
+pub fn open_all(
+    job: &Job,
+    seed: &mut Caller,
+    manifest: &Manifest,
+    spares: &HashMap<InodeIndex, Spare>,
+    stash: &Stash,
+) -> Result<Vec<Identity>> {
     let inodes =
         || manifest.inodes.iter().enumerate().map(|(index, inode)| (stash.inode(InodeIndex(index)), inode));
     seed.make(|batch| {
@@ -38,14 +46,26 @@ pub fn open_all(job: &Job, seed: &mut Caller, manifest: &Manifest, stash: &Stash
         batch.call(SYS_close_range, &[FIRST_NEW, THIRD_NEW]);
     })?;
     let (names, mut found, mut removed) = (Names::new(job, seed.tracee)?, Vec::new(), HashMap::new());
-    for (place, inode) in inodes() {
-        find(job, seed, &names, stash, inode, place, &mut removed)
-            .with_context(|| format!("cannot find {}", name_of(inode)))?;
-        found.push(identify(seed, place)?);
+    for (index, (place, inode)) in inodes().enumerate() {
+        let outcome = find(job, seed, &names, stash, inode, place, &mut removed);
+        let is_gone = outcome.is_err() && matches!(inode, Inode::Local { .. });
+        let spare = spares.get(&InodeIndex(index)).filter(|it| it.is_needed || is_gone && it.path.exists());
+        if let Some(spare) = spare {
+            let copy = spares::copy_to_tmp(seed.tracee, &spare.path)
+                .with_context(|| format!("cannot give it the old version of {}", name_of(inode)))?;
+            lend(job, seed, copy, place)?;
+        } else {
+            outcome.with_context(|| format!("cannot find {}", name_of(inode)))?;
+        }
+        found.push(match inode {
+            Inode::Local { path, .. } if is_gone => spares::vacancy(seed.tracee, path)?,
+            _ => identify(seed, place)?,
+        });
     }
     // A removed file has taken its old name from any file that has it now.
-    for (place, inode) in inodes() {
+    for ((place, inode), found) in inodes().zip(&found) {
         if let Inode::Stored { path, number, .. } = inode
+            && found.number == *number
             && removed.get(path).is_some_and(|places| !places.contains(&place))
         {
             locate(seed, path, place)?;

@@ -16,6 +16,7 @@ mod names;
 mod process;
 mod sockets;
 mod spaces;
+mod spares;
 mod stash;
 mod tcp;
 mod thread;
@@ -40,12 +41,12 @@ pub fn rebuild(
     seed: Tracee,
     checkpoint: Checkpoint,
 ) -> Result<()> {
-    let Checkpoint { manifest, mut rest, .. } = checkpoint;
+    let Checkpoint { manifest, spares, mut rest, .. } = checkpoint;
     job.memory.restore_shared_table(&mut rest)?;
     let mut caller = family::await_seed(job, stops, seed, &manifest)?;
     memory::create_segments(job, &mut caller, &manifest).context("cannot make its System V segments")?;
     let stash = Stash::for_job(&manifest);
-    let inodes = files::open_all(job, &mut caller, &manifest, &stash)?;
+    let inodes = files::open_all(job, &mut caller, &manifest, &spares, &stash)?;
     sockets::open_all(job, &mut caller, &manifest, &stash)
         .context("cannot make its sockets; a port of its may be in use")?;
     let (workspace, resumed) = (caller.workspace, continuity::plan(&manifest, seed, &stash, &inodes)?);

@@ -59,7 +59,13 @@ impl<'a> Names<'a> {
         }
         for _ in 0..TRIES {
             let file = match self.open_stand_in(volume, &folder, name, Role::File(number)) {
-                Err(error) if error.kind() == io::ErrorKind::IsADirectory => {
+                // `O_TMPFILE` opens for writing, which fails while a trial's original runs the file.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        io::ErrorKind::IsADirectory | io::ErrorKind::ExecutableFileBusy
+                    ) =>
+                {
                     return self.open_by_number(volume, number);
                 }
                 file => file?,
@@ -88,9 +94,11 @@ impl<'a> Names<'a> {
     }
 
     fn open_stand_in(&self, volume: Volume, folder: &File, name: &OsStr, role: Role) -> io::Result<File> {
+        let under_another_name =
+            || self.open_stand_in(volume, folder, &[name, "~".as_ref()].join("".as_ref()), role);
         // Dropping a folder's name would cut off those who work in it.
         if open_folder(folder, name).is_ok() {
-            return self.open_stand_in(volume, folder, &[name, "~".as_ref()].join("".as_ref()), role);
+            return under_another_name();
         }
         let stand_in = StandIn { folder: Identity::of(own_path(folder))?.number, name: name.into(), role };
         let (name, flags) = match (name.is_empty(), volume) {
@@ -99,7 +107,10 @@ impl<'a> Names<'a> {
             // A job that could still link such a file is not moved.
             (true, _) => (".".as_ref(), OFlags::TMPFILE | OFlags::RDWR | OFlags::EXCL),
         };
-        self.plan(volume, &stand_in)?;
+        match self.plan(volume, &stand_in) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return under_another_name(),
+            planned => planned?,
+        }
         let opened = rustix::fs::openat(folder, name, flags | OFlags::CLOEXEC, Mode::empty());
         self.plan(volume, &StandIn { role: Role::Withdrawn, ..stand_in })?;
         Ok(opened?.into())

@@ -1,0 +1,36 @@
+//! Gives a job the old version of a file that has changed while it was suspended, as a file with no name in its `/tmp`.
+//!
+//! Later moves take it along like any removed file, and it goes with the last process that uses it.
+
+use std::ffi::{CStr, OsStr};
+use std::fs::{File, Permissions};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use rustix::fs::ResolveFlags;
+use sk_sys::ptrace::Tracee;
+
+use crate::identity::Identity;
+use crate::procfs::own_path;
+
+/// The new file is root's, so that the job can neither change it nor lack the quota for it.
+pub fn copy_to_tmp(seed: Tracee, spare: &Path) -> io::Result<OwnedFd> {
+    let (mut spare, tmp) = (File::open(spare)?, format!("/proc/{}/root/tmp", seed.0));
+    let mut copy = File::options().write(true).custom_flags(libc::O_TMPFILE | libc::O_EXCL).open(tmp)?;
+    io::copy(&mut spare, &mut copy)?;
+    copy.set_modified(spare.metadata()?.modified()?)?;
+    copy.set_permissions(Permissions::from_mode(0o555))?;
+    copy.sync_all()?;
+    Ok(File::open(own_path(&copy))?.into())
+}
+
+/// Stands for a system file that is gone from its device, and whose number there may be another's by now.
+pub fn vacancy(seed: Tracee, path: &CStr) -> io::Result<Identity> {
+    let root = File::open(format!("/proc/{}/root", seed.0))?;
+    let mut folders = Path::new(OsStr::from_bytes(path.to_bytes())).ancestors().skip(1);
+    let nearest = folders.find_map(|folder| sk_sys::paths::locate(&root, folder, ResolveFlags::IN_ROOT).ok());
+    Ok(Identity { number: 0, ..Identity::of(own_path(&nearest.map_or(root, File::from)))? })
+}
