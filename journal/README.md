@@ -509,6 +509,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [resume-repeated-a-line-of-equal-length](bugs/resume-repeated-a-line-of-equal-length.md): a resumed job repeated another's line of the same length
 - [trial-hid-a-socket](bugs/trial-hid-a-socket.md): a suspension that was called off hid a socket in `/tmp`
 - [move-repeated-a-listing](bugs/move-repeated-a-listing.md): a move repeated a listing in `/dev/shm`
+- [lock-folder-was-set-aside](bugs/lock-folder-was-set-aside.md): a job resumes although a folder above its lock was renamed (open)
 - [freeze-gave-away-an-awaited-signal](bugs/freeze-gave-away-an-awaited-signal.md): a signal that came during a checkpoint killed a process that awaited it with `sigwait`
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced

@@ -324,6 +324,30 @@ def removed_ipc_objects():
     assert not make_and_remove() & old
 
 
+def segment_times():
+    segment, status = LIBC.shmget(0, 4096, 0o600), (ctypes.c_long * 14)()
+    assert LIBC.shmctl(segment, 2, status) == 0
+    times = status[7:10]
+    time.sleep(1.1)
+    yield
+    assert (LIBC.shmctl(segment, 2, status), LIBC.shmctl(segment, 0, None)) == (0, 0)
+    assert status[7:10] == times, "its times are new"
+
+
+def edge_of_a_connection():
+    listener, epoll = socket.create_server(("127.0.0.1", 0)), select.epoll()
+    ends = socket.create_connection(listener.getsockname()), listener.accept()
+    epoll.register(ends[0], select.EPOLLOUT | select.EPOLLET)
+    assert epoll.poll()
+    yield
+    assert not epoll.poll(0), "it fired again"
+
+
+def node_variable():
+    yield
+    assert os.environ.get("SLURMD_NODENAME") in (None, socket.gethostname()), "it names another node"
+
+
 with tempfile.TemporaryDirectory(dir="/tmp") as folder:
     os.chdir(folder)
     for _ in globals()[sys.argv[1]]():

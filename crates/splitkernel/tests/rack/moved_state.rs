@@ -145,3 +145,31 @@ fn state_that_the_kernel_does_not_show_refuses_the_move() {
         ("sleep_on_cpu_time", "CPU time"),
     ]);
 }
+
+mod known_issues {
+    use sk_testkit::must_fail_with;
+
+    use super::*;
+
+    fn is_lost(case: &str, reason: &str) {
+        let rack = Rack::up("--compute 2");
+        must_fail_with(reason, || {
+            holds_across(&rack, case, |id| _ = rack.cli(&format!("move {id}")).succeeded())
+        });
+    }
+
+    #[test]
+    fn a_move_keeps_a_segments_times() {
+        is_lost("segment_times", "AssertionError: its times are new");
+    }
+
+    #[test]
+    fn a_move_repeats_no_edge_of_a_connection() {
+        is_lost("edge_of_a_connection", "AssertionError: it fired again");
+    }
+
+    #[test]
+    fn a_moved_jobs_variables_name_its_new_node() {
+        is_lost("node_variable", "AssertionError: it names another node");
+    }
+}

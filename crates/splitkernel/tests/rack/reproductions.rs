@@ -270,3 +270,12 @@ fn a_move_repeats_no_listing_in_shared_memory() {
 fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
     assert_holds("sigwait_gets_a_sigchld_that_linux_drops");
 }
+
+mod known_issues {
+    #[test]
+    fn a_job_begins_again_if_its_locks_folder_was_set_aside() {
+        sk_testkit::must_fail_with("lock is gone", || {
+            super::assert_holds("resumed_job_shares_a_lock_whose_folder_was_set_aside")
+        });
+    }
+}

@@ -115,3 +115,38 @@ fn a_node_that_declines_a_job_says_why_and_reports_no_crash() {
     assert!(refusal.contains("Too many open files"), "{refusal}");
     finish(&rack, &id);
 }
+
+mod known_issues {
+    use std::os::unix::fs::PermissionsExt;
+
+    use sk_testkit::must_fail_with;
+
+    use super::*;
+
+    #[test]
+    fn a_suspended_job_resumes_though_its_program_may_no_longer_be_executed() {
+        let rack = Rack::up("--compute 1");
+        fs::copy("/bin/dash", rack.files().join("tool")).unwrap();
+        let id = start(&rack, "", &format!("exec /rack/tool -c 'echo ready; {AWAIT_GO}'"));
+        rack.cli(&format!("suspend {id}")).succeeded();
+        fs::set_permissions(rack.files().join("tool"), PermissionsExt::from_mode(0o644)).unwrap();
+        rack.cli(&format!("resume {id}"));
+        let listing = wait_for("a node has tried", || {
+            Some(rack.cli(&format!("jobs {id}")).succeeded())
+                .filter(|it| it.contains("RUNNING") || it.contains("cannot execute"))
+        });
+        must_fail_with("cannot execute its program", || assert!(listing.contains("RUNNING"), "{listing}"));
+    }
+
+    #[test]
+    fn an_urgent_job_that_polls_without_pause_gets_the_lock_file_of_the_job_that_made_way() {
+        let rack = Rack::up("--compute 1");
+        start(&rack, "--exclusive", &format!("mkdir /rack/lock; echo ready; {AWAIT_GO}; rmdir /rack/lock"));
+        let urgent =
+            start(&rack, "--exclusive --qos urgent", "echo ready; while [ -e /rack/lock ]; do :; done");
+        fs::write(rack.files().join("go"), "").unwrap();
+        // An idle job would have lent its CPUs after 20 s.
+        std::thread::sleep(Duration::from_secs(25));
+        must_fail_with("RUNNING", || assert_eq!(field(&rack, &urgent, "state"), "COMPLETED"));
+    }
+}
