@@ -25,6 +25,8 @@ use crate::inode::{IndexSign, Inode, MappingClaim};
 use crate::kernel_cache::KernelCache;
 
 const QUESTIONS_AT_ONCE: usize = 32;
+/// What FUSE calls a thread outside the mount's pid namespace, whose mappings we cannot see.
+const UNSEEN: u32 = 0;
 
 pub struct Databases {
     session: Session,
@@ -52,6 +54,11 @@ fn may_be_a_readers(file: &OpenFile, lock: &Lock) -> bool {
     file.access == OpenAccMode::O_RDONLY
         && may_be_a_users(lock)
         && !file.inode.state.lock().mapping.is_own_index()
+}
+
+/// The kernel has a page of it. A database looks at its index as soon as it has mapped it, and a mere lock file is seldom read.
+fn has_been_used(index: &Inode) -> bool {
+    !index.state.lock().twins.is_empty()
 }
 
 fn note_own(index: &Inode) {
@@ -147,6 +154,7 @@ impl Databases {
             return Ok(None);
         }
         let is_mapped = match unsupervised {
+            Some(UNSEEN) => confirms && has_been_used(&file.inode),
             Some(thread) => {
                 self.kernel_cache.prober().mapped_for_writing(thread).await.contains(&file.inode.id)
             }
@@ -169,7 +177,10 @@ impl Databases {
         let joined = self.joined();
         if !joined.is_empty() {
             let mapped = self.kernel_cache.prober().mapped_for_writing(thread).await;
-            for index in joined.iter().filter(|index| mapped.contains(&index.id)) {
+            let is_mapped = |index: &Inode| {
+                if thread == UNSEEN { has_been_used(index) } else { mapped.contains(&index.id) }
+            };
+            for index in joined.iter().filter(|index| is_mapped(index)) {
                 refuse_misled_joiner(index)?;
                 // No other node has had it since the lock, which revalidated. Doing so again could wait for this call.
                 self.mappings.register(index, MappingClaim::Alone, HANDOVER_TIME).await?;

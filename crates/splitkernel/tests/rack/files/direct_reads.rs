@@ -99,7 +99,9 @@ fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_a_part_that_is_
 
 #[test]
 fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_a_new_descriptor_writes_to_the_same_page() {
-    let write = "(h := open('a', O_WRONLY)), pwrite(h, urandom(8), 8184), close(h)";
+    // The reads take whole sectors, so the writer checks the page's last.
+    let write = "(h := open('a', O_WRONLY)), pwrite(h, word := urandom(8), 8184), close(h), \
+                 pread(f, 512, 7680) == bytes(504) + word or _exit(1)";
     assert!(are_reads_of_length_kept(&Rack::up(""), 7680, DIRECT, write, 300));
 }
 

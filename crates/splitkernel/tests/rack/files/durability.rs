@@ -86,18 +86,34 @@ fn syncfs_on_a_login_machine_saves_open_and_mapped_files() {
     assert_eq!(rack.shell("-D /rack", "cat open mapped"), "savedsaved");
 }
 
+const WITHOUT_LOOP_DEVICES: &str = "mount --bind /dev/null /dev/loop-control";
+
 #[test]
 fn a_login_machine_that_cannot_hear_of_syncs_saves_each_write_at_once() {
     let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-    let without_loop_devices =
-        r#"mount --bind /dev/null /dev/loop-control; mkdir "$2"; exec "$0" --rack "$1" mount "$2""#;
-    let mut command = std::process::Command::new("unshare");
-    command.args(["--mount", "sh", "-ec", without_loop_devices]).arg(sk_testkit::binary());
-    let mount = sk_testkit::start(command.arg(rack.dir()).arg(rack.dir().join("other")));
-    let folder = format!("/proc/{}/root{}/other", mount.pid(), rack.dir().display());
     std::fs::write(rack.files().join("open"), "").unwrap();
-    sk_testkit::wait_until("it is mounted", || std::path::Path::new(&folder).join("open").exists());
+    let (mount, folder) = super::mount_apart(&rack, &[], WITHOUT_LOOP_DEVICES);
+    let folder = folder.display();
     user.run(&format!("f = open('{folder}/open', O_RDWR | O_CREAT); {WAIT_FOR_NEWS_OF_ROOM}"));
     user.run(&format!("write(f, b'saved'); kill({}, 9)", mount.pid()));
     assert_eq!(rack.shell("-D /rack", "cat open"), "saved");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The mount is stopped, so it cannot have saved anything if the call returns.
+    #[test]
+    fn syncfs_waits_for_the_stores_on_a_login_machine_with_no_loop_device() {
+        let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+        let (mount, folder) = super::super::mount_apart(&rack, &[], WITHOUT_LOOP_DEVICES);
+        user.run(&format!("f = open({:?}, O_RDWR | O_CREAT); ftruncate(f, 9)", folder.join("file")));
+        user.run("import ctypes, threading; m = mmap.mmap(f, 0); m[0] = 1");
+        user.run(&format!("mount = {}; kill(mount, signal.SIGSTOP)", mount.pid()));
+        user.run(
+            "call = threading.Thread(None, ctypes.CDLL(None).syncfs, None, [f]); call.start(); call.join(20)",
+        );
+        let waits = user.ask("(call.is_alive(), kill(mount, signal.SIGCONT))[0]");
+        sk_testkit::must_fail_with("it has returned", || assert_eq!(waits, "True", "it has returned"));
+    }
 }

@@ -204,6 +204,22 @@ mod known_issues {
 
     use super::*;
 
+    #[test]
+    fn zeros_that_were_stored_to_a_mapping_can_be_overwritten_at_a_quota() {
+        let rack = Rack::up("");
+        rack.shell("", "mkdir -m 777 /rack/all");
+        let user = rack.account(1001);
+        let store = |byte: u8| {
+            let program = format!("import mmap; m = mmap.mmap(0, 0); m[0] = {byte}; m.flush()");
+            user.shell(&format!("/usr/bin/python3 -c '{program}' <> /rack/all/array"))
+        };
+        user.shell("cd /rack/all; head -c 1M /dev/urandom > other; fallocate -l 4096 array").succeeded();
+        store(0).succeeded();
+        rack.cli("quota set --user 1001 --bytes 1M").succeeded();
+        let ended = store(1);
+        must_fail_with("quota exceeded", || assert!(ended.status.success(), "{}", ended.stderr));
+    }
+
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_login_program_that_only_exits_hears_that_its_stores_are_lost() {
         let rack = Rack::up("--node-disk 32M");

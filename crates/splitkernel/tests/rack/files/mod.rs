@@ -93,6 +93,18 @@ impl Drop for SecondMount {
     }
 }
 
+/// Mounts the files after `setup`, in a mount namespace of their own, and with these further options of `unshare`.
+fn mount_apart(rack: &Rack, options: &[&str], setup: &str) -> (Running, PathBuf) {
+    let script = format!(r#"{setup}; mkdir "$2"; exec "$0" --rack "$1" mount "$2""#);
+    let mut command = Command::new("unshare");
+    command.args(options).args(["--mount", "sh", "-ec", &script]).arg(sk_testkit::binary());
+    let mount = sk_testkit::start(command.arg(rack.dir()).arg(rack.dir().join("other")));
+    let folder = PathBuf::from(format!("/proc/{}/root{}/other", mount.pid(), rack.dir().display()));
+    std::fs::write(rack.files().join("mounted"), "").unwrap();
+    sk_testkit::wait_until("it is mounted", || folder.join("mounted").exists());
+    (mount, folder)
+}
+
 /// A Python job that does as it is told, so that a test can interleave the steps of two nodes.
 struct Puppet(Running);
 
