@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [restart-hid-a-lost-copy](bugs/restart-hid-a-lost-copy.md): a restarted mount with `--write-behind` confirmed files that the last one had lost
 - [write-behind-lost-closed-files](bugs/write-behind-lost-closed-files.md): a mount with `--write-behind` that paused for 3 s lost closed files
 - [racing-resizes-missed-mappings](bugs/racing-resizes-missed-mappings.md): two nodes that resized a mapped file at once did not wait for each other's mappings
+- [unseen-programs-shared-a-database](bugs/unseen-programs-shared-a-database.md): mounts in pid namespaces let two machines into one LMDB
 - [refused-write-failed-reads](bugs/refused-write-failed-reads.md): SQLite called a sound database malformed after one `ENOSPC`
 - [guard-waited-for-a-mapping](bugs/guard-waited-for-a-mapping.md): three machines that wrote and truncated one file hung on it
 - [joined-append-kept-an-old-layout](bugs/joined-append-kept-an-old-layout.md): a reader of a log got zeros, and a patch saved them

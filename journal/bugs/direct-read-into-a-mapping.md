@@ -48,8 +48,21 @@ With a thread that reads the part being cut off, the second lost a read in three
 Growth never leaves the pages to the kernel now.
 
 **The fourth attempt.** A descriptor that is opened only for writing now goes through the cache, if the file may be mapped by then and it does not append. The kernel then keeps the page.
-Doing so for all such descriptors would cost every copy to the rack a second request for each `write`. Merging other machines' words is still not built: our own mapping would have to live in another process,
-since a store to it waits for a write-back that we must answer, and so does its end.
+Doing so for all such descriptors would cost every copy to the rack a second request for each `write`.
+
+**The fifth attempt** merged other machines' words into the page, by compare-and-swap through a mapping of our own. That mapping lived in a helper process, since a store to it waits for a write-back that we must answer, and so does its end.
+Meanwhile a written-back byte counted as no store if it equalled either its twin or the file. These are the reads that were lost in one run of 10 s for each case, on a busy host:
+
+| In the same page | Before | With a prototype |
+|---|---|---|
+| Another machine overwrites a word | 82 of 17,260 | 0 of 17,472 |
+| The same, while this machine extends the file | 71 of 7,273 | 0 of 8,207 |
+| Another machine appends | 88 of 11,706 | 85 of 11,751 |
+| This machine appends | 180 of 3,662 | 190 of 3,889 |
+
+So it cures the first case below. The prototype left the file's last page alone, and the kernel drops the page of a local append before it tells us.
+It is not in the product. We cannot see a pin, so every mapped page that another machine changes would be fetched, merged and written back, where it is now only dropped, and that machine's `fsync` would wait for it all.
+Ordinary programs would bear that cost and its risks, and the advice to read into ordinary memory would stand.
 
 **Still open.** A page that must go is removed whether or not it is pinned: unlike reclaim, `folio_unmap_invalidate` does not look at its count of references.
 
@@ -74,7 +87,7 @@ What is said of NFS, and the table below, are from the kernel's source, and were
 | Fail those calls after every such drop | Nearly all of those errors would be false, since we cannot see whether a direct read was under way |
 | Take a page that survives eviction for a pinned one, and wait | `POSIX_FADV_DONTNEED` spares every mapped page. `MADV_PAGEOUT` does tell them apart, but passes over a page that two processes map |
 | Answer a shrink with the old size although a cut page is dirty, or there is an appender | A `read` just after it would give bytes beyond the end, or the appender a wrong offset. Failing the truncation would stop programs that make no direct read |
-| Merge another machine's words into the page, by compare-and-swap through a mapping of our own | It could cure the first case, but not the second: the kernel drops the page for a write by an `O_WRONLY` descriptor before it tells us. Not tried |
+| Merge another machine's words into the page, by compare-and-swap through a mapping of our own | It could cure the first case, but not the second: the kernel drops the page for a write by an `O_WRONLY` descriptor before it tells us. See the fifth attempt |
 | A BPF program on the tracepoint for removals from the page cache that notes a pinned page, so that the next `msync` fails | It could make every loss loud, and keeps none. It runs for each page that any file system of the machine frees, and must be declared compatible with the GPL to read a folio. Not tried |
 | Refuse `O_DIRECT` for the rack's files | It would stop databases and `dd`, and leave reads from other file systems as they are |
 

@@ -17,3 +17,11 @@ Then only the file's latest write-back waited. But that can be another process's
 The kernel sends 32 write-backs at a time, so those scattered stores take 3.0 to 3.5 s. With the second wrong fix they took 0.5 to 0.7.
 
 **Left.** `munmap` cannot report a loss: the kernel only records the error for a later `fsync` or `close`, and a store makes no request that could be refused. A program that calls neither is not told, as on NFS or a full local disk.
+`a_login_program_that_only_exits_hears_that_its_stores_are_lost` shows it, and is expected to fail. These ways out were considered, and none was built:
+
+| Way | Why not |
+|---|---|
+| Claim room before a store can be made | The last request that is sure to come first is the `open`, or a read that looks like any other. Overwrites need room too, so reading a database through a descriptor that can write would need as much room again |
+| Send the mapper `SIGBUS` | Its stores can reach us only as it exits, when its status is already fixed |
+| Keep the stores until there is room | The exit would wait without end, or else other machines would read the old bytes meanwhile, as they do now |
+| Fail later readers | A full rack would then make the saved part of the file unreadable too |

@@ -18,3 +18,4 @@ A login machine's `sync` waits for the rack, and for a mount whose process is st
 
 **Tried later,** for stores on a mount with no loop device: answering each write-back only once it was committed. On Linux 7.3 `syncfs` still returned 0 with none of 4 MiB saved, so that was taken out again.
 Such a mount is sent nothing for the call, and cannot fail it. It could only refuse all shared mappings, which would stop SQLite and NumPy on every kernel before 6.18.
+`syncfs_waits_for_the_stores_on_a_login_machine_with_no_loop_device`, which is expected to fail, shows that the call returns even while the mount is stopped.

@@ -23,6 +23,7 @@ With 64 slots, on eight CPUs that three racks shared, 20 of 32 runs ended with l
 So from then on we took every read during a `write` for such a one, for as long as the inode lived, and stores were lost in the same way.
 Now we note the thread of that `getattr`, and the next `write` to a file that may be mapped waits until that thread has gone on (`outwait_kernels_drops`). An `lseek` needs no note, as it holds the inode's lock.
 The test is `a_store_over_a_write_that_stalls_is_kept_in_a_file_that_another_machine_has_extended`. It is weak: without the fix, earlier forms of it lost the store in 2 of some 20 runs, and the present one in none of 6.
+So `a_page_that_a_write_reads_is_trusted_in_a_file_that_another_machine_has_extended` looks for the wrong suspicion itself, which needs no stall. With the fix switched off, its steps had the pages of both files dropped.
 
 **Left.** While that thread waits for a lock in the kernel, it may still be dropping pages, so reads are suspected as before. One that gets no CPU for 2 s is taken to have gone on.
 

@@ -32,7 +32,7 @@ disturbances = [
     lambda: libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(SIZE), MADV_POPULATE_WRITE),
     lambda: fchown(f, -1, getgid()),
 ]
-work = [changes_at((2 * index + own) * PAGE) for own in range(2)] + [disturbances] * 2 + [disturbances[:1]] * 20
+work = [changes_at((2 * index + own) * PAGE) for own in range(2)] + [disturbances] * 2 + [disturbances[:1]] * 40
 threads = [threading.Thread(target=repeat, args=(calls,)) for calls in work]
 [thread.start() for thread in threads]
 [thread.join() for thread in threads]

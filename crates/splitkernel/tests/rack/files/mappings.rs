@@ -178,13 +178,9 @@ fn a_store_over_a_write_that_stalls_is_kept_although_it_puts_back_earlier_bytes(
     assert_eq!(saved_after_stalled_writes(&rack, &mut job, steps), ["odd ", "old "]);
 }
 
-/// The kernel has dropped each file's pages by itself, on hearing of a new size in `lseek` or in `read`. Each write then
-/// has its own page read, since its first byte comes from there.
-#[test]
-fn a_store_over_a_write_that_stalls_is_kept_in_a_file_that_another_machine_has_extended() {
-    let rack = Rack::up("");
-    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
-    let mut job = Puppet::on(&rack, "compute-0");
+/// The kernel has dropped each of the job's `files`' pages by itself, on hearing of a new size in `lseek` or in `read`.
+fn mapper_of_extended_files(rack: &Rack) -> Puppet {
+    let mut job = Puppet::on(rack, "compute-0");
     for (name, call) in [("a", "lseek(f, 0, SEEK_END)"), ("b", "len(pread(f, 8192, 0))")] {
         let file = std::fs::File::create(rack.files().join(name)).unwrap();
         file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o666)).unwrap();
@@ -196,6 +192,32 @@ fn a_store_over_a_write_that_stalls_is_kept_in_a_file_that_another_machine_has_e
     }
     job.run("files = a, b = [open(name, O_RDWR) for name in 'ab']; maps = m, n = [mmap.mmap(f, 0) for f in files]");
     job.run("for f, it in zip(files, maps): pwrite(f, b'x', 4096); fsync(f); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED); it.madvise(mmap.MADV_RANDOM)");
+    job
+}
+
+/// A page that is taken to lack the write is dropped, and its twin lacks the write, so that a store over it can be lost.
+#[test]
+fn a_page_that_a_write_reads_is_trusted_in_a_file_that_another_machine_has_extended() {
+    let rack = Rack::up("");
+    let mut job = mapper_of_extended_files(&rack);
+    job.run("import ctypes as c; cached = c.c_byte()");
+    for pair in ["a, m", "b, n"] {
+        let write = format!(
+            "f, it = {pair}; it.madvise(mmap.MADV_DONTNEED); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED); \
+             look = lambda: c.CDLL(None).mincore(c.byref(c.c_char.from_buffer(it)), 1, c.byref(cached)) or cached.value; \
+             look(), pwritev(f, [memoryview(it)[9:10], b'new'], 0), look()"
+        );
+        // Now and then the node takes its own commit for another's change, and drops the pages for that.
+        sk_testkit::wait_until("the page stays", || job.ask(&write) == "(0, 4, 1)");
+    }
+}
+
+/// Each write has its own page read, since its first byte comes from there.
+#[test]
+fn a_store_over_a_write_that_stalls_is_kept_in_a_file_that_another_machine_has_extended() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    let mut job = mapper_of_extended_files(&rack);
     // This fetches the layouts, with which a hole can be read while storage nodes are frozen.
     job.run("for name in 'ab': preadv(open(name, O_RDONLY | O_DIRECT), [mmap.mmap(-1, 4096)], 0)");
     let steps = "stall(m, pwritev, a, [memoryview(m)[9:10], b'new'], 0); m[:4] = bytes(4); \

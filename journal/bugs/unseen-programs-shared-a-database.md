@@ -1,0 +1,17 @@
+# Two mounts in pid namespaces let both machines into one LMDB
+
+**Found by.** An independent test of mapped files, by a model.
+
+**How it showed.** Two login machines each ran `splitkernel mount` in a pid namespace of its own, for programs outside it. Both got into one LMDB, and 134 synced increments gave a count of 74.
+
+**Cause.** A login mount recognises a database's index by its locks, and by the locker's mappings in `/proc`. FUSE calls a thread outside the mount's namespace 0, and we took that for one that maps nothing.
+
+**Fix.** Such a thread counts as mapping a file that it locks like an index, if the kernel has any page of the file (`files/databases.rs`). A database looks at its index as soon as it has mapped it.
+
+**Test.** `a_mount_that_cannot_see_its_programs_lets_none_share_an_index_with_another_machine`, which failed before. It makes the calls of LMDB and SQLite, and runs neither.
+
+**Cost.** On such a mount, a file that is locked like an index and only read is taken for one too, so a second machine can get `EBUSY`.
+
+**Left.** The mount cannot see such programs' system calls either. So by the code, it misses their `RWF_APPEND`, their truncations take no turn, and their `stat` collects no stores.
+
+**Not chosen.** Refusing to mount in a pid namespace, which would stop `splitkernel up` in every container.
