@@ -15,7 +15,7 @@ WORKER = """
 import random, sys, threading, time
 from os import *
 name, start = sys.argv[1], float(sys.argv[2])
-def work(name):
+def work():
     time.sleep(max(0, start - time.time()))
     while time.time() < start + 3:
         access = random.choice([O_RDWR, O_WRONLY, O_RDWR | O_APPEND, O_WRONLY | O_APPEND | O_SYNC])

@@ -28,6 +28,14 @@ impl SavedFiles {
     }
 }
 
+/// See proc_locks(5). Reading that file can take milliseconds.
+async fn has_write_lease(file: InodeId) -> bool {
+    let locks = tokio::task::spawn_blocking(|| std::fs::read_to_string("/proc/locks")).await;
+    let ending = format!(":{} 0 EOF", file.0);
+    let is_its = |line: &str| line.contains("LEASE") && line.contains("WRITE") && line.ends_with(&ending);
+    matches!(locks, Ok(Ok(locks)) if locks.lines().any(is_its))
+}
+
 impl OpenFiles {
     pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
         self.committer.fsync(file).await?;
@@ -106,21 +114,27 @@ impl OpenFiles {
     pub async fn collect_stores_for_stat(&self, inode: &Inode, thread: u32) {
         if inode.state.lock().may_have_stores()
             && system_calls::is_stat(thread).await
-            && !self.is_seen_unmapped(inode).await
+            && !self.is_unmapped_or_leased(inode).await
         {
             self.kernel_cache.try_to_write_back(inode).await;
         }
     }
 
-    /// A login machine claims files that are only open. Opening one ourselves would break a write lease, which the holder of
-    /// its only handle may have: fcntl(2).
-    async fn is_seen_unmapped(&self, inode: &Inode) -> bool {
-        let Some(handle) = inode.state.lock().handles.only_unclosed() else { return false };
-        let file = self.handles.find(handle).filter(|file| file.job().is_none());
+    /// For a login machine, which also claims files that are only open. Opening one ourselves would break a write lease, which
+    /// the holder of its only handle may have: fcntl(2).
+    async fn is_unmapped_or_leased(&self, inode: &Inode) -> bool {
+        let (handle, has_pages, was_closed) = {
+            let state = inode.state.lock();
+            (state.handles.only_id(), !state.twins.is_empty(), state.handles.may_be_mapped_after_close())
+        };
+        let file = handle.and_then(|id| self.handles.find(id)).filter(|file| file.job().is_none());
         let Some(opener) = file.and_then(|file| file.opening_thread.get().copied()) else { return false };
-        let children = std::fs::read(format!("/proc/{opener}/task/{opener}/children"));
-        children.is_ok_and(|children| children.is_empty())
-            && !self.kernel_cache.prober().mapped_for_writing(opener).await.contains(&inode.id)
+        let children = || std::fs::read(format!("/proc/{opener}/task/{opener}/children"));
+        let may_be_mapped = has_pages
+            && (was_closed
+                || !children().is_ok_and(|children| children.is_empty())
+                || self.kernel_cache.prober().mapped_for_writing(opener).await.contains(&inode.id));
+        !may_be_mapped || has_write_lease(inode.id).await
     }
 
     /// The kernel holds the lock of a file that it renames.

@@ -24,9 +24,9 @@ impl HandleCounts {
         self.open > 0
     }
 
-    /// The id of the file's handle, if it has just one, and no mapping can have outlived a descriptor.
-    pub fn only_unclosed(&self) -> Option<u64> {
-        (self.open == 1 && !self.may_be_mapped_after_close).then_some(self.ids)
+    /// The id of the file's handle, if it has just one.
+    pub fn only_id(&self) -> Option<u64> {
+        (self.open == 1).then_some(self.ids)
     }
 
     pub fn readers(&self) -> usize {

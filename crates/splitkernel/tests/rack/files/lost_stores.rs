@@ -189,14 +189,18 @@ fn a_store_on_a_login_machine_gives_its_file_a_new_time_at_once_and_only_once() 
 }
 
 #[test]
-fn a_stat_on_a_login_machine_breaks_no_lease_on_a_file_that_is_not_mapped() {
+fn a_stat_on_a_login_machine_breaks_no_write_lease() {
     let rack = Rack::up("");
     let mut user = mapper(&rack, "files");
     user.run(
         "f = open('file', O_CREAT | O_RDWR); write(f, bytes(8192)); fsync(f); fcntl(f, F_SETLEASE, F_WRLCK)",
     );
-    fs::metadata(rack.files().join("file")).unwrap();
-    assert_eq!(user.ask("fstat(f); fcntl(f, F_GETLEASE) == F_WRLCK"), "True");
+    for step in ["pass", "child = subprocess.Popen('cat', stdin=-1)", "close(dup(f))", "m = mmap.mmap(f, 0)"]
+    {
+        user.run(step);
+        fs::metadata(rack.files().join("file")).unwrap();
+        assert_eq!(user.ask("fstat(f); fcntl(f, F_GETLEASE) == F_WRLCK"), "True", "{step}");
+    }
 }
 
 mod known_issues {
