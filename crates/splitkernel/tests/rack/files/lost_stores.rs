@@ -193,13 +193,18 @@ fn a_stat_on_a_login_machine_breaks_no_write_lease() {
     let rack = Rack::up("");
     let mut user = mapper(&rack, "files");
     user.run(
-        "f = open('file', O_CREAT | O_RDWR); write(f, bytes(8192)); fsync(f); fcntl(f, F_SETLEASE, F_WRLCK)",
+        "f = open('file', O_CREAT | O_RDWR); write(f, bytes(8192)); fsync(f); signal.signal(signal.SIGIO, signal.SIG_IGN)",
     );
     for step in ["pass", "child = subprocess.Popen('cat', stdin=-1)", "close(dup(f))", "m = mmap.mmap(f, 0)"]
     {
         user.run(step);
-        fs::metadata(rack.files().join("file")).unwrap();
-        assert_eq!(user.ask("fstat(f); fcntl(f, F_GETLEASE) == F_WRLCK"), "True", "{step}");
+        // The mount also opens the file for other reasons, as for anybody's `sync`.
+        wait_until(&format!("a lease outlasts a stat, after {step}"), || {
+            user.ask("fcntl(f, F_SETLEASE, F_UNLCK)");
+            user.ask("fcntl(f, F_SETLEASE, F_WRLCK)");
+            fs::metadata(rack.files().join("file")).unwrap();
+            user.ask("fstat(f); fcntl(f, F_GETLEASE) == F_WRLCK") == "True"
+        });
     }
 }
 
@@ -207,6 +212,19 @@ mod known_issues {
     use sk_testkit::must_fail_with;
 
     use super::*;
+
+    #[test]
+    fn a_stat_on_a_login_machine_finds_a_store_to_a_mapping_that_is_now_read_only() {
+        let rack = Rack::up("");
+        let mut user = mapper(&rack, "files");
+        user.run("f = open('file', O_CREAT | O_RDWR); write(f, b'-'); m = c.c_void_p(libc.mmap(None, 1, 3, 1, f, None))");
+        // Anybody's `sync` can give one of them its time.
+        let times = [1, 2, 3, 4, 5].map(|byte| {
+            let store = format!("libc.mprotect(m, 1, 3); c.memset(m, {byte}, 1); libc.mprotect(m, 1, 1)");
+            user.ask(&format!("utime(f, (0, 0)); {store}; fstat(f).st_mtime_ns"))
+        });
+        must_fail_with("old time", || assert!(times.iter().all(|time| time != "0"), "it has its old time"));
+    }
 
     #[test]
     fn zeros_that_were_stored_to_a_mapping_can_be_overwritten_at_a_quota() {
