@@ -33,3 +33,4 @@
 Each has a test in `semantics::known_issues`.
 
 **A later fix.** Any filter of a program's own used to keep us from waiting in another call. We now run the filter on that call first (`under_a_filter_a_reset_costs_no_bytes_that_came_before`, which failed before).
+A process also keeps our record of its timers over an `execve` (`an_ignored_timer_from_before_an_execve_cuts_no_call_short`, which failed before).

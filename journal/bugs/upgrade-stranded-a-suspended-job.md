@@ -20,7 +20,7 @@ If one has changed by the resume, the job gets the copy, as a file with no name 
 **Test.** `a_suspended_job_outlives_an_upgrade_of_its_c_library_and_can_still_be_moved` and `undoing_a_touch_of_its_program_ends_no_suspended_job`.
 `a_job_never_goes_on_in_an_overwritten_program_but_may_read_one` used to expect `NODE_FAIL`, and now expects the old program's output.
 
-**Cost.** Each suspension writes and syncs those files, up to 512 files and 512 MiB. They count against no quota.
+**Cost.** Each suspension writes and syncs those files, up to 512 files and 512 MiB. They count against no quota. Suspending a Python job took 0.46 s where it had taken 0.17, in one run each on a crowded host, and with a less optimised build.
 
 **What remains.** Files beyond that bound get no copy, and nor do those of a job that an earlier release suspended.
 A job whose user may no longer execute its program, or enter its working folder, still waits until that is allowed again. Its processes are rebuilt with the user's own rights, so that a manifest can give no privilege, and `fchdir` checks those rights too.
