@@ -185,6 +185,8 @@ fn last_copies_are_repaired_from_a_sick_memory_node() {
     }
     rack.wait_until_replicated();
     let mut job = start_hoarder(&rack, "compute-0");
+    // On a busy host our relay can stall, so that its node is suspected and must catch up again.
+    rack.wait_until_replicated();
     // A node that is the only one left is never blamed, and a frozen one still counts.
     rack.freeze("memory-0");
     rack.wait_for_state("memory-0", "down");
