@@ -6,9 +6,10 @@
 
 **Cause.** We take `MAP_LOCKED` away, because the kernel would fill the mapping before the pager had it, and never locked it afterwards. A rebuild restored only a segment's permissions.
 
-**Fix.** The agent locks the new mapping with `MLOCK_ONFAULT`, if the process's locks then fit its `ulimit -l` and half of the cache. A rebuild locks segments again.
+**Fix.** The agent locks the new mapping with `MLOCK_ONFAULT`, if the process's locks then fit its `ulimit -l`, and the job's fit half of the cache. A rebuild locks segments again.
+At first each process could take half. An independent test of the fix, by a model, had 24 workers hold 147M of a cache of 32M.
 
-**Tests.** `a_mapping_that_is_made_locked_stays_on_its_node`, `a_locked_segment_is_still_locked_after_a_move`.
+**Tests.** `a_mapping_that_is_made_locked_stays_on_its_node`, `workers_locked_mappings_stay_within_their_jobs_cache`, `a_locked_segment_is_still_locked_after_a_move`.
 
 **Cost.** Those pages stay on the compute node.
 

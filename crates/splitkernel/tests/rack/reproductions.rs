@@ -77,6 +77,11 @@ fn a_step_starts_once_roots_job_has_dropped_its_rights() {
 }
 
 #[test]
+fn workers_locked_mappings_stay_within_their_jobs_cache() {
+    assert_holds("workers_locked_mappings_exceed_the_cache");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

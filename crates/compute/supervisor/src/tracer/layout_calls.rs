@@ -3,6 +3,7 @@
 use std::io;
 
 use rustix::process::Signal;
+use sk_sys::agent::checked;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::charges::Charges;
@@ -11,9 +12,9 @@ use super::remote_writes::RemoteWrites;
 use super::signals::kill;
 use super::tracees::{CallInProgress, Memory, Tracees};
 use crate::addresses::PAGE;
-use crate::call::LayoutCall;
+use crate::call::{Call, LayoutCall};
 use crate::job::Job;
-use crate::paged::{self, Plan};
+use crate::paged::{self, Paged, Plan};
 use crate::registers::failure;
 use crate::thread_memory::ThreadMemory;
 
@@ -103,9 +104,6 @@ pub fn begin(
     };
     let unpaged_bytes = paged.unpaged_bytes();
     let plan = paged.plan(job, tracee, entry, call)?;
-    if let Plan::Answer(result) = plan {
-        paged.lock_if_asked(job, tracee, entry, result)?;
-    }
     if paged.unpaged_bytes() > unpaged_bytes {
         charges.make_room(tracees);
     }
@@ -114,7 +112,7 @@ pub fn begin(
             tracees.space_of_mut(tracee).follow_if_shared(tracee, entry);
             Ok(None)
         }
-        Plan::Answer(result) => Ok(Some(result)),
+        Plan::Answer(result) => lock_if_asked(job, tracees, tracee, entry, result).map(|()| Some(result)),
         Plan::Run(registers, effect) => {
             tracees.space_of_mut(tracee).layout_call =
                 Some(CallInProgress { tracee, registers: *entry, effect: Some(effect) });
@@ -124,6 +122,26 @@ pub fn begin(
             Ok(None)
         }
     }
+}
+
+/// For a finished layout call of a paged space. We take `MAP_LOCKED` away, since the kernel would fill the mapping before the
+/// pager had it. It is locked afterwards instead, if all the job's locks then fit in half of its cache.
+fn lock_if_asked(
+    job: &Job,
+    tracees: &mut Tracees,
+    tracee: Tracee,
+    entry: &Registers,
+    result: i64,
+) -> io::Result<()> {
+    if let Call::Layout(LayoutCall::Map(map)) = Call::decode(entry)
+        && map.has(libc::MAP_LOCKED)
+        && let Ok(start) = checked(result)
+        && tracees.paged().map(Paged::locked_bytes).sum::<u64>() + map.length <= job.memory.cache_bytes() / 2
+        && let Some(paged) = tracees.space_of_mut(tracee).paged_mut()
+    {
+        paged.lock_new_mapping(job, tracee, start..start + map.length)?;
+    }
+    Ok(())
 }
 
 /// The thread is on its way out of its layout call.
@@ -196,7 +214,8 @@ pub fn end(
         return Ok(None);
     };
     let finished = paged.finish(job, tracee, effect, result.unwrap_or(failure(libc::ENOSYS)));
-    match finished.and_then(|result| paged.lock_if_asked(job, tracee, &registers, result).map(|()| result)) {
+    match finished.and_then(|result| lock_if_asked(job, tracees, tracee, &registers, result).map(|()| result))
+    {
         Ok(result) => Ok(Some(Registers { rax: result as u64, ..registers })),
         Err(error) => Err(io::Error::other(OutOfStep::NotFollowed(error))),
     }

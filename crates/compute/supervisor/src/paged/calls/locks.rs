@@ -4,11 +4,10 @@ use std::io;
 use std::ops::Range;
 
 use libc::*;
-use sk_sys::agent::checked;
-use sk_sys::ptrace::{Registers, Tracee};
+use sk_sys::ptrace::Tracee;
 
 use crate::addresses::{PAGE, overlap};
-use crate::call::{Call, LayoutCall, Remap};
+use crate::call::Remap;
 use crate::job::Job;
 use crate::paged::Paged;
 use crate::paged::limits::soft_limit;
@@ -26,25 +25,12 @@ impl Paged {
         Ok(())
     }
 
-    /// For a layout call that has just been finished. We take `MAP_LOCKED` away, since the kernel would fill the mapping before
-    /// the pager had it. Its pages are locked as they are touched instead, if `ulimit -l` and half of the cache have room for them all.
-    pub fn lock_if_asked(
-        &mut self,
-        job: &Job,
-        tracee: Tracee,
-        entry: &Registers,
-        result: i64,
-    ) -> io::Result<()> {
-        if let Call::Layout(LayoutCall::Map(map)) = Call::decode(entry)
-            && map.has(MAP_LOCKED)
-            && self.locked_bytes() + map.length
-                <= soft_limit(tracee, "Max locked memory")
-                    .unwrap_or(u64::MAX)
-                    .min(job.memory.cache_bytes() / 2)
-            && let Ok(start) = checked(result)
-            && self.call(SYS_mlock2, &[start, map.length, MLOCK_ONFAULT.into()])? == 0
+    /// Locks the pages of a new mapping as they are touched, if the thread's `ulimit -l` has room for them all.
+    pub fn lock_new_mapping(&mut self, job: &Job, tracee: Tracee, range: Range<u64>) -> io::Result<()> {
+        let bytes = range.end - range.start;
+        if soft_limit(tracee, "Max locked memory").is_none_or(|limit| self.locked_bytes() + bytes <= limit)
+            && self.call(SYS_mlock2, &[range.start, bytes, MLOCK_ONFAULT.into()])? == 0
         {
-            let range = start..start + map.length;
             self.finish_lock(&range, true, true)?;
             self.look_up_shared_locks(job, &range)?;
         }
@@ -83,7 +69,7 @@ impl Paged {
         Ok(())
     }
 
-    fn locked_bytes(&self) -> u64 {
+    pub fn locked_bytes(&self) -> u64 {
         let shared = self.shared_locks.iter().map(|(range, _)| range.clone());
         self.layout.locked().chain(shared).map(|range| range.end - range.start).sum()
     }
