@@ -14,6 +14,10 @@
 
 **Cost.** One more round trip for each commit to a file that is not delegated, and no more log entries. That `write`, and not only the `close`, now waits for a silent holder or an election.
 
+**A flaw in that fix.** An independent test of it, by a model, paused the leader while a job of 100M began 128 writes of 1 MiB. All of them now waited, which passed the bound on a job's waiting writes, and it was killed.
+A job that has used half of that bound now leaves the leases to the commit (`a_job_of_many_writers_outlives_a_paused_storage_node`). With 256 such writes it is killed as before, once the buffers are full:
+FUSE has one queue for all of a node's jobs, so each request must be read and kept. `a_small_job_with_hundreds_of_large_writes_under_way_outlives_a_pause_of_the_storage_nodes` is expected to fail.
+
 **What stays.** If another machine looks at the file, writes it or takes a lease on it between the `write` and the commit, or the leader changes, the file still gets the commit's time. That machine may have used the old bytes,
 and keeping the earlier time [was tried](write-older-than-its-readers.md): `make` and `tar` then missed the write for good. Only a commit within every `write` would avoid both.
 `a_write_keeps_its_time_though_another_node_looks_at_the_file` is expected to fail.

@@ -62,6 +62,11 @@ fn fallocate_returns_although_another_node_truncates_during_its_check_for_room()
 }
 
 #[test]
+fn a_job_of_many_writers_outlives_a_paused_storage_node() {
+    assert_holds("paused_storage_node_kills_a_job_of_many_writers");
+}
+
+#[test]
 fn a_refused_write_is_not_read_on_its_node() {
     assert_holds("refused_write_is_read_on_its_node");
 }

@@ -3,9 +3,7 @@
 
 Each of a small job's 128 threads writes the same 1 MiB to an old file of its own, while one storage node pauses for 3 s. If that
 node leads the names, writes give ENOMEM, and the job is killed.
-Cause: `serve_write` (file-client/src/kernel/contents.rs) parks each file's first write while it recalls leases, though buffers are
-free, and a job whose parked writes exceed their bound is killed.
-Right: the job completes. CONTROL=1 pauses nothing. THREADS sets their number."""
+Right: the job completes. CONTROL=1 pauses nothing. WRITERS sets their number."""
 
 import os
 import signal
@@ -14,15 +12,15 @@ import time
 
 from rack import Rack, need, verdict
 
-THREADS = int(os.environ.get("THREADS", "128"))
+WRITERS = int(os.environ.get("WRITERS", "128"))
 JOB = f"""
 import os, threading
-data, barrier = os.urandom(1 << 20), threading.Barrier({THREADS} + 1)
+data, barrier = os.urandom(1 << 20), threading.Barrier({WRITERS} + 1)
 def write(file):
     barrier.wait()
     os.write(file, data)
     os.fsync(file)
-for number in range({THREADS}):
+for number in range({WRITERS}):
     threading.Thread(target=write, args=[os.open(f"/rack/{{number}}", os.O_WRONLY)]).start()
 print(flush=True)
 input()
@@ -31,7 +29,7 @@ barrier.wait()
 
 with Rack(compute=1) as rack:
     for node in rack.role("storage"):
-        for number in range(THREADS):
+        for number in range(WRITERS):
             (rack.files / str(number)).write_text("old")
         job = rack.spawn("run", "--mem=100M", "--", "/usr/bin/python3", "-c", JOB, stdin=sp.PIPE)
         need(job.stdout.readline(), "the job did not start")

@@ -33,6 +33,10 @@ impl Quota {
         fits.then_some(charge)
     }
 
+    pub fn is_half_used(&self) -> bool {
+        self.bytes.load(Ordering::Relaxed) > self.bytes_max.load(Ordering::Relaxed) / 2
+    }
+
     pub fn was_exceeded(&self) -> bool {
         self.was_exceeded.load(Ordering::Relaxed)
     }

@@ -220,7 +220,9 @@ impl Volume {
             is_placed_unseen && file.last_write.lock().replace(end) == Some((write.thread, write.offset));
         // `fcntl` can set `O_APPEND` after the `open`.
         let is_new_appender = write.append && write.source != Source::WriteBack && file.note_appending();
-        let ends_leases = is_a_programs && may_be_leased(&self.client, &file.inode);
+        // A job with too many waiting writes is killed, which is worse than a late time.
+        let may_wait = caller.job().is_none_or(|job| !job.parked_writes.is_half_used());
+        let ends_leases = is_a_programs && may_wait && may_be_leased(&self.client, &file.inode);
         let needs_preparing =
             is_new_appender || may_have_own_flags || clears_set_id || affects_checkpoint || ends_leases;
         if !needs_preparing && !sync && !waits {

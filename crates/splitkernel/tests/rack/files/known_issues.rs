@@ -132,3 +132,24 @@ fn getcwd_follows_a_folder_that_another_node_has_renamed() {
     let path = worker.ask("getcwd()");
     must_fail_with("/rack/old", || assert_eq!(path, "'/rack/new'"));
 }
+
+#[test]
+fn a_small_job_with_hundreds_of_large_writes_under_way_outlives_a_pause_of_the_storage_nodes() {
+    let rack = Rack::up("");
+    let mut job = Puppet(rack.spawn("--mem 100M -D /rack", &super::PUPPET));
+    job.run("import threading; data = urandom(1 << 20); files = [open(str(n), O_CREAT | O_WRONLY) for n in range(400)]; sync()");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    storage.iter().for_each(|node| rack.freeze(node));
+    job.begin("[threading.Thread(target=write, args=[f, data]).start() for f in files]; sys.exit()");
+    let (log, began) = (rack.dir().join("logs/compute-0.log"), Instant::now());
+    while !std::fs::read_to_string(&log).unwrap().contains("exceeded its quota")
+        && began.elapsed().as_secs() < 30
+    {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    storage.iter().for_each(|node| rack.resume(node));
+    let ended = job.0.finish();
+    must_fail_with("memory", || {
+        assert!(ended.status.success() && ended.stderr.is_empty(), "{}", ended.stderr)
+    });
+}
