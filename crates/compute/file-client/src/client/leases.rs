@@ -1,4 +1,4 @@
-//! What this client keeps on top of the session's leases: names, attributes and listings in the kernel, and noted locks, guards and claims.
+//! What this client keeps on top of the session's leases: names, attributes and listings in the kernel, and noted locks and guards.
 
 use std::sync::{Arc, Weak};
 use std::time::Instant;
@@ -28,13 +28,12 @@ impl LeaseUser for Dependents {
         let is_locked = !inode.noted_locks.try_lock().is_ok_and(|noted| noted.is_empty());
         let is_listed = inode.state.lock().listing.is_in_use();
         let is_guarded = inode.state.lock().guard.is_noted();
-        let is_claimed = inode.state.lock().mapping.has_noted_claim();
         let is_lent = {
             let mut state = inode.state.lock();
             state.place.forget_strays();
             state.lease.next_recall_step().is_some()
         };
-        if !is_locked && !is_listed && !is_guarded && !is_claimed && !is_lent {
+        if !is_locked && !is_listed && !is_guarded && !is_lent {
             return None;
         }
         let stopping = async move {
@@ -44,7 +43,6 @@ impl LeaseUser for Dependents {
                 _ = client.locks.store_noted_locks(&inode, &mut *inode.noted_locks.lock().await).await;
             }
             client.truncations.store_noted_guard(&inode).await;
-            client.mappings.store_noted_claim(&inode).await;
             if is_listed {
                 client.directories.drop_cached_listing(&inode).await;
             }

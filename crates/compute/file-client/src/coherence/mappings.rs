@@ -92,30 +92,9 @@ impl Mappings {
         if !file.is_mappable() {
             return Ok(());
         }
-        if !self.note_claim(&file.inode) {
-            self.register(&file.inode, MappingClaim::WithOthers, HANDOVER_TIME).await?;
-        }
+        self.register(&file.inode, MappingClaim::WithOthers, HANDOVER_TIME).await?;
         self.begin_store_checks(&file.inode).await;
         Ok(())
-    }
-
-    /// Says whether a delegation keeps other nodes away until [`Mappings::store_noted_claim`] has returned.
-    fn note_claim(&self, inode: &Inode) -> bool {
-        // With the state locked, so that the end of the delegation finds the note.
-        let mut state = inode.state.lock();
-        let is_covered = self.session.begin_local_locks(inode.id);
-        if is_covered {
-            state.mapping.note_claim();
-        }
-        is_covered
-    }
-
-    /// Call it before the file's lease is given back.
-    pub async fn store_noted_claim(self: &Arc<Self>, inode: &Arc<Inode>) {
-        if inode.state.lock().mapping.has_noted_claim() {
-            // No other node has a claim, so it fails only if the file or the session is gone.
-            _ = self.register(inode, MappingClaim::WithOthers, Duration::ZERO).await;
-        }
     }
 
     /// Whether another node has the file to itself.

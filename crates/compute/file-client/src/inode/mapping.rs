@@ -18,8 +18,6 @@ pub struct Mapping {
     first_checked_batch: Option<u64>,
     /// Patches up to this batch may come from pages that were outdated.
     last_outdated_batch: u64,
-    /// A delegation stands in for the claim to map the file, which must be stored before that ends.
-    has_noted_claim: bool,
     /// The file is a [database's](crate::files::databases) index, which this node has had to itself since it counted so many losses.
     own_index_since: Option<u64>,
     /// A program was refused byte 0 while this node lacked the index. So it takes the index for one that others keep current.
@@ -92,14 +90,6 @@ impl Mapping {
         self.last_outdated_batch = batch;
     }
 
-    pub fn note_claim(&mut self) {
-        self.has_noted_claim = true;
-    }
-
-    pub fn has_noted_claim(&self) -> bool {
-        self.has_noted_claim
-    }
-
     pub fn is_own_index(&self) -> bool {
         self.own_index_since.is_some()
     }
@@ -128,9 +118,6 @@ impl Mapping {
     /// No handle is left that could back a mapping.
     pub(super) fn note_last_close(&mut self) {
         (self.own_index_since, self.has_misled_joiner) = (None, false);
-        if std::mem::take(&mut self.has_noted_claim) {
-            self.first_checked_batch = None;
-        }
     }
 }
 

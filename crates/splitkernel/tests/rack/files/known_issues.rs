@@ -141,10 +141,8 @@ fn a_small_job_with_hundreds_of_large_writes_under_way_outlives_a_pause_of_the_s
     let storage = ["storage-0", "storage-1", "storage-2"];
     storage.iter().for_each(|node| rack.freeze(node));
     job.begin("[threading.Thread(target=write, args=[f, data]).start() for f in files]; sys.exit()");
-    let (log, began) = (rack.dir().join("logs/compute-0.log"), Instant::now());
-    while !std::fs::read_to_string(&log).unwrap().contains("exceeded its quota")
-        && began.elapsed().as_secs() < 30
-    {
+    let began = Instant::now();
+    while !rack.log("compute-0").contains("exceeded its quota") && began.elapsed().as_secs() < 30 {
         std::thread::sleep(Duration::from_millis(100));
     }
     storage.iter().for_each(|node| rack.resume(node));
