@@ -47,7 +47,7 @@ impl Stopwatch {
 }
 
 /// Zero on a kernel that keeps no such count. See `Documentation/scheduler/sched-stats.rst` in its source.
-fn waited_for_cpus() -> Duration {
+pub fn waited_for_cpus() -> Duration {
     let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
     Duration::from_nanos(counts.split(' ').nth(1).and_then(|count| count.parse().ok()).unwrap_or(0))
 }

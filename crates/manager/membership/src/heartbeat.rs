@@ -18,6 +18,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::exchange::waited_for_cpus;
+use crate::starvation::Starvation;
+
 /// Echoes come once a second. After an outage, TCP's backoff could leave the old link silent for as long again.
 const ECHO_TIMEOUT: Duration = Duration::from_millis(1500);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
@@ -45,6 +48,7 @@ pub struct Heartbeats {
     /// What the next beat will say. Receivers are woken only by what cannot wait for it.
     next: watch::Sender<Heartbeat>,
     last_echoes: Mutex<BTreeMap<NodeName, Instant>>,
+    starvation: Mutex<Starvation>,
     pub(crate) view: watch::Sender<Arc<RackView>>,
 }
 
@@ -67,6 +71,7 @@ impl Heartbeats {
             thread: spawn_urgent_thread("heartbeats")?,
             next: watch::Sender::new(next),
             last_echoes: Mutex::new(replicas.map(|(replica, _)| (replica, Instant::now())).collect()),
+            starvation: Mutex::default(),
             view: watch::Sender::new(Arc::new(view)),
         });
         for (replica, config) in context.config.nodes_of(Role::Manager) {
@@ -167,6 +172,8 @@ impl Heartbeats {
             beat.status.domain = Some(self.domain.clone());
             beat.status.version = self.endpoint.versions().newest;
             beat.status.older_client = self.listener.oldest_client();
+            beat.status.is_starved = beat.node.name.role == Role::Memory
+                && self.starvation.lock().observe(Instant::now(), waited_for_cpus());
             link.send(&beat).await?;
             let _ = timeout(until_next_beat(), next.changed()).await;
         }

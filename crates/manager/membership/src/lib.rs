@@ -8,6 +8,7 @@ mod observer;
 mod probes;
 mod revocations;
 mod route;
+mod starvation;
 mod traffic;
 
 pub use client::{ManagerClient, Orders};

@@ -85,6 +85,9 @@ pub struct NodeStatus {
     /// A manager's. The heartbeat thread fills in this and the rest.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub address: Option<String>,
+    /// A memory node's heartbeats have lately waited long for a CPU.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_starved: bool,
     /// Its failure domain.
     pub domain: Option<String>,
     /// The newest that its build speaks.

@@ -161,6 +161,11 @@ impl Hearing {
         heard.status.as_ref().filter(|_| self.clock - heard.at < self.timing.suspect_after)
     }
 
+    /// By its last word, however old that is.
+    pub fn is_starved(&self, node: NodeId) -> bool {
+        self.get(node).and_then(|heard| heard.status.as_ref()).is_some_and(|status| status.is_starved)
+    }
+
     /// Whether its heartbeats come on time.
     pub fn is_prompt(&self, node: NodeId) -> bool {
         self.status(node).is_some() && self.unheard(node) < Unheard::For(self.timing.late_after())

@@ -26,6 +26,8 @@ use self::probation::Probation;
 use crate::state::{MemberChange, Members};
 
 pub const TICK: Duration = Duration::from_millis(50);
+/// While many memory nodes are starved, one may be late for one part in this many of the grace time.
+const GRACE_PARTS_FOR_THE_STARVED: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -197,12 +199,36 @@ impl Detector {
                 changes.extend(self.judge_the_silent(node, member, members));
             }
         }
+        if self.are_memory_nodes_starved(&members.view) {
+            let stands = |change: &MemberChange| match *change {
+                MemberChange::Suspect(node) if node.name.role == Role::Memory => {
+                    self.has_failed_for_long(node)
+                }
+                _ => true,
+            };
+            changes.retain(stands);
+            sick.retain(stands);
+        }
         // Two memory nodes that go out together both stay in the chains that they share. So they go in turn.
         let is_suspicion = |change: &MemberChange| matches!(change, MemberChange::Suspect(node) if node.name.role == Role::Memory);
         if !changes.iter().any(is_suspicion) {
             changes.extend(sick.into_iter().next());
         }
         changes
+    }
+
+    /// A quarter of the memory nodes, in several domains, wait long for CPUs. A node that left its chains then would be
+    /// replaced only slowly, and its pages would have one copy meanwhile.
+    fn are_memory_nodes_starved(&self, view: &RackView) -> bool {
+        let nodes = || self.hearing.members(view).filter(|node| node.name.role == Role::Memory);
+        let starved = || nodes().filter(|&node| self.hearing.is_starved(node)).map(|node| node.name);
+        4 * starved().count() >= nodes().count() && view.domains.count(starved()) > 1
+    }
+
+    fn has_failed_for_long(&self, node: NodeId) -> bool {
+        let patience = self.timing.fence_others_after / GRACE_PARTS_FOR_THE_STARVED;
+        self.hearing.unheard(node) >= Unheard::For(patience)
+            || self.blame.get(&node.name).into_iter().flatten().any(|link| link.age >= patience)
     }
 
     fn judge_the_silent(&self, node: NodeId, member: &Member, members: &Members) -> Option<MemberChange> {

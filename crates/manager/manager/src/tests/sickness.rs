@@ -348,3 +348,17 @@ fn a_domain_of_compute_nodes_that_is_cut_from_memory_nodes_is_the_one_that_goes(
     watched.run(1000);
     assert_eq!(watched.out(), [only("compute-0", Suspected), only("compute-1", Suspected)].concat());
 }
+
+#[test]
+fn a_late_memory_node_keeps_its_copies_for_a_while_if_several_are_starved_but_not_on_one_nodes_word() {
+    for (starved, early) in [(1, Suspected), (2, Up)] {
+        let mut watched = watched();
+        watched.starved.extend((0..starved).map(|index| name(&format!("memory-{index}"))));
+        watched.run(200);
+        watched.silent.insert(name("memory-0"));
+        watched.run(8000);
+        assert_eq!(watched.state("memory-0"), early);
+        watched.run(3000);
+        assert_eq!(watched.out(), only("memory-0", Suspected));
+    }
+}

@@ -21,6 +21,7 @@ pub struct Watched {
     pub silent: BTreeSet<NodeName>,
     pub unheard_by_leader: BTreeSet<NodeName>,
     pub cuts: Vec<(NodeName, NodeId, Unreachable)>,
+    pub starved: BTreeSet<NodeName>,
     pub has_leader: bool,
     pub domains: std::collections::BTreeMap<NodeName, String>,
     /// The storage nodes that say that they are not in the names group.
@@ -46,6 +47,7 @@ impl Watched {
             silent: BTreeSet::new(),
             unheard_by_leader: BTreeSet::new(),
             cuts: Vec::new(),
+            starved: BTreeSet::new(),
             has_leader: true,
             domains: Default::default(),
             spares: BTreeSet::new(),
@@ -80,6 +82,7 @@ impl Watched {
                 let cuts = self.cuts.iter().filter(|(from, ..)| *from == name).map(|&(_, to, how)| (to, how));
                 let mut beat =
                     beat(NodeId { name, incarnation: member.incarnation }, cuts.collect(), Vec::new());
+                beat.status.is_starved = self.starved.contains(&name);
                 beat.status.domain = self.domains.get(&name).cloned();
                 beat.status.details.extend(self.spares.contains(&name).then(|| ("names_member".into(), 0)));
                 self.witnesses.iter_mut().for_each(|(_, witness)| witness.heard(beat.clone()));
