@@ -419,6 +419,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [a-hoard-of-locks-ended-a-job](bugs/a-hoard-of-locks-ended-a-job.md): whoever took all of a file's locks could end another user's job that held one there
 - [set-id-bits-outlived-a-write](bugs/set-id-bits-outlived-a-write.md): a write left set-id bits that another machine had set, and so did `fallocate` in `/tmp`
 - [revocations-were-lost](bugs/revocations-were-lost.md): a revoked credential worked again after `recover`
+- [revoked-job-queued-through-a-visit](bugs/revoked-job-queued-through-a-visit.md): a job of a revoked credential queued others from inside a later job.
 - [revoked-credential-kept-its-visits](bugs/revoked-credential-kept-its-visits.md): a shell from `srun --jobid` outlived the revocation of its credential.
 - [users-crowd-each-other-out](bugs/users-crowd-each-other-out.md): two users could keep everybody out of the queue. Ports, CPUs and `drain` stay open.
 - [cut-off-node-missed-revocations](bugs/cut-off-node-missed-revocations.md): a compute node that heard no manager went on serving a revoked user.

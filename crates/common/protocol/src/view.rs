@@ -15,6 +15,9 @@ use crate::version::Version;
 /// For each user, the time up to which the credentials that were issued are void.
 pub type Revocations = BTreeMap<u32, Timestamp>;
 
+/// A revocation is dated before it reaches the managers, and jobs may submit others meanwhile.
+const REVOCATION_DELAY_MS: u64 = 5000;
+
 /// Those of `heard` that void more than `known` does.
 pub fn new_revocations(known: &Revocations, heard: &Revocations) -> Revocations {
     heard
@@ -50,6 +53,11 @@ pub struct RackView {
 }
 
 impl RackView {
+    /// Whether a job that this user submitted at that time may be from a credential that has been revoked.
+    pub fn is_job_revoked(&self, uid: u32, submitted: Timestamp) -> bool {
+        self.revoked.get(&uid).is_some_and(|until| submitted.0 <= until.0.saturating_add(REVOCATION_DELAY_MS))
+    }
+
     /// Whether this life of a node is over for good. A node newer than the view is not fenced.
     pub fn is_fenced(&self, node: NodeId) -> bool {
         node.incarnation < self.first_incarnation

@@ -147,7 +147,12 @@ impl Monitor {
         self.context
             .listener
             .serve::<ComputeRpc, _>(move |peer, request| service::answer(monitor.clone(), peer, request));
-        crate::visits::offer(&self.context.listener, self.context.endpoint.clone(), self.jobs.clone());
+        crate::visits::offer(
+            &self.context.listener,
+            self.context.endpoint.clone(),
+            self.membership.clone(),
+            self.jobs.clone(),
+        );
         attach::offer(&self.context.listener, self.jobs.clone(), self.attachments.clone());
     }
 

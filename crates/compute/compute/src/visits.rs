@@ -6,7 +6,9 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use sk_membership::Membership;
 use sk_protocol::compute::{Attach, VISIT_SERVICE};
+use sk_protocol::ids::JobId;
 use sk_protocol::job::{Exit, JobState, Outcome};
 use sk_transport::{Endpoint, Link, Listener, Peer};
 use tokio::io::AsyncWriteExt;
@@ -37,7 +39,7 @@ impl Attached for Requests {
     }
 }
 
-pub fn offer(listener: &Listener, endpoint: Endpoint, jobs: Arc<Jobs>) {
+pub fn offer(listener: &Listener, endpoint: Endpoint, membership: Membership, jobs: Arc<Jobs>) {
     let (mut links, mut turns) = (listener.accept(VISIT_SERVICE), HashMap::new());
     tokio::spawn(async move {
         while let Some((peer, link)) = links.recv().await {
@@ -45,7 +47,7 @@ pub fn offer(listener: &Listener, endpoint: Endpoint, jobs: Arc<Jobs>) {
                 turns.entry(peer.to_string()).or_insert_with(|| Arc::new(Semaphore::new(VISITS_A_USER_MAX)));
             if let Ok(turn) = own.clone().try_acquire_owned() {
                 let revocation = endpoint.await_revocation(&peer, &link);
-                let visit = serve(jobs.clone(), peer, link);
+                let visit = serve(jobs.clone(), membership.clone(), peer, link);
                 tokio::spawn(async move {
                     tokio::select! {
                         _ = visit => {}
@@ -58,13 +60,29 @@ pub fn offer(listener: &Listener, endpoint: Endpoint, jobs: Arc<Jobs>) {
     });
 }
 
-async fn serve(jobs: Arc<Jobs>, peer: Peer, link: Link) -> Option<()> {
+/// A visitor's requests count as its host's. So a job of a revoked credential may not visit one of a later credential.
+/// Gives `None` for a refusal.
+async fn check_visit_from_job(membership: &Membership, uid: u32, visitor: JobId, host: JobId) -> Option<()> {
+    let view = membership.view();
+    if visitor >= host || !view.revoked.contains_key(&uid) {
+        return Some(());
+    }
+    let both = async { tokio::try_join!(membership.manager().job(visitor), membership.manager().job(host)) };
+    let (visitor, host) = tokio::time::timeout(ATTACH_TIMEOUT, both).await.ok()?.ok()?;
+    (!view.is_job_revoked(uid, visitor.submitted) || view.is_job_revoked(uid, host.submitted)).then_some(())
+}
+
+async fn serve(jobs: Arc<Jobs>, membership: Membership, peer: Peer, link: Link) -> Option<()> {
+    let caller = link.job;
     let mut link = attach::prepare(link)?;
     let request = tokio::time::timeout(ATTACH_TIMEOUT, link.receive_charged::<Attach>());
     let (request, _charge) = request.await.ok()?.ok()??;
     let is_own = |job: &Arc<Job>| peer.node().is_none() && may_see(&peer, job.node.user.uid);
     let job =
         jobs.get(request.attempt).filter(is_own).filter(|_| attach::can_be_executed(&request.program))?;
+    if let Some(caller) = caller {
+        check_visit_from_job(&membership, job.node.user.uid, caller.job, request.attempt.job).await?;
+    }
     let (pipes, streams) = Pipes::new(&job.node.user, request.merge_output).ok()?;
     let ((only_link, links), (messages, received)) = (mpsc::channel(1), mpsc::channel(WAITING_MESSAGES_MAX));
     only_link.try_send(link).ok()?;

@@ -4,7 +4,7 @@ use sk_protocol::compute::ATTACH_SERVICE;
 use sk_protocol::job::Timestamp;
 use sk_protocol::storage::NamesRequest;
 use sk_storage_client::StorageClient;
-use sk_testkit::{Rack, procfs, wait_until};
+use sk_testkit::{Account, Rack, procfs, wait_until};
 use sk_transport::Peer;
 
 use crate::manager_loss::MANAGERS;
@@ -75,4 +75,29 @@ fn a_revocation_ends_the_shells_that_visit_a_job_and_leaves_the_job() {
     rack.cli("credentials --revoke 1001").succeeded();
     wait_until("the visitor has ended", || !has_visitor());
     assert!(is_running());
+}
+
+#[test]
+fn a_job_of_a_revoked_credential_visits_only_jobs_that_are_as_old() {
+    let rack = Rack::up("--compute 3 --memory 2");
+    let start_host = |user: &Account| {
+        let job = user.cli("submit --parsable --mem 64M -- sleep 1000").succeeded();
+        wait_until("it takes visitors", || {
+            user.cli(&format!("srun --jobid {job} --overlap true")).status.success()
+        });
+        job
+    };
+    let alice = rack.account(1001);
+    let script = "echo ready; while read host; do
+        /run/splitkernel-bin/srun --jobid $host --overlap echo visited < /dev/null || echo refused; done";
+    let mut old = sk_testkit::start(alice.command("run --mem 64M -- sh -c").arg(script));
+    assert_eq!(old.read_line(), "ready");
+    let early = start_host(&alice);
+    rack.cli("credentials --revoke 1001").succeeded();
+    // Jobs of the next five seconds count as revoked too.
+    std::thread::sleep(std::time::Duration::from_millis(5100));
+    for (host, answer) in [(early, "visited"), (start_host(&rack.account(1001)), "refused")] {
+        old.write_line(host.trim());
+        assert_eq!(old.read_line(), answer);
+    }
 }

@@ -43,7 +43,7 @@ pub struct Link {
     /// Set on links that a user has made to this node.
     pub(crate) allowance: Option<Allowance>,
     /// The attempt for which a compute node made this link.
-    pub(crate) job: Option<sk_protocol::ids::AttemptId>,
+    pub job: Option<sk_protocol::ids::AttemptId>,
     /// When the credential of whoever called was made, unless that is a job.
     pub(crate) credential_issued: Option<sk_protocol::job::Timestamp>,
 }

@@ -30,8 +30,6 @@ const NAME_BYTES_MAX: usize = 256;
 const SPEC_BYTES_MAX: usize = MIB as usize;
 /// What stays in the history, which is all but the arguments and environment: 16K, and the names of the fields.
 const SUMMARY_BYTES_MAX: usize = 17 << 10;
-/// A revocation is dated before it reaches the managers, and jobs may submit others meanwhile.
-const REVOCATION_DELAY_MS: u64 = 5000;
 const ARRAY_TASKS_MAX: usize = 10_000;
 /// Each costs memory for every task.
 const CORRESPONDING_ARRAYS_MAX: usize = 8;
@@ -93,8 +91,8 @@ pub(super) fn check_is_not_revoked(
     caller: Option<JobId>,
 ) -> Result<(), String> {
     let caller = caller.and_then(|caller| queue.jobs.get(&caller));
-    if let Some((caller, until)) = caller.zip(members.view.revoked.get(&uid))
-        && queue.submissions[&caller.submission].submitted.0 <= until.0.saturating_add(REVOCATION_DELAY_MS)
+    if caller
+        .is_some_and(|job| members.view.is_job_revoked(uid, queue.submissions[&job.submission].submitted))
     {
         return Err(
             "this job was submitted with a credential that has been revoked, so it can submit no other"
