@@ -137,3 +137,23 @@ async fn a_writer_reads_on_after_a_refused_write_but_not_after_the_loss_of_accep
     assert_eq!(job.ask("m = mmap.mmap(g, 0); m[:] = b'x' * 600000; fsync(g)"), "ENOSPC");
     sk_testkit::wait_until("the lost bytes are missed", || job.ask("pread(g, 9, 0)") == "EIO");
 }
+
+#[test]
+fn a_file_that_takes_most_of_the_rack_can_be_overwritten_while_a_storage_node_fails() {
+    const WRITER: &str = "import os, random
+file, block = os.open('/rack/table', os.O_WRONLY | os.O_CREAT), os.urandom(128 << 10)
+os.write(file, os.urandom(106 << 20)), os.fsync(file)
+print('written', flush=True), input()
+for count in range(600):
+    os.pwrite(file, block, random.randrange(848) << 17)
+    if count == 200: print('under way', flush=True)
+os.fsync(file)";
+    let rack = Rack::up("--compute 1 --memory 2 --node-disk 140M");
+    let mut job = rack.spawn("", &["python3", "-c", WRITER]);
+    assert_eq!(job.read_line(), "written");
+    rack.wait_until_replicated();
+    job.write_line("");
+    assert_eq!(job.read_line(), "under way");
+    rack.kill("storage-2");
+    job.finish().succeeded();
+}

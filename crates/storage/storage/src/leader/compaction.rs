@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::Replica;
 use super::rewrite::{open_session, rewrite};
 use crate::names::Names;
+use crate::store::space::kept_for_compaction;
 
 const TICK: Duration = Duration::from_secs(2);
 const PAUSE_WHEN_URGENT: Duration = Duration::from_millis(100);
@@ -104,10 +105,19 @@ pub async fn files_with_dead_bytes(replica: &Replica) -> Vec<InodeId> {
 async fn compact_all(replica: &Replica, files: Vec<InodeId>, effort: &Effort) {
     // A file that a snapshot keeps stays wasteful, and needs none.
     let session = OnceCell::new();
-    let turns = Semaphore::new(effort.steps_at_once);
+    let turns = Semaphore::new(replica.group.read_local(chunks_in_reserve).clamp(1, effort.steps_at_once));
     stream::iter(files)
         .for_each_concurrent(FILES_AT_ONCE, |inode| compact(replica, &session, inode, effort, &turns))
         .await;
+}
+
+/// On the smallest disk that is up. If more steps ran at once, each could take a part of the room that the others need, and
+/// none would get two copies.
+fn chunks_in_reserve(names: &Names) -> usize {
+    let catalog = names.catalog();
+    let disks = catalog.map().disks.keys().filter(|&&disk| !catalog.map().is_down(disk));
+    let smallest = disks.filter_map(|&disk| Some(catalog.record(disk)?.capacity_bytes)).min();
+    kept_for_compaction(smallest.unwrap_or(0)) as usize / CHUNK_BYTES_MAX
 }
 
 async fn compact(

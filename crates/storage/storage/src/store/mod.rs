@@ -6,7 +6,7 @@ mod index;
 mod own_files;
 mod packs;
 mod record;
-mod space;
+pub mod space;
 #[cfg(test)]
 mod tests;
 

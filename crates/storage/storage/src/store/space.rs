@@ -28,7 +28,7 @@ const MEMORY_BYTES_PER_NAMES_BYTE: u64 = 8;
 const NAMES_BYTES_MAX: u64 = 8 << 30;
 
 /// How much of a disk's room for chunks is kept from writers.
-pub(super) fn kept_for_compaction(capacity_bytes: u64) -> u64 {
+pub fn kept_for_compaction(capacity_bytes: u64) -> u64 {
     let chunk_bytes = CHUNK_BYTES_MAX as u64;
     (capacity_bytes / COMPACTION_PARTS / chunk_bytes).min(COMPACTION_CHUNKS_MAX) * chunk_bytes
 }
