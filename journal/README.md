@@ -256,6 +256,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [refused-dependencies-and-requeues](bugs/refused-dependencies-and-requeues.md): five documented forms of dependency, and the requeue of a failed task, were refused.
 - [cancelling-after-the-queues-fixes](bugs/cancelling-after-the-queues-fixes.md): the queue's fixes made `scancel` miss some jobs, and a step kill its job
 - [variables-after-a-move](bugs/variables-after-a-move.md): a step that began after a move was given its job's old node list
+- [compaction-steps-blocked-each-other](bugs/compaction-steps-blocked-each-other.md): with a storage node down, overwrites on small disks got `ENOSPC`.
 - [repeated-lines-among-others](bugs/repeated-lines-among-others.md): with `--open-mode=truncate`, a resume repeated lines in a shared output file
 - [snapshot-kept-dead-bytes](bugs/snapshot-kept-dead-bytes.md): bytes that had died before a snapshot were not freed on full disks.
 - [drain-counted-on-old-capacities](bugs/drain-counted-on-old-capacities.md): a storage node could be drained though the other disks had filled since they joined.
@@ -462,6 +463,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moved-manager-was-never-found](bugs/moved-manager-was-never-found.md): nodes kept a manager's old address for as long as they ran.
 - [flaws-in-the-late-fixes](bugs/flaws-in-the-late-fixes.md): a deadlock, a refused `mremap` and three gaps that tests of other fixes found
 - [detached-workers-were-charged-singly](bugs/detached-workers-were-charged-singly.md): a checkpoint charged detached workers once each for the pages that they shared
+- [starved-racks-lost-pages](bugs/starved-racks-lost-pages.md): when all memory nodes lacked CPU time, one crash killed every job.
 - [fenced-node-forgot-the-managers](bugs/fenced-node-forgot-the-managers.md): a fenced node looked for the managers only at their old addresses.
 - [restarted-manager-locked-users-out](bugs/restarted-manager-locked-users-out.md): after a manager restarted, users got no answer while the storage nodes had no leader.
 - [one-panic-stopped-every-replica](bugs/one-panic-stopped-every-replica.md): a change that made the metadata service panic would have stopped it for good.

@@ -29,7 +29,7 @@ The machines of each rack had the same processor, kernel and image, down to inod
 The first `NoHang` was a job that was suspended in place on a node whose only CPU a worker then held for minutes. It waited for room, as the manual says.
 The second was a job that printed nothing in its first two minutes, while the files were slow and the audit moved or suspended it six times.
 
-The four jobs lost copies in the first two domains. `status` showed copies missing just before the first loss, and we have no sample between the two. So this was probably a second failure during a repair, but we cannot prove that.
+The four jobs lost copies in the first two domains. `status` showed copies missing just before the first loss, and we have no sample between the two. So this was probably a second failure during a repair, but we cannot prove that. It has since been [repeated on one host](bugs/starved-racks-lost-pages.md).
 
 ## A busy node is taken for a sick one
 

@@ -20,3 +20,6 @@ AIO events likewise have one count for the machine (`aio_nr`, in `ioctx_alloc`).
 
 **`drain`.** An ended job's last output is only on its node until its `run` command takes it, and a stopped command takes nothing. So `drain` must either wait or lose that output, and it promises that no job is disturbed.
 The operator can switch the node off instead. (`a_user_who_stops_a_run_command_keeps_no_drain_waiting`)
+
+**CPUs.** Without a cgroup, each of a job's sessions weighs as much as one of the kernel's threads, and Linux has no other way to give several sessions one weight (sched(7)). The packaged unit has a cgroup.
+(`a_job_with_many_busy_sessions_leaves_others_on_its_cpu_a_quarter`)

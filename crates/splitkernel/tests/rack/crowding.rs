@@ -1,7 +1,7 @@
 //! What one user can still take from the others.
 
 mod known_issues {
-    use std::process::Stdio;
+    use std::process::{Command, Stdio};
     use std::time::Duration;
 
     use sk_testkit::procfs::{self, Signal};
@@ -30,6 +30,28 @@ take(); print('taken', flush=True); input(); take()";
         finish(rack.account(1001).command(PYTHON).arg(CONNECT_FROM_EACH_PORT)).succeeded();
         victim.write_line("");
         must_fail_with("Address already in use", || drop(victim.finish().succeeded()));
+    }
+
+    #[test]
+    fn a_job_with_many_busy_sessions_leaves_others_on_its_cpu_a_quarter() {
+        const SPIN: &str = "import os
+for _ in range(20):
+    if os.fork() == 0:
+        os.setsid()
+        while True: pass
+print(min(os.sched_getaffinity(0)), flush=True); input()";
+        // It stands in for one of the kernel's threads that are bound to that CPU, and has the same weight.
+        const MEASURE: &str = "import time
+began, used = time.monotonic(), time.process_time()
+while time.monotonic() < began + 1: pass
+assert time.process_time() - used > 0.25, 'starved'";
+        let rack = Rack::up("--memory 2");
+        let mut hog = start(rack.account(1001).command("run --cpus 1 -- /usr/bin/python3 -c").arg(SPIN));
+        let cpu = hog.read_line();
+        let measured = finish(Command::new("taskset").args(["-c", &cpu, "/usr/bin/python3", "-Sc", MEASURE]));
+        hog.write_line("");
+        hog.finish().succeeded();
+        must_fail_with("AssertionError: starved", || drop(measured.succeeded()));
     }
 
     #[test]
