@@ -8,6 +8,6 @@
 
 **Fix.** No more steps run at once than the smallest disk's reserve has chunks.
 
-**Test.** `a_file_that_takes_most_of_the_rack_can_be_overwritten_while_a_storage_node_fails`. It is a race. With five racks at once on four CPUs, a longer form of it failed in at least four without the fix, and in none with it.
+**Test.** `a_file_that_takes_most_of_the_rack_can_be_overwritten_while_a_storage_node_fails`. It is a race. With five racks at once on four CPUs, a longer form of it failed in four without the fix, and in none with it.
 
 **Cost.** Disks of under 1G are compacted by fewer steps at once.
