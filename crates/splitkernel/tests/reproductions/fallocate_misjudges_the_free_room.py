@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""F21: /tmp behaves like any folder. docs/files.md: `fallocate` "gives `ENOSPC` for more than `df` shows as free".
+
+It refuses a file in /tmp that can then be written and synced, since /tmp has two copies and the check counts three. And it lets a
+file grow by more than is free, since it deducts all the file's stored bytes, even those outside the range.
+Cause: `serve_fallocate` in file-client/src/kernel/contents.rs.
+Right: the first succeeds and the second fails. CONTROL=1 asks for less in /tmp, and extends an empty file."""
+
+import os
+
+from rack import Rack, verdict
+
+size, extended = ("200M", "empty") if os.environ.get("CONTROL") else ("280M", "full")
+SCRIPTS = [
+    f"fallocate -l {size} /tmp/a || echo 'refused what fits in /tmp'; head -c {size} /dev/urandom > /tmp/a; sync /tmp/a",
+    f"head -c 150M /dev/urandom > full; sleep 2; ! fallocate -o 150M -l 149M {extended} || echo 'granted 299M of 248M'",
+]
+
+wrong = []
+for script in SCRIPTS:
+    with Rack(compute=1, extra=["--node-disk", "256M"]) as rack:
+        wrong += rack.sk("run", "--mem=100M", "-D", "/rack", "--", "sh", "-ec", script).splitlines()
+verdict(not wrong, f"wrong answers of fallocate: {wrong}")
