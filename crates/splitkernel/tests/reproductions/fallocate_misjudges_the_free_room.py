@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 """F21: /tmp behaves like any folder. docs/files.md: `fallocate` "gives `ENOSPC` for more than `df` shows as free".
 
-It refuses a file in /tmp that can then be written and synced, since /tmp has two copies and the check counts three. And it lets a
-file grow by more than is free, since it deducts all the file's stored bytes, even those outside the range.
-Cause: `serve_fallocate` in file-client/src/kernel/contents.rs.
+One call is for a file in /tmp that fits only because /tmp has two copies. Another extends a large file by more than is free.
 Right: the first succeeds and the second fails. CONTROL=1 asks for less in /tmp, and extends an empty file."""
 
 import os

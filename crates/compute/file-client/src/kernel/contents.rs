@@ -362,8 +362,11 @@ impl Volume {
                 clear_set_id(&client, &file.inode).await?;
             }
             let allocation = async {
-                let stored = file.inode.state.lock().visible_attributes().stored_bytes;
-                let needed = (range.end - range.start).saturating_sub(stored);
+                let known = file.inode.state.lock().visible_attributes();
+                let within_file = range.end.min(known.size).saturating_sub(range.start);
+                let needed = range.end - range.start - known.stored_bytes.min(within_file);
+                // Free space is counted for three copies, and a scratch file has two.
+                let needed = if file.inode.is_shared() { needed } else { needed / 3 * 2 };
                 if needed > UNCHECKED_ALLOCATION_BYTES && !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE)
                 {
                     client.session.check_room_for(needed).await?;
