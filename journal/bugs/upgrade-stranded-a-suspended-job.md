@@ -24,3 +24,5 @@ If one has changed by the resume, the job gets the copy, as a file with no name 
 
 **What remains.** Files beyond that bound get no copy, and nor do those of a job that an earlier release suspended.
 A job whose user may no longer execute its program, or enter its working folder, still waits until that is allowed again. Its processes are rebuilt with the user's own rights, so that a manifest can give no privilege, and `fchdir` checks those rights too.
+
+**An independent test of the fix, by a model,** found that the copy of an execute-only program could be read. A copy is now execute-only if the mode of its original made that so for anybody (`a_resume_keeps_an_execute_only_program_unreadable`). An ACL that does the same is not looked at.

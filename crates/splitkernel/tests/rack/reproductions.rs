@@ -92,6 +92,11 @@ fn workers_locked_mappings_stay_within_their_jobs_cache() {
 }
 
 #[test]
+fn a_resume_keeps_an_execute_only_program_unreadable() {
+    assert_holds("resume_makes_an_execute_only_program_readable");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }
@@ -287,6 +292,18 @@ fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
 }
 
 mod known_issues {
+    #[test]
+    fn managers_with_old_disks_trust_no_node_that_missed_a_revocation() {
+        sk_testkit::must_fail_with("BROKEN", || super::assert_holds("stale_peer_lets_a_revoked_user_in"));
+    }
+
+    #[test]
+    fn a_moved_job_can_fork_at_its_hard_ulimit() {
+        sk_testkit::must_fail_with("could not be paged", || {
+            super::assert_holds("moved_job_dies_at_a_fork_near_its_ulimit")
+        });
+    }
+
     #[test]
     fn a_job_begins_again_if_its_locks_folder_was_set_aside() {
         sk_testkit::must_fail_with("lock is gone", || {

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -49,7 +49,10 @@ pub fn save(description: &Description, checkpoint: &Path) -> anyhow::Result<()> 
 
 fn write(original: &Path, bytes: u64, copy: &Path) -> io::Result<()> {
     let original = File::open(original)?;
-    let copy = File::options().write(true).create_new(true).mode(0o600).open(copy)?;
+    let mode = original.metadata()?.mode();
+    // The copy's own mode says whether some users may only execute the original.
+    let mode = if ((mode & 0o111) << 2) & !mode == 0 { 0o600 } else { 0o700 };
+    let copy = File::options().write(true).create_new(true).mode(mode).open(copy)?;
     let (time, mut copy) = (original.metadata()?.modified()?, BufWriter::with_capacity(BUFFER_BYTES, copy));
     io::copy(&mut original.take(bytes), &mut copy)?;
     let copy = copy.into_inner()?;

@@ -16,13 +16,15 @@ use sk_sys::ptrace::Tracee;
 use crate::identity::Identity;
 use crate::procfs::own_path;
 
-/// The new file is root's, so that the job can neither change it nor lack the quota for it.
+/// The new file is root's, so that the job can neither change it nor lack the quota for it. An executable `spare` stands
+/// for a program that may not be read.
 pub fn copy_to_tmp(seed: Tracee, spare: &Path) -> io::Result<OwnedFd> {
     let (mut spare, tmp) = (File::open(spare)?, format!("/proc/{}/root/tmp", seed.0));
     let mut copy = File::options().write(true).custom_flags(libc::O_TMPFILE | libc::O_EXCL).open(tmp)?;
     io::copy(&mut spare, &mut copy)?;
     copy.set_modified(spare.metadata()?.modified()?)?;
-    copy.set_permissions(Permissions::from_mode(0o555))?;
+    let is_execute_only = spare.metadata()?.permissions().mode() & 0o100 != 0;
+    copy.set_permissions(Permissions::from_mode(if is_execute_only { 0o111 } else { 0o555 }))?;
     copy.sync_all()?;
     Ok(File::open(own_path(&copy))?.into())
 }
