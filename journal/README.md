@@ -249,6 +249,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.
 - [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.
 - [small-flaws-in-commands](bugs/small-flaws-in-commands.md): a hangup skipped a mount's last flush, and three bad inputs were accepted.

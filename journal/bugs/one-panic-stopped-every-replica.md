@@ -17,7 +17,7 @@ This needs unwinding. So the binary is no longer built with `panic = "abort"`, a
 | Copy the applied state for each command | It lacks the commands under way, and its sessions and locks take too long to copy |
 | Use a draft, but still abort | Each repeat of the request would stop the next leader |
 
-**Test.** `a_command_that_panics_only_after_another_under_way_is_refused_and_stops_no_replica`, which fails without the draft. Also `a_read_that_panics_fails_alone`,
+**Test.** `a_command_that_panics_only_after_another_under_way_is_refused_and_stops_no_replica`, which was not seen to fail without the draft. Also `a_read_that_panics_fails_alone`,
 `a_request_that_panics_the_leader_is_refused_and_those_beside_it_may_try_again` and `a_panic_in_any_thread_aborts_the_process_unless_it_is_contained`.
 
 **Cost.** The storage leader applies each command twice, and holds a second copy of whatever has changed since its last snapshot. After each snapshot, new commands wait once for those under way. The binary is larger.

@@ -63,7 +63,13 @@ impl Replay {
             let Some(((mut file, span), from)) = file.zip(reader) else { continue };
             let length = file.metadata()?.len();
             ensure!(length >= span.end, LOST);
-            // The job has added nothing to a shared span, since that would have voided its checkpoint.
+            // The job has added nothing to a shared span, since that would have voided its checkpoint. But a node from
+            // before version 14 does not void it.
+            let may_have_added = self.mark.fingerprint.is_some() && self.mark.digest.is_none();
+            ensure!(
+                !(may_have_added && length > span.end && span.is_shared()),
+                "it may have printed to a file that others have written too"
+            );
             if length > span.end && !span.is_shared() {
                 copy(&from, span, |piece| file.write_all(piece))?;
                 // The file client counts the copy among what the job has printed on this node.
