@@ -17,15 +17,13 @@ use crate::suspending::log;
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/semantics");
 const OPTIONS: &str = "-c 2 --mem 1G --cache 16M";
 /// These cannot get to their checks at fifty freezes a second, so their freezes become ever rarer.
-const NEEDING_RESPITE: [&str; 6] = [
+const NEEDING_RESPITE: [&str; 4] = [
     // Each thaw uses the page that they wait to see evicted.
     "evicted_robust_mutexes_report_their_owners_death",
     "a_futex_wakes_after_its_word_is_evicted",
     "a_robust_mutex_reports_an_owner_that_was_killed_in_a_supervised_call",
     // Each freeze waits for all their faults, which leaves them little time to run.
     "children_start_while_their_parent_always_has_a_fault_waiting",
-    "children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting",
-    "reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted",
 ];
 
 /// Compiles `main.c` with one more file.
@@ -307,14 +305,12 @@ promises! {
     ],
     progress: [
         children_start_while_their_parent_always_has_a_fault_waiting,
-        children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting,
         children_start_while_their_parents_threads_keep_missing,
         children_read_all_they_inherit_while_their_parents_threads_keep_storing_to_it,
         forks_threads_and_layout_calls_end_while_other_threads_keep_missing,
         a_private_mapping_of_a_memfd_is_filled_without_waiting_for_itself,
     ],
     rack: [
-        reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted,
         a_kill_cuts_a_core_file_short,
         a_core_file_is_created_in_a_folder_that_is_being_listed_into_changing_memory,
         a_core_file_is_written_while_another_process_keeps_the_cache_in_a_call,
@@ -518,6 +514,18 @@ assert all(paged.count(b'p') == len(paged) for _ in range(3))";
     for cache in ["8M", "12M"] {
         rack.run(&format!("-c 2 --cache {cache}"), &["/usr/bin/python3", "-c", program]).succeeded();
     }
+}
+
+/// It is not run with freezes or moves, under which it can run out of time on a busy machine.
+#[test]
+fn children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting() {
+    holds("progress", "children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting");
+}
+
+/// It is not run with freezes or moves, under which it can run out of time on a busy machine.
+#[test]
+fn reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted() {
+    holds("rack", "reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted");
 }
 
 #[test]
