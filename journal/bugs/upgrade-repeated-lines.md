@@ -8,6 +8,6 @@
 
 **Fix.** If a checkpoint is from before version 14, and its shared output file has grown, the job begins again.
 
-**Test.** `HOW=crash SEED=1799514411 upgrade_from_the_last_release.py`, which failed in every run before. CI does not run it.
+**Test.** `HOW=crash SEED=1799514411 upgrade_from_the_last_release.py`, which gave repeated lines in every run before. The job now begins again, so that script still fails with this seed, since it demands a resume. CI does not run it.
 
 **Cost.** Until the rack has version 14, a job that shares its output file can begin again after a crash, where it could have resumed.
