@@ -423,6 +423,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [revocations-were-lost](bugs/revocations-were-lost.md): a revoked credential worked again after `recover`
 - [revoked-job-queued-through-a-visit](bugs/revoked-job-queued-through-a-visit.md): a job of a revoked credential queued others from inside a later job.
 - [revoked-credential-kept-its-visits](bugs/revoked-credential-kept-its-visits.md): a shell from `srun --jobid` outlived the revocation of its credential.
+- [stale-peer-let-a-revoked-user-in](bugs/stale-peer-let-a-revoked-user-in.md): managers with old disks took the word of one node that had missed a revocation.
+- [revoked-credential-kept-its-shell](bugs/revoked-credential-kept-its-shell.md): an open `run` took commands after a revocation, and `sacct` blamed the storage nodes.
 - [users-crowd-each-other-out](bugs/users-crowd-each-other-out.md): two users could keep everybody out of the queue. Ports, CPUs and `drain` stay open.
 - [cut-off-node-missed-revocations](bugs/cut-off-node-missed-revocations.md): a compute node that heard no manager went on serving a revoked user.
 - [open-folders-grew-the-monitor](bugs/open-folders-grew-the-monitor.md): 6,000 descriptors of one folder grew a monitor by 1.9 GB

@@ -11,7 +11,8 @@ It then serves users if one running process has ever had the storage leader's li
 
 Serving users after a mere timeout was not taken. Managers with old disks would then let a revoked user in.
 
-**Test.** `users_can_list_and_cancel_jobs_when_the_managers_restart_while_the_storage_nodes_are_down` and `managers_with_old_disks_learn_of_a_revocation_from_storage_nodes_that_can_elect_no_leader`.
+The first of those two conditions was unsound, and [has been replaced](stale-peer-let-a-revoked-user-in.md).
 
-**Cost.** Every node offers one more service, which is closed to users. If the managers' disks have lost a revocation, the storage nodes have no leader, and only nodes that missed it answer, that user is served until there is a leader.
-If every node has restarted and fewer than two storage nodes run, users still wait. No job can run then.
+**Test.** `users_can_list_and_cancel_jobs_when_the_managers_restart_in_turn_while_the_storage_nodes_are_down` and `managers_with_old_disks_learn_of_a_revocation_from_storage_nodes_that_can_elect_no_leader`.
+
+**Cost.** Every node offers one more service, which is closed to users.

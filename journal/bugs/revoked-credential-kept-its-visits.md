@@ -10,4 +10,4 @@
 
 **Test.** `a_revocation_ends_the_shells_that_visit_a_job_and_leaves_the_job`.
 
-**Cost.** None. A job of `run` keeps its command, since cutting that link would end the job, and a revoked user's jobs are promised to stay. `jobs` lists it, and `scancel` ends it.
+**Cost.** None. The shell of a `run` was [a separate fix](revoked-credential-kept-its-shell.md).

@@ -29,7 +29,7 @@ pub use client::Client;
 pub use context::NodeContext;
 pub use credentials::{Authority, Credential, CredentialError, Peer};
 pub use endpoint::Endpoint;
-pub use endpoint::revocations::{KnownRevocations, RevocationSource, RevocationsRpc};
+pub use endpoint::revocations::{KnownRevocations, LinkCredential, RevocationSource, RevocationsRpc};
 pub use error::CallError;
 pub use frame::MAX_FRAME_BYTES;
 pub use link::{AsyncLink, AsyncReader, AsyncWriter, Link, SyncLink, SyncReader, SyncWriter};

@@ -15,7 +15,7 @@ use sk_protocol::compute::{
 };
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobState, Outcome, Program, Recipients, User};
-use sk_transport::{AsyncLink, Link, Listener, Packet, Peer, Resumable};
+use sk_transport::{AsyncLink, Link, LinkCredential, NodeContext, Packet, Peer, Resumable};
 use tokio::net::unix::pipe;
 use tokio::sync::{mpsc, oneshot};
 
@@ -48,12 +48,16 @@ struct Attachment {
     links: mpsc::Sender<AsyncLink>,
 }
 
-pub fn offer(listener: &Listener, jobs: Arc<Jobs>, attachments: Arc<Attachments>) {
+pub fn offer(context: &NodeContext, jobs: Arc<Jobs>, attachments: Arc<Attachments>) {
+    let (listener, endpoint) = (&context.listener, context.endpoint.clone());
     let (mut first, mut later) = (listener.accept(ATTACH_SERVICE), listener.accept(REATTACH_SERVICE));
     tokio::spawn(async move {
         loop {
             tokio::select! {
-                Some((peer, link)) = first.recv() => tokio::spawn(attachments.clone().attach(jobs.clone(), peer, link)),
+                Some((peer, link)) = first.recv() => {
+                    let credential = endpoint.credential_of(&peer, &link);
+                    tokio::spawn(attachments.clone().attach(jobs.clone(), peer, link, credential))
+                }
                 Some((peer, link)) = later.recv() => tokio::spawn(attachments.clone().reattach(peer, link)),
                 else => return,
             };
@@ -67,7 +71,13 @@ impl Attachments {
     }
 
     /// Hands a new link to the job that it names, if that is the caller's own.
-    async fn attach(self: Arc<Self>, jobs: Arc<Jobs>, peer: Peer, link: Link) -> Option<()> {
+    async fn attach(
+        self: Arc<Self>,
+        jobs: Arc<Jobs>,
+        peer: Peer,
+        link: Link,
+        credential: LinkCredential,
+    ) -> Option<()> {
         let mut link = prepare(link)?;
         let find = async {
             let (attach, charge) = link.receive_charged::<Attach>().await.ok()??;
@@ -97,10 +107,10 @@ impl Attachments {
         }
         let for_job = job.attach.lock().take()?;
         drop(job);
-        let (links, taken) = mpsc::channel(1);
+        let (links, queue) = mpsc::channel(1);
         links.try_send(link).expect("it is empty");
         self.0.lock().insert(attempt, Attachment { uid, number: 0, links: links.clone() });
-        _ = for_job.send((attach, taken));
+        _ = for_job.send((attach, Links { queue, credential }));
         drop(charge);
         links.closed().await;
         self.0.lock().remove(&attempt).map(drop)
@@ -182,7 +192,7 @@ impl Attached for Job {
 /// Carries streams, signals and the outcome until `run` closes the link. That cancels a job which still runs.
 pub async fn serve(
     job: Arc<impl Attached>,
-    links: Links,
+    Links { queue, credential }: Links,
     Pipes { input, output, error }: Pipes,
     mut outcome: oneshot::Receiver<Outcome>,
 ) {
@@ -197,8 +207,8 @@ pub async fn serve(
         job.stop(JobState::Failed, format!("its streams got no thread: {error}"));
     }
     tokio::select! {
-        _ = use_links(&conversation, links) => {}
-        _ = listen_to_run(&conversation, &streams, &*job) => {}
+        _ = use_links(&conversation, queue) => {}
+        _ = listen_to_run(&conversation, &streams, &*job, &credential) => {}
         never = talk_to_run(&conversation, outbox, &mut outcome) => match never {},
     }
     job.stop(JobState::Cancelled, "its `run` command went away".into());
@@ -231,7 +241,7 @@ fn own_thread(
 }
 
 /// Returns when the latest link has ended.
-async fn use_links(conversation: &Conversation, mut links: Links) -> Option<()> {
+async fn use_links(conversation: &Conversation, mut links: mpsc::Receiver<AsyncLink>) -> Option<()> {
     let mut first = links.recv().await?;
     // Only now does `run` read its input, which it could not give to another node.
     first.send(&Packet::<FromJob>::Receipt(0)).await.ok()?;
@@ -249,7 +259,9 @@ async fn listen_to_run(
     conversation: &Conversation,
     streams: &Streams,
     job: &impl Attached,
+    credential: &LinkCredential,
 ) -> io::Result<()> {
+    let mut has_refused_input = false;
     while let Some(message) = conversation.receive().await {
         match message {
             ToJob::Stream(Stream::Output | Stream::Error, Flow::Data(_)) => break,
@@ -258,6 +270,16 @@ async fn listen_to_run(
                 if conversation.weigh_unconfirmed(data_bytes) > 2 * STREAM_WINDOW_BYTES =>
             {
                 break;
+            }
+            // The job would take a part of its input for the whole.
+            ToJob::Stream(Stream::Input, Flow::End) if has_refused_input => {}
+            // A revoked user's job stays, but only as long as it is sent no new commands.
+            ToJob::Stream(Stream::Input, Flow::Data(_)) if credential.is_revoked() => {
+                has_refused_input = true;
+                job.stop(
+                    JobState::Cancelled,
+                    "its input came from a credential that has been revoked".into(),
+                );
             }
             ToJob::Stream(stream, flow) => streams.handle(stream, flow)?,
             ToJob::Signal(signal) => job.tell(ToInit::Signal(signal)),

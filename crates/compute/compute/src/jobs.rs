@@ -15,7 +15,7 @@ use sk_protocol::job::{
 };
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::memory::JobKey;
-use sk_transport::{AsyncLink, Peer};
+use sk_transport::{AsyncLink, LinkCredential, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::control::{Launch, OutputMark, ToInit};
@@ -24,8 +24,12 @@ use crate::sandbox::pid_namespace_of;
 use crate::shim::{Shim, Status};
 use crate::stop::Stop;
 
-/// The first link to a job's `run` command, and each that is to take its place.
-pub type Links = mpsc::Receiver<AsyncLink>;
+/// The way to a job's `run` command.
+pub struct Links {
+    /// The first link, and each that is to take its place.
+    pub queue: mpsc::Receiver<AsyncLink>,
+    pub credential: LinkCredential,
+}
 
 /// A job that has reached its time limit runs on for at most this long while the manager does not answer.
 const OVERDUE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -153,7 +153,7 @@ impl Monitor {
             self.membership.clone(),
             self.jobs.clone(),
         );
-        attach::offer(&self.context.listener, self.jobs.clone(), self.attachments.clone());
+        attach::offer(&self.context, self.jobs.clone(), self.attachments.clone());
     }
 
     async fn follow_orders(self: &Arc<Self>) {

@@ -10,14 +10,14 @@ use sk_membership::Membership;
 use sk_protocol::compute::{Attach, VISIT_SERVICE};
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Exit, JobState, Outcome};
-use sk_transport::{Endpoint, Link, Listener, Peer};
+use sk_transport::{Endpoint, Link, LinkCredential, Listener, Peer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 
 use crate::attach::{self, ATTACH_TIMEOUT, Attached, Pipes};
 use crate::control::{self, ToInit, Visit};
-use crate::jobs::{Job, Jobs, may_see};
+use crate::jobs::{Job, Jobs, Links, may_see};
 
 /// Each has a process and three threads outside its job's bounds, until its output has been read.
 const VISITS_A_USER_MAX: usize = 64;
@@ -46,12 +46,12 @@ pub fn offer(listener: &Listener, endpoint: Endpoint, membership: Membership, jo
             let own =
                 turns.entry(peer.to_string()).or_insert_with(|| Arc::new(Semaphore::new(VISITS_A_USER_MAX)));
             if let Ok(turn) = own.clone().try_acquire_owned() {
-                let revocation = endpoint.await_revocation(&peer, &link);
-                let visit = serve(jobs.clone(), membership.clone(), peer, link);
+                let credential = endpoint.credential_of(&peer, &link);
+                let visit = serve(jobs.clone(), membership.clone(), peer, link, credential.clone());
                 tokio::spawn(async move {
                     tokio::select! {
                         _ = visit => {}
-                        () = revocation => {}
+                        () = credential.await_revocation() => {}
                     }
                     drop(turn);
                 });
@@ -72,7 +72,13 @@ async fn check_visit_from_job(membership: &Membership, uid: u32, visitor: JobId,
     (!view.is_job_revoked(uid, visitor.submitted) || view.is_job_revoked(uid, host.submitted)).then_some(())
 }
 
-async fn serve(jobs: Arc<Jobs>, membership: Membership, peer: Peer, link: Link) -> Option<()> {
+async fn serve(
+    jobs: Arc<Jobs>,
+    membership: Membership,
+    peer: Peer,
+    link: Link,
+    credential: LinkCredential,
+) -> Option<()> {
     let caller = link.job;
     let mut link = attach::prepare(link)?;
     let request = tokio::time::timeout(ATTACH_TIMEOUT, link.receive_charged::<Attach>());
@@ -84,7 +90,7 @@ async fn serve(jobs: Arc<Jobs>, membership: Membership, peer: Peer, link: Link) 
         check_visit_from_job(&membership, job.node.user.uid, caller.job, request.attempt.job).await?;
     }
     let (pipes, streams) = Pipes::new(&job.node.user, request.merge_output).ok()?;
-    let ((only_link, links), (messages, received)) = (mpsc::channel(1), mpsc::channel(WAITING_MESSAGES_MAX));
+    let ((only_link, queue), (messages, received)) = (mpsc::channel(1), mpsc::channel(WAITING_MESSAGES_MAX));
     only_link.try_send(link).ok()?;
     let (requests, (tell_srun, outcome)) =
         (Arc::new(Requests { messages, is_given_up: Notify::new() }), oneshot::channel());
@@ -101,7 +107,7 @@ async fn serve(jobs: Arc<Jobs>, membership: Membership, peer: Peer, link: Link) 
             report: None,
         });
     };
-    tokio::join!(attach::serve(requests.clone(), links, pipes, outcome), follow);
+    tokio::join!(attach::serve(requests.clone(), Links { queue, credential }, pipes, outcome), follow);
     Some(())
 }
 

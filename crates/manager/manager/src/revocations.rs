@@ -1,8 +1,10 @@
 //! Keeps a copy of the revocations on the storage nodes, so that they outlast `recover` and the loss of the managers' disks.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{DURABLE_COPIES, NamesReply, NamesRequest};
 use sk_protocol::version::Version;
 use sk_protocol::view::{Revocations, new_revocations};
@@ -42,19 +44,19 @@ impl Monitor {
         }
     }
 
-    /// A revocation is confirmed once two storage disks have it, and every running node hears of it. So all nodes are asked,
-    /// and one must have had the storage leader's list, or two must have read their replicas' disks.
+    /// Ends the wait once the nodes that answer [cannot all have missed](are_witnesses) a revocation.
     async fn compare_with_peers_instead(&self, endpoint: &Endpoint) {
         sleep(ASK_PEERS_AFTER).await;
         while endpoint.awaits_revocations() {
             let view = self.news.view.borrow().clone();
             endpoint.revoke(&view.revoked, RevocationSource::Views);
-            let nodes = self.survey(|survey| survey.nodes());
-            let peers = Vec::from_iter(nodes.into_iter().map(|node| (node.name, node.address)));
-            let sources = endpoint.gather_revocations(peers).await;
-            let replicas = sources.iter().filter(|&&source| source == RevocationSource::OneReplica).count();
-            if sources.contains(&RevocationSource::MetadataService) || replicas >= DURABLE_COPIES {
-                endpoint.set_awaits_revocations(false);
+            let mut nodes = self.survey(|survey| survey.nodes());
+            nodes.retain(|node| matches!(node.name.role, Role::Manager | Role::Storage));
+            let peers = nodes.iter().map(|node| (node.name, node.address.clone()));
+            let answers = endpoint.gather_revocations(Vec::from_iter(peers)).await;
+            let storage_nodes = nodes.iter().filter(|node| node.name.role == Role::Storage).count();
+            if are_witnesses(&answers, &self.group.status().voters, storage_nodes) {
+                begin_serving(endpoint);
             }
             sleep(ASK_PEERS_AFTER).await;
         }
@@ -71,12 +73,9 @@ impl Monitor {
             let is_copied = view.version >= COPIED_SINCE;
             let all =
                 if is_copied { self.merge_with_storage(&view.revoked).await } else { view.revoked.clone() };
-            endpoint.revoke(
-                &all,
-                if is_copied { RevocationSource::MetadataService } else { RevocationSource::Views },
-            );
+            endpoint.revoke(&all, RevocationSource::Views);
             if is_copied || knows_version {
-                endpoint.set_awaits_revocations(false);
+                begin_serving(endpoint);
             }
             let lost = new_revocations(&view.revoked, &all);
             if group.borrow_and_update().is_leader && !lost.is_empty() {
@@ -104,5 +103,50 @@ impl Monitor {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+}
+
+fn begin_serving(endpoint: &Endpoint) {
+    endpoint.revoke(&Revocations::new(), RevocationSource::MetadataService);
+    endpoint.set_awaits_revocations(false);
+}
+
+/// Whether one of the nodes that have answered must know of each revocation that was ever confirmed.
+///
+/// That takes the disks of two storage nodes, though which two may have changed since. It also takes the logs of most managers.
+/// A manager's disk may be old, so it counts only if its process has had the whole list once, and has logged all since.
+fn are_witnesses(
+    answers: &BTreeMap<NodeName, RevocationSource>,
+    managers: &BTreeSet<NodeName>,
+    storage_nodes: usize,
+) -> bool {
+    let has_read_its_disk = |&(name, &source): &(&NodeName, &RevocationSource)| {
+        name.role == Role::Storage && source >= RevocationSource::OneReplica
+    };
+    let has_had_all = |name: &&NodeName| answers.get(name) == Some(&RevocationSource::MetadataService);
+    let disks = answers.iter().filter(has_read_its_disk).count();
+    (disks >= DURABLE_COPIES && storage_nodes - disks < DURABLE_COPIES)
+        || managers.iter().filter(has_had_all).count() > managers.len() / 2
+}
+
+#[cfg(test)]
+mod tests {
+    use RevocationSource::{MetadataService, OneReplica, Views};
+
+    use super::*;
+
+    #[test]
+    fn nodes_that_may_all_have_missed_a_revocation_are_no_witnesses() {
+        let managers = ["manager-0", "manager-1", "manager-2"].map(|name| name.parse().unwrap()).into();
+        let suffice = |answers: &[(&str, RevocationSource)], storage_nodes| {
+            let answers = answers.iter().map(|&(name, source)| (name.parse().unwrap(), source));
+            are_witnesses(&answers.collect(), &managers, storage_nodes)
+        };
+        let two_disks = [("storage-0", OneReplica), ("storage-1", MetadataService)];
+        assert!(suffice(&two_disks, 3) && !suffice(&two_disks, 4));
+        assert!(!suffice(&[("storage-0", Views), ("storage-1", MetadataService)], 3));
+        assert!(!suffice(&[("manager-0", MetadataService), ("storage-1", MetadataService)], 3));
+        assert!(!suffice(&[("manager-0", MetadataService), ("manager-1", Views)], 3));
+        assert!(suffice(&[("manager-0", MetadataService), ("manager-1", MetadataService)], 3));
     }
 }

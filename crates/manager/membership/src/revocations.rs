@@ -5,19 +5,16 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use sk_protocol::ids::Role;
-use sk_transport::{Endpoint, RevocationSource};
+use sk_transport::Endpoint;
 
 use crate::heartbeat::{Heartbeats, OUT_OF_TOUCH_AFTER};
 
 const PAUSE: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 3;
 
-/// It also asks once at its start, so that it can tell a restarted manager if the storage nodes are down by then.
 pub async fn follow(endpoint: Endpoint, heartbeats: Arc<Heartbeats>) {
     loop {
-        if endpoint.revocations().source < RevocationSource::MetadataService
-            || heartbeats.last_echo_of_majority().elapsed() > OUT_OF_TOUCH_AFTER
-        {
+        if heartbeats.last_echo_of_majority().elapsed() > OUT_OF_TOUCH_AFTER {
             let view = heartbeats.view.borrow().clone();
             let storage = view.members.iter().filter(|(name, _)| name.role == Role::Storage);
             let mut nodes = Vec::from_iter(storage.map(|(&name, node)| (name, node.address.clone())));

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use sk_membership::ManagerError;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::{NodeInfo, NodeState};
@@ -35,7 +36,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let nodes = match observer(&config, &endpoint).status().await {
         Ok(status) => status.nodes,
         // The pids and disks are still of use to whoever has to bring the rack back.
-        Err(error) if Host::was_used(rack) => {
+        Err(error @ ManagerError::Unavailable(_)) if Host::was_used(rack) => {
             output::notice(error);
             none_serving(&config)
         }

@@ -142,6 +142,11 @@ fn a_fenced_node_rejoins_after_all_managers_have_moved() {
 }
 
 #[test]
+fn managers_with_old_disks_trust_no_node_that_missed_a_revocation() {
+    assert_holds("stale_peer_lets_a_revoked_user_in");
+}
+
+#[test]
 fn a_revoked_users_job_revives_no_task() {
     assert_holds("cancelled_task_revives_another_after_scancel");
 }
@@ -292,11 +297,6 @@ fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
 }
 
 mod known_issues {
-    #[test]
-    fn managers_with_old_disks_trust_no_node_that_missed_a_revocation() {
-        sk_testkit::must_fail_with("BROKEN", || super::assert_holds("stale_peer_lets_a_revoked_user_in"));
-    }
-
     #[test]
     fn a_moved_job_can_fork_at_its_hard_ulimit() {
         sk_testkit::must_fail_with("could not be paged", || {

@@ -2,22 +2,32 @@
 
 use sk_protocol::compute::ATTACH_SERVICE;
 use sk_protocol::job::Timestamp;
+use sk_protocol::manager::ManagerRpc;
 use sk_protocol::storage::NamesRequest;
 use sk_storage_client::StorageClient;
 use sk_testkit::{Account, Rack, procfs, wait_until};
-use sk_transport::Peer;
+use sk_transport::{Peer, Service};
 
 use crate::manager_loss::MANAGERS;
 use crate::storage_histories::FOUNDERS;
 
 #[test]
-fn users_can_list_and_cancel_jobs_when_the_managers_restart_while_the_storage_nodes_are_down() {
+fn users_can_list_and_cancel_jobs_when_the_managers_restart_in_turn_while_the_storage_nodes_are_down() {
     let rack = Rack::up("--compute 1 --memory 2");
     let (alice, bob) = (rack.account(1001), rack.account(1002));
     let job = bob.cli("submit --parsable --hold -- true").succeeded();
     rack.cli("credentials --revoke 1001").succeeded();
-    [&FOUNDERS[..2], &MANAGERS].concat().iter().for_each(|node| rack.kill(node));
-    MANAGERS.iter().for_each(|node| rack.start(node));
+    FOUNDERS[..2].iter().for_each(|node| rack.kill(node));
+    let (runtime, config) = (tokio::runtime::Runtime::new().unwrap(), rack.config());
+    let _inside = runtime.enter();
+    for node in MANAGERS {
+        rack.kill(node);
+        rack.start(node);
+        let (name, service) = (node.parse().unwrap(), Service::of::<ManagerRpc>());
+        let connect =
+            || runtime.block_on(bob.endpoint().connect(name, &config.nodes[&name].address, service));
+        wait_until("it serves users", || connect().is_ok());
+    }
     assert_eq!(bob.cli("squeue -h -o %i").succeeded(), job);
     bob.cli(&format!("scancel {job}")).succeeded();
     assert!(alice.cli("jobs").refusal().contains("revoked"));
@@ -78,6 +88,45 @@ fn a_revocation_ends_the_shells_that_visit_a_job_and_leaves_the_job() {
 }
 
 #[test]
+fn a_revoked_users_open_shell_takes_no_more_commands_and_her_other_jobs_stay() {
+    let rack = Rack::up("--compute 2 --memory 2");
+    let alice = rack.account(1001);
+    let start = |script: &str| {
+        let mut job = sk_testkit::start(alice.command("run --mem 64M -w compute-0 -- sh -c").arg(script));
+        assert_eq!(job.read_line(), "ready");
+        job
+    };
+    let mut shell = start("echo ready; sh; echo input has ended");
+    let mut quiet = start("echo ready; until [ -e /rack/go ]; do sleep 0.1; done; echo done");
+    rack.cli("credentials --revoke 1001").succeeded();
+    let (runtime, name) = (tokio::runtime::Runtime::new().unwrap(), "compute-0".parse().unwrap());
+    let (_inside, address) = (runtime.enter(), rack.config().nodes[&name].address.clone());
+    wait_until("the node has heard", || {
+        runtime.block_on(alice.endpoint().connect(name, &address, ATTACH_SERVICE)).is_err()
+    });
+    shell.write_line("echo served");
+    let outcome = shell.finish();
+    assert!(outcome.stdout.is_empty() && outcome.stderr.contains("revoked"), "{outcome:?}");
+    std::fs::write(rack.files().join("go"), "").unwrap();
+    assert_eq!(quiet.read_line(), "done");
+    quiet.finish().succeeded();
+}
+
+#[test]
+fn a_revoked_user_is_told_so_and_not_that_nodes_are_down() {
+    let rack = Rack::up("--compute 1 --memory 2");
+    let alice = rack.account(1001);
+    rack.cli("credentials --revoke 1001").succeeded();
+    wait_until("every node has heard", || {
+        ["sacct", "logs --usage", "nodes"].map(|line| alice.cli(line)).iter().all(|it| !it.status.success())
+    });
+    for line in ["sacct", "logs --usage", "nodes"] {
+        let outcome = alice.cli(line);
+        assert!(outcome.stderr.contains("revoked") && !outcome.stderr.contains("answer"), "{outcome:?}");
+    }
+}
+
+#[test]
 fn a_job_of_a_revoked_credential_visits_only_jobs_that_are_as_old() {
     let rack = Rack::up("--compute 3 --memory 2");
     let start_host = |user: &Account| {
@@ -88,7 +137,7 @@ fn a_job_of_a_revoked_credential_visits_only_jobs_that_are_as_old() {
         job
     };
     let alice = rack.account(1001);
-    let script = "echo ready; while read host; do
+    let script = "echo ready; for turn in 0 1; do until host=$(cat /rack/host$turn) && [ $host ]; do sleep 0.1; done 2> /dev/null
         /run/splitkernel-bin/srun --jobid $host --overlap echo visited < /dev/null || echo refused; done";
     let mut old = sk_testkit::start(alice.command("run --mem 64M -- sh -c").arg(script));
     assert_eq!(old.read_line(), "ready");
@@ -96,8 +145,8 @@ fn a_job_of_a_revoked_credential_visits_only_jobs_that_are_as_old() {
     rack.cli("credentials --revoke 1001").succeeded();
     // Jobs of the next five seconds count as revoked too.
     std::thread::sleep(std::time::Duration::from_millis(5100));
-    for (host, answer) in [(early, "visited"), (start_host(&rack.account(1001)), "refused")] {
-        old.write_line(host.trim());
+    for (turn, host, answer) in [(0, early, "visited"), (1, start_host(&rack.account(1001)), "refused")] {
+        std::fs::write(rack.files().join(format!("host{turn}")), host).unwrap();
         assert_eq!(old.read_line(), answer);
     }
 }

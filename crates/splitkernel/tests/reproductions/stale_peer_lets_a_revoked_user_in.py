@@ -2,8 +2,8 @@
 """Q13. SECURITY.md: a credential "stays revoked through restarts, `recover` and the loss of the managers' disks".
 
 A user is revoked while a storage node is cut off. All other nodes crash, and the managers come back with old disks.
-The cut is mended before the other storage nodes are back, and the managers serve the revoked user.
-Cause: `compare_with_peers_instead` (manager/src/revocations.rs) trusts one peer that has had the leader's list at any time.
+The cut is mended before the other storage nodes are back.
+The managers must not take the word of that one node.
 Right: the user is refused, or gets no answer. CONTROL=1 cuts nothing."""
 
 import os

@@ -203,6 +203,7 @@ impl ArchiveClient {
         while let Some(node) = node_at(index).filter(|_| began.elapsed() < GIVE_UP_AFTER) {
             match node.call(request.clone(), timeout).await {
                 Err(CallError::TimedOut) => timeout += FIRST_TIMEOUT,
+                Err(error) if error.is_revocation() => return Err(ArchiveError::Refused(error.to_string())),
                 Err(_)
                 | Ok(Err(ArchiveError::Unreachable | ArchiveError::Storage(FileError::SessionEnded))) => {
                     tokio::time::sleep(RETRY_PAUSE).await;

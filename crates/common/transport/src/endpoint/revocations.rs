@@ -1,10 +1,12 @@
 //! Lets a node learn of revoked credentials from its peers, when the managers or the metadata service cannot tell it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::NodeName;
+use sk_protocol::job::Timestamp;
 use sk_protocol::view::Revocations;
 
 use super::Endpoint;
@@ -36,31 +38,44 @@ pub enum RevocationSource {
     Views,
     /// The disk of one member of the metadata service, which may be behind the others.
     OneReplica,
-    /// The leader of the metadata service, or a peer that had asked it.
+    /// The whole list, as the metadata service had it at some time. This process may have missed additions since.
     MetadataService,
 }
 
-impl Endpoint {
-    /// Ends once the credential with which that peer made the link has been revoked.
-    pub fn await_revocation(&self, peer: &Peer, link: &Link) -> impl Future<Output = ()> + use<> {
-        let (endpoint, peer, issued) = (self.clone(), peer.clone(), link.credential_issued);
-        async move {
-            while !endpoint.is_revoked(&peer, issued) {
-                tokio::time::sleep(CHECK_INTERVAL).await;
-            }
+/// Follows the credential with which a peer has made a link, since only its handshake is checked otherwise.
+#[derive(Clone)]
+pub struct LinkCredential {
+    endpoint: Endpoint,
+    peer: Peer,
+    issued: Option<Timestamp>,
+}
+
+impl LinkCredential {
+    pub fn is_revoked(&self) -> bool {
+        self.endpoint.is_revoked(&self.peer, self.issued)
+    }
+
+    pub async fn await_revocation(&self) {
+        while !self.is_revoked() {
+            tokio::time::sleep(CHECK_INTERVAL).await;
         }
+    }
+}
+
+impl Endpoint {
+    pub fn credential_of(&self, peer: &Peer, link: &Link) -> LinkCredential {
+        LinkCredential { endpoint: self.clone(), peer: peer.clone(), issued: link.credential_issued }
     }
 
     /// Adds these peers' revocations to our own. Gives the source of each that answered.
     pub async fn gather_revocations(
         &self,
         peers: impl IntoIterator<Item = (NodeName, String)>,
-    ) -> Vec<RevocationSource> {
+    ) -> BTreeMap<NodeName, RevocationSource> {
         let ask = |(name, address): (NodeName, String)| async move {
             let known = self.client::<RevocationsRpc>(name, &address).call((), TIMEOUT).await.ok()?;
-            let is_whole = known.source == RevocationSource::MetadataService;
-            self.revoke(&known.revoked, if is_whole { known.source } else { RevocationSource::Views });
-            Some(known.source)
+            self.revoke(&known.revoked, RevocationSource::Views);
+            Some((name, known.source))
         };
         join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
