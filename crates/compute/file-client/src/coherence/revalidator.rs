@@ -145,18 +145,18 @@ impl Revalidator {
             state.handles.may_be_mapped() || !state.cached_writes.is_idle()
         };
         let locked = match may_be_written {
+            false if names_a_handle => {
+                // The drop of outdated pages makes our answer void, so a `read` would stop at the old size.
+                self.try_to_grow(inode).await;
+                None
+            }
             false => None,
             true if names_a_handle && system_calls::is_seeking(thread).await => {
                 Some(Gate::note_locked(inode))
             }
             true => {
                 // The kernel drops all pages when an answer changes its size, and would not wait for a write.
-                // After a timeout it keeps its old size until that write has ended. An `open` or a lock waits for that.
-                _ = tokio::time::timeout(
-                    GATE_TIMEOUT,
-                    tokio::spawn(self.clone().grow_between_writes(inode.clone())),
-                )
-                .await;
+                self.try_to_grow(inode).await;
                 return self.for_show(inode);
             }
         };
@@ -206,6 +206,12 @@ impl Revalidator {
                 () = without_lock => self.try_to_revalidate(inode).now_or_never().unwrap_or(()),
             }
         }
+    }
+
+    async fn try_to_grow(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let growing = tokio::spawn(self.clone().grow_between_writes(inode.clone()));
+        // After a timeout the kernel keeps its old size until the write under way has ended. An `open` or a lock waits for that.
+        _ = tokio::time::timeout(GATE_TIMEOUT, growing).await;
     }
 
     /// Says whether the kernel has the size.

@@ -121,3 +121,15 @@ fn open_files_show_the_writes_that_their_machine_missed_while_the_names_leader_c
     rack.resume("mount");
     assert_eq!(reader.ask(&format!("shows({LOOK_AT_SOME}, {{b'new'}}, 10)")), "True");
 }
+
+#[test]
+fn a_read_goes_as_far_as_the_size_that_its_node_has_heard_of() {
+    let (_rack, mut job, mut writer) = Puppet::pair();
+    job.run("import ctypes; libc = ctypes.CDLL(None); f = open('file', O_CREAT | O_RDONLY)");
+    for size in (5000..100_000).step_by(5000) {
+        writer.run(&format!("Path('file').write_bytes(b'x' * {size})"));
+        // The kernel opens the file for this, and so its node asks for the size.
+        job.run(&format!("libc.ioctl(f, {}, bytes(8))", libc::FS_IOC_GETFLAGS));
+        assert_eq!(job.ask("pread(f, 1 << 20, 0).count(b'x')"), size.to_string());
+    }
+}
