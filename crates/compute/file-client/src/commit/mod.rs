@@ -144,7 +144,7 @@ impl Committer {
     /// Like [`Committer::sync`], for a `write` that returns the outcome.
     pub async fn finish_write(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
         self.commit_all(&file.inode).await;
-        file.inode.state.lock().losses.report_since(file.losses_at_open, file.job().as_ref())
+        file.inode.state.lock().losses.report_since(file.losses_at_open, Some(file))
     }
 
     /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
@@ -154,7 +154,7 @@ impl Committer {
             self.session.flush().await?;
         }
         let losses = &mut file.inode.state.lock().losses;
-        losses.report_since(file.losses_at_open.min(losses.reported()), file.job().as_ref())
+        losses.report_since(file.losses_at_open.min(losses.reported()), Some(file))
     }
 
     async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {

@@ -218,7 +218,7 @@ impl Writer {
             // It is taken even after a loss, since we would never learn whether the kernel passed a refusal on.
             state.exposure.note_write_back(write.sequence);
         } else {
-            state.losses.report_since(file.losses_at_open, job.as_ref())?;
+            state.losses.report_since(file.losses_at_open, Some(file))?;
             job.as_ref().filter(|_| inode.is_shared()).map_or(Ok(()), |job| job.check_losses())?;
         }
 
@@ -252,7 +252,9 @@ impl Writer {
         }
         let batch = state.pending.newest_batch();
         job.inspect(|job| state.losses.note_write(job, batch));
-        if !write.is_awaited {
+        if write.is_awaited {
+            state.losses.note_awaited(file, batch);
+        } else {
             state.losses.note_accepted(batch);
         }
         if write.source == Source::WriteBack {

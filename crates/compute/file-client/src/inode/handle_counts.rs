@@ -88,6 +88,7 @@ impl State {
         if !self.needs_guard() {
             self.guard.end_note();
         }
+        self.losses.end_handle(file);
         if let Some(job) = file.job().filter(|_| file.is_mappable()) {
             self.losses.remove_mappable_handle(&job, file.inode.id);
         }

@@ -1,5 +1,6 @@
 //! Writes that were accepted and then could not be saved, and the jobs that have yet to hear of that.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -14,7 +15,7 @@ pub struct Losses {
     last: Option<FileError>,
     /// Those that a `write` or `fsync` has reported. Programs often ignore what `close` says, and an exit always does.
     reported: u64,
-    /// The count at the last loss that was no race. Such a loss takes all pending writes, and so concerns every writer.
+    /// The count at the last loss that took accepted bytes and was no race. It took all pending writes, and so concerns every writer.
     last_of_all: u64,
     /// Those that a login machine's `syncfs` has reported. Its caller may be a stranger, so the file's own calls still do.
     reported_by_syncfs: u64,
@@ -25,6 +26,13 @@ pub struct Losses {
     /// The count at the last loss that took such bytes. Any other only made the calls fail that brought its bytes.
     last_of_accepted: u64,
     writers: Vec<Writer>,
+    /// By handle, its last `write` that waited for its commit.
+    awaited_writes: BTreeMap<u64, AwaitedWrite>,
+}
+
+struct AwaitedWrite {
+    batch: u64,
+    is_refused: bool,
 }
 
 #[derive(Default)]
@@ -78,12 +86,11 @@ impl Losses {
 
     pub fn add(&mut self, error: FileError) {
         self.add_refusal(error);
-        self.last_of_accepted = self.count;
+        (self.last_of_accepted, self.last_of_all) = (self.count, self.count);
     }
 
     fn add_refusal(&mut self, error: FileError) {
         (self.count, self.last) = (self.count + 1, Some(error));
-        self.last_of_all = self.count;
     }
 
     /// Every batch after the first `settled` is lost. The jobs that wrote them fail unless they hear of it.
@@ -93,6 +100,7 @@ impl Losses {
         } else {
             self.add_refusal(error)
         }
+        self.awaited_writes.values_mut().for_each(|write| write.is_refused |= write.batch > settled);
         for writer in self.writers.iter_mut().filter(|writer| writer.last_batch > settled) {
             writer.last_batch = 0;
             writer.blame(error);
@@ -136,15 +144,19 @@ impl Losses {
         self.last.filter(|_| self.count > count).map_or(Ok(()), Err)
     }
 
-    /// The same, but for other jobs' races.
-    pub fn concerning(&self, job: Option<&Arc<JobRecord>>, count: u64) -> Result<(), FileError> {
-        let has_raced = |job| self.writers.iter().any(|writer| writer.is(job) && writer.last_race > count);
-        if self.last_of_all > count || job.is_none_or(has_raced) { self.since(count) } else { Ok(()) }
+    /// The same, but for other jobs' races and other handles' refused writes.
+    fn concerning(&self, file: &OpenFile, count: u64) -> Result<(), FileError> {
+        let has_lost_bytes = match file.job() {
+            Some(job) => self.writers.iter().any(|writer| writer.is(&job) && writer.last_race > count),
+            None => self.last_of_accepted > count,
+        };
+        let was_refused = self.awaited_writes.get(&file.id).is_some_and(|write| write.is_refused);
+        if self.last_of_all > count || has_lost_bytes || was_refused { self.since(count) } else { Ok(()) }
     }
 
     /// The losses that are this handle's to report.
     pub fn of(&self, file: &OpenFile) -> Result<(), FileError> {
-        self.concerning(file.job().as_ref(), file.losses_at_open)
+        self.concerning(file, file.losses_at_open)
     }
 
     /// Whether the handle's user may count on bytes that are lost.
@@ -164,11 +176,11 @@ impl Losses {
     }
 
     /// For a call whose error programs do look at.
-    pub fn report_since(&mut self, count: u64, to: Option<&Arc<JobRecord>>) -> Result<(), FileError> {
-        self.concerning(to, count).inspect_err(|_| {
+    pub fn report_since(&mut self, count: u64, to: Option<&OpenFile>) -> Result<(), FileError> {
+        to.map_or(self.since(count), |file| self.concerning(file, count)).inspect_err(|_| {
             self.reported = self.count;
-            if let Some(job) = to
-                && std::mem::take(&mut self.writer(job).has_unheard_loss)
+            if let Some(job) = to.and_then(OpenFile::job)
+                && std::mem::take(&mut self.writer(&job).has_unheard_loss)
             {
                 job.remove_unheard_loss();
             }
@@ -178,6 +190,15 @@ impl Losses {
     /// The batch has bytes whose writer goes on before they are committed.
     pub fn note_accepted(&mut self, batch: u64) {
         self.last_accepted_batch = batch;
+    }
+
+    /// The batch has bytes of a `write` through this handle, which fails if they are lost.
+    pub fn note_awaited(&mut self, file: &OpenFile, batch: u64) {
+        self.awaited_writes.insert(file.id, AwaitedWrite { batch, is_refused: false });
+    }
+
+    pub fn end_handle(&mut self, file: &OpenFile) {
+        self.awaited_writes.remove(&file.id);
     }
 
     pub fn note_write(&mut self, job: &Arc<JobRecord>, batch: u64) {

@@ -3,6 +3,8 @@
 use serde_json::Value;
 use sk_testkit::{Account, Rack, start, wait_until};
 
+use super::Puppet;
+
 const MIB: u64 = 1 << 20;
 
 fn usage(rack: &Rack, uid: u32, field: &str) -> u64 {
@@ -222,4 +224,24 @@ os.fsync(file)";
     wait_until("the node has heard of the limit", || !user.shell(grow).status.success());
     user.shell("dd if=/dev/urandom of=/rack/all/small bs=16 count=100 conv=notrunc oflag=sync").succeeded();
     assert_over_quota(&user, "head -c 8K /dev/zero >> /rack/all/new");
+}
+
+#[test]
+fn a_refused_append_fails_no_overwrite_through_another_descriptor() {
+    let rack = Rack::up("");
+    let (mut job, mut appender) = (Puppet::on(&rack, "compute-0"), Puppet::on(&rack, "compute-0"));
+    let mut login = Puppet::on_login_machine();
+    login.run(&format!("chdir({:?})", rack.files()));
+    job.run("Path('table').write_bytes(urandom(96 << 10)); chown('table', 1001, 1001); sync()");
+    rack.cli("quota set --user 1001 --bytes 100K").succeeded();
+    for user in [&mut job, &mut appender, &mut login] {
+        user.run("f, log = open('table', O_RDWR), open('table', O_WRONLY | O_APPEND | O_SYNC)");
+    }
+    let append = "write(log, bytes(64 << 10))";
+    [&mut appender, &mut login].into_iter().for_each(|user| user.begin(append));
+    assert_eq!([appender.outcome(), login.outcome()], ["EDQUOT"; 2]);
+    for user in [&mut job, &mut appender, &mut login] {
+        assert_eq!(user.ask("pwrite(f, b'new', 0), fsync(f), close(f)"), "(3, None, None)");
+    }
+    assert_eq!([appender.ask("close(log)"), job.ask("close(log)")], ["EDQUOT", "None"]);
 }

@@ -1,0 +1,13 @@
+# One refused `write` failed every other writer of the file
+
+**Found by.** An independent test of quotas, by a model, which left it as a lead.
+
+**How it showed.** A job's append got `EDQUOT`. Another job on that node had the file open, and from then on its overwrites, `fsync` and `close` failed too, though they needed no quota.
+
+**Cause.** Every failed commit counted as a loss for all of the node's open descriptors. But near a limit each `write` waits for its commit, with the inode's lock held, so a refusal takes no bytes but that call's.
+
+**Fix.** Such a refusal is kept only by the descriptor that it hit (`inode/losses.rs`). That one still fails until it is closed, so that a program which checks only `close` leaves no gap unnoticed.
+
+**Test.** `a_refused_append_fails_no_overwrite_through_another_descriptor`, which failed before.
+
+**Cost.** None.
