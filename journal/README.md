@@ -167,6 +167,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [racing-resizes-missed-mappings](bugs/racing-resizes-missed-mappings.md): two nodes that resized a mapped file at once did not wait for each other's mappings
 - [unseen-programs-shared-a-database](bugs/unseen-programs-shared-a-database.md): mounts in pid namespaces let two machines into one LMDB
 - [refused-write-failed-reads](bugs/refused-write-failed-reads.md): SQLite called a sound database malformed after one `ENOSPC`
+- [refusal-failed-other-descriptors](bugs/refusal-failed-other-descriptors.md): one `EDQUOT` failed every other writer of the file on that node
 - [guard-waited-for-a-mapping](bugs/guard-waited-for-a-mapping.md): three machines that wrote and truncated one file hung on it
 - [joined-append-kept-an-old-layout](bugs/joined-append-kept-an-old-layout.md): a reader of a log got zeros, and a patch saved them
 - [old-racks-jobs-were-dropped](bugs/old-racks-jobs-were-dropped.md): copying a rack of format 3 or 4 dropped its queue, history and logs
@@ -394,6 +395,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [extension-zeroes-an-append](bugs/extension-zeroes-an-append.md): extending a mapped file zeroed another node's append
 - [zombie-lost-its-cpu-time](bugs/zombie-lost-its-cpu-time.md): after a move, `wait4` gave no CPU time for a child that had already exited
 - [fenced-fstat](bugs/fenced-fstat.md): a fenced node's `fstat` stayed out of date
+- [read-stopped-at-an-old-size](bugs/read-stopped-at-an-old-size.md): a `read` found a rewritten file empty, though its node knew the new size
+- [commit-moved-a-change-time](bugs/commit-moved-a-change-time.md): `tar` failed on an open file whose mode had just been changed
 - [stale-unlinked-descriptors](bugs/stale-unlinked-descriptors.md): `fstat` of an unlinked FIFO or folder gave `ESTALE`
 - [order-lost-in-a-hold](bugs/order-lost-in-a-hold.md): a suspended job did not resume while no new one could start
 - [log-waits-for-a-snapshot](bugs/log-waits-for-a-snapshot.md): a commit could wait 90 ms for the disk

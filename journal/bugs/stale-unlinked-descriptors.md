@@ -10,4 +10,20 @@
 
 **Test.** `descriptors_of_fifos_folders_and_paths_outlive_their_names`
 
-**Cost.** None. Changing such an inode, or opening it again through `/proc`, still fails with `ESTALE`. `a_removed_fifo_that_is_open_can_be_changed` is expected to fail.
+**Cost.** None.
+
+## Changing them, and opening them again
+
+**How it showed.** `fchmod`, `futimens` and an `open` through `/proc` still gave `ESTALE`.
+
+**Fix.** The kernel forgets a removed inode as soon as nothing uses it. So the machine that removes the last name holds the inode until then (`inode/holds.rs`), and everything works.
+If another machine has removed it, a change of mode, owner or times is made to the attributes that this one last knew.
+
+**Tests.** `what_a_machine_has_removed_itself_lasts_just_as_long_as_its_descriptors`, `a_removed_file_in_tmp_can_be_opened_through_a_descriptor_of_its_path` and `what_another_node_has_removed_can_be_changed_through_its_descriptor`. All failed before.
+
+**Cost.** If a heartbeat falls between a removal and the kernel's notice, the file's room comes back a second later.
+
+**What stays.** The contents and extended attributes are gone if another machine removed the name. To a FUSE server, an `O_PATH` descriptor looks just like a cached name: the kernel calls no `open` for it (`do_dentry_open` in `fs/open.c`).
+The only way to tell them apart is to have the kernel evict the inode if it can (`fuse_notify_prune`), and that drops its cached pages. Each machine would have to hear of every removal in the rack before any file could be destroyed.
+For the same reason nothing is held if the kernel has known the inode by a second name, which it may still cache. Nor does it say which file a rename replaces in `/tmp`.
+`a_file_that_another_node_has_removed_can_be_opened_through_a_descriptor_of_its_path` is expected to fail.

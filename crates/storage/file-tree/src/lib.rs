@@ -190,22 +190,9 @@ impl Tree {
     }
 
     fn set_attributes(&mut self, id: InodeId, changes: AttributeChanges, now: FileTime) -> Outcome<InodeId> {
-        let time = |time| match time {
-            SetTime::Now => now,
-            SetTime::To(time) => time,
-        };
         let inode = self.inode_mut(id)?;
         inode.mark_changed(now);
-        let attributes = &mut inode.attributes;
-        attributes.mode = changes.mode.map_or(attributes.mode, |mode| mode & MODE_BITS);
-        if changes.clears_set_id {
-            attributes.mode = attributes.mode_without_set_id();
-        }
-        attributes.uid = changes.uid.unwrap_or(attributes.uid);
-        attributes.gid = changes.gid.unwrap_or(attributes.gid);
-        attributes.accessed = changes.accessed.map_or(attributes.accessed, time);
-        attributes.modified = changes.modified.map_or(attributes.modified, time);
-        attributes.shown_changed = changes.shown_changed.or(attributes.shown_changed);
+        change_attributes(&mut inode.attributes, changes, now);
         Ok(id)
     }
 
@@ -227,4 +214,21 @@ impl Tree {
             .collect();
         Ok(Listing { directory: inode.attributes, entries, more: rest.next().is_some() })
     }
+}
+
+/// Leaves the size and the time of the last change to the caller.
+pub fn change_attributes(attributes: &mut Attributes, changes: AttributeChanges, now: FileTime) {
+    let time = |time| match time {
+        SetTime::Now => now,
+        SetTime::To(time) => time,
+    };
+    attributes.mode = changes.mode.map_or(attributes.mode, |mode| mode & MODE_BITS);
+    if changes.clears_set_id {
+        attributes.mode = attributes.mode_without_set_id();
+    }
+    attributes.uid = changes.uid.unwrap_or(attributes.uid);
+    attributes.gid = changes.gid.unwrap_or(attributes.gid);
+    attributes.accessed = changes.accessed.map_or(attributes.accessed, time);
+    attributes.modified = changes.modified.map_or(attributes.modified, time);
+    attributes.shown_changed = changes.shown_changed.or(attributes.shown_changed);
 }

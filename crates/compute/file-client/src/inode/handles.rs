@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use fuser::OpenAccMode;
 use parking_lot::{Mutex, RwLock};
@@ -14,10 +13,6 @@ use tokio::sync::watch;
 
 use crate::callers::jobs::{Effect, JobRecord};
 use crate::inode::{Inode, Sharing, State};
-
-/// A file that loses its last name outlives two of our heartbeats, which are further apart than this. So an
-/// `open` that races a rename over the file still gets the old one, as it would on Linux.
-pub const ORPHAN_LIFETIME_MIN: Duration = Duration::from_millis(150);
 
 pub struct OpenFile {
     pub id: u64,

@@ -143,6 +143,10 @@ impl LeaseState {
         if let Names::One(place) = &self.names { Some(place) } else { None }
     }
 
+    pub fn may_have_other_names(&self, place: &Place) -> bool {
+        self.names != Names::None && self.place() != Some(place)
+    }
+
     /// The kernel is about to learn of this name. Says whether a recall must end before it does.
     #[must_use]
     pub fn note_name(&mut self, place: Place) -> bool {

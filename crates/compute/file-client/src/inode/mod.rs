@@ -9,6 +9,7 @@ mod exposure;
 mod folder;
 mod handle_counts;
 pub mod handles;
+mod holds;
 mod kernel_copy;
 mod kernel_size;
 mod layouts;
@@ -29,15 +30,14 @@ mod unsaved_times;
 mod waiters;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{Attributes, DataVersion, FileKind, FileTime, InodeId};
-use sk_storage_client::Hold;
 use tokio::sync::watch;
 
 use self::cached_writes::CachedWrites;
@@ -47,7 +47,8 @@ use self::exposure::Exposure;
 pub use self::exposure::whole_pages;
 use self::folder::{CachedListing, KernelPlace};
 use self::handle_counts::HandleCounts;
-use self::handles::ORPHAN_LIFETIME_MIN;
+use self::holds::Holds;
+pub use self::holds::ORPHAN_LIFETIME_MIN;
 use self::kernel_copy::KernelCopy;
 use self::kernel_size::KernelSize;
 pub use self::layouts::Layouts;
@@ -180,10 +181,7 @@ pub struct State {
     /// The newest that the storage monitors have told us.
     attributes: Attributes,
     asked_at: Instant,
-    /// When we last asked and were told that the file has a name.
-    linked_at: Instant,
-    /// Left by a slow lookup, for the `open` that may follow.
-    lookups_hold: Weak<Hold>,
+    holds: Holds,
     /// It has had more than one name.
     was_linked: bool,
     /// It was made with `O_TMPFILE` and without `O_EXCL`, and has yet to be given its first name.
@@ -229,8 +227,7 @@ impl State {
         Self {
             attributes,
             asked_at,
-            linked_at: asked_at,
-            lookups_hold: Weak::new(),
+            holds: Holds::new(asked_at),
             was_linked: attributes.links > 1,
             is_unnamed: false,
             cached_version: Some(attributes.version),
@@ -297,20 +294,6 @@ impl State {
 
     pub fn note_link(&mut self) {
         self.is_unnamed = false;
-    }
-
-    /// For as long as this hold lives, the file can be opened although it has lost its last name.
-    pub fn note_hold(&mut self, hold: &Arc<Hold>) {
-        self.lookups_hold = Arc::downgrade(hold);
-    }
-
-    pub fn is_held(&self) -> bool {
-        self.lookups_hold.strong_count() > 0
-    }
-
-    /// Whether a hold that was taken at this time has surely come before the file could be destroyed.
-    pub fn can_be_held_at(&self, time: Instant) -> bool {
-        self.handles.is_open() || time < self.linked_at + ORPHAN_LIFETIME_MIN
     }
 
     /// All the kernel's pages are about to be dropped, so that it will have none of an older version than the present.
@@ -396,7 +379,7 @@ impl State {
         self.asked_at = self.asked_at.max(asked_at);
         self.was_linked |= attributes.links > 1;
         if attributes.links > 0 {
-            self.linked_at = self.linked_at.max(asked_at);
+            self.holds.note_linked(asked_at);
         }
     }
 

@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{Attributes, FileError, InodeId};
+use sk_protocol::storage::{Attributes, FileError, InodeId, Place};
+use sk_storage_client::Hold;
 
 use super::{Inode, Sharing, State};
 use crate::Result;
@@ -94,8 +95,16 @@ impl Inodes {
         // Any of our answers may be the one from which it makes the inode again.
         entry.inode.state.lock().kernel_copy.forget();
         if entry.kernel_references == 0 {
+            entry.inode.state.lock().holds.note_forgotten();
             at_last(&entry.inode);
             table.remove_if_unused(id);
+        }
+    }
+
+    /// The inode has lost its last name, by a call on this machine.
+    pub fn note_removal(&self, id: InodeId, place: &Place, hold: Hold) {
+        if let Some(entry) = self.table.lock().entries.get(&id).filter(|entry| entry.kernel_references > 0) {
+            entry.inode.state.lock().note_removal(place, hold);
         }
     }
 

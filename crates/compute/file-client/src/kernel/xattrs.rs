@@ -79,6 +79,7 @@ impl Volume {
         self.client.files.end_writes_to(id);
         self.serve_empty(self.changing(request), reply, async move |client| {
             let (inode, _locked) = (client.inodes.get(id)?, client.note_locked(id));
+            client.namespace.settle_change_time(&inode).await;
             let known = inode.state.lock().attributes();
             let clears_set_group_id =
                 caller.is_some_and(|it| !it.groups.contains(&known.gid) && !it.is_privileged_over(&known));

@@ -14,9 +14,8 @@ use sk_storage_client::Session;
 use crate::Result;
 use crate::coherence::truncations::Truncations;
 use crate::commit::Committer;
-use crate::inode::handles::ORPHAN_LIFETIME_MIN;
 use crate::inode::range_reader::RangeReader;
-use crate::inode::{Inode, Inodes, Sharing, Times};
+use crate::inode::{Inode, Inodes, ORPHAN_LIFETIME_MIN, Sharing, Times};
 use crate::lending::Loans;
 use crate::names::scratch::{ORPHAN_PREFIX, ScratchFolders};
 
@@ -27,6 +26,16 @@ pub const SCRATCH_LIFETIME: Duration = Duration::from_secs(3600);
 /// Generous: the kernel may ask for attributes in between, and a link may be getting worse.
 const ROUND_TRIPS_UNTIL_OPEN: u32 = 8;
 const HOLD_MAX: Duration = Duration::from_secs(20);
+
+/// Another machine has removed the inode, which lives on in this one's kernel: as an open FIFO or folder, or by `O_PATH`.
+fn change_destroyed(inode: &Inode, changes: AttributeChanges) -> Attributes {
+    let (mut state, now) = (inode.state.lock(), FileTime::from(sk_sys::clock::file_time()));
+    let mut attributes =
+        Attributes { links: 0, changed: now.max(state.attributes().changed), ..state.attributes() };
+    sk_file_tree::change_attributes(&mut attributes, changes, now);
+    state.learn(attributes, Instant::now());
+    attributes
+}
 
 pub struct Namespace {
     session: Session,
@@ -159,6 +168,8 @@ impl Namespace {
         let sets_id = changes.mode.is_some_and(|mode| mode & 0o6000 != 0);
         if changes.size.is_some() || changes.modified.is_some() || sets_id {
             self.committer.commit_all(&inode).await;
+        } else if changes != (AttributeChanges { clears_set_id: true, ..Default::default() }) {
+            self.settle_change_time(&inode).await;
         }
         if changes.size.is_some_and(|size| size < inode.state.lock().size()) {
             // Until it has our answer, its size is too large for what reads will find.
@@ -168,6 +179,9 @@ impl Namespace {
         let change = || self.session.change_for(Change::SetAttributes { inode: id, changes }, user);
         let attributes = match change().await {
             Err(FileError::Locked) => self.truncations.when_way_is_made(&inode, change).await,
+            Err(FileError::InodeGone) if changes.size.is_none() => {
+                return Ok(change_destroyed(&inode, changes));
+            }
             outcome => outcome,
         }?
         .attributes;
@@ -181,6 +195,15 @@ impl Namespace {
         }
         let newest = inode.learn(attributes, asked_at);
         Ok(Attributes { size: changes.size.unwrap_or(newest.size), ..newest })
+    }
+
+    /// For a call that changes the inode, and has its lock. An earlier write that was committed after that call would move
+    /// the time of the last change once more.
+    pub async fn settle_change_time(&self, inode: &Arc<Inode>) {
+        if inode.is_shared() {
+            self.committer.note_end_of_write(inode);
+            self.committer.commit_all(inode).await;
+        }
     }
 
     /// The kernel sets a scratch file's times at each close, which should not wait for the file's data.
@@ -230,6 +253,7 @@ impl Namespace {
         let sharing = self.inodes.get(parent)?.sharing;
         self.loans.note_name(&*self.inodes.get(inode)?, (parent, name.clone())).await;
         let file = self.inodes.get(inode)?;
+        self.settle_change_time(&file).await;
         let change = if file.state.lock().is_unnamed() {
             Change::LinkUnnamed { inode, parent, name }
         } else {
@@ -259,23 +283,37 @@ impl Namespace {
 
     /// Gives the inode that has lost the name.
     pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<InodeId> {
-        let asked_at = Instant::now();
-        let changed = self.session.change_for(Change::Unlink { parent, name }, user).await?;
-        if let Ok(inode) = self.inodes.get(self.learn_change(changed, asked_at).inode) {
+        let unlink = Change::Unlink { parent, name: name.clone() };
+        let id = self.remove_name(&(parent, name), unlink, user).await?;
+        if let Ok(inode) = self.inodes.get(id) {
             // The kernel counts down from what it had, which another node's `link` may have made too low.
             inode.state.lock().kernel_copy.forget_links();
+            if inode.state.lock().attributes().links > 0 {
+                self.settle_change_time(&inode).await;
+            }
         }
-        Ok(changed.attributes.inode)
+        Ok(id)
     }
 
     /// `victim` is what the kernel has at that name.
     pub async fn remove_directory(
         &self,
-        (parent, name): Place,
+        place: Place,
         victim: Option<InodeId>,
         user: Option<&Identity>,
     ) -> Result<()> {
-        self.change_for(Change::RemoveDirectory { parent, name, victim }, user).await
+        let (parent, name) = place.clone();
+        self.remove_name(&place, Change::RemoveDirectory { parent, name, victim }, user).await.map(drop)
+    }
+
+    async fn remove_name(&self, place: &Place, removal: Change, user: Option<&Identity>) -> Result<InodeId> {
+        let (asked_at, _orphans_kept) = (Instant::now(), self.session.keep_new_orphans());
+        let Attributes { inode, links, .. } =
+            self.learn_change(self.session.change_for(removal, user).await?, asked_at);
+        if links == 0 {
+            self.inodes.note_removal(inode, place, self.session.hold(inode));
+        }
+        Ok(inode)
     }
 
     /// `source` and `target` are what the kernel has at the two names, as far as we know.
@@ -293,12 +331,19 @@ impl Namespace {
         let is_folder = |inode: &Arc<Inode>| inode.state.lock().attributes().kind == FileKind::Directory;
         let replaced = target.filter(|_| mode == RenameMode::Replace);
         let victim = replaced.clone().filter(is_folder).map(|folder| folder.id);
+        let has_last_name =
+            |inode: &&Arc<Inode>| is_folder(inode) || inode.state.lock().attributes().links == 1;
+        let hold =
+            replaced.as_ref().filter(has_last_name).map(|inode| (inode.id, self.session.hold(inode.id)));
         let outcome = self
             .session
             .change_for(Change::Rename { parent, name, new_parent, new_name, mode, victim }, user)
             .await;
         self.inodes.note_rename();
         let moved = self.learn_change(outcome?, asked_at);
+        if let Some((id, hold)) = hold.filter(|(id, _)| *id != moved.inode) {
+            self.inodes.note_removal(id, &to, hold);
+        }
         match source.filter(|inode| inode.id != moved.inode && is_folder(inode)) {
             // Another machine has just swapped it away. The kernel moves it even so, and its next `getattr` corrects that.
             Some(mistaken) => mistaken.state.lock().place.note_parent(to.0),

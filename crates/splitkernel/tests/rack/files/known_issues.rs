@@ -62,15 +62,6 @@ fn fallocate_never_promises_the_same_room_twice() {
 }
 
 #[test]
-fn a_removed_fifo_that_is_open_can_be_changed() {
-    let rack = Rack::up("");
-    let mut job = Puppet::on(&rack, "compute-0");
-    job.run("import time; mkfifo('fifo'); f = open('fifo', O_RDWR); unlink('fifo')");
-    let outcome = job.ask("{fchmod(f, 0o600) or time.sleep(0.1) for _ in range(300)}");
-    must_fail_with("ESTALE", || assert_eq!(outcome, "{None}"));
-}
-
-#[test]
 fn a_program_that_runs_on_another_node_cannot_be_opened_for_writing() {
     let (_rack, mut runner, mut writer) = Puppet::pair();
     runner.run("import shutil; shutil.copy('/bin/sleep', '.'); child = subprocess.Popen(['./sleep', '99'])");

@@ -24,6 +24,7 @@ mod quotas;
 mod racing_names;
 mod racing_resizes;
 mod remount;
+mod removed;
 mod scratch;
 mod sharing;
 mod small_files;

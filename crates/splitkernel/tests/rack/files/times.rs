@@ -71,3 +71,25 @@ assert times() == before, (times(), before)""#;
     std::fs::write(rack.files().join("moved"), "").unwrap();
     assert!(rack.cli(&format!("wait {id}")).status.success(), "{}", rack.cli(&format!("logs {id}")).stdout);
 }
+
+#[test]
+fn the_commit_of_a_write_moves_no_time_that_a_later_call_has_set() {
+    let rack = Rack::up("");
+    let (mut job, mut login) = (Puppet::on(&rack, "compute-0"), Puppet::on_login_machine());
+    login.run(&format!("chdir({:?})", rack.files()));
+    let calls = [
+        "fchmod(f, 0o640)",
+        "fchown(f, 5, 5)",
+        "setxattr(f, 'user.a', b'b')",
+        "link('a', 'b')",
+        "unlink('b')",
+    ];
+    for user in [&mut job, &mut login] {
+        user.run("f = open('a', O_CREAT | O_WRONLY); times = lambda: (stat('a').st_mtime_ns, stat('a').st_ctime_ns)");
+        for call in calls {
+            user.run(&format!("write(f, b'x'); {call}; before = times(); fsync(f)"));
+            assert_eq!(user.ask("times() == before"), "True", "{call}");
+        }
+        user.run("close(f); unlink('a')");
+    }
+}
