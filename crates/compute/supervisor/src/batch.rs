@@ -5,10 +5,13 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
 
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use sk_sys::agent::{Area, FINAL_CALL, checked};
 use sk_sys::call_table::{self, Entry};
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
+use sk_sys::seccomp::NotificationFd;
 use zerocopy::IntoBytes;
 
 use crate::addresses::{PAGE, overlap};
@@ -200,9 +203,12 @@ impl Caller<'_> {
         tracee.read(table, entries.as_mut_bytes())
     }
 
-    /// Makes a call with no arguments that waits for us to `answer` it.
-    pub fn call_while(&mut self, number: i64, answer: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        self.run_table(&mut [[number as u64, 0, 0, 0, 0, 0, 0, 0]], answer)
+    /// Gives a process's only thread one of our files, at `place`.
+    pub fn lend(&mut self, listener: &NotificationFd, file: OwnedFd, place: u64) -> io::Result<()> {
+        let pid = self.tracee.0;
+        let pidfd = pidfd_open(Pid::from_raw(pid).ok_or_else(killed)?, PidfdFlags::empty())?;
+        let answer = || listener.add_descriptors(pid, pidfd.as_fd(), &[(file.as_fd(), place)]);
+        self.run_table(&mut [[NotificationFd::CALL as u64, 0, 0, 0, 0, 0, 0, 0]], answer)
     }
 
     /// Brings the thread from any stop to one where its call can be swapped.

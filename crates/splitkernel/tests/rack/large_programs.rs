@@ -1,6 +1,7 @@
 //! Programs whose static arrays are larger than their compute node, so that its kernel gives up loading them.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use sk_testkit::{Rack, finish, wait_until};
@@ -28,6 +29,15 @@ fn a_static_array_can_be_larger_than_its_node() {
         let script = "WORD=one /rack/large '' a=b; WORD=two /rack/large again $(seq 30000)";
         assert_eq!(rack.shell(&memory, script), "3 a=b one\n30002 30000 two\n2 threaded three\n");
     }
+}
+
+#[test]
+fn an_execute_only_program_can_have_a_static_array_larger_than_its_node() {
+    let (rack, memory) = with_program("-pie");
+    fs::set_permissions(rack.files().join("large"), fs::Permissions::from_mode(0o711)).unwrap();
+    let mut run = rack.account(65534).command(&format!("run {memory} -D /rack -- sh -c"));
+    run.arg("! cat /rack/large 2> /dev/null && WORD=one /rack/large again");
+    assert_eq!(finish(&mut run).succeeded(), "2 again one\n2 threaded three\n");
 }
 
 #[test]

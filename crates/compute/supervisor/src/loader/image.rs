@@ -1,5 +1,6 @@
 //! Has a thread map the segments of a program or of its interpreter. See elf(5).
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 
@@ -7,6 +8,7 @@ use elf::endian::LittleEndian;
 use elf::file::{Class, FileHeader, parse_ident};
 use elf::segment::{ProgramHeader, SegmentTable};
 use libc::*;
+use sk_sys::seccomp::NotificationFd;
 
 use crate::addresses::{ADDRESS_LIMIT, PAGE, page_start};
 use crate::batch::Caller;
@@ -27,12 +29,31 @@ pub struct Image {
 }
 
 impl Image {
-    /// `start` is where its first segment goes, if the kernel has chosen that already.
-    pub fn load(caller: &mut Caller, path: &[u8], start: Option<u64>) -> io::Result<Self> {
-        let mut batch = caller.batch();
-        let path = batch.put(path);
-        let open = batch.call(SYS_openat, &[AT_FDCWD as u64, path, O_NONBLOCK as u64]);
-        let file = caller.run(batch)?.value(open);
+    /// The thread's own program, whose first segment the kernel has put at `start`.
+    ///
+    /// We open it for a thread that may only execute it. No other process can reach that descriptor, since the kernel
+    /// has made this one undumpable (`would_dump` in `fs/exec.c`), and it is closed before the program begins.
+    pub fn load_program(caller: &mut Caller, listener: &NotificationFd, start: u64) -> io::Result<Self> {
+        const PATH: &[u8] = b"/proc/self/exe\0";
+        let file = match open(caller, PATH, O_NONBLOCK) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let (place, program) =
+                    (open(caller, PATH, O_PATH)?, format!("/proc/{}/exe", caller.tracee.0));
+                caller.lend(listener, File::open(program)?.into(), place)?;
+                place
+            }
+            opened => opened?,
+        };
+        Self::load(caller, file, Some(start))
+    }
+
+    pub fn load_interpreter(caller: &mut Caller, path: &[u8]) -> io::Result<Self> {
+        let file = open(caller, path, O_NONBLOCK)?;
+        Self::load(caller, file, None)
+    }
+
+    /// Closes the `file` afterwards.
+    fn load(caller: &mut Caller, file: u64, start: Option<u64>) -> io::Result<Self> {
         let (header, headers) = read_headers(caller, file)?;
         let segments: Vec<_> = headers.iter().filter(|it| it.p_type == PT_LOAD).collect();
         let (first, last) = segments.first().zip(segments.last()).ok_or(io::ErrorKind::InvalidData)?;
@@ -67,6 +88,13 @@ impl Image {
             interpreter,
         })
     }
+}
+
+fn open(caller: &mut Caller, path: &[u8], flags: i32) -> io::Result<u64> {
+    let mut batch = caller.batch();
+    let path = batch.put(path);
+    let open = batch.call(SYS_openat, &[AT_FDCWD as u64, path, flags as u64]);
+    Ok(caller.run(batch)?.value(open))
 }
 
 /// The job may have written the file, so its numbers are checked to be small enough to add.

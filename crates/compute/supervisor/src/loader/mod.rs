@@ -16,6 +16,7 @@ use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 use self::image::Image;
 use self::stack::Stack;
 use crate::batch::{Caller, Workspace};
+use crate::job::Job;
 use crate::procfs;
 use crate::registers::{SYSCALL_INSTRUCTION, answered, failure, replaced};
 use crate::stops::Stops;
@@ -63,9 +64,9 @@ pub fn is_cut_short(tracee: Tracee) -> io::Result<bool> {
 /// If that cannot be loaded, as under a `ulimit -v`, the thread is about to die of `SIGSEGV` after all.
 ///
 /// Its `execve` passed so many environment `variables`. Nothing else tells them from the arguments.
-pub fn finish(stops: &mut Stops, tracee: Tracee, stop: Stop, variables: usize) -> io::Result<()> {
+pub fn finish(job: &Job, stops: &mut Stops, tracee: Tracee, stop: Stop, variables: usize) -> io::Result<()> {
     let (registers, blocked_signals) = (tracee.registers()?, tracee.blocked_signals()?);
-    let [rip, rsp] = match load(stops, tracee, stop, variables) {
+    let [rip, rsp] = match load(job, stops, tracee, stop, variables) {
         Err(error) if stops.was_killed(tracee) => return Err(error),
         outcome => outcome.unwrap_or_default(),
     };
@@ -89,17 +90,17 @@ pub fn finish(stops: &mut Stops, tracee: Tracee, stop: Stop, variables: usize) -
 }
 
 /// Runs to its end the `execve` at which the thread is trapped. It must pass no environment, and have no [`Rseq`].
-pub fn run_exec(caller: &mut Caller) -> io::Result<()> {
+pub fn run_exec(job: &Job, caller: &mut Caller) -> io::Result<()> {
     match caller.run_until(Resume::ToSyscall, Stop::Executed) {
         Err(_) if is_cut_short(caller.tracee)? => {
-            load(caller.stops, caller.tracee, Stop::Syscall, 0).map(drop)
+            load(job, caller.stops, caller.tracee, Stop::Syscall, 0).map(drop)
         }
         outcome => outcome.and_then(|()| caller.finish_call().map(drop)),
     }
 }
 
 /// Returns the addresses of the first instruction and of the stack.
-fn load(stops: &mut Stops, tracee: Tracee, stop: Stop, variables: usize) -> io::Result<[u64; 2]> {
+fn load(job: &Job, stops: &mut Stops, tracee: Tracee, stop: Stop, variables: usize) -> io::Result<[u64; 2]> {
     let mappings = procfs::mappings(tracee.0)?;
     let workspace = Workspace::outside(mappings.iter().map(|it| &it.range))?;
     let mut caller = Caller { stops, tracee, workspace };
@@ -116,9 +117,9 @@ fn load(stops: &mut Stops, tracee: Tracee, stop: Stop, variables: usize) -> io::
     tracee.patch(code, &SYSCALL_INSTRUCTION)?;
     caller.install_workspace(code)?;
 
-    let program = Image::load(&mut caller, b"/proc/self/exe\0", Some(start))?;
+    let program = Image::load_program(&mut caller, job.notification_fd()?, start)?;
     let interpreter =
-        program.interpreter.as_ref().map(|path| Image::load(&mut caller, path, None)).transpose()?;
+        program.interpreter.as_ref().map(|path| Image::load_interpreter(&mut caller, path)).transpose()?;
     caller.call(SYS_arch_prctl, &[ARCH_MAP_VDSO_64])?;
     let stack = Stack::build(tracee, variables, &program, interpreter.as_ref())?;
     let Image { code, data, end, .. } = &program;

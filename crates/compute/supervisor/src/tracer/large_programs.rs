@@ -81,7 +81,7 @@ impl Tracer {
         {
             return Ok(false);
         }
-        loader::finish(&mut self.stops, tracee, stop, variables)?;
+        loader::finish(&self.job, &mut self.stops, tracee, stop, variables)?;
         self.handle(tracee, Stop::Executed).map(|()| true)
     }
 }

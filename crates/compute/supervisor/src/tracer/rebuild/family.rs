@@ -239,6 +239,7 @@ impl Builder<'_> {
 
     /// Executing the old program names it in `/proc`, which would otherwise take a privilege, and leaves nothing of pid 1's memory.
     fn execute(&mut self, pid: Pid, live: &Live, stash: &Stash) -> Result<()> {
+        let job = self.job;
         let mut caller = self.caller(pid);
         let most = procfs::Limits::of(caller.tracee.0)?.get("Max stack size")?.maximum.unwrap_or(u64::MAX);
         let mut batch = caller.batch();
@@ -256,7 +257,7 @@ impl Builder<'_> {
             SYS_execveat,
             &[stash.inode(live.program), empty, arguments, empty, AT_EMPTY_PATH as u64],
         )?;
-        loader::run_exec(&mut caller)?;
+        loader::run_exec(job, &mut caller)?;
         caller.workspace = workspace_for(caller.tracee, Some(live))?;
         caller.install_workspace(syscall_instruction_in_vdso(caller.tracee)?)?;
         let member = (caller.tracee, caller.workspace);

@@ -3,15 +3,12 @@
 use std::collections::HashMap;
 use std::ffi::{CStr, CString};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
 
 use anyhow::{Context, Result, ensure};
 use libc::*;
 use rustix::fs::OFlags;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile};
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
-use sk_sys::seccomp::NotificationFd;
 
 use super::names::Names;
 use super::spares;
@@ -53,7 +50,7 @@ pub fn open_all(
         if let Some(spare) = spare {
             let copy = spares::copy_to_tmp(seed.tracee, &spare.path)
                 .with_context(|| format!("cannot give it the old version of {}", name_of(inode)))?;
-            lend(job, seed, copy, place)?;
+            seed.lend(job.notification_fd()?, copy, place)?;
         } else {
             outcome.with_context(|| format!("cannot find {}", name_of(inode)))?;
         }
@@ -127,7 +124,7 @@ fn find(
             };
             if !locate(seed, path, place).and_then(|()| identify(seed, place)).is_ok_and(is_it) {
                 let file = names.open_as(*volume, *number, path).context("it has been removed or renamed")?;
-                lend(job, seed, file, place)?;
+                seed.lend(job.notification_fd()?, file, place)?;
                 ensure!(identify(seed, place)?.kind.is_dir() == *is_folder, "it has been removed");
                 removed.entry(path.clone()).or_default().push(place);
             }
@@ -187,14 +184,6 @@ fn locate(seed: &mut Caller, path: &CStr, place: u64) -> io::Result<()> {
     })
 }
 
-/// Gives the seed one of our files, at `place`.
-fn lend(job: &Job, seed: &mut Caller, file: OwnedFd, place: u64) -> Result<()> {
-    let pid = seed.tracee.0;
-    let pidfd = pidfd_open(Pid::from_raw(pid).context("it has no pid")?, PidfdFlags::empty())?;
-    let answer = || job.notification_fd()?.add_descriptors(pid, pidfd.as_fd(), &[(file.as_fd(), place)]);
-    Ok(seed.call_while(NotificationFd::CALL, answer)?)
-}
-
 fn reopen(batch: &mut Batch, descriptor: u64, flags: i32) {
     let path = batch.put(format!("/proc/self/fd/{descriptor}\0").as_bytes());
     batch.call(SYS_open, &[path, flags as u64]);
@@ -213,7 +202,8 @@ fn open(job: &Job, seed: &mut Caller, inode: &Inode, place: u64, flags: i32) -> 
     );
     let (link, flags) =
         (procfs::descriptor_path(seed.tracee.0, place as i32), OFlags::from_bits_retain(flags as u32));
-    lend(job, seed, rustix::fs::open(link, flags | OFlags::CLOEXEC, rustix::fs::Mode::empty())?, FIRST_NEW)
+    let file = rustix::fs::open(link, flags | OFlags::CLOEXEC, rustix::fs::Mode::empty())?;
+    Ok(seed.lend(job.notification_fd()?, file, FIRST_NEW)?)
 }
 
 /// The same for the kinds that have no inode. An epoll set gets its entries later.
