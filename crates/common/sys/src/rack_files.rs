@@ -12,6 +12,7 @@ pub const NOTE_MAPPING: u32 = 0x4020_5371;
 /// For a mapping that is not writable yet, but could be made so.
 pub const NOTE_READ_MAPPING: u32 = 0x4020_5372;
 pub const SAVE_STORES: u32 = 0x4008_5373;
+pub const LOCATE_FOLDER: u32 = 0x4008_5377;
 /// This one is made on a file. Its answer has up to [`LOCKS_MAX`] locks.
 pub const LOCKS: u32 = 0x8000_537f | (size_of::<[LockWords; LOCKS_MAX]>() as u32) << 16;
 pub const LOCKS_MAX: usize = 512;
@@ -59,6 +60,11 @@ pub fn note_mapping(
 /// is still to come.
 pub fn save_stores(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
     request(directory, SAVE_STORES, &[inode])
+}
+
+/// Has the kernel look up the folder with this inode number where it is now. It gives `ENOENT` if that has been removed.
+pub fn locate_folder(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
+    request(directory, LOCATE_FOLDER, &[inode])
 }
 
 /// A lock that was taken through an open file description.

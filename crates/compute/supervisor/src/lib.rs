@@ -49,6 +49,7 @@ mod tracer;
 mod tripwires;
 mod uncached_mounts;
 mod vdso;
+mod working_folder;
 
 use std::io;
 use std::os::unix::net::UnixStream;

@@ -247,6 +247,11 @@ impl Volume {
                 };
                 self.serve(caller, reply, work, done)
             }
+            (rack_files::LOCATE_FOLDER, &[number]) => {
+                let id = self.root.inode(INodeNo(number));
+                let work = async move |client: Arc<Client>| client.moved_folders.locate(id).await;
+                self.serve(caller, reply, work, done)
+            }
             _ => reply.error(Errno::ENOTTY),
         }
     }

@@ -129,6 +129,18 @@ impl MovedFolders {
         Ok(())
     }
 
+    /// The same, by its id. Only a folder that has been removed is `NotFound`. One that moves meanwhile may not be shown.
+    pub async fn locate(&self, folder: InodeId) -> Result<()> {
+        let found = match self.session.attributes(folder).await {
+            Ok(Attributes { links: 0, .. }) | Err(FileError::InodeGone) => return Err(FileError::NotFound),
+            found => found?,
+        };
+        match self.show(found).await {
+            Err(FileError::NotFound | FileError::InodeGone) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     async fn look_up_new_name(&self, thread: u32, goal: InodeId) {
         if let Some(name) = system_calls::new_name(thread).await
             && let Some(folder) = self.folder_at(goal, &name).await

@@ -147,6 +147,7 @@ fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
         libc::SYS_ftruncate => Call::Resize(Some(a as i32)),
         libc::SYS_truncate => Call::Resize(None),
         libc::SYS_flock => Call::Flock { descriptor: a as i32, operation: b as i32 },
+        libc::SYS_getcwd => Call::NameWorkingFolder,
         libc::SYS_sync => Call::Sync(None),
         libc::SYS_syncfs => Call::Sync(Some(a as i32)),
         libc::SYS_pwritev2 => Call::PlacedWrite { descriptor: a as i32, flags: f as i32 },

@@ -158,6 +158,8 @@ pub enum Call {
         descriptor: i32,
         operation: i32,
     },
+    /// `getcwd`.
+    NameWorkingFolder,
     /// `F_OFD_SETLK` or `F_OFD_SETLKW`, with its descriptor.
     LockOpenFile(i32),
     /// `syncfs` with its descriptor, or `sync`.

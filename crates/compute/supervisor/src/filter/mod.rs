@@ -261,6 +261,7 @@ fn pinning_rules() -> Rules {
 fn file_rules() -> Rules {
     vec![
         (SYS_flock, always(Trap)),
+        (SYS_getcwd, always(Trap)),
         (SYS_sync, always(Trap)),
         (SYS_syncfs, always(Trap)),
         (SYS_pwritev2, vec![(vec![argument(5).has_any(RWF_APPEND | RWF_NOAPPEND)], Trap)]),

@@ -22,6 +22,7 @@ use crate::call::{Call, LayoutCall};
 use crate::filter::own::has_own_filter;
 use crate::procfs;
 use crate::thread_memory::ThreadMemory;
+use crate::working_folder::WorkingFolder;
 
 const WHOLE_SPACE: Range<u64> = 0..u64::MAX;
 
@@ -46,6 +47,7 @@ enum Request {
     },
     /// A fenced node never answers it.
     Space,
+    Correct(Box<WorkingFolder>),
 }
 
 /// Its file system is not asked.
@@ -114,6 +116,11 @@ impl FileCalls {
                     .pop_first();
                 grown.map(|inode| Request::NoteMapping { inode, bytes: 0..u64::MAX, is_writable: false })
             }
+            Call::NameWorkingFolder => self
+                .find_at(format!("/proc/{}/cwd", tracee.0).as_ref())
+                .map(|identity| WorkingFolder { thread: tracee.0, identity })
+                .filter(|folder| !folder.is_surely_in_place())
+                .map(|folder| Request::Correct(folder.into())),
             // Other programs make a `statfs` for us: see `opens`.
             Call::Open { flags } if flags & libc::O_PATH == 0 => None,
             Call::Open { .. } | Call::OpenHow(_) => has_own_filter(tracee.0)?.then_some(Request::Space),
@@ -207,7 +214,11 @@ impl FileCalls {
 
     /// Gives `None` unless the descriptor is for one of the rack's shared files.
     fn find(&self, tracee: Tracee, descriptor: i32) -> Option<Statx> {
-        let found = identify(&procfs::descriptor_path(tracee.0, descriptor)).ok()?;
+        self.find_at(&procfs::descriptor_path(tracee.0, descriptor))
+    }
+
+    fn find_at(&self, link: &Path) -> Option<Statx> {
+        let found = identify(link).ok()?;
         ((found.stx_dev_major, found.stx_dev_minor) == self.device).then_some(found)
     }
 }
@@ -243,6 +254,7 @@ impl Request {
                 _ = open().map(|directory| rack_files::save_stores(directory.as_fd(), inode));
                 Ok(())
             }
+            Self::Correct(folder) => folder.correct(open),
             Self::Space => Ok(fstatfs(top).map(drop)?),
         }
     }

@@ -337,6 +337,7 @@ impl Trap<'_> {
             | Call::UnwatchedSocket { .. }
             | Call::FastOpen
             | Call::Sync(_)
+            | Call::NameWorkingFolder
             | Call::Resize(None)
             | Call::AddSeals { .. }
             | Call::Kill { .. }

@@ -144,6 +144,27 @@ fn an_open_folder_that_another_node_has_moved_can_be_moved_on() {
     }
 }
 
+#[test]
+fn getcwd_follows_a_folder_that_another_node_has_renamed() {
+    let (_rack, mut worker, mut other) = Puppet::pair();
+    worker.run("makedirs('a/b/old'); chdir('a/b/old')");
+    for (change, path) in [
+        ("rename('a/b/old', 'a/b/new')", "a/b/new"),
+        ("rename('a', 'c')", "c/b/new"),
+        ("rename('c/b', 'b'); symlink('../b', 'c/b')", "b/new"),
+        ("rename('b', 'd'); makedirs('b/new')", "d/new"),
+        ("rename('d/new', 'c/last')", "c/last"),
+    ] {
+        other.run(change);
+        assert_eq!(worker.ask("getcwd()"), format!("'/rack/{path}'"));
+    }
+    other.run("rename('c', 'e')");
+    assert_eq!(worker.ask("stat('/rack/c/last')"), "ENOENT");
+    assert_eq!(worker.ask("getcwd()"), "'/rack/e/last'");
+    other.run("rename('e', 'f'); rmdir('f/last')");
+    assert_eq!(worker.ask("getcwd()"), "ENOENT");
+}
+
 /// Defines `exchange`, which gives 0 or the error's name.
 const EXCHANGE: &str = "import ctypes as c; libc = c.CDLL(None, use_errno=True); \
     exchange = lambda *paths: libc.renameat2(-100, paths[0], -100, paths[1], 2) and errno.errorcode[c.get_errno()]";

@@ -116,12 +116,13 @@ fn a_refusal_by_a_quota_delays_no_other_user_in_that_folder() {
 }
 
 #[test]
-fn getcwd_follows_a_folder_that_another_node_has_renamed() {
-    let (_rack, mut worker, mut other) = Puppet::pair();
-    worker.run("mkdir('old'); chdir('old')");
+fn getcwd_on_a_login_machine_follows_a_folder_that_a_job_has_renamed() {
+    let rack = Rack::up("");
+    let (mut worker, mut other) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
+    worker.run(&format!("chdir({:?}); mkdir('old'); chdir('old')", rack.files()));
     other.run("rename('old', 'new')");
     let path = worker.ask("getcwd()");
-    must_fail_with("/rack/old", || assert_eq!(path, "'/rack/new'"));
+    must_fail_with("/old", || assert!(path.ends_with("/new'"), "{path}"));
 }
 
 #[test]
