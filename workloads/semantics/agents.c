@@ -263,15 +263,13 @@ static int crash_soon(void *microseconds) {
 }
 
 // The second kill, which cuts the core dump short, takes the mapping thread past its stop at its exit.
-static int be_killed_twice_while_replacing(void *microseconds) {
+static int be_killed_twice(void *work) {
     static char stack[16 * PAGE];
-    clone(crash_soon, stack + sizeof stack, CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, microseconds);
-    return be_killed_while_replacing((void *)900000000);
+    clone(crash_soon, stack + sizeof stack, CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, (void *)(random() % 1500));
+    return ((int (*)(void *))work)((void *)900000000);
 }
 
-PROMISE(a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory) {
-    static char stack[16 * PAGE];
-    become_paged();
+static void forbid_getppid(void) {
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_getppid, 0, 1),
@@ -280,11 +278,26 @@ PROMISE(a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_
     };
     CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0}) == 0);
     CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}) == 0);
+}
+
+PROMISE(a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory) {
+    static char stack[16 * PAGE];
+    become_paged(), forbid_getppid();
     replaced = map(MIB, 0);
     for (double end = now() + SECONDS; now() < end;) {
         fill(replaced, MIB, 1);
-        long delay = random() % 1500;
-        status_of(clone(be_killed_twice_while_replacing, stack + sizeof stack, CLONE_VM | SIGCHLD, (void *)delay));
+        status_of(clone(be_killed_twice, stack + sizeof stack, CLONE_VM | SIGCHLD, be_killed_while_replacing));
         CHECK(holds(replaced, MIB, 1) || is_zero(replaced, MIB));
+    }
+}
+
+PROMISE(a_process_outlives_sharers_that_are_killed_twice_while_they_move_its_pages) {
+    static char stack[16 * PAGE];
+    become_paged(), forbid_getppid();
+    replaced = map(MIB, 0), moved = map(MIB, 0);
+    for (double end = now() + (on_rack() ? 60 : 0.5); now() < end;) {
+        fill(replaced, MIB, 1), memset(moved, 0, MIB);
+        status_of(clone(be_killed_twice, stack + sizeof stack, CLONE_VM | SIGCHLD, be_killed_while_moving));
+        CHECK(holds(replaced, MIB, 1) ? is_zero(moved, MIB) : is_zero(replaced, MIB) && holds(moved, MIB, 1));
     }
 }

@@ -572,6 +572,13 @@ mod known_issues {
     }
 
     #[test]
+    fn a_process_outlives_sharers_that_are_killed_twice_while_they_move_its_pages() {
+        must_fail_with("changed memory that another shares", || {
+            holds("agents", "a_process_outlives_sharers_that_are_killed_twice_while_they_move_its_pages")
+        });
+    }
+
+    #[test]
     fn a_fatal_signal_ends_a_process_that_waits_in_vfork() {
         must_fail_with("1, 3000) == 1 does not hold", || {
             holds("signals", "a_fatal_signal_ends_a_process_that_waits_in_vfork")
