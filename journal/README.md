@@ -360,7 +360,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [zeros-after-a-truncation](bugs/zeros-after-a-truncation.md): a reader got zeros from a file that had just been made shorter
 - [killed-write-is-withdrawn](bugs/killed-write-is-withdrawn.md): a killed `write` to `/rack` can be seen and then be gone (open)
 - [quota-refusal-locks-a-folder](bugs/quota-refusal-locks-a-folder.md): a refusal by a quota keeps its folder locked for 3 s (open)
-- [getcwd-gives-an-old-path](bugs/getcwd-gives-an-old-path.md): `getcwd` misses another machine's rename (open)
+- [getcwd-gives-an-old-path](bugs/getcwd-gives-an-old-path.md): `getcwd` missed another machine's rename (open on login machines)
 - [refused-write-stayed-cached](bugs/refused-write-stayed-cached.md): the bytes of a `write` that got `EDQUOT` were read on its node
 - [login-mount-has-no-bound](bugs/login-mount-has-no-bound.md): a large mapping grows a login mount beyond its cache (open)
 - [running-program-can-be-overwritten](bugs/running-program-can-be-overwritten.md): only its own machine refuses a write to a running program (open)

@@ -12,5 +12,8 @@
 
 **Cost.** One uncontended lock at each stop.
 
-**Still open.** If a `write` or another process makes the file grow, the call can fail until the next scan, usually within 20 ms. Nothing tells us when the failed call has returned. Clearing the poison at once would
-race with the thread that has yet to meet it, and could keep it faulting for ever. `a_call_that_failed_beyond_a_files_end_works_just_after_an_append` is expected to fail.
+**A later fix.** If a `write` or another process made the file grow, the call still failed until the next scan. Nothing told us when the failed call had returned, and clearing the poison at once could keep its thread faulting for ever.
+Now the pager poisons nothing until the supervisor has the space's threads stop at every call (`past_end.rs`). The access is repeated meanwhile, and the poison is cleared before the next call begins.
+`a_call_that_failed_beyond_a_files_end_works_just_after_an_append` failed before.
+
+That costs a process some 20 ms at its first access beyond a file's end, and a stop at each call for 10 s. An access that the supervisor may be waiting for cannot wait for it in turn. So a page that is pinned, or whose process is forking, is poisoned at once, and any other after 3 s. If that is the process's first, the next scan clears it, as before.

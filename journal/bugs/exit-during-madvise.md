@@ -13,3 +13,6 @@
 **Cost.** Such an exit takes as much longer as that one call.
 
 **Still open.** A kill can make us [miss the last stop altogether](exit-stop-missed.md). If the thread was then unmapping or moving one of its own robust mutexes, its others are not fetched.
+Linux leaves those locked too once the call has run, since its walk of the list ends at the first entry that it cannot read (`exit_robust_list` in `kernel/futex/core.c`). Natively, a thread locked two mutexes,
+unmapped the second and exited, and the first then gave `EBUSY`. So we differ only if the kill comes in the microseconds before the call, and the others have been evicted since the thread's last stop.
+No test can show that in every run.

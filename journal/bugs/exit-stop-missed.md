@@ -28,4 +28,4 @@ Marking the mutexes after the death cannot follow a list whose first entries oth
 **Still open.** A second kill during a core dump hides the end of a call that did run, and only its result could say where memory went. If another process shares that memory, it is killed rather than shown wrong pages
 (`a_process_outlives_sharers_that_are_killed_twice_while_they_replace_its_memory`). Other threads are paused before any signal that dumps core, so it takes a seccomp filter's kill to start that dump.
 
-**A later fix.** An `mmap` that did run has filled its place with a mapping that is not registered, so its result is known, and that test now passes. `mremap` and `shmat` remain.
+**A later fix.** An `mmap` that did run has filled its place with a mapping that is not registered, so its result is known, and that test now passes. `mremap` and `shmat` remain, and `a_process_outlives_sharers_that_are_killed_twice_while_they_move_its_pages` is expected to fail.

@@ -1,12 +1,17 @@
-# `getcwd` gives an old path
+# `getcwd` gave an old path
 
 **Found by.** A review of the documents, by a model.
 
-**How it shows.** Another node renames a process's working folder. `getcwd` gives the old path, or `ENOENT` once that path has been tried, until somebody on that machine uses the new one. Relative paths go on working.
+**How it showed.** Another node renamed a process's working folder. `getcwd` gave the old path, or `ENOENT` once that path had been tried, until somebody on that machine used the new one. Relative paths went on working.
 
 **Cause.** `getcwd` reads the kernel's cache of names, and asks no file system (`fs/d_path.c`).
 
-**Why it stays.** So a login mount never hears of the call. [Dropping the old name](moved-folder-is-stale.md) was tried, and only turns the old path into `ENOENT`.
-In a job a fix is possible, and was not built: the supervisor would stop each `getcwd`, and have the file client look the folder up where it is now.
+**Fix.** In a job the call stops in the supervisor, which looks up the path that the kernel would give (`working_folder.rs`). If that leads elsewhere, the file client has the kernel look the folder up where it is now.
+A folder that another machine has removed gives `ENOENT`.
 
-**Test.** `getcwd_follows_a_folder_that_another_node_has_renamed`, which is expected to fail.
+**Test.** `getcwd_follows_a_folder_that_another_node_has_renamed`, which failed before.
+
+**Cost.** One stop for each `getcwd`: 24 µs outside `/rack`, and 37 to 47 µs under leases, in an unoptimised build on a crowded host. Without leases it also takes the lookups that a `stat` of its path would.
+
+**Still open.** A login mount never hears of the call, and no mount hears of a `readlink` of `/proc/PID/cwd`. [Dropping the old name](moved-folder-is-stale.md) was tried, and only turns the old path into `ENOENT`.
+`getcwd_on_a_login_machine_follows_a_folder_that_a_job_has_renamed` is expected to fail. From reading, a job can still get `ENOENT` once, if the folder moves between our lookup and the call, and another thread then tries the old path.

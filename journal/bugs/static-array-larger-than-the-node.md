@@ -25,3 +25,6 @@ Two things must be done before the call, so they are done only in jobs whose `--
 **Tests.** `a_static_array_can_be_larger_than_its_node`, `a_job_whose_static_array_is_larger_than_its_node_can_move`, `a_static_array_beyond_a_ulimit_ends_only_its_own_process`.
 
 **Cost.** Two more stops for each `execve` in those jobs, and five for one that fails. Other jobs pay one `sysinfo` call.
+
+**A later fix.** A program that its user could execute but not read still died, since the thread could not open it. A review of the fix, by a model, suggested that. The supervisor now lends the thread a descriptor, which is closed before the program begins
+(`an_execute_only_program_can_have_a_static_array_larger_than_its_node`, which failed before). Its interpreter must still be readable.

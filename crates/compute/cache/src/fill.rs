@@ -250,10 +250,17 @@ impl Fill {
     /// An access beyond the end of the file fails, as mmap(2) says. A later fill replaces the poison, if it has grown.
     fn refuse_past_end(&self, cache: &Cache, pages: &[Page]) {
         let awaited = cache.shards.with(self.first_page(), |locked| {
-            let part = locked.shard.part(self.space.id).0;
-            pages.iter().copied().filter(|&page| part.is_awaited(&(page..page + 1))).collect::<Vec<_>>()
+            let (space, part) = (&locked.spaces[&self.space.id], locked.shard.part(self.space.id).0);
+            // The supervisor or a fork may be waiting for such an access.
+            let is_urgent = |page| space.is_pinned(page) || space.is_forking();
+            let awaited = pages.iter().filter(|&&page| part.is_awaited(&(page..page + 1)));
+            awaited.map(|&page| (page, is_urgent(page))).collect::<Vec<_>>()
         });
-        awaited.into_iter().for_each(|page| _ = self.space.process.poison(page));
+        for (page, is_urgent) in awaited {
+            if self.space.process.may_fail_past_end() || is_urgent {
+                _ = self.space.process.poison(page);
+            }
+        }
     }
 
     /// Installs or stages the loaded pages at `places`, whose `contents` lie side by side, and the others that go with them.

@@ -13,6 +13,11 @@ pub trait Process: Send + Sync {
     /// Makes every access to an absent page fail, and wakes those who wait for it.
     fn poison(&self, page: Page) -> io::Result<()>;
 
+    /// Whether an access beyond the end of a file may be failed yet. If not, its thread faults again.
+    fn may_fail_past_end(&self) -> bool {
+        true
+    }
+
     /// Makes the threads that wait for `pages` try again.
     fn wake(&self, pages: &Range<Page>);
 

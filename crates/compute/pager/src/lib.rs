@@ -24,6 +24,7 @@ mod lanes;
 mod late_frees;
 mod memory;
 mod meter;
+mod past_end;
 mod poller;
 mod process;
 mod runahead;

@@ -23,6 +23,7 @@ use zerocopy::IntoBytes;
 
 use crate::crowd::Crowd;
 use crate::held_frames::Pipes;
+use crate::past_end::PastEnd;
 
 /// The job's threads wait for ours, so ours go first. They use the job's CPUs, and take from no other job.
 pub const NICENESS: i32 = -10;
@@ -45,8 +46,7 @@ pub struct Process {
     pub crowd: Crowd,
     pipes: Arc<Pipes>,
     inside: OnceLock<Inside>,
-    /// The pages that have been poisoned since the supervisor last asked.
-    pub poisoned: Mutex<Vec<Page>>,
+    pub past_end: Mutex<PastEnd>,
 }
 
 /// What needs the space's agent, which a forked child gets a moment after it is born.
@@ -74,7 +74,7 @@ struct Staging {
 
 impl Process {
     pub fn new(uffd: Userfaultfd, pipes: Arc<Pipes>) -> Self {
-        Self { uffd, crowd: Crowd::default(), pipes, inside: OnceLock::new(), poisoned: Mutex::default() }
+        Self { uffd, crowd: Crowd::default(), pipes, inside: OnceLock::new(), past_end: Mutex::default() }
     }
 
     pub fn attach(&self, agent: Agent) -> io::Result<()> {
@@ -125,8 +125,12 @@ impl sk_cache::Process for Process {
     }
 
     fn poison(&self, page: Page) -> io::Result<()> {
-        self.poisoned.lock().push(page);
+        self.past_end.lock().poisoned.push(page);
         self.uffd.poison(addresses_of(&(page..page + 1)))
+    }
+
+    fn may_fail_past_end(&self) -> bool {
+        self.past_end.lock().admit(Instant::now())
     }
 
     fn wake(&self, pages: &Range<Page>) {

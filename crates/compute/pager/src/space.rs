@@ -79,7 +79,21 @@ impl Space {
 
     /// The addresses of the pages that have been made to fail every access since the last call.
     pub fn take_poisoned(&self) -> Vec<u64> {
-        self.0.paged.process.poisoned.lock().drain(..).map(|page| page * PAGE).collect()
+        self.0.paged.process.past_end.lock().poisoned.drain(..).map(|page| page * PAGE).collect()
+    }
+
+    pub fn has_poison(&self) -> bool {
+        !self.0.paged.process.past_end.lock().poisoned.is_empty()
+    }
+
+    /// Whether an access beyond the end of a file is waiting for [`Self::note_watch`].
+    pub fn needs_watch(&self) -> bool {
+        self.0.paged.process.past_end.lock().needs_watch()
+    }
+
+    /// Until then, each thread of the space stops before it returns from a call.
+    pub fn note_watch(&self, until: std::time::Instant) {
+        self.0.paged.process.past_end.lock().note_watch(until);
     }
 
     /// Unmaps the agent's staging area, so that the space gets no more huge pages. No [`Change`] may be under way.

@@ -59,6 +59,18 @@ fn a_call_that_failed_beyond_a_files_end_works_once_the_file_has_grown() {
     succeeds(&Rack::up(""), "", &format!("{BEYOND_THE_END} {MAIN}"));
 }
 
+#[test]
+fn a_call_that_failed_beyond_a_files_end_works_just_after_an_append() {
+    const MAIN: &str = r#"
+        void *keep_mapping() { for (;;) munmap(mmap(0, 4 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 4 << 20); }
+        for (long page = 0; page < 1000; page++) {
+            if (page == 800) pthread_create(&(long){0}, 0, keep_mapping, 0);
+            if (can_send(page) || pwrite(file, "", 1, page * 4096) != 1) return 1;
+            if (!can_send(page)) return 77;
+        }"#;
+    succeeds(&Rack::up(""), "", &format!("{BEYOND_THE_END} {MAIN}"));
+}
+
 /// The kernel's file is what a program in `core_pattern` would get. Its writes count as the process's own.
 #[test]
 fn the_kernel_dumps_none_of_the_paged_memory_of_a_process_that_its_filter_kills() {
@@ -106,16 +118,6 @@ mod known_issues {
     }
 
     #[test]
-    fn a_call_that_failed_beyond_a_files_end_works_just_after_an_append() {
-        const MAIN: &str = r#"
-            for (long page = 0; page < 1000; page++) {
-                if (can_send(page) || pwrite(file, "", 1, page * 4096) != 1) return 1;
-                if (!can_send(page)) return 77;
-            }"#;
-        fails("", &format!("{BEYOND_THE_END} {MAIN}"));
-    }
-
-    #[test]
     fn a_store_to_a_page_that_is_lent_to_a_pipe_shows_there() {
         const MAIN: &str = "
             enum { PIPES = 64 };
@@ -137,6 +139,14 @@ mod known_issues {
             if (mlockall(MCL_CURRENT) || mincore(memset(memory, 1, BYTES), BYTES, resident)) return 1;
             if (memchr(resident, 0, PAGES)) return 77;";
         fails("--cache 16M", MAIN);
+    }
+
+    #[test]
+    fn a_job_that_locks_pages_stays_within_its_cache() {
+        const MAIN: &str = "return mlock(malloc(6 << 20), 6 << 20);";
+        let report = succeeds(&Rack::up(""), "--cache 4M", MAIN);
+        let peak = report["peak_cache_bytes"].as_u64().unwrap();
+        must_fail_with("it held", || assert!(peak <= 4 << 20, "it held {peak} bytes"));
     }
 
     #[test]

@@ -55,9 +55,14 @@ impl Tracer {
             layout_calls::on_exit(&self.job, &mut self.tracees, &mut self.remote_writes, tracee)?;
             return self.tracees.resume(tracee, 0);
         }
-        if self.tracees.task(tracee).restart.will_store() && !self.tracees.admit(tracee, Stop::Syscall) {
+        let (task, space) = (self.tracees.task(tracee), self.tracees.space_of(tracee));
+        // Poison cannot be cleared during another thread's layout call.
+        let may_meet_poison =
+            task.exit_action.is_none() && space.paged().is_some_and(|it| it.space().has_poison());
+        if (task.restart.will_store() || may_meet_poison) && !self.tracees.admit(tracee, Stop::Syscall) {
             return Ok(());
         }
+        file_mappings::forget_ends_of_files(self.tracees.space_of(tracee))?;
         if !usage::correct_at_exit(&self.job, &mut self.tracees, &self.remote_writes, tracee)? {
             return Ok(());
         }

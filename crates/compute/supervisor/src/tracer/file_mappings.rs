@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use sk_sys::ptrace::Tracee;
 
 use super::charges::Charges;
+use super::ignored_signals;
 use super::tracees::{AddressSpace, SpaceKey, Tracees};
 use crate::addresses::PAGE;
 use crate::call::{LayoutCall, Remap};
@@ -81,6 +82,21 @@ fn stop_all(tracees: &mut Tracees, key: SpaceKey) -> bool {
         }
         procfs::is_still(user.0)
     })
+}
+
+/// Has the threads stop at every call wherever an access beyond a file's end is to fail, so that we can forget that end.
+pub fn watch_ends_of_files(tracees: &mut Tracees, now: Instant) {
+    let spaces = tracees.spaces().filter_map(|it| Some((it.space()?, it)));
+    let waiting =
+        spaces.filter(|(space, _)| space.needs_watch()).map(|(space, it)| (space.clone(), it.users.clone()));
+    for (space, users) in Vec::from_iter(waiting) {
+        for user in users {
+            let process = tracees.task(user).process;
+            ignored_signals::watch(tracees, process);
+        }
+        // The watch must outlast the last call that fails.
+        space.note_watch(now + ignored_signals::WATCH_TIME / 2);
+    }
 }
 
 /// Lets the next accesses beyond the ends of files look at those files again. A thread that has yet to meet the poison faults anew.

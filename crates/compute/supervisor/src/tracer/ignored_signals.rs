@@ -130,7 +130,7 @@ fn watch_parent(tracees: &mut Tracees, child: Tracee) {
     }
 }
 
-fn watch(tracees: &mut Tracees, process: Tracee) {
+pub fn watch(tracees: &mut Tracees, process: Tracee) {
     if tracees.task_mut(process).watched_until.replace(Instant::now() + WATCH_TIME).is_none() {
         // Only from a stop can a thread be told to stop at its calls. A shielded one stops at its call's end anyway.
         for thread in tracees.threads_of(process).collect::<Vec<_>>() {

@@ -90,6 +90,7 @@ impl Scan {
         self.job.sizes.borrow_mut().scan(now, threads.map(|(thread, task)| (thread, task.process)))?;
         tracees.fail_orphaned_accesses();
         tracees.spaces().try_for_each(file_mappings::forget_ends_of_files)?;
+        file_mappings::watch_ends_of_files(tracees, now);
         restart_futex_waits(tracees, now);
         end_outdated_shields(tracees);
         ignored_signals::review_watches(tracees, now);
