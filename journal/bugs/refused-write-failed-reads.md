@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** If the rack also refuses the stores to a WAL database's index, its user gets `SIGBUS`, or its job is killed. We saw both on a rack with no room at all.
+**Later.** If the rack also refused the stores to a WAL database's index, [its user was killed](full-rack-killed-sqlite.md).

@@ -3,6 +3,7 @@
 use sk_testkit::Rack;
 
 use super::Puppet;
+use super::full_rack::fill_to_the_brim;
 
 /// `ask` gives the rows, or `None` after an error.
 fn prepare(puppet: &mut Puppet) {
@@ -149,4 +150,53 @@ fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
         user.run("f, g = open('file', O_RDWR), open('file', O_RDWR); lockf(g, LOCK_EX, 1); close(g)");
         user.run("m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1); lockf(f, LOCK_UN, 1); fsync(f)");
     }
+}
+
+const COUNT: &str = "ask('select count(*) from t')";
+
+/// The first query after a change stores to the index.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_database_on_a_full_rack_answers_queries_and_refuses_changes() {
+    let rack = Rack::up("--node-disk 32M");
+    let mut users = [Puppet::on(&rack, "compute-0"), user_in(rack.files())];
+    for (name, user) in users.iter_mut().enumerate() {
+        prepare(user);
+        user.run(&format!("mkdir('{name}'); chdir('{name}')"));
+        create(user);
+        user.run("db.executescript('insert into t values (2); insert into t values (3)')");
+    }
+    let _ballast = fill_to_the_brim(&rack).await;
+    let steps = [
+        (COUNT, "[(3,)]"),
+        ("__import__('ctypes').CDLL(None).syncfs(open('.', O_RDONLY))", "0"),
+        ("ask('insert into t values (zeroblob(600000))')", "None"),
+        (COUNT, "[(3,)]"),
+    ];
+    for (step, outcome) in steps {
+        users.iter_mut().for_each(|user| user.begin(step));
+        users.iter_mut().for_each(|user| assert_eq!(user.outcome(), outcome, "{step}"));
+    }
+    users.into_iter().for_each(|user| _ = user.0.finish().succeeded());
+}
+
+/// These are the calls and the first word of an LMDB's lock file. A `sync` drops a job's pages.
+#[test]
+fn an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere_until_there_is_room() {
+    let rack = Rack::up("");
+    rack.cli("quota set --user 1001 --bytes 100K").succeeded();
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f = open('index', O_CREAT | O_RDWR); fchown(f, 1001, 0); lockf(f, LOCK_EX, 1); ftruncate(f, 2000000)");
+    job.run("m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1); m[:4] = bytes.fromhex('dec0efbe'); fsync(f)");
+    job.run("m[4:] = b'x' * 1999996; sync(); pwrite(f, b'y', 2000000); m[4] = 0; fsync(f); sync()");
+    let seen = job.ask("m[:5].hex(), m[:].count(b'x'), pread(f, 9, 1999999)");
+    assert_eq!(seen, "('dec0efbe00', 1999995, b'xy')");
+    let saved = || std::fs::read(rack.files().join("index")).unwrap();
+    assert!(saved() == vec![0; 2000001]);
+
+    rack.cli("quota set --user 1001 --bytes none").succeeded();
+    sk_testkit::wait_until("it is saved", || {
+        job.run("m[5] ^= 1; fsync(f)");
+        saved().ends_with(b"xy")
+    });
+    job.0.finish().succeeded();
 }

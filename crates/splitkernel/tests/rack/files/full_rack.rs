@@ -11,14 +11,28 @@ use crate::storage_sessions::visitor;
 pub async fn fill(rack: &Rack) -> (Session, Vec<StoredChunk>) {
     let (session, mut ballast) = (visitor(rack).await, Vec::new());
     for bytes in [CHUNK_BYTES_MAX, 256 << 10] {
-        loop {
-            match session.store(vec![7; bytes].into()).await {
-                Ok(chunk) => ballast.push(chunk),
-                Err(error) => break assert_eq!(error, FileError::NoSpace),
-            }
-        }
+        ballast.extend(store_until_full(&session, bytes).await);
     }
     (session, ballast)
+}
+
+/// The same, and leaves no room for even one byte. Each refusal takes seconds, so all lengths are stored at once.
+pub async fn fill_to_the_brim(rack: &Rack) -> (Session, Vec<StoredChunk>) {
+    let session = visitor(rack).await;
+    let fillers = [1 << 20, 1 << 15, 1 << 10, 1 << 5, 1].map(|bytes| store_until_full(&session, bytes));
+    let ballast = futures::future::join_all(fillers).await.into_iter().flatten().collect();
+    (session, ballast)
+}
+
+async fn store_until_full(session: &Session, bytes: usize) -> Vec<StoredChunk> {
+    let mut ballast = Vec::new();
+    loop {
+        match session.store(vec![7; bytes].into()).await {
+            Ok(chunk) => ballast.push(chunk),
+            Err(FileError::NoSpace) => return ballast,
+            Err(error) => panic!("{error}"),
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
