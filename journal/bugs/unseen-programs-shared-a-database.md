@@ -12,6 +12,6 @@
 
 **Cost.** On such a mount, a file that is locked like an index and only read is taken for one too, so a second machine can get `EBUSY`.
 
-**Left.** The mount cannot see such programs' system calls either. So by the code, it misses their `RWF_APPEND`, their truncations take no turn, and their `stat` collects no stores.
+**Left.** The mount cannot see such programs' system calls either. So by the code, their truncations take no turn, and their `stat` collects no stores. It also [missed their `RWF_APPEND`](unseen-programs-lost-appends.md).
 
 **Not chosen.** Refusing to mount in a pid namespace, which would stop `splitkernel up` in every container.

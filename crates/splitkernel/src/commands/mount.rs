@@ -34,6 +34,12 @@ pub struct Arguments {
 }
 
 pub fn execute(rack: &Rack, Arguments { directory, write_behind }: Arguments) -> Result<()> {
+    // Only `/proc` shows whether a program's write appends, and FUSE numbers its threads as our namespace does.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    ensure!(
+        sk_sys::procfs::field(&status, "NSpid:").is_some_and(|pids| pids.split_whitespace().count() == 1),
+        "/proc is missing or belongs to another pid namespace, so appends could be misplaced; mount this namespace's own"
+    );
     sk_fuse::free_killed_servers();
     // Otherwise a restart would let the `sync` at the end of a copy succeed.
     ensure!(

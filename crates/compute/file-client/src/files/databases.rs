@@ -16,6 +16,7 @@ use sk_protocol::storage::{FileError, FileKind, InodeId, Lock, LockFamily, LockM
 use sk_storage_client::Session;
 
 use crate::Result;
+use crate::callers::system_calls::UNSEEN;
 use crate::coherence::mappings::{HANDOVER_TIME, Mappings};
 use crate::coherence::revalidator::Revalidator;
 use crate::commit::Committer;
@@ -25,8 +26,6 @@ use crate::inode::{IndexSign, Inode, MappingClaim};
 use crate::kernel_cache::KernelCache;
 
 const QUESTIONS_AT_ONCE: usize = 32;
-/// What FUSE calls a thread outside the mount's pid namespace, whose mappings we cannot see.
-const UNSEEN: u32 = 0;
 
 pub struct Databases {
     session: Session,

@@ -140,6 +140,36 @@ fn on_a_login_machine_a_writes_own_flags_say_whether_it_appends() {
     assert_eq!(job.ask("Path('log').read_text()"), "'jUjuju'");
 }
 
+#[test]
+fn a_mount_that_cannot_see_its_programs_refuses_a_write_that_could_be_misplaced() {
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    let (_mount, folder) = super::mount_apart(&rack, &["--pid", "--kill-child", "--mount-proc"], "true");
+    let mut job = Puppet::on(&rack, "compute-0");
+    user.run(&format!("chdir({folder:?}); RWF_NOAPPEND = 32; Path('log').write_bytes(b'ab')"));
+    user.run("plain, appending = (open('log', O_WRONLY | flag) for flag in (0, O_APPEND))");
+    user.run("pwritev(plain, [b'c'], 0, RWF_APPEND); write(appending, b'd'); fsync(plain)");
+    job.run("f = open('log', O_WRONLY | O_APPEND); write(f, b'J'); fsync(f)");
+    let outcome = user.ask("pwritev(plain, [b'e'], 0, RWF_APPEND)");
+    assert_eq!(user.ask("pwritev(appending, [b'x'], 0, RWF_NOAPPEND)"), "EINVAL");
+    user.run("write(appending, b'f'); fsync(plain)");
+    // Somebody's `sync` may have shown the mount the new size.
+    let expected = if outcome == "EINVAL" { "'abcdJf'" } else { "'abcdJef'" };
+    assert_eq!(job.ask("Path('log').read_text()"), expected);
+}
+
+#[test]
+fn a_mount_refuses_to_start_with_the_proc_of_another_pid_namespace() {
+    let rack = Rack::up("");
+    let mut command = std::process::Command::new("unshare");
+    command
+        .args(["--pid", "--kill-child", "--mount"])
+        .arg(sk_testkit::binary())
+        .arg("--rack")
+        .arg(rack.dir());
+    let refusal = sk_testkit::finish(command.arg("mount").arg(rack.dir().join("other"))).refusal().to_owned();
+    assert!(refusal.contains("/proc"), "{refusal}");
+}
+
 /// Gives a puppet on a login machine, whose file `f` has `abc` and is open for appending. `data` is the address of a `d`.
 fn appender_on_login_machine(rack: &Rack) -> Puppet {
     let mut user = Puppet::on_login_machine();
