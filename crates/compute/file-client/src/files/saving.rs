@@ -13,6 +13,7 @@ use crate::callers::system_calls;
 use crate::inode::Inode;
 use crate::inode::handles::OpenFile;
 use crate::kernel_cache::gate::Gate;
+use crate::kernel_cache::write_leases::has_write_lease;
 
 const SAVES_AT_ONCE: usize = 32;
 
@@ -26,14 +27,6 @@ impl SavedFiles {
         let outcomes: Vec<_> = self.0.into_iter().map(report).collect();
         outcomes.into_iter().collect()
     }
-}
-
-/// See proc_locks(5). Reading that file can take milliseconds.
-async fn has_write_lease(file: InodeId) -> bool {
-    let locks = tokio::task::spawn_blocking(|| std::fs::read_to_string("/proc/locks")).await;
-    let ending = format!(":{} 0 EOF", file.0);
-    let is_its = |line: &str| line.contains("LEASE") && line.contains("WRITE") && line.ends_with(&ending);
-    matches!(locks, Ok(Ok(locks)) if locks.lines().any(is_its))
 }
 
 impl OpenFiles {

@@ -137,7 +137,7 @@ impl MappedPages {
     }
 
     /// Gives the ranges that have stayed. It needs no turn at the [gate](crate::kernel_cache::gate), since the kernel also spares a page
-    /// that a `write` has yet to send. It fails while a program has a write lease, since the file cannot be opened then.
+    /// that a `write` has yet to send. It fails if the file cannot be reached.
     async fn evict_ranges(&self, inode: &Inode, wanted: Vec<Range<u64>>) -> Option<Vec<Range<u64>>> {
         let before = inode.state.lock().twins.clock();
         let outcome = self.prober.with_file(inode.id, move |file| {

@@ -5,6 +5,7 @@ pub mod budget;
 pub mod gate;
 mod mapped_pages;
 pub mod prober;
+pub mod write_leases;
 
 use std::io;
 use std::ops::Range;
@@ -224,7 +225,7 @@ impl KernelCache {
         }
     }
 
-    /// Gives false if the file cannot be opened, as under a write lease.
+    /// Gives false if the file cannot be reached, as under a job's write lease.
     pub async fn try_to_write_back(&self, inode: &Inode) -> bool {
         sk_colocation::unpin();
         self.prober.with_file(inode.id, |file| sk_sys::write_back::complete(file.as_fd())).await.is_some()

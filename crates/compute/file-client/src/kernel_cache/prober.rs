@@ -4,6 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
@@ -21,6 +22,7 @@ use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
 use crate::inode::Descent;
+use crate::kernel_cache::write_leases;
 
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
@@ -141,7 +143,18 @@ impl Prober {
         inode: InodeId,
         work: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     ) -> Option<T> {
-        self.on_own_thread(move |root| work(&open_fuse_inode(root.as_fd(), inode.0)?.into())).await.ok()
+        // Without the file, a login machine would have to drop pages that a direct read may have pinned.
+        let may_borrow = self.top.get() == Some(&InodeId::FILES);
+        let outcome = self.on_own_thread(move |root| match open_fuse_inode(root.as_fd(), inode.0) {
+            Err(error) if may_borrow && error.kind() == io::ErrorKind::WouldBlock => {
+                // It is closed as the thread ends, since our caller may be holding write-backs up. The lease may also just have ended.
+                let file = write_leases::borrow_descriptor(root, inode)
+                    .or_else(|_| open_fuse_inode(root.as_fd(), inode.0).map(File::from))?;
+                work(&ManuallyDrop::new(file))
+            }
+            file => work(&file?.into()),
+        });
+        outcome.await.ok()
     }
 
     /// Has the kernel send us a `setattr`, with the inode's lock held. Says whether it has taken our answer.

@@ -48,6 +48,16 @@ fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_its_stores_are_
     }
 }
 
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_under_a_write_lease() {
+    let rack = Rack::up("");
+    let (signal, command, kind) = (libc::SIGIO, libc::F_SETLEASE, libc::F_WRLCK);
+    let lease = format!("c.CDLL(None).signal({signal}, 1), c.CDLL(None).fcntl(f, {command}, {kind})");
+    for meanwhile in [LOCK_AND_UNLOCK, "c.CDLL(None).syncfs(f)", "ftruncate(f, fstat(f).st_size - 1)"] {
+        assert!(are_reads_kept(&rack, DIRECT, &format!("{lease}, {meanwhile}"), 50), "{meanwhile}");
+    }
+}
+
 /// An `open` can learn of the mount's own commit before that has been answered.
 #[test]
 fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_the_file_is_saved_and_opened() {

@@ -40,9 +40,9 @@ impl Waiting {
     }
 
     /// An unlock drops the file's pages, which waits for their read. A login machine does that only if a write lease keeps
-    /// it from opening the file.
+    /// it from opening the file, and the lease's taker is gone.
     fn to_drop_pages(node: &str) -> Self {
-        let take_lease = "signal.signal(signal.SIGIO, signal.SIG_IGN); fcntl(f, F_SETLEASE, F_WRLCK)";
+        let take_lease = "assert waitpid(fork() or _exit(fcntl(f, F_SETLEASE, F_WRLCK)), 0)[1] == 0";
         Self::new(node, if node == "mount" { take_lease } else { "pass" }, "flock(f, LOCK_UN)", "folio_wait")
     }
 
