@@ -166,6 +166,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [write-behind-lost-closed-files](bugs/write-behind-lost-closed-files.md): a mount with `--write-behind` that paused for 3 s lost closed files
 - [racing-resizes-missed-mappings](bugs/racing-resizes-missed-mappings.md): two nodes that resized a mapped file at once did not wait for each other's mappings
 - [unseen-programs-shared-a-database](bugs/unseen-programs-shared-a-database.md): mounts in pid namespaces let two machines into one LMDB
+- [unseen-programs-lost-appends](bugs/unseen-programs-lost-appends.md): a mount in a pid namespace let `RWF_APPEND` overwrite other machines' appends
+- [full-rack-killed-sqlite](bugs/full-rack-killed-sqlite.md): on a full rack, a query of a WAL database killed its program
+- [sync-missed-stores](bugs/sync-missed-stores.md): with no loop device or an old kernel, a login machine's `sync` did not save stores to mappings
+- [write-lease-lost-direct-reads](bugs/write-lease-lost-direct-reads.md): under a write lease, an unlock lost a direct read into a mapping
 - [refused-write-failed-reads](bugs/refused-write-failed-reads.md): SQLite called a sound database malformed after one `ENOSPC`
 - [refusal-failed-other-descriptors](bugs/refusal-failed-other-descriptors.md): one `EDQUOT` failed every other writer of the file on that node
 - [guard-waited-for-a-mapping](bugs/guard-waited-for-a-mapping.md): three machines that wrote and truncated one file hung on it

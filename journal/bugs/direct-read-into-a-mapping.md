@@ -17,7 +17,7 @@ another node's write, the read succeeds and the mapping keeps its old bytes. Job
 | Eviction | `POSIX_FADV_DONTNEED`, which spares mapped, pinned and dirty pages. `cachestat` tells which went, and only their twins are freed |
 | For a version that turned out to be our own commit's | We wait for that commit's answer first. Without this, one read of 13,405 was lost beside a loop of `open`s |
 
-It needs Linux 6.16, before which `sync_file_range` returns without waiting for our answers. Jobs' nodes still drop.
+It needs Linux 6.16, before which `sync_file_range` returns without waiting for our answers. Such kernels now [get no writable shared mappings](sync-missed-stores.md). Jobs' nodes still drop.
 
 **Growth.** `fuse_do_setattr` compares the size in our answer with its own, which it reads only after that answer. If they differ, it calls `invalidate_inode_pages2` on the whole file. No flag turns that off:
 `FUSE_EXPLICIT_INVAL_DATA` covers only the answers to `getattr` and lookups. But `FUSE_NOTIFY_STORE` raises the kernel's size and drops nothing, so we send one before we answer a truncation that extends the file (`sys/src/fuse_size.rs`).
@@ -61,7 +61,7 @@ Meanwhile a written-back byte counted as no store if it equalled either its twin
 | This machine appends | 180 of 3,662 | 190 of 3,889 |
 
 So it cures the first case below. The prototype left the file's last page alone, and the kernel drops the page of a local append before it tells us.
-It is not in the product. We cannot see a pin, so every mapped page that another machine changes would be fetched, merged and written back, where it is now only dropped, and that machine's `fsync` would wait for it all.
+It is not in the product, but [its patch](../patches/merging-into-pinned-pages.patch) is kept. We cannot see a pin, so every mapped page that another machine changes would be fetched, merged and written back, where it is now only dropped, and that machine's `fsync` would wait for it all.
 Ordinary programs would bear that cost and its risks, and the advice to read into ordinary memory would stand.
 
 **Still open.** A page that must go is removed whether or not it is pinned: unlike reclaim, `folio_unmap_invalidate` does not look at its count of references.
@@ -89,9 +89,11 @@ What is said of NFS, and the table below, are from the kernel's source, and were
 | Answer a shrink with the old size although a cut page is dirty, or there is an appender | A `read` just after it would give bytes beyond the end, or the appender a wrong offset. Failing the truncation would stop programs that make no direct read |
 | Merge another machine's words into the page, by compare-and-swap through a mapping of our own | It could cure the first case, but not the second: the kernel drops the page for a write by an `O_WRONLY` descriptor before it tells us. See the fifth attempt |
 | A BPF program on the tracepoint for removals from the page cache that notes a pinned page, so that the next `msync` fails | It could make every loss loud, and keeps none. It runs for each page that any file system of the machine frees, and must be declared compatible with the GPL to read a folio. Not tried |
+| Make such reads not direct | The reader's descriptor decides that, on any file system, and only a supervisor can change it |
+| Refuse writable shared mappings on all login machines | It would end the loss, and stop SQLite's WAL mode, LMDB and NumPy there, none of which reads so |
 | Refuse `O_DIRECT` for the rack's files | It would stop databases and `dd`, and leave reads from other file systems as they are |
 
-**Tests.** Those in `files/direct_reads.rs`. The tests of a mount that is killed while it drops pages now take a write lease, which is what makes its unlock drop them.
+**Tests.** Those in `files/direct_reads.rs`. The tests of a mount that is killed while it drops pages take [a write lease that it cannot borrow](write-lease-lost-direct-reads.md), which is what makes its unlock drop them.
 
 **Cost.** In three alternating runs on a busy host, a lock, read and unlock took 1.9 to 2.4 ms before, and 2.7 to 3.6 after. Evicting on the evictor's own thread made reading 1 MiB of holes take 1.4 to 1.7 ms, where it took 0.7,
 since each batch opened the file twice. So batches now gather for a task of their own, and one run on a busier host took 1.8 ms against the old 1.6.
