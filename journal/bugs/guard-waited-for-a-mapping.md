@@ -19,7 +19,7 @@
 2. The drop passes over the pages of such a read, which are still empty.
 
 **Tests.** `a_guard_makes_way_for_a_truncation_while_its_own_call_waits_for_a_mapping` failed before. `three_machines_can_write_and_truncate_one_file_at_once` runs four rounds of the script that found the bug, which is too few to show either race often.
-With twelve files at a time, the second circle formed once in some 70 rounds, and in none of 50 after the fix. It has no test that fails every time.
+With twelve files at a time, the second circle formed once in some 70 rounds, and in none of 50 after the fix. `fallocate_waits_for_no_read_of_what_another_node_has_cut_off_meanwhile` forms it step by step, and fails if that fix is taken out.
 
 **Cost.** A mapper's truncation makes three commits fewer, unless another node guards the file. Its node's write-backs of the file now also wait while it waits for the guards.
 

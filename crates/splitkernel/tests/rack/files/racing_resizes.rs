@@ -88,3 +88,30 @@ fn a_guard_makes_way_for_a_truncation_while_its_own_call_waits_for_a_mapping() {
         assert_eq!(user.ask("msync(m)"), "None", "the rack gave the mount up first, after {call}");
     }
 }
+
+/// The read keeps its page locked until the kernel's size falls, which it cannot during a `fallocate`.
+#[test]
+fn fallocate_waits_for_no_read_of_what_another_node_has_cut_off_meanwhile() {
+    let rack = Rack::up("--compute 3");
+    let [mut job, mut cutter, mut onlooker, mut user] =
+        ["compute-0", "compute-1", "compute-2", "files"].map(|place| mapper(&rack, place));
+    job.run("import concurrent.futures as futures, time; reader, allocator = [futures.ThreadPoolExecutor(1) for _ in 'ab']");
+    job.run(
+        "f = open('file', O_CREAT | O_RDWR); forget = lambda: posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)",
+    );
+    user.run("m = mapped('file')");
+    // A truncation beside a reader leaves pages in doubt, which the `fallocate` must drop before it returns.
+    job.run(
+        "write(f, b'a' * 65536); fsync(f); forget(); reader.submit(pread, f, 1, 0).result(); ftruncate(f, 0)",
+    );
+    job.run("pwrite(f, b'b' * 65536, 0); fsync(f); forget()");
+    rack.freeze("mount");
+    job.run("allocation = allocator.submit(posix_fallocate, f, 0, 70000)");
+    wait_until("the file has grown", || onlooker.ask("stat('file').st_size") == "70000");
+    cutter.begin("truncate('file', 10)");
+    wait_until("the file is cut", || onlooker.ask("stat('file').st_size") == "10");
+    job.run("time.sleep(0.3); reading = reader.submit(pread, f, 1, 40000); time.sleep(0.3)");
+    rack.resume("mount");
+    assert_eq!(job.ask("allocation.result(), reading.result() in (b'', b'b')"), "(None, True)");
+    assert_eq!([cutter.outcome(), user.ask("msync(m)")], ["None"; 2]);
+}
