@@ -9,7 +9,8 @@ every answer that is under way (`fuse_reverse_inval_inode` in `fs/fuse/inode.c`)
 The old size was 0 if the node's poll had fallen between the truncation and the commit of the new bytes. We had suspected the round trip that [ends leases](cached-file-got-a-late-time.md) before a write, but that only lengthens this gap.
 
 **Fix.** After the drop, a `getattr` of our own gives the kernel the size, as it already did for a file with a local writer.
+Without the `ioctl`, the node did not know, and 6 of 300 reads found the file empty for 0.3 s. An open descriptor may lag by a second, but old bytes do less harm than none. So a `read` of a file that has been emptied now asks for its size.
 
-**Test.** `a_read_goes_as_far_as_the_size_that_its_node_has_heard_of`, which failed before. All 300 rounds are now right.
+**Tests.** `a_read_goes_as_far_as_the_size_that_its_node_has_heard_of` and `an_old_descriptor_finds_no_file_empty_that_has_been_written_anew_and_closed`. Both failed before.
 
-**Cost.** Such a `read` waits for one or two of our threads to start.
+**Cost.** Such a `read` waits for one or two of our threads to start. Each `read` of an emptied file takes a round trip, unless the file is leased.

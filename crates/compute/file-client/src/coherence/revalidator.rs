@@ -132,8 +132,8 @@ impl Revalidator {
         if !inode.is_shared() || inode.state.lock().kernel_is_current() {
             return self.for_show(inode);
         }
-        // With no writer, an ordinary answer can neither be overtaken nor cut off a write.
-        if !names_a_handle || inode.state.lock().handles.has_writer() {
+        // With no writer and no touch, a new size can neither be overtaken nor cut off a write.
+        if !names_a_handle || inode.state.lock().handles.has_writer() || inode.touching.try_lock().is_err() {
             // After a timeout we do without the inode's lock.
             _ = tokio::time::timeout(LOCK_TIMEOUT, self.try_to_revalidate(inode)).await;
             if inode.state.lock().kernel_is_current() {

@@ -405,6 +405,12 @@ impl State {
         self.attributes.size.max(self.pending.end())
     }
 
+    pub fn is_emptied(&self) -> bool {
+        self.attributes.kind == FileKind::Regular
+            && self.size() == 0
+            && self.attributes.version != DataVersion::default()
+    }
+
     /// As they will be once the pending writes are committed.
     pub fn visible_attributes(&self) -> Attributes {
         let mut attributes = Attributes { size: self.size(), ..self.attributes };

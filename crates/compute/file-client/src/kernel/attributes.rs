@@ -42,7 +42,13 @@ impl Volume {
                 // A `read` asks so if it would pass the end.
                 inode.state.lock().ceiling.note_reader(thread);
             }
-            client.namespace.refresh_attributes(&inode).await?;
+            let is_emptied = inode.is_shared() && inode.state.lock().is_emptied();
+            if names_a_handle && is_emptied {
+                // Most likely it is being written anew, and a reader that finds it empty does not come back.
+                client.namespace.fetch_attributes(&inode).await?;
+            } else {
+                client.namespace.refresh_attributes(&inode).await?;
+            }
             if job.is_some() || root.is_unsupervised() {
                 client.files.collect_stores_for_stat(&inode, thread).await;
             }

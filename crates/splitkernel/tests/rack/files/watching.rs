@@ -133,3 +133,16 @@ fn a_read_goes_as_far_as_the_size_that_its_node_has_heard_of() {
         assert_eq!(job.ask("pread(f, 1 << 20, 0).count(b'x')"), size.to_string());
     }
 }
+
+#[test]
+fn an_old_descriptor_finds_no_file_empty_that_has_been_written_anew_and_closed() {
+    let (_rack, job, mut writer) = Puppet::pair();
+    let mut job = reader(job);
+    job.run("Path('file').write_text('old'); f = open('file', O_RDONLY); look = lambda: pread(f, 9, 0)");
+    for _ in 0..5 {
+        writer.run("f = open('file', O_WRONLY | O_TRUNC)");
+        assert_eq!(job.ask("shows(look, b'', 30)"), "True");
+        writer.run("write(f, b'new'); close(f)");
+        assert_eq!(job.ask("look()"), "b'new'");
+    }
+}
