@@ -17,6 +17,7 @@ use sk_protocol::storage::{AttributeChanges, Attributes, Identity, InodeId};
 use sk_storage_client::{Hold, Session};
 use tokio::runtime::Handle;
 
+pub use self::opening::Made;
 pub use self::saving::SavedFiles;
 use crate::Result;
 use crate::coherence::mappings::Mappings;

@@ -34,6 +34,14 @@ pub struct Opened {
     is_new: bool,
 }
 
+/// A new file, for an `open` that the kernel has yet to send us.
+#[derive(Clone)]
+pub struct Made {
+    attributes: Attributes,
+    asked_at: Instant,
+    hold: Arc<Hold>,
+}
+
 impl OpenFiles {
     /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere.
     pub async fn open(
@@ -177,6 +185,34 @@ impl OpenFiles {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    pub async fn make(
+        &self,
+        parent: InodeId,
+        name: Name,
+        new: NewInode,
+        user: Option<&Identity>,
+    ) -> Result<Made> {
+        let asked_at = Instant::now();
+        let (changed, hold) = self.session.create(parent, name, new, user).await?;
+        Ok(Made { attributes: self.namespace.learn_change(changed, asked_at), asked_at, hold: hold.into() })
+    }
+
+    /// Its maker needs no permission, but others may have used the file meanwhile.
+    pub async fn open_made(
+        &self,
+        parent: InodeId,
+        made: Made,
+        new: &NewInode,
+        flags: OpenFlags,
+    ) -> Result<Opened> {
+        let Made { attributes, asked_at, hold } = made;
+        let sharing = self.inodes.get(parent)?.sharing;
+        self.inodes.remember(attributes, sharing, asked_at).state.lock().note_hold(&hold);
+        let opened =
+            self.open_existing(parent, attributes, new, OpenFlags(flags.0 & !libc::O_TRUNC), None).await;
+        opened.inspect_err(|_| self.kernel_cache.forget(attributes.inode, 1))
     }
 
     /// `open` with `O_TMPFILE`.

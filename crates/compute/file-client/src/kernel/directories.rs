@@ -27,10 +27,10 @@ impl Volume {
         }
         let retry = self.retries.find(thread, request.uid(), &place).map(|it| (it, self.user(request)));
         let caller = if retry.is_some() { self.making(request, place.clone()) } else { self.asking(request) };
-        let job = caller.job().cloned();
+        let (job, retries) = (caller.job().cloned(), self.retries.clone());
         self.serve_entry(caller, reply, async move |client| {
             let outcome = match retry {
-                Some((retry, user)) => Box::pin(retry.look_up(&client, thread, user.as_ref())).await,
+                Some((retry, user)) => Box::pin(retries.look_up(retry, &client, thread, user.as_ref())).await,
                 None => client.namespace.lookup(parent, &place.1).await,
             };
             if !root.is_scratch() {

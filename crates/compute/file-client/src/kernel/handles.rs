@@ -101,8 +101,15 @@ impl Volume {
             let parent = root.inode(parent);
             let opened = match name.clone() {
                 Some(name) => {
-                    let opened =
-                        client.files.create(parent, name.clone(), inode.clone(), flags, user.as_ref()).await;
+                    let opened = match retries.take_made(thread, &(parent, name.clone())) {
+                        Some(made) => Box::pin(client.files.open_made(parent, made, &inode, flags)).await,
+                        None => {
+                            client
+                                .files
+                                .create(parent, name.clone(), inode.clone(), flags, user.as_ref())
+                                .await
+                        }
+                    };
                     if let Err(FileError::InodeGone) = opened
                         && flags.0 & libc::O_EXCL == 0
                     {

@@ -222,14 +222,14 @@ fn a_direct_or_asynchronous_write_that_fails_removes_nothing_that_another_machin
     check(&mut job, "O_WRONLY", submit);
 }
 
-/// `submit(file, bytes, offset, flags)` makes one write by io_uring, and gives its result.
-const RING: &str = "options = (c.c_uint * 30)()
+/// `submit(file, bytes, offset, flags)` makes one write by io_uring, and gives its result. Operation 18 opens the path `bytes` instead.
+pub const RING: &str = "options = (c.c_uint * 30)()
 ring = libc.syscall(425, 1, options) # io_uring_setup
 queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
 words = memoryview(queues).cast('I')
-def submit(file, data, offset, flags):
+def submit(file, data, offset, flags, operation=23):
     buffer = c.create_string_buffer(data)
-    entries[:32] = struct.pack('BBHiQQII', 23, 0, 0, file, offset, c.addressof(buffer), len(data), flags)
+    entries[:32] = struct.pack('BBHiQQII', operation, 0, 0, file, offset, c.addressof(buffer), len(data), flags)
     words[options[11] // 4] += 1
     libc.syscall(426, ring, 1, 1, 1, None, None) # io_uring_enter
     head = words[options[20] // 4]

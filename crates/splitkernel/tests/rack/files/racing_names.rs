@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use sk_testkit::Rack;
+use sk_testkit::{Rack, start};
 
 use super::Puppet;
 
@@ -89,6 +89,19 @@ fn a_name_opens_while_another_node_makes_and_removes_a_link_or_a_fifo_there() {
 }
 
 #[test]
+fn a_file_without_permissions_is_made_while_another_node_makes_and_removes_a_link_there() {
+    let rack = Rack::up("");
+    let mut other = Puppet::on_login_machine();
+    other.run(&format!("chdir({:?}); mkdir('all'); chmod('all', 0o777)", rack.files()));
+    let mut opener = Puppet(start(rack.account(1001).command("run -D /rack --").args(super::PUPPET)));
+    [&mut other, &mut opener].into_iter().for_each(|it| it.run("import ctypes; libc = ctypes.CDLL(None)"));
+    opener.begin("import time; end = time.monotonic() + 6; going_on = iter(lambda: time.monotonic() < end, False); \
+         len({(close(open('all/name', O_CREAT | O_RDWR, 0)), libc.unlink(b'all/name') and None)[0] for _ in going_on})");
+    repeat_for_a_while(&mut other, "libc.symlink(b'/dev/null', b'all/name') or libc.unlink(b'all/name')");
+    assert_eq!(opener.outcome(), "1");
+}
+
+#[test]
 fn dot_dot_is_right_after_a_rename_has_raced_a_swap() {
     let (_rack, mut job, mut swapper) = Puppet::pair();
     swapper.run("import ctypes; libc = ctypes.CDLL(None)");
@@ -100,5 +113,31 @@ fn dot_dot_is_right_after_a_rename_has_raced_a_swap() {
         job.run("import time; time.sleep(0.1); rename(top + 'queue/a', top + 'done/a')");
         swapper.outcome();
         assert_eq!(job.ask("stat('.').st_ino in [it.inode() for it in scandir('..')]"), "True");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn io_uring_opens_a_name_while_another_node_makes_and_removes_a_link_there() {
+        let rack = Rack::up("");
+        let (mut job, mut user) = (Puppet::on(&rack, "compute-0"), Puppet::on_login_machine());
+        user.run(&format!("chdir({:?})", rack.files()));
+        [&mut job, &mut user]
+            .into_iter()
+            .for_each(|it| it.run("import ctypes as c, time; libc = c.CDLL(None)"));
+        for _ in 0..2 {
+            super::super::coherence::keep_doing(
+                &mut job,
+                "libc.symlink(b'/dev/null', b'name'), libc.unlink(b'name')",
+            );
+        }
+        user.run(&format!("exec({:?}); end = time.monotonic() + 50", super::super::appends::RING));
+        let opens = "(submit(-100, b'name', 0, O_CREAT | O_RDWR, 18) for _ in iter(lambda: time.monotonic() < end, False))";
+        let failure = user.ask(&format!(
+            "next((errno.errorcode[-f] for f in {opens} if f < 0 or close(f) or libc.unlink(b'name') > 0), None)"
+        ));
+        sk_testkit::must_fail_with("ESTALE", || assert_eq!(failure, "None"));
     }
 }
