@@ -14,6 +14,8 @@ use crate::version::Version;
 
 /// How many of the rack's files a job may write after a checkpoint, and keep it.
 pub const GUARDS_MAX: usize = 64;
+/// A file of up to this size may say who holds a lock, as a pid file does.
+pub const LOCK_FILE_BYTES_MAX: u64 = 256;
 /// From this version on, a checkpoint can know that the end of an output file is its job's own.
 pub const TAILS_SINCE: Version = Version(14);
 
@@ -44,6 +46,10 @@ pub struct CheckpointSpec {
     pub is_only_copy: bool,
     /// For the compute node that resumes the job.
     pub note: Bytes,
+    /// It is void even if one of `made` is put back, and also once a folder above one is renamed, or another node overwrites
+    /// a small file among them. Since version 14.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub watches_lock_files: bool,
 }
 
 /// A program or a library among the shared files, whose code a job has mapped.
@@ -57,7 +63,7 @@ pub struct CodeFile {
     pub is_program: bool,
 }
 
-/// The names that a job has made among the shared files.
+/// The names that a job has made among the shared files. To empty a small file counts as making its name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MadeNames {
     pub names: BTreeSet<Place>,

@@ -283,7 +283,8 @@ impl Caller {
 
     /// For a request that has succeeded.
     pub fn note_names(&mut self) {
-        if let Some(job) = self.job.as_ref().filter(|_| self.purpose == Purpose::Naming) {
+        let is_naming = self.purpose == Purpose::Naming || self.new_name.is_some();
+        if let Some(job) = self.job.as_ref().filter(|_| is_naming) {
             let mut made = job.made_names.lock();
             self.locked.iter().for_each(|place| _ = made.names.remove(place));
             self.new_name.take().into_iter().for_each(|place| made.insert(place));

@@ -144,6 +144,7 @@ impl FileClient {
             made: job.made_names(),
             is_only_copy,
             note: note.into(),
+            watches_lock_files: !is_only_copy && session.can_watch_lock_files().await?,
         };
         let replaced = standbys.of_job(job.record());
         let watch = |it: &PrintedFile| Output {

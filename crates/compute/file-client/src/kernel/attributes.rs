@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fuser::{FileHandle, OpenAccMode, ReplyAttr, Request};
-use sk_protocol::storage::{AttributeChanges, FileError, FileKind, InodeId};
+use sk_protocol::storage::{AttributeChanges, FileError, FileKind, InodeId, LOCK_FILE_BYTES_MAX, Place};
 
 use super::Volume;
 use crate::callers::jobs::Effect;
@@ -79,6 +79,13 @@ impl Volume {
         });
     }
 
+    /// A job that empties a small shared file may be taking over a pid file.
+    fn name_if_lock_file(&self, inode: InodeId) -> Option<Place> {
+        let inode = self.client.inodes.get(inode).ok().filter(|it| it.is_shared())?;
+        let state = inode.state.lock();
+        state.lease.place().filter(|_| state.attributes().size <= LOCK_FILE_BYTES_MAX).cloned()
+    }
+
     pub(super) fn serve_setattr(
         &self,
         request: &Request,
@@ -101,6 +108,10 @@ impl Volume {
             caller = caller.with_effect(Effect::Write(inode));
         }
         let job = caller.job().cloned();
+        if changes.size == Some(0) && job.as_ref().is_some_and(|it| !it.printed.lock().contains_key(&inode.0))
+        {
+            caller.new_name = self.name_if_lock_file(inode);
+        }
         let turn = self.client.truncations.turn_of(inode, thread);
         self.serve_attr(caller, reply, async move |client| {
             let may_be_by_path = changes.size.is_some() && job.is_some();

@@ -120,6 +120,37 @@ assert [call(206, 1, ctypes.byref(context)), call(209, context, 1, ctypes.byref(
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn taking_over_a_jobs_lock_file_voids_its_checkpoint() {
+    const TAKE: &str = "makedirs('a/b', exist_ok=True); f = open('a/b/pid', O_WRONLY | O_CREAT | O_TRUNC); write(f, b'7'); close(f)";
+    const TAKE_OLD: &str = "f = open('folder/old', O_WRONLY | O_TRUNC); write(f, b'7'); close(f)";
+    let rack = Rack::up("--compute 1");
+    let (mut job, session) = (Job::start(&rack), visitor(&rack).await);
+    rack.shell("-D /rack", "mkdir -p a/b; echo 5 > folder/old");
+    for (line, script, is_kept) in [
+        (TAKE, "mkdir a/c; mv a/c a/d; cat a/b/pid; echo 8 >> a/b/pid; echo new > other", true),
+        (TAKE, "echo 8 > a/b/pid", false),
+        (TAKE, "echo 8 1<> a/b/pid", false),
+        (TAKE, "ln a/b/pid link; rm link", true),
+        (TAKE, "ln a/b/pid link; rm a/b/pid; mv link a/b/pid", false),
+        (TAKE, "mv a aside", false),
+        (TAKE_OLD, "echo 8 > folder/old", false),
+        (TAKE_OLD, "mv folder aside", false),
+        ("f = open('large', O_WRONLY | O_CREAT); write(f, bytes(999)); close(f)", "echo new > large", true),
+    ] {
+        job.run(&format!("closerange(3, 99); {line}"));
+        job.checkpoint();
+        job.run(OBSTACLE);
+        let mut shell = std::process::Command::new("sh");
+        sk_testkit::finish(shell.args(["-ec", &format!("{script}; sync .")]).current_dir(rack.files()))
+            .succeeded();
+        // This recalls any change that the login machine has made under a lease.
+        rack.shell("-D /rack", "find . -type f -size -9 -exec cat {} + > /dev/null");
+        let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
+        assert_eq!(found.is_ok(), is_kept, "{script}");
+    }
+}
+
 #[test]
 fn a_resumed_job_finds_its_files_and_its_lock_as_they_were() {
     let rack = Rack::up("--compute 1");

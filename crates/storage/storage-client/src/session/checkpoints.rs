@@ -15,6 +15,14 @@ impl Session {
         self.require_version(Version(13)).await
     }
 
+    /// Whether every storage node knows [`CheckpointSpec::watches_lock_files`].
+    pub async fn can_watch_lock_files(&self) -> Result<bool, FileError> {
+        match self.require_version(Version(14)).await {
+            Err(FileError::Unsupported) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
     /// It comes after all of this node's earlier changes.
     pub async fn change_checkpoint(&self, change: CheckpointChange) -> Result<(), FileError> {
         if matches!(

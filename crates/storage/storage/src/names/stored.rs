@@ -96,6 +96,9 @@ pub struct SavedFiles {
     pub names: Vec<(InodeId, Name, InodeId)>,
     /// And these folders must not have changed.
     pub versions: Vec<(InodeId, DataVersion)>,
+    /// The inodes of `names`, and of the folders above them. See [`CheckpointSpec::watches_lock_files`].
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub lock_inodes: Vec<InodeId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 //!
 //! A checkpoint's holder answers for all the jobs on its own node. The rules here are about every other session.
 
+mod lock_files;
 mod lock_offers;
 mod table;
 mod tails;
@@ -144,8 +145,8 @@ impl Names {
         for &top in tops.iter().chain(spec.in_tmp.iter().filter(is_orphan)) {
             self.tree.save(top, &mut inodes, INODES_MAX)?;
         }
-        self.check_watched_are_current(session, &spec)?;
-        let names = (spec.made.names.iter())
+        self.check_watched_are_current(session, &spec, &[])?;
+        let names: Vec<_> = (spec.made.names.iter())
             .filter_map(|(parent, name)| Some((*parent, name.clone(), self.tree.find(*parent, name).ok()??)))
             .collect();
         // Under the older rules, any change to one of these folders voids the checkpoint, and not only a removal.
@@ -153,7 +154,8 @@ impl Names {
             .filter(|_| !self.has_revised_rules())
             .filter_map(|&folder| Some((folder, self.tree.inode(folder).ok()?.attributes.version)))
             .collect();
-        let saved = Arc::new(SavedFiles { spec, tops, inodes, names, versions });
+        let lock_inodes = self.lock_inodes(&spec, &names)?;
+        let saved = Arc::new(SavedFiles { spec, tops, inodes, names, versions, lock_inodes });
         if saved.bytes() > SAVED_BYTES_MAX || !saved.spec.made.is_complete() {
             return Err(FileError::TooLarge);
         }
@@ -176,8 +178,13 @@ impl Names {
     }
 
     /// Fails if another node may have changed, under a delegation, a name or program that the checkpoint relies on.
-    fn check_watched_are_current(&self, session: SessionId, spec: &CheckpointSpec) -> Outcome<()> {
-        let parents = spec.made.names.iter().map(|(parent, _)| *parent);
+    fn check_watched_are_current(
+        &self,
+        session: SessionId,
+        spec: &CheckpointSpec,
+        others: &[InodeId],
+    ) -> Outcome<()> {
+        let parents = spec.made.names.iter().map(|(parent, _)| *parent).chain(others.iter().copied());
         let mut watched =
             parents.chain(spec.made.folders.iter().copied()).chain(spec.programs.iter().map(|it| it.0));
         watched.find(|&id| self.is_hidden_from(session, id)).map_or(Ok(()), |id| Err(FileError::Leased(id)))
@@ -255,7 +262,7 @@ impl Names {
             || names.iter().any(|&name| self.scratch_folder(name).is_ok());
         let remains =
             self.tree.orphans_among(&saved.inodes).ok().filter(|_| !is_in_use).ok_or(FileError::Locked)?;
-        self.check_watched_are_current(session, &saved.spec)?;
+        self.check_watched_are_current(session, &saved.spec, &self.lock_inodes_to_check(&saved, holder))?;
         if guards.ids().any(|inode| self.leases.is_leased(inode)) {
             // Only the last holder can have these, and they lapse by themselves. A recall would void the checkpoint.
             return Err(FileError::Locked);
@@ -323,19 +330,6 @@ impl Names {
             _ => Vec::new(),
         };
         make(self, change).inspect(|_| outlocked.into_iter().for_each(|job| self.void(job)))
-    }
-
-    /// The checkpoints whose jobs may have made a name that the change would remove or replace.
-    pub(super) fn losing_a_name_by(&self, change: &Change) -> Vec<CheckpointId> {
-        let folders = match change {
-            Change::Unlink { parent, .. } | Change::RemoveDirectory { parent, .. } => [Some(*parent), None],
-            Change::Rename { parent, new_parent, new_name, .. } => {
-                [Some(*parent), self.tree.find(*new_parent, new_name).ok().flatten().map(|_| *new_parent)]
-            }
-            _ => [None; 2],
-        };
-        let watching = folders.into_iter().flatten().flat_map(|folder| self.checkpoints.watching(folder));
-        watching.map(|found| found.saved.spec.id).collect()
     }
 
     /// A query cannot void anything. So it is refused as if for a lease, and the client's recall does that.

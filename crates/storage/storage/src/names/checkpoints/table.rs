@@ -20,6 +20,7 @@ pub struct Checkpoints {
     held: Index,
     with_tails: Index,
     watched: Index,
+    lock_inodes: Index,
     bytes: u64,
 }
 
@@ -47,11 +48,16 @@ impl SavedFiles {
         self.spec.made.folders.iter().filter(move |_| are_watched).map(|&folder| (folder, self.spec.id.job))
     }
 
+    fn lock_inodes(&self) -> impl Iterator<Item = (InodeId, JobId)> {
+        self.lock_inodes.iter().map(|&inode| (inode, self.spec.id.job))
+    }
+
     pub fn bytes(&self) -> u64 {
         let items = self.held().count()
             + self.spec.locks.len()
             + self.names.len()
             + self.versions.len()
+            + self.lock_inodes.len()
             + self.watched().count();
         self.inodes.bytes() + items as u64 * ITEM_BYTES + self.spec.note.len() as u64
     }
@@ -81,6 +87,11 @@ impl Checkpoints {
 
     pub fn watching(&self, folder: InodeId) -> impl Iterator<Item = &Checkpoint> {
         self.watched.jobs(folder).map(|job| &self.by_job[&job])
+    }
+
+    /// Those that have this among their [`SavedFiles::lock_inodes`].
+    pub fn relying_on(&self, inode: InodeId) -> impl Iterator<Item = &Checkpoint> {
+        self.lock_inodes.jobs(inode).map(|job| &self.by_job[&job])
     }
 
     pub fn tails_of(&self, inode: InodeId) -> impl Iterator<Item = (JobId, Tail)> {
@@ -114,6 +125,7 @@ impl Checkpoints {
         self.locked.0.extend(saved.locked());
         self.held.0.extend(saved.held());
         self.watched.0.extend(saved.watched());
+        self.lock_inodes.0.extend(saved.lock_inodes());
         self.with_tails.0.extend(tails.iter().map(|tail| (tail.inode, saved.spec.id.job)));
         self.bytes += saved.bytes() + guards.bytes();
         self.by_job.insert(saved.spec.id.job, checkpoint);
@@ -126,6 +138,7 @@ impl Checkpoints {
         saved.locked().for_each(|entry| _ = self.locked.0.remove(&entry));
         saved.held().for_each(|entry| _ = self.held.0.remove(&entry));
         saved.watched().for_each(|entry| _ = self.watched.0.remove(&entry));
+        saved.lock_inodes().for_each(|entry| _ = self.lock_inodes.0.remove(&entry));
         tails.iter().for_each(|tail| _ = self.with_tails.0.remove(&(tail.inode, job)));
         self.bytes -= saved.bytes() + guards.bytes();
         Some(checkpoint)

@@ -49,6 +49,7 @@ impl Scene {
             made,
             is_only_copy,
             note,
+            watches_lock_files: true,
         };
         edit(&mut spec);
         self.ask(self.holder, CheckpointChange::Save(spec.into())).unwrap();

@@ -1,0 +1,115 @@
+//! A name that a job has made may be a lock. Whoever takes that over from the dead job voids the job's checkpoint.
+
+use std::collections::BTreeSet;
+
+use sk_protocol::storage::{
+    Change, CheckpointId, CheckpointSpec, CommitMode, FileError, FileKind, InodeId, LOCK_FILE_BYTES_MAX,
+    Name, SessionId,
+};
+
+use super::INODES_MAX;
+use crate::names::stored::SavedFiles;
+use crate::names::{Names, Outcome};
+
+impl Names {
+    /// Gives the inodes of the `names` that the job has made and that still exist, and of all folders above them.
+    pub(super) fn lock_inodes(
+        &self,
+        spec: &CheckpointSpec,
+        names: &[(InodeId, Name, InodeId)],
+    ) -> Outcome<Vec<InodeId>> {
+        if !spec.watches_lock_files || spec.is_only_copy {
+            return Ok(Vec::new());
+        }
+        let mut found = BTreeSet::new();
+        for mut folder in names.iter().map(|(parent, ..)| *parent).chain(spec.made.folders.iter().copied()) {
+            while let Ok(inode) = self.tree.inode(folder)
+                && folder != InodeId::ROOT
+                && found.insert(folder)
+            {
+                if found.len() > INODES_MAX {
+                    return Err(FileError::TooLarge);
+                }
+                folder = inode.attributes.parent;
+            }
+        }
+        found.extend(names.iter().map(|(.., inode)| *inode));
+        Ok(found.into_iter().collect())
+    }
+
+    /// Those of the checkpoint's lock inodes that a node other than its holder may have changed without telling us yet.
+    pub(super) fn lock_inodes_to_check(&self, saved: &SavedFiles, holder: Option<SessionId>) -> Vec<InodeId> {
+        // The holder's own leases lapse by themselves, and a recall could void the checkpoint.
+        let is_holders = |id| holder.is_some_and(|holder| self.leases.mode_of(id, holder).is_some());
+        let matters = |id| self.is_small_file(id) || self.tree.inode(id).is_ok_and(|it| it.is_directory());
+        saved.lock_inodes.iter().copied().filter(|&id| matters(id) && !is_holders(id)).collect()
+    }
+
+    /// The checkpoints whose jobs may have had a lock file that the change would take from them.
+    pub(in crate::names) fn losing_a_lock_file_by(
+        &self,
+        session: SessionId,
+        change: &Change,
+    ) -> Vec<CheckpointId> {
+        let places = match change {
+            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name, .. } => {
+                vec![(*parent, name)]
+            }
+            Change::Rename { parent, name, new_parent, new_name, .. } => {
+                vec![(*parent, name), (*new_parent, new_name)]
+            }
+            _ => Vec::new(),
+        };
+        let mut losers = self.losing_a_name_by(change);
+        // A claim looks at the names too, but by then a rename or a link may have put the same inode back.
+        for (parent, name) in places {
+            let Ok(Some(inode)) = self.tree.find(parent, name) else { continue };
+            let specs = self.checkpoints.relying_on(inode).map(|found| &found.saved.spec);
+            let is_its_name = |spec: &&CheckpointSpec| {
+                self.tree.inode(inode).is_ok_and(|it| it.is_directory())
+                    || spec.made.names.contains(&(parent, name.clone()))
+            };
+            losers.extend(specs.filter(is_its_name).map(|spec| spec.id));
+        }
+        if change.writes_data() {
+            // The job's own writes are guarded, and a resume undoes them.
+            let others =
+                self.checkpoints.relying_on(change.subject()).filter(|it| it.holder != Some(session));
+            let losing = others.filter(|_| self.is_small_file(change.subject()) && self.overwrites(change));
+            losers.extend(losing.map(|found| found.saved.spec.id));
+        }
+        losers
+    }
+
+    fn is_small_file(&self, id: InodeId) -> bool {
+        self.tree.inode(id).is_ok_and(|it| {
+            it.attributes.kind == FileKind::Regular && it.attributes.size <= LOCK_FILE_BYTES_MAX
+        })
+    }
+
+    /// Whether the change replaces or removes bytes of its file. One that only adds some leaves a lock's owner as it was.
+    fn overwrites(&self, change: &Change) -> bool {
+        let size = self.tree.inode(change.subject()).map_or(0, |it| it.attributes.size);
+        match change {
+            Change::SetAttributes { changes, .. } => changes.size.is_some_and(|new| new < size),
+            Change::Commit(commit) => {
+                !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart)
+                    && commit.extents.iter().any(|extent| extent.offset < size)
+            }
+            _ => matches!(change, Change::Punch { .. }),
+        }
+    }
+
+    /// The checkpoints whose jobs may have made a name that the change would remove or replace.
+    fn losing_a_name_by(&self, change: &Change) -> Vec<CheckpointId> {
+        let folders = match change {
+            Change::Unlink { parent, .. } | Change::RemoveDirectory { parent, .. } => [Some(*parent), None],
+            Change::Rename { parent, new_parent, new_name, .. } => {
+                [Some(*parent), self.tree.find(*new_parent, new_name).ok().flatten().map(|_| *new_parent)]
+            }
+            _ => [None; 2],
+        };
+        let watching = folders.into_iter().flatten().flat_map(|folder| self.checkpoints.watching(folder));
+        watching.map(|found| found.saved.spec.id).collect()
+    }
+}
