@@ -145,6 +145,8 @@ pub mod tests {
             flags: 2,
             advice: vec![],
             lock_flags: None,
+            policy: None,
+            label: None,
             backing,
         };
         let live = Live {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use sk_protocol::codec::is_default;
 use sk_protocol::page::{DigestKey, SpaceId};
 
 use crate::files::FileIndex;
@@ -32,6 +33,19 @@ pub struct Mapping {
     /// For `mlock2`, if it is locked.
     pub lock_flags: Option<u32>,
     pub backing: Backing,
+    /// For `mbind`, unless it has the default.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub policy: Option<NumaPolicy>,
+    /// For `PR_SET_VMA_ANON_NAME`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub label: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NumaPolicy {
+    pub mode: u64,
+    /// A bit for each NUMA node.
+    pub nodes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,6 +24,7 @@ impl Manifest {
                 }
                 State::Live(live) => {
                     (live.is_only_forked, live.oom_score_adjustment) = (false, None);
+                    live.space.mappings.iter_mut().for_each(|it| (it.policy, it.label) = (None, None));
                     is_restricted |= live.noted.ptracer != 0;
                     (live.noted, live.is_watched, live.tallies) = Default::default();
                     let of_process = [&mut live.usage.times, &mut live.usage_of_children.times];

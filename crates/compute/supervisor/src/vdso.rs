@@ -54,6 +54,8 @@ pub fn replace(space: &mut AddressSpace, old: &[u8]) -> io::Result<Option<(u64, 
         flags: libc::MAP_PRIVATE,
         advice: Vec::new(),
         lock_flags: None,
+        policy: None,
+        label: None,
         backing: Backing::Kernel { name: it.name.clone() },
     }));
     let new_start = space.mappings.iter().find(is_code).ok_or(io::ErrorKind::NotFound)?.range.start;

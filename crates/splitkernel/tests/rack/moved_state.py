@@ -1,5 +1,6 @@
 """The cases of moved_state.rs. The arguments are a case's name, and a file to wait for once it has yielded."""
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -17,6 +18,7 @@ import time
 LIBC = ctypes.CDLL(None)
 TICK = signal.SIGRTMIN + 2
 CALLS = dict(capset=126, ioprio_set=251, ioprio_get=252, keyctl=250, prctl=157, signalfd4=289, clock_nanosleep=230)
+CALLS.update(mbind=237, get_mempolicy=239)
 CALLS.update(timer_create=222, timer_settime=223, timer_getoverrun=225, timer_delete=226)
 
 
@@ -335,12 +337,58 @@ def segment_times():
 
 
 def edge_of_a_connection():
-    listener, epoll = socket.create_server(("127.0.0.1", 0)), select.epoll()
-    ends = socket.create_connection(listener.getsockname()), listener.accept()
-    epoll.register(ends[0], select.EPOLLOUT | select.EPOLLET)
-    assert epoll.poll()
+    listener, (idle, due, full) = socket.create_server(("127.0.0.1", 0)), (select.epoll() for _ in range(3))
+    near, far = socket.create_connection(listener.getsockname()), listener.accept()[0]
+    idle.register(near, select.EPOLLOUT | select.EPOLLET), due.register(far, select.EPOLLIN | select.EPOLLET)
+    near.send(b"1")
+    assert idle.poll() and due.poll()
+    near.send(b"2")
+    writer, reader = socket.create_connection(listener.getsockname()), listener.accept()[0]
+    full.register(reader, select.EPOLLIN | select.EPOLLET), writer.setblocking(False)
+    unread = writer.send(bytes(8 << 20))
     yield
-    assert not epoll.poll(0), "it fired again"
+    assert not idle.poll(0), "it fired again"
+    assert due.poll(0), "an edge was lost"
+    near.send(b"3")
+    assert due.poll(9), "a later edge was lost"
+    reader.setblocking(False)
+    while unread:
+        assert full.poll(9), "bytes that were on their way made no edge"
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                unread -= len(reader.recv(1 << 20))
+
+
+def edge_in_a_busy_set():
+    epoll, (reported, due) = select.epoll(), (os.eventfd(1), os.eventfd(1))
+    epoll.register(reported, select.EPOLLIN | select.EPOLLET)
+    assert epoll.poll()
+    epoll.register(due, select.EPOLLIN | select.EPOLLET)
+    yield
+    assert len(epoll.poll(0)) == 1, "it fired again"
+
+
+def mappings_settings():
+    PREFERRED, BIND, BY_ADDRESS, PR_SET_VMA = 1, 2, 2, 0x53564D41
+    area = mmap.mmap(-1, 3 << 20, mmap.MAP_PRIVATE)
+    start, first_node = ctypes.addressof(ctypes.c_char.from_buffer(area)), ctypes.byref(ctypes.c_long(1))
+    call("mbind", start, 1 << 20, BIND, first_node, 65, 0)
+    # As OpenBLAS does.
+    call("mbind", start + (2 << 20), 1 << 20, PREFERRED, 0, 0, 0)
+    # Not every kernel keeps names.
+    LIBC.prctl(PR_SET_VMA, 0, ctypes.c_long(start), ctypes.c_long(1 << 20), b"my arena")
+
+    def look():
+        found = [(ctypes.c_long(), ctypes.c_long()) for _ in range(3)]
+        for number, (mode, nodes) in enumerate(found):
+            call("get_mempolicy", ctypes.byref(mode), ctypes.byref(nodes), 65, start + (number << 20), BY_ADDRESS)
+        with open("/proc/self/maps") as maps:
+            return [(mode.value, nodes.value) for mode, nodes in found], "[anon:my arena]" in maps.read()
+
+    area[:], before = b"x" * len(area), look()
+    yield
+    assert look() == before, f"{before} became {look()}"
+    assert area[:] == b"x" * len(area)
 
 
 def node_variable():

@@ -67,6 +67,16 @@ fn moved_children_keep_their_users_peaks_and_signalfds_and_can_still_be_given_a_
 }
 
 #[test]
+fn a_move_repeats_no_edge_of_a_connection() {
+    is_kept("edge_of_a_connection");
+}
+
+#[test]
+fn a_move_keeps_the_numa_policies_and_names_of_mappings() {
+    is_kept("mappings_settings");
+}
+
+#[test]
 fn a_locked_segment_is_still_locked_after_a_move() {
     is_kept("locked_segment");
 }
@@ -164,8 +174,8 @@ mod known_issues {
     }
 
     #[test]
-    fn a_move_repeats_no_edge_of_a_connection() {
-        is_lost("edge_of_a_connection", "AssertionError: it fired again");
+    fn a_move_repeats_no_edge_in_a_set_with_events_due() {
+        is_lost("edge_in_a_busy_set", "AssertionError: it fired again");
     }
 
     #[test]

@@ -101,9 +101,12 @@ impl Paged {
         for (name, used) in
             [("Max address space", sizes.mapped_bytes), ("Max data size", sizes.writable_bytes)]
         {
-            let wanted =
-                used.saturating_sub(self.agent.mapped().end - self.agent.mapped().start) + more_bytes;
-            if limits.get(name)?.current.is_some_and(|limit| wanted > limit) {
+            let (wanted, Rlimit { current, maximum }) = (used + more_bytes, limits.get(name)?);
+            let programs_own = wanted.saturating_sub(self.agent.mapped().end - self.agent.mapped().start);
+            // A child inherits the agent's area, and we may lack the right to raise its hard limit to make its own agent.
+            if current.is_some_and(|limit| programs_own > limit)
+                || maximum.is_some_and(|limit| wanted > limit)
+            {
                 return Ok(false);
             }
         }

@@ -35,6 +35,7 @@ mod large_programs;
 mod late_exits;
 mod layout_calls;
 mod lifecycle;
+mod mapping_settings;
 mod rebuild;
 mod remote_writes;
 mod rewiring;

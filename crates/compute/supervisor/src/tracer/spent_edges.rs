@@ -7,23 +7,24 @@ use std::io;
 
 use libc::{AF_UNIX, EPOLLET, EPOLLONESHOT};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use sk_manifest::{FileKind, Inode, Socket, Watch};
+use sk_manifest::{FileKind, Inode, OpenFile, Socket, SocketState, Watch};
 use sk_sys::ptrace::Tracee;
 
 /// Gives [`Watch::reported`]. The watched file and its epoll set are each named by a process and its descriptor.
 pub fn reported(
     watch: &Watch,
-    kind: &FileKind,
+    files: &[OpenFile],
     inodes: &[Inode],
     file: (Tracee, i32),
     set: (Tracee, i32),
 ) -> io::Result<u16> {
     // Any other kind can get news while the job is frozen.
-    let is_still = match kind {
+    let is_still = match &files[watch.file.0].kind {
         FileKind::Event { .. } => true,
         FileKind::Inode { inode, .. } => matches!(inodes[inode.0], Inode::Pipe { name: None, .. }),
-        FileKind::Socket(Socket { family, former_addresses, .. }) => {
-            *family == AF_UNIX && former_addresses.is_some()
+        FileKind::Socket(Socket { family: AF_UNIX, former_addresses, .. }) => former_addresses.is_some(),
+        FileKind::Socket(Socket { state: SocketState::Connected { peer, .. }, .. }) => {
+            peer.iter().chain([&watch.file]).all(|end| has_received_all(&files[end.0].kind))
         }
         _ => false,
     };
@@ -35,6 +36,13 @@ pub fn reported(
         return Ok(0);
     }
     holding(file, watch.events)
+}
+
+fn has_received_all(connection: &FileKind) -> bool {
+    matches!(
+        connection,
+        FileKind::Socket(Socket { state: SocketState::Connected { undelivered: 0, .. }, .. })
+    )
 }
 
 /// Whether the rebuilt file, which the process has under this number, has nothing new for the entry.

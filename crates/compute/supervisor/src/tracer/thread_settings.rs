@@ -16,7 +16,7 @@ const UNPRIVILEGED_SECURE_BITS: u64 = !0xff;
 const SPECULATION_FEATURES: [(u64, u32); 3] =
     [(0, PR_SPEC_ENABLE), (1, PR_SPEC_ENABLE), (2, PR_SPEC_DISABLE)];
 /// The kernel wants one more than the bits in a mask of NUMA nodes.
-const NODE_MASK_LENGTH: u64 = u64::BITS as u64 + 1;
+pub const NODE_MASK_LENGTH: u64 = u64::BITS as u64 + 1;
 
 pub fn ask(caller: &mut Caller) -> io::Result<Vec<Setting>> {
     let mut batch = caller.batch();

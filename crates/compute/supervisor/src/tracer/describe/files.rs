@@ -150,11 +150,6 @@ impl<'a> Files<'a> {
 
     /// Adds what leads from one open file to another. `in_mappings` has the files that mappings still name.
     pub fn finish(mut self, in_mappings: &HashSet<FileIndex>) -> Result<(Vec<Inode>, Vec<OpenFile>)> {
-        for epoll in self.holders.clone() {
-            if let FileKind::Epoll { .. } = self.all[epoll.file.0].kind {
-                self.all[epoll.file.0].kind = FileKind::Epoll { watches: self.watches_of(epoll)? };
-            }
-        }
         self.holders.iter().try_for_each(|holder| self.refuse_if_awaiting_a_writer(holder))?;
         self.rack_locks.finish()?;
         // A descriptor's lock would hide one that only a mapping keeps.
@@ -173,6 +168,12 @@ impl<'a> Files<'a> {
             .try_for_each(|(file, link)| self.find_lock_of_mapping(*file, link))?;
         self.sockets.pair(&mut self.all)?;
         self.sockets.add_unread_bytes(&mut self.all)?;
+        // Only now has all that the connections had sent arrived, and made its events.
+        for epoll in self.holders.clone() {
+            if let FileKind::Epoll { .. } = self.all[epoll.file.0].kind {
+                self.all[epoll.file.0].kind = FileKind::Epoll { watches: self.watches_of(epoll)? };
+            }
+        }
         Ok((self.inodes.all, self.all))
     }
 
@@ -310,8 +311,7 @@ impl<'a> Files<'a> {
                 reported: 0,
             };
             let [file, set] = [self.holders[place], epoll].map(|it| (it.process, it.number));
-            let reported =
-                spent_edges::reported(&watch, &self.all[watch.file.0].kind, &self.inodes.all, file, set)?;
+            let reported = spent_edges::reported(&watch, &self.all, &self.inodes.all, file, set)?;
             watches.push(Watch { reported, ..watch });
         }
         Ok(watches)

@@ -17,6 +17,7 @@ use crate::addresses::{PAGE, overlap};
 use crate::job::Job;
 use crate::paged::{Paged, written_pages};
 use crate::procfs::{self, Details};
+use crate::tracer::mapping_settings::Policies;
 use crate::vdso;
 
 /// These and the next are by their names among the `VmFlags` of proc_pid_smaps(5).
@@ -35,7 +36,13 @@ const ADVICE: [(&str, i32); 7] = [
 const IMPLIED: [&str; 16] =
     ["rd", "wr", "ex", "sh", "mr", "mw", "me", "ms", "lo", "lf", "ac", "sd", "um", "uw", "de", "mm"];
 
-pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<AddressSpace> {
+/// `policies` has those of the mappings that do not have the default.
+pub fn describe(
+    files: &mut Files,
+    paged: &Paged,
+    process: Tracee,
+    policies: &Policies,
+) -> Result<AddressSpace> {
     let (mut mappings, mut unpaged, mut locked) = (Vec::new(), RangeSet::new(), Vec::new());
     for (mapping, details) in procfs::mappings_in_detail(process.0)? {
         let is_ours = |own: &Range<u64>| overlap(own, &mapping.range) == Some(mapping.range.clone());
@@ -65,6 +72,8 @@ pub fn describe(files: &mut Files, paged: &Paged, process: Tracee) -> Result<Add
                 | if mapping.shared { MAP_SHARED } else { MAP_PRIVATE },
             advice: if matches!(backing, Backing::Kernel { .. }) { Vec::new() } else { chosen(&ADVICE) },
             lock_flags: details.has("lo").then_some(if details.has("lf") { MLOCK_ONFAULT } else { 0 }),
+            policy: policies.at(mapping.range.start),
+            label: mapping.name.strip_prefix("[anon:").and_then(|it| it.strip_suffix(']')).map(Into::into),
             range: mapping.range,
             backing,
         });

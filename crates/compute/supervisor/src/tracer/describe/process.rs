@@ -19,6 +19,7 @@ use crate::job::Job;
 use crate::procfs::{self, Fields};
 use crate::sizes::Subject;
 use crate::stops::Stops;
+use crate::tracer::mapping_settings::Policies;
 use crate::tracer::tracees::Tracees;
 
 const ARCH_GET_XCOMP_PERM: u64 = 0x1022;
@@ -58,11 +59,13 @@ pub fn describe(
 
     let mappings = procfs::mappings(process.0)?;
     let workspace = Workspace::outside(mappings.iter().map(|mapping| &mapping.range))?;
+    let mut policies = Policies::default();
     let asked = paged.add_workspace(process, workspace).map_err(Into::into).and_then(|()| {
         // A timer that fires meanwhile could be saved both as a signal and as yet to fire, or as neither.
         let before = all_pending(process, &threads)?;
         thread::borrow(stops, tracees, process, workspace, |caller| {
             files.ask_for_peers(caller)?;
+            policies = Policies::ask(caller, &mappings)?;
             live.continued_children = ask_for_children(tracees, caller, zombies_usage)?;
             ask_leader(job, caller, &mut live)
         })??;
@@ -82,7 +85,7 @@ pub fn describe(
     queues.zip(asked?).for_each(|(queue, signals)| *queue = signals);
     timers::complete(job, tracees, &threads, &mut live)?;
     // Last, since the kernel stores to a thread's rseq area whenever the thread has run.
-    Ok(Live { space: memory::describe(files, paged, process)?, ..live })
+    Ok(Live { space: memory::describe(files, paged, process, &policies)?, ..live })
 }
 
 /// Gives a process that has been described the filters that it lacks.

@@ -25,7 +25,7 @@ use crate::stops::Stops;
 use crate::timers::Timers;
 use crate::tracer::ignored_signals::WATCH_TIME;
 use crate::tracer::tracees::{Memory, Tracees};
-use crate::tracer::{adoption, spent_edges};
+use crate::tracer::{adoption, mapping_settings, spent_edges};
 
 const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
 /// The only registers that a process must ask for: those of AMX.
@@ -191,6 +191,7 @@ impl Rebuilt<'_> {
                 adjustment.to_string(),
             )?;
         }
+        live.space.mappings.iter().for_each(|mapping| mapping_settings::restore(&mut batch, mapping));
         for (range, flags) in live.space.mappings.iter().filter_map(|it| Some((&it.range, it.lock_flags?))) {
             batch.call(SYS_mlock2, &[range.start, range.end - range.start, MLOCK_ONFAULT.into()]);
             // Where a page cannot be touched, this call locks the mapping and then fails, as the program's own did.
