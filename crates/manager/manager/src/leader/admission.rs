@@ -90,7 +90,11 @@ pub(super) fn check_is_not_revoked(
     uid: u32,
     caller: Option<JobId>,
 ) -> Result<(), String> {
-    let caller = caller.and_then(|caller| queue.jobs.get(&caller));
+    // A step or an attached child may be later than the revocation.
+    let caller = caller.and_then(|id| {
+        let job = queue.jobs.get(&id)?;
+        Some(if job.state.has_ended() { job } else { &queue.jobs[&queue.head_of(id)] })
+    });
     if caller
         .is_some_and(|job| members.view.is_job_revoked(uid, queue.submissions[&job.submission].submitted))
     {

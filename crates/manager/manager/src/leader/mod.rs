@@ -318,6 +318,7 @@ impl Leader {
                 {
                     return Err(format!("job {} was submitted with --no-requeue", attempt.job));
                 }
+                queue.check_may_restart(*attempt, *uid)?;
                 forgetting::check_archive_keeps_up(queue)?
             }
             Command::Suspend { .. } | Command::Suspended { .. } | Command::Resume { .. } => {

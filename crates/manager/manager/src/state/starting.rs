@@ -30,7 +30,12 @@ impl Queue {
             expected,
             is_borrowed,
         } = grant;
-        let job = self.jobs.get(&id).filter(|job| job.attempt == attempt && self.is_runnable(id));
+        // An earlier build, which swapped no places, may have logged the start of a task that has lost its place here.
+        let has_lost_its_place = self.jobs.get(&id).is_some_and(|job| {
+            self.may_swap_places(job.submission) && self.submissions[&job.submission].held.contains(&id)
+        });
+        let may_start = self.is_runnable(id) || has_lost_its_place;
+        let job = self.jobs.get(&id).filter(|job| job.attempt == attempt && may_start);
         let job = job.ok_or("the job does not wait for a node")?;
         let is_member =
             members.view.members.get(&node.name).is_some_and(|it| it.incarnation == node.incarnation);
@@ -45,6 +50,11 @@ impl Queue {
                 reservation;
         }
         self.leave_runnable(id);
+        if has_lost_its_place {
+            let array = self.jobs[&id].submission;
+            self.submissions.get_mut(&array).expect("it has not ended").held.remove(&id);
+            self.release_afresh(array);
+        }
         self.last_order.0 += 1;
         self.last_starts.insert(node.name, (node, self.last_order));
         let (resumes, stay) = self.next_try(id).unzip();

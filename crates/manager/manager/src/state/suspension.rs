@@ -151,6 +151,24 @@ impl Queue {
         Ok(())
     }
 
+    /// A requeue would let the job run again, so it takes the same right as a resume.
+    pub(crate) fn check_may_restart(
+        &self,
+        AttemptId { job, attempt }: AttemptId,
+        uid: u32,
+    ) -> Result<(), String> {
+        let is_roots = |it: &Suspension| {
+            it.cause == Cause::User(ROOT) && !matches!(it.phase, Phase::Queued | Phase::Resumed)
+        };
+        if uid != ROOT
+            && self.find(job, uid)?.attempt == attempt
+            && self.suspension_of(job).is_some_and(is_roots)
+        {
+            return Err(format!("root has suspended job {job}, so only root can requeue it"));
+        }
+        Ok(())
+    }
+
     pub(super) fn wake(&mut self, now: Timestamp, id: JobId) -> Result<(), String> {
         if !self.resuming.contains(&id) {
             return Err("the job does not wait to resume".into());

@@ -16,7 +16,7 @@ impl Queue {
             if self.submissions[&id].spec.dependency.any {
                 self.drop_alternatives(id);
             }
-            self.release(id);
+            self.release_newly_free(id);
         }
     }
 

@@ -124,14 +124,14 @@ impl Queue {
         for job in BTreeSet::from([id, if has_news { array } else { id }]) {
             for dependent in paired_with(&self.dependents, job) {
                 if self.judge(dependent, job, &mut hopeless) {
-                    self.release(dependent);
+                    self.release_newly_free(dependent);
                 }
             }
             for task in paired_with(&self.followers, job) {
                 self.judge_follower(task, &mut hopeless);
                 let submission = self.jobs[&task].submission;
                 if self.submissions[&submission].held.contains(&task) {
-                    self.release(submission);
+                    self.release_newly_free(submission);
                 }
             }
         }

@@ -428,6 +428,16 @@ impl Queue {
         }
     }
 
+    /// For tasks whose dependencies have just been met. One that `scontrol` has held or postponed gives its place up to them.
+    pub(super) fn release_newly_free(&mut self, id: JobId) {
+        if self.may_swap_places(id) { self.release_afresh(id) } else { self.release(id) }
+    }
+
+    pub(super) fn may_swap_places(&self, id: JobId) -> bool {
+        let submission = &self.submissions[&id];
+        self.is_strict() && submission.has_own_terms && submission.running_max().is_some()
+    }
+
     /// Takes back the array's tasks that wait for a node, and chooses anew which may have one.
     pub(super) fn release_afresh(&mut self, id: JobId) {
         let (priority, tasks) = (self.submissions[&id].priority(), self.submissions[&id].job_ids());
