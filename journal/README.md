@@ -254,6 +254,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [lock-folder-was-set-aside](bugs/lock-folder-was-set-aside.md): a resumed job shared a lock that another had taken over
+- [renamed-file-looks-deleted](bugs/renamed-file-looks-deleted.md): `/proc` calls an open file deleted once another machine has renamed it (open)
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.
 - [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.
@@ -422,6 +424,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Security holes
 
 - [drain-showed-private-names](bugs/drain-showed-private-names.md): a drain's note showed a user's file names to everybody, unescaped
+- [revoked-job-submitted-from-a-step](bugs/revoked-job-submitted-from-a-step.md): a revoked user's job queued others from a step
+- [requeue-undid-roots-suspension](bugs/requeue-undid-roots-suspension.md): an owner's requeue ran a job that root had suspended
 - [revoked-users-got-back-in](bugs/revoked-users-got-back-in.md): a revoked user got in by a cancelled job or a restart
 - [protected-process-showed-its-memory](bugs/protected-process-showed-its-memory.md): `inspect --core` copied an execute-only program, and anybody in a job could read a paged process's `smaps`
 - [quotas-counted-too-little](bugs/quotas-counted-too-little.md): attributes, extents and suspended jobs' `/tmp` were free, and a hard link was charged to the file's owner
@@ -523,7 +527,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [resume-repeated-a-line-of-equal-length](bugs/resume-repeated-a-line-of-equal-length.md): a resumed job repeated another's line of the same length
 - [trial-hid-a-socket](bugs/trial-hid-a-socket.md): a suspension that was called off hid a socket in `/tmp`
 - [move-repeated-a-listing](bugs/move-repeated-a-listing.md): a move repeated a listing in `/dev/shm`
-- [lock-folder-was-set-aside](bugs/lock-folder-was-set-aside.md): a job resumes although a folder above its lock was renamed (open)
+- [held-task-kept-a-place](bugs/held-task-kept-a-place.md): a held task stopped a throttled array that followed another
+- [fork-at-a-hard-limit](bugs/fork-at-a-hard-limit.md): a fork at a hard `ulimit -v` killed a moved job
 - [freeze-gave-away-an-awaited-signal](bugs/freeze-gave-away-an-awaited-signal.md): a signal that came during a checkpoint killed a process that awaited it with `sigwait`
 - [readers-killed-for-memory](bugs/readers-killed-for-memory.md): forked workers that only read a table, a file or zeros were each charged for it
 - [archive-after-new-storage-nodes](bugs/archive-after-new-storage-nodes.md): no record was stored once all storage nodes had been replaced

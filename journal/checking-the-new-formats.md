@@ -28,7 +28,7 @@ each run and recorded once; compaction beside truncation and kills; and 14 crash
 | Test | How | Why it stays so |
 |---|---|---|
 | The audit's count of reclaimed inodes | It leaves out `/logs/archive`, and so cannot see a leak there | The archive's files come and go by themselves |
-| The second test of a drain in `slurm/steps.rs` | The job holds the draining node, and so would choose it anyway | A job now holds all its nodes. A stricter one has yet to be written |
+| The second test of a drain in `slurm/steps.rs` | The job holds the draining node, and so would choose it anyway | A job now holds all its nodes. `of_two_nodes_that_take_no_jobs_a_step_gets_the_one_whose_drain_waits_for_its_job` has since been added, and tests the choice |
 | `both_groups_disks_from_a_later_installation_do_not_outvote_the_racks_last_own_one` | It restores the rack's own `rack.toml` | That file now says which rack it is |
 | A write by io_uring with `RWF_NOAPPEND`, on a login machine | It expects `EINVAL`, and not the right place | The kernel does not pass the flag on |
 | Eight promises of `semantics` | They are not run [while their job is frozen](parking-and-freezing.md) | Two differ under a freeze, three cannot set themselves up, and three were too slow. The slow ones want a cheaper freeze |

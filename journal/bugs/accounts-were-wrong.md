@@ -22,4 +22,9 @@
 
 **Test.** Those of `slurm/requeues.rs` and `a_job_is_counted_once_and_on_all_its_nodes`, which failed before, and `moments_read_as_under_slurm`.
 
-**Cost.** Records are some bytes longer. A job that dies with the whole rack is still charged until the managers are back.
+**Cost.** Records are some bytes longer.
+
+## What remains
+
+A job whose node dies while the managers are down is charged until they are back. A compute node has no disk, so nothing records whether it died at the start of that outage or at its end, and the managers find the same in both cases.
+Dating the end by their last entry would be as wrong in the other direction: it could come before the job's last output. `a_job_that_dies_while_the_managers_are_down_is_not_charged_until_they_are_back` is expected to fail.

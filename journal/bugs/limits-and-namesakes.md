@@ -10,4 +10,16 @@
 
 **Test.** Those of the manager's `tests/making_way.rs`. They were not run on the old code.
 
-**Cost.** A large job of a limited user can lose one turn. Many small children still pass a limit together.
+**Cost.** A large job of a limited user can lose one turn.
+
+## What remains
+
+Many small children pass a limit together. The manual has always said that children never wait for a limit, and programs rely on that.
+
+| Option | What breaks |
+|---|---|
+| A child waits for the limit | Its parent holds a part of that limit until the child has ended |
+| It waits only while a sibling runs | `run a \| run b` hangs, as does any server with its client. The managers cannot see who waits for whom |
+| It is refused | A job fails because of what its user's other jobs hold at that moment |
+
+The children do count, so the user's further jobs wait. `the_jobs_that_a_job_runs_stay_within_their_users_limit_together` is expected to fail.

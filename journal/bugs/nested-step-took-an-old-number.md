@@ -15,3 +15,15 @@
 **Emptying `/tmp` did the same,** so the count has a copy in `/var/tmp` (`emptying_tmp_makes_no_step_take_an_earlier_number`). A script that empties both between two steps still restarts it. A job has no other place that a checkpoint keeps, and a count in the managers would make every step wait for them.
 
 **An independent test of the fix, by a model,** found that such a step failed if its job was suspended meanwhile, or the managers were away for 30 s. It now tries again, but still waits for the managers, which it did not before. That is the price of a number that erases nothing.
+
+## What remains
+
+Such a step waits for the managers, because only they can tell a command where a job's first node is, and admit it there. None of these ways round them was built:
+
+| Option | Obstacle |
+|---|---|
+| Give each node a block of numbers in advance | The numbers of plain steps would leap, and scripts name files and steps by them. Any block can run out |
+| Count on the second node, in a range of its own | Steps nest to any depth, and their numbers have 32 bits |
+| Ask the first node's `srun` | It has only the task's standard streams, so this takes a new channel through both monitors |
+
+`a_task_on_a_second_node_starts_a_step_while_the_managers_are_down` is expected to fail.

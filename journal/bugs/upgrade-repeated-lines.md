@@ -4,10 +4,14 @@
 
 **How it showed.** A checkpointed job lost two nodes of the last release in turn, and resumed on an upgraded one. It completed with two lines twice in its `-o` file.
 
-**Cause.** After its first resume, the old node seems to have counted the file as shared. A new node voids its checkpoint when the job prints to such a file, so the resume took it that the job had printed nothing since. The old node had voided nothing.
+**Cause.** When 547c64a2 resumes a job, it prints the earlier output again, and counts those bytes twice. From then on the count differs from the file's length, which means that the file is shared.
+A new node voids its checkpoint when the job prints to such a file, so the resume took it that the job had printed nothing since. The old node had voided nothing.
 
 **Fix.** If a checkpoint is from before version 14, and its shared output file has grown, the job begins again.
 
-**Test.** `HOW=crash SEED=1799514411 upgrade_from_the_last_release.py`, which gave repeated lines in every run before. The job now begins again, so that script still fails with this seed, since it demands a resume. CI does not run it.
+**Why it cannot resume.** The checkpoint has one number: the bytes that were counted twice, less those that are not part of the job's one run. A job that was resumed once after 100 bytes, and has the file to itself, gives 100. So does one that was resumed after 120, beside another writer's 20.
+So does one that the old release has resumed a second time, and whose lines it has repeated itself. Copying the output is right only in the first case, and going on without a copy in none.
 
-**Cost.** Until the rack has version 14, a job that shares its output file can begin again after a crash, where it could have resumed.
+**Test.** `a_resume_during_an_upgrade_repeats_no_line_in_a_shared_output_file`, which repeats a line on a build without the fix. `upgrade_from_the_last_release.py` demanded a resume after every crash. It now lets that one job begin again, for this reason only, and holds with `HOW=crash SEED=1799514411`.
+
+**Cost.** Until the rack has version 14, a job that shares its output file, or that an old node has resumed before, can begin again after a crash.

@@ -22,7 +22,8 @@ If one has changed by the resume, the job gets the copy, as a file with no name 
 
 **Cost.** Each suspension writes and syncs those files, up to 512 files and 512 MiB. They count against no quota. Suspending a Python job took 0.46 s where it had taken 0.17, in one run each on a crowded host, and with a less optimised build.
 
-**What remains.** Files beyond that bound get no copy, and nor do those of a job that an earlier release suspended.
+**What remains.** Files beyond that bound get no copy, and nor do those of a job that an earlier release suspended (`a_suspended_job_outlives_an_upgrade_of_a_system_file_of_over_512_mib`, which is expected to fail).
+Without the bound, any user could fill the rack past her quota by suspending jobs. Suspending such a job in place would make it die with its node, and keep `drain` waiting, which an upgrade needs.
 A job whose user may no longer execute its program, or enter its working folder, still waits until that is allowed again. Its processes are rebuilt with the user's own rights, so that a manifest can give no privilege, and `fchdir` checks those rights too.
 
 **An independent test of the fix, by a model,** found that the copy of an execute-only program could be read. A copy is now execute-only if the mode of its original made that so for anybody (`a_resume_keeps_an_execute_only_program_unreadable`). An ACL that does the same is not looked at.

@@ -13,3 +13,5 @@
 **Cost.** An urgent job that wakes shares its CPUs until it has used 2 s of them. Cache is not lent, and a job that polls without pause is not idle, so those cases remain.
 
 **An independent test of the fix, by a model,** found that a further urgent job never started, since suspending a borrower seemed to free the CPUs that it had borrowed (`an_urgent_job_starts_beside_idle_ones_that_have_lent_their_cpus`).
+
+**A job that polls without pause cannot be told from one that works.** A program that computes, and looks for a file after each step, makes the same calls and uses the same CPU time. To give suspended jobs turns beside every urgent job would take from those the CPUs that they were promised.

@@ -242,6 +242,26 @@ fn a_job_in_a_step_gets_its_checkpoints() {
 }
 
 #[test]
+fn a_job_begins_again_if_its_locks_folder_was_set_aside() {
+    assert_holds("resumed_job_shares_a_lock_whose_folder_was_set_aside");
+}
+
+#[test]
+fn a_job_begins_again_if_its_task_was_put_back_and_claimed_again() {
+    assert_holds("resumed_job_keeps_a_task_that_another_has_claimed");
+}
+
+#[test]
+fn a_revoked_users_job_submits_nothing_from_a_step() {
+    assert_holds("revoked_users_job_submits_from_a_step");
+}
+
+#[test]
+fn a_held_task_stops_no_throttled_array_that_follows_another() {
+    assert_holds("held_task_stops_a_throttled_array_with_aftercorr");
+}
+
+#[test]
 fn a_resume_keeps_output_that_another_machine_has_synced() {
     assert_holds("resume_cuts_output_that_another_machine_synced");
 }
@@ -264,6 +284,11 @@ fn a_move_keeps_the_names_of_hard_links() {
 #[test]
 fn a_resume_repeats_no_line_of_a_task_that_emptied_its_file() {
     assert_holds("resume_repeats_the_line_of_a_task_that_emptied_its_file");
+}
+
+#[test]
+fn a_moved_job_can_fork_at_its_hard_ulimit() {
+    assert_holds("moved_job_dies_at_a_fork_near_its_ulimit");
 }
 
 #[test]
@@ -294,20 +319,4 @@ fn a_move_repeats_no_listing_in_shared_memory() {
 #[test]
 fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
     assert_holds("sigwait_gets_a_sigchld_that_linux_drops");
-}
-
-mod known_issues {
-    #[test]
-    fn a_moved_job_can_fork_at_its_hard_ulimit() {
-        sk_testkit::must_fail_with("could not be paged", || {
-            super::assert_holds("moved_job_dies_at_a_fork_near_its_ulimit")
-        });
-    }
-
-    #[test]
-    fn a_job_begins_again_if_its_locks_folder_was_set_aside() {
-        sk_testkit::must_fail_with("lock is gone", || {
-            super::assert_holds("resumed_job_shares_a_lock_whose_folder_was_set_aside")
-        });
-    }
 }

@@ -187,3 +187,47 @@ fn a_job_is_not_suspended_with_a_lock_that_the_urgent_one_needs() {
     open(&rack, "long");
     assert_eq!(order_of(&rack, &[long, urgent]), "ab");
 }
+
+#[test]
+fn only_root_requeues_a_job_that_root_has_suspended() {
+    let rack = shared_rack();
+    let alice = rack.account(1001);
+    let job = submit(&alice, "--requeue", &gate("long"));
+    await_gate(&rack, "long");
+    rack.cli(&format!("suspend {job}")).succeeded();
+    for command in ["requeue", "requeuehold"] {
+        assert_refused(alice.cli(&format!("scontrol {command} {job}")), "only root");
+    }
+    assert_eq!(show(&rack, &job, "%T"), "SUSPENDED");
+    rack.cli(&format!("resume {job}")).succeeded();
+    alice.cli(&format!("suspend {job}")).succeeded();
+    alice.cli(&format!("scontrol requeue {job}")).succeeded();
+    open(&rack, "long");
+    alice.cli(&format!("wait {job}")).succeeded();
+}
+
+mod known_issues {
+    use sk_protocol::compute::JOB_COMMANDS_DIR;
+
+    use super::*;
+
+    #[test]
+    fn the_jobs_that_a_job_runs_stay_within_their_users_limit_together() {
+        let rack = shared_rack();
+        rack.cli("shares set --user 1001 --mem 100M").succeeded();
+        // Each child waits for the other to have started, for a minute at most.
+        let child = |own, other| {
+            format!(
+                "{JOB_COMMANDS_DIR}/splitkernel run --mem 60M -- sh -c \
+                 'touch {own}; for n in $(seq 600); do [ -e {other} ] && echo {own} >> met && break; sleep 0.1; done'"
+            )
+        };
+        let job =
+            submit(&rack.account(1001), "", &format!("{} & {}; wait", child("a", "b"), child("b", "a")));
+        rack.cli(&format!("wait {job}")).succeeded();
+        let met = fs::read_to_string(rack.files().join("all/met")).unwrap_or_default();
+        sk_testkit::must_fail_with("both ran at once", || {
+            assert!(met.lines().count() < 2, "both ran at once")
+        });
+    }
+}

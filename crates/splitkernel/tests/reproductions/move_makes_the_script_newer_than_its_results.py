@@ -6,32 +6,15 @@ After a move, a suspension or a resume it copies nothing and succeeds, so the re
 Cause: `add_script` (compute/src/init/root.rs) writes the script afresh on each node, with the present time.
 Right: the result is copied. CONTROL=1 does not move the job."""
 
-import os
-
-from rack import Rack, need, verdict, within
+from rack import Rack, verdict
 
 SCRIPT = """sleep 0.1; echo 42 > /tmp/result; echo ready
 until [ -e go ]; do sleep 0.1; done
 find /tmp -name 'result*' -newer "$0" -exec cp {} . ';'"""
 
 with Rack(compute=2, extra=["--node-spill", "0"]) as rack:
-    out = rack.files / "out"
-    job = rack.sk(
-        "sbatch",
-        "--parsable",
-        "-D",
-        "/rack",
-        "--mem=128M",
-        "-o",
-        "out",
-        "--wrap",
-        SCRIPT,
-    ).strip()
-    need(within(30, lambda: out.exists() and out.read_text()), "the job did not start")
-    if not os.environ.get("CONTROL"):
-        rack.sk("move", job)
-    (rack.files / "go").touch()
-    rack.sk("wait", job)
+    (script := rack.dir / "job.sh").write_text(f"#!/bin/sh\n{SCRIPT}\n")
+    rack.output_across_a_move("-D", "/rack", "--mem=128M", script)
     is_copied = (rack.files / "result").exists()
     verdict(
         is_copied,

@@ -7,9 +7,7 @@ Cause: the kernel keeps such a file's times until it is closed or synced, and
 `JobFolder::flush` in shared-memory/src/lib.rs writes back only its pages.
 Right: the mtime stays. CONTROL=1 leaves the move out."""
 
-import os
-
-from rack import Rack, need, verdict, within
+from rack import Rack, verdict
 
 JOB = r"""
 import os, subprocess, time
@@ -31,16 +29,7 @@ print((os.fstat(source).st_mtime_ns - before) / 1e9, make("-q"))
 """
 
 with Rack(compute=2) as rack:
-    command = ["/usr/bin/python3", "-c", JOB]
-    job = rack.sk(
-        "submit", "--parsable", "--mem=160M", "--cache=24M", "--", *command
-    ).strip()
-    started = within(30, lambda: "ready" in rack.attempt("logs", job)[1])
-    need(started, "the job did not start")
-    if not os.environ.get("CONTROL"):
-        rack.sk("move", job)
-    (rack.files / "go").touch()
-    rack.sk("wait", job)
-    change, status = rack.sk("logs", job).split()[-2:]
+    output = rack.output_across_a_move("--mem=160M", "--cache=24M", "--", "/usr/bin/python3", "-c", JOB)
+    change, status = output.split()[-2:]
     figure = f"the source's mtime changed by {change} s, and `make -q` gave {status}"
     verdict(float(change) == 0, figure)

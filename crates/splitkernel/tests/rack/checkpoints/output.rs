@@ -1,8 +1,10 @@
 //! A resumed job's output file ends with one whole run, and loses nothing that is another writer's or was synced.
 
 use std::fs;
+use std::process::Command;
 
-use sk_testkit::{Rack, wait_until};
+use sk_protocol::version::{Version, Versions};
+use sk_testkit::{OtherBuild, Rack, wait_until};
 
 use super::{crash_node_of, finish, has_checkpoint};
 use crate::batch::{field, submit};
@@ -206,4 +208,22 @@ fn a_job_that_begins_again_for_a_shared_file_empties_only_the_file_that_is_its_o
     crash_node_of(&rack, &ids[0]);
     ids.iter().for_each(|id| _ = finish(&rack, id));
     assert_eq!(names.map(|it| words(&rack, it)), ["1 2", "1 2", "1 a 2 b 1 2", "1 a 2 b 1 2"]);
+}
+
+#[test]
+fn a_resume_during_an_upgrade_repeats_no_line_in_a_shared_output_file() {
+    let older = OtherBuild::speaking(Versions { newest: Version(13), ..Versions::of_this_build() });
+    let rack = Rack::empty();
+    let mut up = Command::new(older.path());
+    sk_testkit::finish(up.args(["up", "--compute", "1"]).env("SPLITKERNEL_RACK", rack.dir())).succeeded();
+    wait_until("it has the older version", || rack.json("status")["version"] == 13);
+    let script = format!("{AT}; echo 1; at act; echo 2; at go; echo 3");
+    let id = submit(&rack, "--requeue --open-mode truncate -o /rack/out", &script);
+    wait_until("it has begun", || words(&rack, "out") == "1");
+    rack.shell("", "echo other >> /rack/out");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    touch(&rack, "act");
+    wait_until("it has acted", || words(&rack, "out") == "1 other 2");
+    crash_node_of(&rack, &id);
+    assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (false, "1 2 3"));
 }

@@ -139,6 +139,36 @@ mod known_issues {
     }
 
     #[test]
+    fn a_suspended_job_outlives_an_upgrade_of_a_system_file_of_over_512_mib() {
+        let (rack, system) = (Rack::up("--compute 1"), tempfile::tempdir_in("/var/lib").unwrap());
+        let (large, new) = (system.path().join("large"), system.path().join("new"));
+        fs::File::create(&large).unwrap().set_len(513 << 20).unwrap();
+        let id = start(&rack, "", &format!("exec 3< {large:?}; echo ready; {AWAIT_GO}"));
+        rack.cli(&format!("suspend {id}")).succeeded();
+        fs::write(&new, "upgraded").unwrap();
+        fs::rename(new, large).unwrap();
+        rack.cli(&format!("resume {id}"));
+        let listing = wait_for("a node has tried", || {
+            Some(rack.cli(&format!("jobs {id}")).succeeded())
+                .filter(|it| it.contains("RUNNING") || it.contains("/large"))
+        });
+        must_fail_with("/large", || assert!(listing.contains("RUNNING"), "{listing}"));
+    }
+
+    #[test]
+    fn proc_shows_the_new_name_of_an_open_file_that_another_machine_has_renamed() {
+        let rack = Rack::up("--compute 1");
+        fs::write(rack.files().join("old"), "").unwrap();
+        let id =
+            start(&rack, "", &format!("exec 3< /rack/old; echo ready; {AWAIT_GO}; readlink /proc/$$/fd/3"));
+        rack.cli(&format!("suspend {id}")).succeeded();
+        fs::rename(rack.files().join("old"), rack.files().join("new")).unwrap();
+        rack.cli(&format!("resume {id}")).succeeded();
+        let output = finish(&rack, &id).0;
+        must_fail_with("/rack/old (deleted)", || assert!(output.ends_with("/rack/new\n"), "{output}"));
+    }
+
+    #[test]
     fn an_urgent_job_that_polls_without_pause_gets_the_lock_file_of_the_job_that_made_way() {
         let rack = Rack::up("--compute 1");
         start(&rack, "--exclusive", &format!("mkdir /rack/lock; echo ready; {AWAIT_GO}; rmdir /rack/lock"));

@@ -139,3 +139,36 @@ fn a_job_runs_on_while_its_move_waits_for_silent_storage_nodes() {
     moving.finish().succeeded();
     assert!(was_never_paused);
 }
+
+mod known_issues {
+    use std::thread::sleep;
+    use std::time::Duration;
+
+    use rustix::process::Signal;
+    use sk_testkit::{must_fail_with, procfs};
+
+    use super::*;
+
+    /// Its shim gets short turns, as on a crowded CPU. Busy programs would starve other tests too.
+    #[test]
+    fn a_job_of_many_processes_gets_a_checkpoint_however_slowly_its_shim_runs() {
+        let rack = Rack::up("--compute 1");
+        let script = format!("for i in $(seq 200); do sleep 1000 & done; echo ready; {AWAIT_GO}");
+        let id = start(&rack, "--mem 512M", &script);
+        let shim = procfs::shims(rack.pid("compute-0"))[0];
+        let outcome = std::thread::scope(|scope| {
+            procfs::signal(shim, Signal::STOP);
+            let command = scope.spawn(|| rack.cli(&format!("checkpoint {id}")));
+            for _ in (0..16).take_while(|_| !command.is_finished()) {
+                procfs::signal(shim, Signal::STOP);
+                sleep(Duration::from_secs(2));
+                procfs::signal(shim, Signal::CONT);
+                sleep(Duration::from_millis(2));
+            }
+            procfs::signal(shim, Signal::CONT);
+            command.join().unwrap()
+        });
+        assert_unharmed(&rack, &id);
+        must_fail_with("ZZZ", || assert!(outcome.status.success(), "it ran out of time: {outcome:?}"));
+    }
+}

@@ -166,6 +166,19 @@ fn a_drained_node_gets_no_step_when_the_next_ones_drain_begins() {
     assert_eq!(login.read("slurm-1.out"), "compute-0\ncompute-1\n");
 }
 
+/// Neither node is among the job's own, which it would choose anyway.
+#[test]
+fn of_two_nodes_that_take_no_jobs_a_step_gets_the_one_whose_drain_waits_for_its_job() {
+    let login = Login::up("--compute 4");
+    let script = "set -e; srun -N 1 -n 1 -w compute-3 true; touch began; until [ -e go ]; do sleep 0.1; done
+        timeout 60 srun -x compute-1 printenv SLURMD_NODENAME | sort";
+    let id = login.sbatch("-N 2 -w compute-0", script);
+    login.wait_for_file("began");
+    login.shell("splitkernel drain compute-2; splitkernel drain --no-wait compute-3; touch go");
+    assert_eq!(login.end_of(&id), "COMPLETED");
+    assert_eq!(login.read(&format!("slurm-{id}.out")), "compute-0\ncompute-3\n");
+}
+
 #[test]
 fn a_step_ends_although_its_caller_has_blocked_sigchld() {
     let script = "timeout -s KILL 60 env --block-signal=CHLD srun -l sleep 0.5; echo $?";
