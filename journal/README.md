@@ -256,6 +256,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 - [lock-folder-was-set-aside](bugs/lock-folder-was-set-aside.md): a resumed job shared a lock that another had taken over
 - [renamed-file-looks-deleted](bugs/renamed-file-looks-deleted.md): `/proc` calls an open file deleted once another machine has renamed it (open)
+- [wait-kept-an-earlier-code](bugs/wait-kept-an-earlier-code.md): `sbatch --wait` failed for a task that had since succeeded
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.
 - [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.

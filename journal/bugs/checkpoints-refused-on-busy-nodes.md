@@ -31,4 +31,4 @@ The likely cause is a lack of CPU time. On a CPU that was shared with twelve bus
 On a CPU of its own it takes under 3 s. The test and the limits are unchanged.
 
 Limits that begin again at each sign of progress would not be enough. The job would next be frozen for its description and its flush, which are as slow, and a checkpoint must not hold a job for minutes. A refusal leaves it unharmed, and it is tried again.
-`a_job_of_many_processes_gets_a_checkpoint_however_slowly_its_shim_runs` is expected to fail. It gives the shim short turns, which confirms that a lack of CPU time alone causes a refusal.
+`a_job_of_many_processes_gets_a_checkpoint_however_slowly_its_shim_runs` is expected to fail. It gives the shim short turns, and usually meets another of the limits first: the 2 s in which all threads must pause.

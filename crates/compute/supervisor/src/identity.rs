@@ -23,6 +23,7 @@ pub struct Identity {
     pub number: u64,
     pub kind: FileType,
     pub mode: u32,
+    pub links: u32,
     pub owner: [u32; 2],
     /// Of the device that it stands for.
     pub major: u32,
@@ -36,6 +37,7 @@ impl Identity {
             number: found.stx_ino,
             kind: FileType::from_raw_mode(found.stx_mode.into()),
             mode: u32::from(found.stx_mode) & 0o7777,
+            links: found.stx_nlink,
             owner: [found.stx_uid, found.stx_gid],
             major: found.stx_rdev_major,
         })

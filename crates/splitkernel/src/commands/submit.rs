@@ -1,5 +1,6 @@
 //! `splitkernel submit`, and `sbatch`, which differs only in its defaults.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -276,17 +277,18 @@ fn with_directives(script: &Script) -> Result<Arguments> {
 }
 
 async fn wait_for(queue: &Queue, id: JobId, report: Option<&Path>, dialect: Dialect) -> Result<ExitCode> {
-    let mut highest_code = 0;
+    // A task that is requeued after its end is told of again.
+    let mut codes = HashMap::new();
     let tell = |job: &JobInfo| {
         if dialect == Dialect::Submit {
             eprintln!("{}", summary::describe(job));
-        } else if let Some(Exit::Code(code)) = job.exit {
-            highest_code = highest_code.max(code as u8);
+        } else {
+            codes.insert(job.attempt.job, if let Some(Exit::Code(code)) = job.exit { code as u8 } else { 0 });
         }
         Ok(())
     };
     let code = wait::for_jobs(queue, &[JobName { id, array_index: None }], report, tell).await?;
-    Ok(if highest_code > 0 { highest_code.into() } else { code })
+    Ok(codes.into_values().max().filter(|&highest| highest > 0).map_or(code, ExitCode::from))
 }
 
 /// The file is on this machine, so something here must stay behind to write it.

@@ -368,6 +368,20 @@ def edge_in_a_busy_set():
     assert len(epoll.poll(0)) == 1, "it fired again"
 
 
+def links_in_shared_memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        first = os.open(f"{folder}/first", os.O_RDWR | os.O_CREAT)
+        os.write(first, b"old"), os.link(f"{folder}/first", f"{folder}/second")
+        second = os.open(f"{folder}/second", os.O_RDWR)
+        views = [mmap.mmap(it, 3) for it in (first, second)]
+        views[0][:] = b"new"
+        yield
+        names = [os.readlink(f"/proc/self/fd/{it}") for it in (first, second)]
+        assert names == [f"{folder}/first", f"{folder}/second"], names
+        views[1][:1] = b"f"
+        assert views[0][:] == os.pread(first, 3, 0) == os.pread(second, 3, 0) == b"few"
+
+
 def mappings_settings():
     PREFERRED, BIND, BY_ADDRESS, PR_SET_VMA = 1, 2, 2, 0x53564D41
     area = mmap.mmap(-1, 3 << 20, mmap.MAP_PRIVATE)

@@ -77,6 +77,11 @@ fn a_move_keeps_the_numa_policies_and_names_of_mappings() {
 }
 
 #[test]
+fn a_move_keeps_the_names_of_hard_links_in_shared_memory() {
+    is_kept("links_in_shared_memory");
+}
+
+#[test]
 fn a_locked_segment_is_still_locked_after_a_move() {
     is_kept("locked_segment");
 }

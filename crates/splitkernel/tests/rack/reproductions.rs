@@ -262,6 +262,16 @@ fn a_held_task_stops_no_throttled_array_that_follows_another() {
 }
 
 #[test]
+fn a_move_keeps_each_process_in_its_own_mount_of_a_folder() {
+    assert_holds("move_gives_a_folder_its_other_path");
+}
+
+#[test]
+fn sbatch_wait_goes_by_the_last_attempt_of_each_task() {
+    assert_holds("sbatch_wait_fails_for_a_task_that_was_run_again");
+}
+
+#[test]
 fn a_resume_keeps_output_that_another_machine_has_synced() {
     assert_holds("resume_cuts_output_that_another_machine_synced");
 }

@@ -159,7 +159,7 @@ mod known_issues {
         let outcome = std::thread::scope(|scope| {
             procfs::signal(shim, Signal::STOP);
             let command = scope.spawn(|| rack.cli(&format!("checkpoint {id}")));
-            for _ in (0..16).take_while(|_| !command.is_finished()) {
+            while !command.is_finished() {
                 procfs::signal(shim, Signal::STOP);
                 sleep(Duration::from_secs(2));
                 procfs::signal(shim, Signal::CONT);
@@ -169,6 +169,12 @@ mod known_issues {
             command.join().unwrap()
         });
         assert_unharmed(&rack, &id);
-        must_fail_with("ZZZ", || assert!(outcome.status.success(), "it ran out of time: {outcome:?}"));
+        let is_late = ["did not pause", "did not hold still", "took too long"]
+            .iter()
+            .any(|it| outcome.stderr.contains(it));
+        must_fail_with("it ran out of time", || {
+            assert!(!is_late, "it ran out of time");
+            outcome.succeeded();
+        });
     }
 }

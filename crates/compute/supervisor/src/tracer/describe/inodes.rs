@@ -29,7 +29,7 @@ pub struct Inodes<'a> {
     /// The device of the kernel's own shared memory.
     pub kernel_memory: u64,
     pub all: Vec<Inode>,
-    /// By device and number. A regular file is listed once for each name by which the job has reached it.
+    /// By device and number. A file or folder is listed once for each name by which the job has reached it.
     known: HashMap<(u64, u64), HashMap<PathBuf, InodeIndex>>,
     /// For each regular file, a link in `/proc` that leads to it while the job is frozen.
     pub links: HashMap<InodeIndex, PathBuf>,
@@ -52,18 +52,33 @@ impl<'a> Inodes<'a> {
     /// `link` is one of those in `/proc` that lead straight to an inode.
     pub fn describe(&mut self, link: &Path) -> Result<InodeIndex> {
         let found = Identity::of(link)?;
-        // We reach shared memory through a mount of our own too.
-        let has_names = found.kind.is_file()
-            && ![self.kernel_memory, self.mounts.device(Volume::SharedMemory.path())].contains(&found.device);
-        let name = if has_names { fs::read_link(link)? } else { PathBuf::new() };
+        let name = self.distinct_name(link, &found)?;
+        let is_on_disk =
+            found.kind.is_file() && ![self.kernel_memory, self.shared_memory()].contains(&found.device);
         if let Some(&index) = self.known.get(&(found.device, found.number)).and_then(|it| it.get(&name)) {
             return Ok(index);
         }
         let inode = self.describe_new(link, found)?;
         let index = self.add(inode);
         self.known.entry((found.device, found.number)).or_default().insert(name, index);
-        self.links.extend(has_names.then(|| (index, link.into())));
+        self.links.extend(is_on_disk.then(|| (index, link.into())));
         Ok(index)
+    }
+
+    /// Tells a file's hard links apart, and a folder's places in several mounts. It is empty if the name cannot matter.
+    fn distinct_name(&self, link: &Path, found: &Identity) -> io::Result<PathBuf> {
+        if !(found.kind.is_file() || found.kind.is_dir()) || found.device == self.kernel_memory {
+            return Ok(PathBuf::new());
+        }
+        let name = fs::read_link(link)?;
+        // We reach shared memory through a mount of our own too.
+        let matters = found.device != self.shared_memory()
+            || found.links > 1 && self.as_job_sees(&name).starts_with(Volume::SharedMemory.path());
+        Ok(if matters { name } else { PathBuf::new() })
+    }
+
+    fn shared_memory(&self) -> u64 {
+        self.mounts.device(Volume::SharedMemory.path())
     }
 
     /// The places of the same inode under all its names.
