@@ -283,7 +283,7 @@ impl Caller {
 
     /// For a request that has succeeded.
     pub fn note_names(&mut self) {
-        let is_naming = self.purpose == Purpose::Naming || self.new_name.is_some();
+        let is_naming = self.purpose == Purpose::Naming || (self.is_changing() && self.new_name.is_some());
         if let Some(job) = self.job.as_ref().filter(|_| is_naming) {
             let mut made = job.made_names.lock();
             self.locked.iter().for_each(|place| _ = made.names.remove(place));
