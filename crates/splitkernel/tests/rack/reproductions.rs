@@ -97,6 +97,16 @@ fn a_resume_keeps_an_execute_only_program_unreadable() {
 }
 
 #[test]
+fn a_step_beyond_its_jobs_nodes_waits_for_one_that_is_drained() {
+    assert_holds("step_beyond_its_job_fails_while_a_node_restarts");
+}
+
+#[test]
+fn a_step_never_runs_in_two_images() {
+    assert_holds("step_on_another_node_gets_a_replaced_image");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }
@@ -329,4 +339,60 @@ fn a_move_repeats_no_listing_in_shared_memory() {
 #[test]
 fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
     assert_holds("sigwait_gets_a_sigchld_that_linux_drops");
+}
+
+mod known_issues {
+    #[test]
+    fn a_steps_files_in_tmp_on_another_node_are_there_for_the_next() {
+        sk_testkit::must_fail_with("the second step printed", || {
+            super::assert_holds("tmp_on_another_node_is_lost_between_steps")
+        });
+    }
+
+    #[test]
+    fn steps_on_another_node_share_their_jobs_mem() {
+        sk_testkit::must_fail_with("the job is COMPLETED", || {
+            super::assert_holds("steps_on_another_node_together_exceed_the_jobs_mem")
+        });
+    }
+
+    #[test]
+    fn tasks_on_another_node_keep_to_their_jobs_cache() {
+        sk_testkit::must_fail_with("the nodes held at most", || {
+            super::assert_holds("tasks_on_another_node_ignore_the_jobs_cache")
+        });
+    }
+
+    #[test]
+    fn overlapping_steps_start_though_all_memory_is_reserved() {
+        sk_testkit::must_fail_with("waits for other jobs", || {
+            super::assert_holds("overlapping_steps_hang_when_memory_is_reserved")
+        });
+    }
+
+    #[test]
+    fn a_step_on_its_jobs_own_nodes_needs_no_manager() {
+        sk_testkit::must_fail_with("BROKEN", || {
+            super::assert_holds("step_on_its_jobs_own_nodes_waits_for_the_managers")
+        });
+    }
+
+    #[test]
+    fn a_job_keeps_to_its_listed_nodes_when_one_is_added() {
+        sk_testkit::must_fail_with("BROKEN", || {
+            super::assert_holds("listed_nodes_are_ignored_once_a_node_is_added")
+        });
+    }
+
+    #[test]
+    fn an_exclusive_job_has_all_of_its_larger_node() {
+        sk_testkit::must_fail_with("BROKEN", || super::assert_holds("exclusive_job_shares_its_larger_node"));
+    }
+
+    #[test]
+    fn a_hold_outlasts_the_continuation_of_a_stopped_srun() {
+        sk_testkit::must_fail_with("the held job has run: True", || {
+            super::assert_holds("resumed_srun_releases_a_hold")
+        });
+    }
 }

@@ -31,7 +31,7 @@ with Rack(compute=2) as rack:
     def states():
         return rack.sk("sacct", "-nP", "-o", "State", "-j", array).split()
 
-    has_ended = within(60, lambda: states() == ["COMPLETED"] * 2)
+    has_ended = within(20, lambda: states() == ["COMPLETED"] * 2)
     waits = rack.sk("squeue", "-h", "-O", "Name,Explanation:80").splitlines()
     verdict(
         has_ended,

@@ -1,5 +1,6 @@
 //! What a step is, and how its tasks are dealt out to nodes.
 
+mod image;
 mod streams;
 mod tasks;
 
@@ -20,6 +21,8 @@ use sk_protocol::size::{ByteSize, MIB};
 use sk_transport::Service;
 use tokio::time::timeout;
 
+use self::image::ImageEntries;
+pub use self::image::own_image;
 use self::streams::Streams;
 use self::tasks::Children;
 use super::cpus::{self, Claim};
@@ -69,6 +72,8 @@ pub struct Part {
     nodes: Vec<NodeName>,
     /// The variables of the step's own job that its child job has replaced.
     variables: Vec<(String, String)>,
+    #[serde(default)]
+    image: ImageEntries,
 }
 
 /// From our own variables, since some tools remove Slurm's.
@@ -152,6 +157,7 @@ impl Step {
         program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
         let ledger = Ledger::open()?;
         if !is_first {
+            part.image.check_are_in("/".as_ref())?;
             part.head.map(|head| ledger.lock(Entry::Head(head))).transpose()?;
             // This node has temporary folders of its own.
             if program.variable("TMPDIR").is_some_and(|folder| std::fs::create_dir_all(folder).is_err()) {
@@ -204,6 +210,11 @@ impl Step {
     async fn plan(&mut self, rack: &Rack, job: &ThisJob, program: &Program) -> Result<Part> {
         let nodes = self.claim_nodes(rack, job).await?;
         self.tasks.nodes = nodes.len() as u32;
+        let mut image = ImageEntries::default();
+        if let Some(path) = own_image().filter(|_| nodes != [job.node]) {
+            image = ImageEntries::of_own_root()?;
+            image.check_are_in(&path)?;
+        }
         let (number, Tasks { count, cpus_each, .. }) = (numbers::next()?, self.tasks);
         let list = NodeList(nodes.clone()).to_string();
         let text = |(key, value): &(std::ffi::OsString, std::ffi::OsString)| {
@@ -234,7 +245,7 @@ impl Step {
         } else if job.node != job.first_node {
             set(&["JOB_NODELIST", "NODELIST"], &NodeList(job.nodes.clone()));
         }
-        Ok(Part { number, head: Ledger::open()?.head()?.or(Some(job.id)), nodes, variables })
+        Ok(Part { number, head: Ledger::open()?.head()?.or(Some(job.id)), nodes, variables, image })
     }
 
     /// Chooses again if a node's drain has begun meanwhile. The job's own nodes need no claim.
@@ -278,8 +289,8 @@ impl Step {
         loop {
             let mut others = queue.compute_nodes().await?;
             others.retain(|node| !excluded.contains(&node.name) && !nodes.contains(&node.name));
-            // The job was promised its own number of nodes, and must not go on as if a step had merely failed.
-            let may_wait = wanted <= (job.tasks.nodes as usize).min(nodes.len() + others.len());
+            // A job must not go on as if a step had merely failed, only because a node is away.
+            let may_wait = wanted <= nodes.len() + others.len();
             // A draining node will do if it is kept for this job.
             let is_up = |node: &NodeInfo| {
                 node.state == NodeState::Up
@@ -342,10 +353,6 @@ impl Step {
             .chain(super::command_for(&step, &program.arguments)?)
             .collect())
     }
-}
-
-pub fn own_image() -> Option<PathBuf> {
-    std::env::var_os("SPLITKERNEL_CONTAINER_IMAGE").map(Into::into)
 }
 
 /// This is how `squeue -s` and `scancel` find the step.
