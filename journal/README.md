@@ -257,6 +257,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lock-folder-was-set-aside](bugs/lock-folder-was-set-aside.md): a resumed job shared a lock that another had taken over
 - [renamed-file-looks-deleted](bugs/renamed-file-looks-deleted.md): `/proc` calls an open file deleted once another machine has renamed it (open)
 - [wait-kept-an-earlier-code](bugs/wait-kept-an-earlier-code.md): `sbatch --wait` failed for a task that had since succeeded
+- [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): open: `-w a,b`, `--exclusive` and a hold of a stopped `srun`.
+- [each-step-is-a-job](bugs/each-step-is-a-job.md): open: on another node, steps share no `/tmp`, memory or cache.
+- [step-got-a-replaced-image](bugs/step-got-a-replaced-image.md): a step ran in two container images.
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.
 - [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.
@@ -471,6 +474,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [step-failed-for-a-drained-node](bugs/step-failed-for-a-drained-node.md): a step beyond its job's nodes did not wait.
 - [killed-sharer-left-its-space-unpaged](bugs/killed-sharer-left-its-space-unpaged.md): a thread that was killed as it got an agent kept its space from being paged.
 - [three-flaws-in-steps](bugs/three-flaws-in-steps.md): `srun` died over a quota, hung on unread input, and lacked some variables.
 - [blame-for-two-more-cuts](bugs/blame-for-two-more-cuts.md): a fourth sick memory node, or a cut domain of compute nodes, hung jobs.

@@ -372,21 +372,23 @@ mod known_issues {
 
     #[test]
     fn a_step_on_its_jobs_own_nodes_needs_no_manager() {
-        sk_testkit::must_fail_with("BROKEN", || {
+        sk_testkit::must_fail_with("the job is TIMEOUT", || {
             super::assert_holds("step_on_its_jobs_own_nodes_waits_for_the_managers")
         });
     }
 
     #[test]
     fn a_job_keeps_to_its_listed_nodes_when_one_is_added() {
-        sk_testkit::must_fail_with("BROKEN", || {
+        sk_testkit::must_fail_with("and runs on compute-[0,2]", || {
             super::assert_holds("listed_nodes_are_ignored_once_a_node_is_added")
         });
     }
 
     #[test]
     fn an_exclusive_job_has_all_of_its_larger_node() {
-        sk_testkit::must_fail_with("BROKEN", || super::assert_holds("exclusive_job_shares_its_larger_node"));
+        sk_testkit::must_fail_with("larger node: True", || {
+            super::assert_holds("exclusive_job_shares_its_larger_node")
+        });
     }
 
     #[test]
