@@ -11,8 +11,13 @@
 So does a `stat` on a login machine, which at first was left as it was. That machine cannot tell a mapped file from one that is open for reading and writing, and opening each would break programs' write leases.
 Only the holder of a file's one handle can have such a lease. So the file is left alone if that handle's opener has no mapping of it in `/proc`, has no children, and has closed none of its descriptors.
 Otherwise we look for a lease in `/proc/locks`, which is slow to read. At first we did not, and an independent test, by a model, had a lease's holder killed by `SIGIO` (`a_stat_on_a_login_machine_breaks_no_write_lease`).
-The time still changes late under a write lease, for a mapping that has become read-only, and for a mapper that is no child of the opening thread.
-Asking `/proc/locks` every time would cure the last two, but each `fstat` of a file that is merely open would then pay for that.
+
+**Later.** The time still changed late under a write lease, and for a mapping that had become read-only. Now any shared mapping counts, and under a lease the mount [borrows its holder's descriptor](write-lease-lost-direct-reads.md).
+The test of login machines got a case for each, and failed before.
+That test then failed beside another: a lease on any file with the same number, on any file system, had been taken for this file's. The device is now compared too.
+
+**Left.** A mapper that is no child of the opening thread is not found, nor the descriptor of a lease whose taker has closed it. `a_stat_on_a_login_machine_finds_a_store_by_a_descriptor_that_another_process_opened` is expected to fail.
+The kernel tells of a dirty page only through a descriptor. So each `fstat` of a file that is merely open would have to read `/proc/locks` and open the file, which takes milliseconds and shows in `inotify`.
 
 **Tests.** `a_store_in_a_job_gives_its_file_a_new_time_at_once_and_only_once`. It was written with the fix. `a_store_on_a_login_machine_gives_its_file_a_new_time_at_once_and_only_once` failed before.
 

@@ -1,5 +1,7 @@
 //! Saving what has been written: for `fsync`, `syncfs`, a rename and the end of a job.
 
+use std::fs::File;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -13,7 +15,6 @@ use crate::callers::system_calls;
 use crate::inode::Inode;
 use crate::inode::handles::OpenFile;
 use crate::kernel_cache::gate::Gate;
-use crate::kernel_cache::write_leases::has_write_lease;
 
 const SAVES_AT_ONCE: usize = 32;
 
@@ -105,29 +106,37 @@ impl OpenFiles {
 
     /// The kernel does not tell of a store to a mapping, so a `stat` has it written back to show its time.
     pub async fn collect_stores_for_stat(&self, inode: &Inode, thread: u32) {
-        if inode.state.lock().may_have_stores()
-            && system_calls::is_stat(thread).await
-            && !self.is_unmapped_or_leased(inode).await
-        {
-            self.kernel_cache.try_to_write_back(inode).await;
+        if !inode.state.lock().may_have_stores() || !system_calls::is_stat(thread).await {
+            return;
+        }
+        // Opening the file ourselves would break a write lease, which the holder of its only handle may have: fcntl(2).
+        match self.only_unsupervised_opener(inode) {
+            Some(opener) if !self.may_be_mapped_through(opener, inode).await => {}
+            Some(_) => {
+                let write_back = |file: &File| sk_sys::write_back::complete(file.as_fd());
+                self.kernel_cache.prober().with_file_sparing_leases(inode.id, write_back).await;
+            }
+            None => _ = self.kernel_cache.try_to_write_back(inode).await,
         }
     }
 
-    /// For a login machine, which also claims files that are only open. Opening one ourselves would break a write lease, which
-    /// the holder of its only handle may have: fcntl(2).
-    async fn is_unmapped_or_leased(&self, inode: &Inode) -> bool {
-        let (handle, has_pages, was_closed) = {
+    /// On a login machine, the thread that opened the file's handle, if it has just one.
+    fn only_unsupervised_opener(&self, inode: &Inode) -> Option<u32> {
+        let handle = inode.state.lock().handles.only_id()?;
+        self.handles.find(handle).filter(|file| file.job().is_none())?.opening_thread.get().copied()
+    }
+
+    /// For a login machine, which also claims files that are only open.
+    async fn may_be_mapped_through(&self, opener: u32, inode: &Inode) -> bool {
+        let (has_pages, was_closed) = {
             let state = inode.state.lock();
-            (state.handles.only_id(), !state.twins.is_empty(), state.handles.may_be_mapped_after_close())
+            (!state.twins.is_empty(), state.handles.may_be_mapped_after_close())
         };
-        let file = handle.and_then(|id| self.handles.find(id)).filter(|file| file.job().is_none());
-        let Some(opener) = file.and_then(|file| file.opening_thread.get().copied()) else { return false };
         let children = || std::fs::read(format!("/proc/{opener}/task/{opener}/children"));
-        let may_be_mapped = has_pages
+        has_pages
             && (was_closed
                 || !children().is_ok_and(|children| children.is_empty())
-                || self.kernel_cache.prober().mapped_for_writing(opener).await.contains(&inode.id));
-        !may_be_mapped || has_write_lease(inode.id).await
+                || self.kernel_cache.prober().mapped_shared(opener).await.contains(&inode.id))
     }
 
     /// The kernel holds the lock of a file that it renames.

@@ -5,7 +5,7 @@ pub mod budget;
 pub mod gate;
 mod mapped_pages;
 pub mod prober;
-pub mod write_leases;
+mod write_leases;
 
 use std::io;
 use std::ops::Range;

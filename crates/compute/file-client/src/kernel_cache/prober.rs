@@ -4,7 +4,6 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
-use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
@@ -22,7 +21,7 @@ use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
 use crate::inode::Descent;
-use crate::kernel_cache::write_leases;
+use crate::kernel_cache::write_leases::Leases;
 
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
@@ -147,12 +146,28 @@ impl Prober {
         let may_borrow = self.top.get() == Some(&InodeId::FILES);
         let outcome = self.on_own_thread(move |root| match open_fuse_inode(root.as_fd(), inode.0) {
             Err(error) if may_borrow && error.kind() == io::ErrorKind::WouldBlock => {
-                // It is closed as the thread ends, since our caller may be holding write-backs up. The lease may also just have ended.
-                let file = write_leases::borrow_descriptor(root, inode)
-                    .or_else(|_| open_fuse_inode(root.as_fd(), inode.0).map(File::from))?;
-                work(&ManuallyDrop::new(file))
+                match Leases::on(root, inode)?.borrow_descriptor() {
+                    Some(file) => work(&file),
+                    // The lease may just have ended.
+                    None => work(&open_fuse_inode(root.as_fd(), inode.0)?.into()),
+                }
             }
             file => work(&file?.into()),
+        });
+        outcome.await.ok()
+    }
+
+    /// The same, but it breaks no write lease, and takes milliseconds longer.
+    pub async fn with_file_sparing_leases<T: Send + 'static>(
+        &self,
+        inode: InodeId,
+        work: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let outcome = self.on_own_thread(move |root| match Leases::on(root, inode)? {
+            leases if leases.has_write_lease() => {
+                work(&*leases.borrow_descriptor().ok_or(io::ErrorKind::WouldBlock)?)
+            }
+            _ => work(&open_fuse_inode(root.as_fd(), inode.0)?.into()),
         });
         outcome.await.ok()
     }
@@ -166,13 +181,25 @@ impl Prober {
         touched.await.is_ok()
     }
 
-    /// The files of which the thread's process has a shared, writable mapping: proc_pid_maps(5).
+    /// The files of which the thread's process has a shared, writable mapping.
     pub async fn mapped_for_writing(&self, thread: u32) -> HashSet<InodeId> {
+        self.mapped_with(thread, |rights| rights == "rw-s").await
+    }
+
+    /// The same for any shared mapping, since it may have been writable before.
+    pub async fn mapped_shared(&self, thread: u32) -> HashSet<InodeId> {
+        self.mapped_with(thread, |rights| rights.ends_with('s')).await
+    }
+
+    /// See proc_pid_maps(5).
+    async fn mapped_with(&self, thread: u32, are_chosen: fn(&str) -> bool) -> HashSet<InodeId> {
         let (tell, outcome) = oneshot::channel();
         let order = move |Whereabouts { device: (major, minor), .. }| {
             let device = format!("{major:02x}:{minor:02x}");
             let file_of = |line: &str| match line.split_ascii_whitespace().collect::<Vec<_>>()[..] {
-                [_, "rw-s", _, on, file, ..] if on == device => file.parse().ok().map(InodeId),
+                [_, rights, _, on, file, ..] if on == device && are_chosen(rights) => {
+                    file.parse().ok().map(InodeId)
+                }
                 _ => None,
             };
             let maps = std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default();

@@ -2,44 +2,63 @@
 
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use sk_protocol::storage::InodeId;
 
-/// Reading it can take milliseconds.
-const ALL_LOCKS: &str = "/proc/locks";
-
-/// The lines about leases on files with this number, in a list of locks: proc_locks(5).
-fn leases_on(file: InodeId, list: impl AsRef<Path>) -> Vec<String> {
-    let (locks, ending) = (std::fs::read_to_string(list), format!(":{} 0 EOF", file.0));
-    let is_its = |line: &&str| line.contains("LEASE") && line.ends_with(&ending);
-    locks.unwrap_or_default().lines().filter(is_its).map(String::from).collect()
+/// The leases that one file had a moment ago.
+pub struct Leases {
+    name: String,
+    lines: Vec<String>,
 }
 
-pub async fn has_write_lease(file: InodeId) -> bool {
-    let look = move || leases_on(file, ALL_LOCKS).iter().any(|line| line.contains("WRITE"));
-    tokio::task::spawn_blocking(look).await.unwrap_or(false)
+/// It sends the file system no request.
+fn look_at(file: &File) -> io::Result<Statx> {
+    Ok(statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?)
 }
 
-/// Copies the descriptor by which the lease is held, unless the process that took the lease has closed it.
-///
-/// Closing the copy waits for the file's write-backs, as the program's own `close` would.
-pub fn borrow_descriptor(mount: &File, file: InodeId) -> io::Result<File> {
-    let identity = |file: &File| {
-        let found = statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        Some(((found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
-    };
-    let borrow_from = |line: String| {
-        let pid = line.split_ascii_whitespace().nth_back(3)?.parse().ok().filter(|&pid| pid > 0)?;
-        let process = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
-        std::fs::read_dir(format!("/proc/{pid}/fdinfo")).ok()?.flatten().find_map(|entry| {
-            leases_on(file, entry.path()).first()?;
-            let number = entry.file_name().to_str()?.parse().ok()?;
-            let copy = pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok()?.into();
-            (identity(&copy)? == (identity(mount)?.0, file.0)).then_some(copy)
+/// What proc_locks(5) calls a file with this number on that one's device.
+fn name_in_lists(neighbour: &Statx, number: u64) -> String {
+    format!("{:02x}:{:02x}:{number}", neighbour.stx_dev_major, neighbour.stx_dev_minor)
+}
+
+fn leases_in(list: impl AsRef<Path>, name: &str) -> Vec<String> {
+    let is_its = |line: &&str| line.contains("LEASE") && line.split(' ').any(|field| field == name);
+    std::fs::read_to_string(list).unwrap_or_default().lines().filter(is_its).map(String::from).collect()
+}
+
+impl Leases {
+    /// It can take milliseconds.
+    pub fn on(mount: &File, file: InodeId) -> io::Result<Self> {
+        let name = name_in_lists(&look_at(mount)?, file.0);
+        Ok(Self { lines: leases_in("/proc/locks", &name), name })
+    }
+
+    /// Whether an `open` for reading would begin to break one.
+    pub fn has_write_lease(&self) -> bool {
+        self.lines.iter().any(|line| line.contains("WRITE"))
+    }
+
+    /// Copies the descriptor by which a lease is held, unless the process that took the lease has closed it.
+    ///
+    /// Closing the copy waits for the file's write-backs, which our caller may be holding up. So call this on a thread that has
+    /// descriptors of its own, and whose end closes them.
+    pub fn borrow_descriptor(&self) -> Option<ManuallyDrop<File>> {
+        self.lines.iter().find_map(|line| {
+            let pid = line.split_ascii_whitespace().nth_back(3)?.parse().ok().filter(|&pid| pid > 0)?;
+            let process = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
+            std::fs::read_dir(format!("/proc/{pid}/fdinfo")).ok()?.flatten().find_map(|entry| {
+                leases_in(entry.path(), &self.name).first()?;
+                let number = entry.file_name().to_str()?.parse().ok()?;
+                let copy = pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok()?;
+                // The process may just have given that number to another file.
+                let copy = ManuallyDrop::new(File::from(copy));
+                let found = look_at(&copy).ok()?;
+                (name_in_lists(&found, found.stx_ino) == self.name).then_some(copy)
+            })
         })
-    };
-    leases_on(file, ALL_LOCKS).into_iter().find_map(borrow_from).ok_or(io::ErrorKind::WouldBlock.into())
+    }
 }

@@ -173,6 +173,9 @@ fn a_store_on_a_login_machine_gives_its_file_a_new_time_at_once_and_only_once() 
     let stores = [
         "m = mapped(name); m[0] = b'x'",
         "m = libc.mmap(None, 1, 3, 1, open(name, O_RDWR), None); c.memset(m, 1, 1)",
+        "m = libc.mmap(None, 1, 3, 1, open(name, O_RDWR), None); c.memset(m, 1, 1); libc.mprotect(c.c_void_p(m), 1, 1)",
+        "f = open(name, O_RDWR); m = mmap.mmap(f, 0); signal.signal(signal.SIGIO, signal.SIG_IGN); \
+         libc.fcntl(f, F_SETLEASE, F_WRLCK); m[0] = 1",
         "child = subprocess.Popen([sys.executable, '-c', 'import mmap; m = mmap.mmap(2, 0); m[0] = 1; input(1)'], \
          stdin=-1, stdout=-1, stderr=open(name, O_RDWR)); child.stdout.read(1)",
     ];
@@ -214,15 +217,17 @@ mod known_issues {
     use super::*;
 
     #[test]
-    fn a_stat_on_a_login_machine_finds_a_store_to_a_mapping_that_is_now_read_only() {
+    fn a_stat_on_a_login_machine_finds_a_store_by_a_descriptor_that_another_process_opened() {
         let rack = Rack::up("");
-        let mut user = mapper(&rack, "files");
-        user.run("f = open('file', O_CREAT | O_RDWR); write(f, b'-'); m = c.c_void_p(libc.mmap(None, 1, 3, 1, f, None))");
+        let [mut opener, mut user] = [(); 2].map(|()| mapper(&rack, "files"));
+        let descriptor = opener.ask("f = open('file', O_CREAT | O_RDWR); write(f, b'-'); f");
+        let (call, pid) = (libc::SYS_pidfd_getfd, opener.ask("getpid()"));
+        user.run(&format!(
+            "f = libc.syscall({call}, pidfd_open({pid}), {descriptor}, 0); m = mmap.mmap(f, 0)"
+        ));
         // Anybody's `sync` can give one of them its time.
-        let times = [1, 2, 3, 4, 5].map(|byte| {
-            let store = format!("libc.mprotect(m, 1, 3); c.memset(m, {byte}, 1); libc.mprotect(m, 1, 1)");
-            user.ask(&format!("utime(f, (0, 0)); {store}; fstat(f).st_mtime_ns"))
-        });
+        let times = [1, 2, 3, 4, 5]
+            .map(|byte| user.ask(&format!("utime(f, (0, 0)); m[0] = {byte}; fstat(f).st_mtime_ns")));
         must_fail_with("old time", || assert!(times.iter().all(|time| time != "0"), "it has its old time"));
     }
 
