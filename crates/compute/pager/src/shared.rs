@@ -3,6 +3,7 @@
 //! The event loops choose victims for them, and nothing else: they can wait for an address space's lock, which `munmap` holds
 //! while it waits for us. The thread that brings a request sees it through if that is quick, and leaves the rest to one of ours.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
@@ -112,10 +113,10 @@ impl Shared {
         SharedLock { job: self.loops.job.clone(), object, indexes }
     }
 
-    /// Passes every changed page of a frozen job's objects on to the write-back.
-    pub fn flush(&self) {
+    /// Passes every changed page of a frozen job's objects on to the write-back. The kernel has none of the `clean` ones.
+    pub fn flush(&self, clean: &BTreeSet<Object>) {
         let job = &self.loops.job;
-        if let Some(last_run) = job.shared.begin_flush() {
+        if let Some(last_run) = job.shared.begin_flush(clean) {
             self.start_once();
             let is_over = || job.signals.is_closed() || job.signals.is_killed();
             job.signals.wait_until(Duration::MAX, || is_over() || job.shared.flush(last_run));

@@ -96,7 +96,11 @@ impl JobFolder {
 
     /// For a frozen job, before [`JobMemory::flush_frozen`], which waits until the memory nodes have the pages.
     pub fn flush(&self) {
-        self.volume.shared.flush();
+        let Volume { shared, files, page_cache, .. } = &*self.volume;
+        // Locked pages must stay in the kernel's cache.
+        let mut clean = shared.objects().locked_objects();
+        clean.retain(|&object| files.inode(object).is_some_and(|ino| page_cache.sync(ino)));
+        shared.flush(&clean);
     }
 
     pub fn has_xattrs(&self) -> bool {

@@ -32,7 +32,7 @@ impl ObjectFiles {
         self.inodes.write().remove(&object);
     }
 
-    fn inode(&self, object: Object) -> Option<INodeNo> {
+    pub fn inode(&self, object: Object) -> Option<INodeNo> {
         self.inodes.read().get(&object).copied()
     }
 }

@@ -38,13 +38,14 @@ impl PageCache {
         Ok(rustix::fs::openat(&self.root, folder.0.to_string(), flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
-    /// Waits for a write that has the file's lock, and then until all of its dirty pages are written back.
-    pub fn sync(&self, ino: INodeNo) {
-        let path = self.directory.join(ino.0.to_string());
+    /// Waits for a write that has the file's lock, and then until all of its dirty pages are written back. Says whether they are.
+    pub fn sync(&self, ino: INodeNo) -> bool {
+        let (path, (tell, outcome)) = (self.directory.join(ino.0.to_string()), std::sync::mpsc::channel());
         // No signal ends this wait, so its thread must not keep the connection open.
-        let sync = move || _ = File::open(path).and_then(|file| file.sync_all());
+        let sync = move || _ = tell.send(File::open(path).and_then(|file| file.sync_all()).is_ok());
         _ = sk_sys::descriptors::spawn_apart("shm-sync", sync).map(|thread| thread.join());
         self.forget_name(ino);
+        outcome.try_recv() == Ok(true)
     }
 
     /// Has the kernel unmap the pages, send us the dirty ones, and drop them all.

@@ -37,6 +37,17 @@ impl Allocations {
         fits
     }
 
+    pub fn save(&self, object: Object) -> Vec<Range<u64>> {
+        self.promised.get(&object).into_iter().flat_map(RangeSet::iter).cloned().collect()
+    }
+
+    pub fn restore(&mut self, object: Object, runs: &[Range<u64>]) {
+        for run in runs.iter().filter(|run| !run.is_empty()) {
+            self.most_unused += run.end - run.start;
+            self.promised.entry(object).or_default().insert(run.clone());
+        }
+    }
+
     pub fn remove(&mut self, object: Object, pages: Range<u64>) {
         if let Some(its) = self.promised.get_mut(&object).filter(|_| !pages.is_empty()) {
             its.remove(pages);

@@ -23,8 +23,13 @@ impl SharedFiles {
                 tree.inode(ino).map(|it| (it.attributes.mtime, it.attributes.ctime) = times)
             });
         }
+        let mut inodes = self.0.with_tree(|tree| tree.save());
+        for inode in &mut inodes {
+            inode.allocated =
+                inode.object.map_or(Vec::new(), |it| self.0.allocations.lock().save(Object(it)));
+        }
         SharedTree {
-            inodes: self.0.with_tree(|tree| tree.save()),
+            inodes,
             inodes_made: self.0.inodes.load(Relaxed),
             objects_made: self.0.shared.objects().made(),
         }
@@ -34,8 +39,9 @@ impl SharedFiles {
     pub fn restore(&self, SharedTree { inodes, inodes_made, objects_made }: SharedTree) {
         self.0.inodes.store(inodes_made, Relaxed);
         (0..objects_made).for_each(|_| _ = self.0.shared.objects().create());
-        for (object, number) in inodes.iter().filter_map(|inode| Some((inode.object?, inode.number))) {
-            self.0.files.add(Object(object), INodeNo(number));
+        for (object, inode) in inodes.iter().filter_map(|inode| Some((Object(inode.object?), inode))) {
+            self.0.files.add(object, INodeNo(inode.number));
+            self.0.allocations.lock().restore(object, &inode.allocated);
         }
         self.0.with_tree(|tree| tree.restore(inodes));
     }

@@ -54,7 +54,7 @@ impl Throttle {
             }
             let written = files.replace(BTreeSet::new());
             drop(files);
-            written.into_iter().flatten().for_each(|ino| self.page_cache.sync(ino));
+            written.into_iter().flatten().for_each(|ino| _ = self.page_cache.sync(ino));
         }
     }
 

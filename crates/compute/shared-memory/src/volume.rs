@@ -44,7 +44,7 @@ pub struct Volume {
     pub touches: Mutex<Touches>,
     pub stand_ins: StandIns,
     tree: Mutex<Tree>,
-    allocations: Mutex<Allocations>,
+    pub allocations: Mutex<Allocations>,
     names: Account,
     pub inodes: AtomicU64,
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use sk_manifest::{AddressSpace, InodeIndex, Manifest, PagerState, Reader, Writer};
+use sk_manifest::{AddressSpace, InodeIndex, Manifest, PagerState, Reader, SharedTree, Writer};
 use sk_pager::{JobMemory, Space};
 use sk_shared_memory::SharedFiles;
 use sk_sys::agent::Agent;
@@ -49,10 +49,10 @@ impl Description {
     }
 
     /// The job must have stayed frozen since it was described, and have been flushed since.
-    pub fn write(&self, memory: &JobMemory, shared_files: &SharedFiles, mut to: Writer) -> io::Result<()> {
+    pub fn write(&self, memory: &JobMemory, shared_tree: &SharedTree, mut to: Writer) -> io::Result<()> {
         to.write(&memory.state())?;
         to.write(&self.manifest)?;
-        to.write(&shared_files.save())?;
+        to.write(shared_tree)?;
         memory.save_shared_table(&mut to)?;
         for (process, (agent, space)) in self.manifest.live_processes().zip(&self.spaces) {
             let contents = agent.open_proc("mem")?;

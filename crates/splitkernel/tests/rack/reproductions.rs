@@ -117,6 +117,16 @@ fn a_step_goes_on_when_only_one_task_reads_its_input() {
 }
 
 #[test]
+fn a_move_keeps_the_room_that_was_allocated_in_dev_shm() {
+    assert_holds("move_forgets_room_that_was_allocated_in_dev_shm");
+}
+
+#[test]
+fn a_checkpoint_leaves_locked_shared_memory_on_its_node() {
+    assert_holds("checkpoint_evicts_locked_shared_memory");
+}
+
+#[test]
 fn a_job_knows_when_its_time_is_up() {
     assert_holds("slurms_variables_for_time_and_tasks_are_unset");
 }

@@ -4,7 +4,7 @@
 A job allocates most of its /dev/shm by `posix_fallocate`, and later asks for as much again, with /tmp as its fallback.
 That gives ENOSPC, unless the job has been moved: the first file then has no blocks, the same room is promised again,
 and the job is killed as it fills both files. Suspensions and resumes do the same.
-Cause: `Volume::allocations` (compute/shared-memory/src/volume.rs) is not among what tree/saved.rs saves.
+Cause: `Volume::allocations` (compute/shared-memory/src/volume.rs) was not among what tree/saved.rs saves.
 Right: the job falls back, and completes. CONTROL=1 leaves the move out."""
 
 import json

@@ -243,15 +243,15 @@ impl SharedObjects {
         !runs.is_empty()
     }
 
-    /// Has the kernel hand over its dirty pages of every object, and drop the rest. Give the result to
-    /// [`flush`](Self::flush). Gives nothing if no page was ever asked for.
-    pub fn begin_flush(&self) -> Option<u64> {
+    /// Has the kernel hand over its dirty pages of every object that is not `clean` there, and drop the rest. Give the result
+    /// to [`flush`](Self::flush). Gives nothing if no page was ever asked for.
+    pub fn begin_flush(&self, clean: &BTreeSet<Object>) -> Option<u64> {
         if self.asked_pages.load(Relaxed) == 0 {
             return None;
         }
         let last_run = self.state.with(|State { objects, removed, held, .. }| {
             let removed: BTreeSet<_> = removed.iter().collect();
-            let objects = (0..*objects).map(Object).filter(|object| !removed.contains(object));
+            let objects = (0..*objects).map(Object).filter(|it| !removed.contains(it) && !clean.contains(it));
             let runs = objects.map(|object| Run { object, indexes: 0..Object::MOST_PAGES });
             // As for a hole, the pages' records stay as they are, and no room is freed.
             runs.fold(0, |_, run| held.invalidations.push(Purpose::Hole, run))
@@ -312,6 +312,11 @@ impl SharedObjects {
 
     pub fn unlock(&self, object: Object, indexes: &Range<u64>) {
         object.runs(indexes).for_each(|run| crate::control::unpin(&self.cache, SHARED_SPACE, &run));
+    }
+
+    pub fn locked_objects(&self) -> BTreeSet<Object> {
+        let pins = self.cache.shards.with_all(|all| all.spaces.get(&SHARED_SPACE).map(|it| it.pins.clone()));
+        pins.into_iter().flatten().flat_map(Object::within).map(|(object, _)| object).collect()
     }
 
     /// How many of the pages with these indexes only the memory nodes have.

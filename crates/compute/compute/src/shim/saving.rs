@@ -72,7 +72,11 @@ pub fn write(
         let flushed = began.elapsed();
         // It has the digest key, which the job must not learn.
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        description.write(memory, &shared_memory.files(), Writer::new(file.try_clone()?)?)?;
+        description.write(
+            memory,
+            &shared_memory.files().save().reduced_for_rack(version),
+            Writer::new(file.try_clone()?)?,
+        )?;
         file.sync_all()?;
         let inheritance = memory.pages().inheritance().context("it has lost its memory")?;
         fs::write(inheritance_path(path), codec::encode(&inheritance))?;

@@ -69,6 +69,7 @@ impl Inode {
             link_target: self.link_target.clone(),
             seals: self.seals.bits(),
             xattrs: self.xattrs.clone().into_iter().collect(),
+            allocated: Vec::new(),
             object: self.object.map(|object| object.0),
             entries: self.entries.iter().map(|(name, (ino, place))| (name.clone(), ino.0, *place)).collect(),
         }
@@ -87,6 +88,7 @@ impl Inode {
             xattrs,
             object,
             entries,
+            allocated: _,
         } = saved;
         let kind =
             KINDS.iter().find(|it| it.1 == mode & libc::S_IFMT).map_or(FileType::RegularFile, |it| it.0);
