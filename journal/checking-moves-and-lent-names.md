@@ -61,3 +61,4 @@ Some 1,700 threads were runnable on the job's one CPU, and about three ended eac
 On plain Linux the same program took 5 to 9 s in six runs, so the rack makes that worse. We do not know which change did, or whether the earlier build was only lucky.
 
 The test's program now sets that interval to 1 s, and its bound on requests is as it was. So the test no longer shows the convoy, which is not fixed.
+A later try to give it a test of its own failed. The same 2,000 waiters, with the default interval and joined before the exit, ended in 2.4 and 5.6 s on a crowded host, and in 0.4 and 0.6 s natively.

@@ -40,3 +40,17 @@ Of 180, six failed in the first run, and are now run only without freezes:
 - One waits for robust mutexes to be evicted, which [every resume](bugs/exit-stop-missed.md) fetches again.
 - A seventh failed later for the same reason: it waits to see a futex word evicted, which its waiter reads again at every thaw. So did an eighth, which evicts robust mutexes and timed out on a busy host.
 - Three ran out of time, with about twice as much work as the machine had CPUs. Two of them were run again and watched, and made steady progress. One of those ran at a third of its speed without freezes.
+
+## Two promises that stay out of those runs
+
+`children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting` and `reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted` were put back, came near their time limits, and were taken out again.
+We suspected that load control held their threads back. These runs, in seconds, had two CPUs each on a host with four to five times more work than CPUs:
+
+| | No freezes | Freezes | Freezes, and no load control | Moves |
+|---|---|---|---|---|
+| The children | 15 | 16, 27, 28, 28, 43 | 15, 17, 19, 20, 23 | 50 |
+| The reader | 17 | 37, 38, 39, 40 | 25, 27, 28, 29 | 29 |
+
+So load control costs about a third, but it is not why they run out of time. With three more racks on their CPUs, and an unoptimised build that logged each quantum, the children took 54, 66 and 92 s with no freezes,
+and had 0.4 s of quanta in all. The reader took 107 s, of which 20 were a quantum. Each fetches over a gigabyte, and the reader writes back 2.7 GB, so their time follows the CPU time that their rack gets.
+We found no stall to mend. Only faster paging on crowded CPUs would let them back in.

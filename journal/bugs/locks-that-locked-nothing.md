@@ -14,4 +14,4 @@ At first each process could take half. An independent test of the fix, by a mode
 **Cost.** Those pages stay on the compute node.
 
 **Still open.** `mlockall`, and `MAP_LOCKED` beyond that bound, succeed and lock nothing. For a process that is larger than its cache there are only three answers. Locking breaks the cache's bound, by up to the whole job, which its node may not hold.
-Failing breaks programs that run today, such as servers that exit if `mlockall` fails. We keep the third, which costs only time. `a_process_that_has_locked_all_its_memory_keeps_it_on_its_node` is expected to fail.
+Failing breaks programs that run today, such as servers that exit if `mlockall` fails, and which the manual of 547c64a2 told that it succeeds. We keep the third, which costs only time. `a_process_that_has_locked_all_its_memory_keeps_it_on_its_node` is expected to fail.

@@ -26,6 +26,9 @@
 **What remains.**
 
 - A socket's timeout counts from the first interruption. The kernel keeps the time that is left only on the thread's stack, so we would have to stop at every `read` and `write` to know it. The call is late, but its result is right.
+  That time is a local variable (`timeo` in `unix_stream_read_generic`, `net/unix/af_unix.c`), which is dropped with `EINTR`. We tried the scheduler's record of when the thread last ran, `se.exec_start` in `/proc/PID/sched`.
+  It is on a clock of each CPU's own: on three CPUs of one virtual machine it was 197, 212 and 216 s behind the monotonic clock. Sampling a thread's count of sleeps cannot tell a call that has waited long from the next one,
+  if that is interrupted before it sleeps. It would so end some waits early, which is worse.
 - No call announces a signal from a terminal, `O_ASYNC`, urgent data or a parent's death. Only [watching every process with threads](another-thread-takes-the-signal.md) would cover those, at 120 µs a call.
 - `SIGCONT` wakes every traced thread, whatever it blocks (`prepare_signal` in `kernel/signal.c`), so it still ends a message with credentials early.
 - Under a program's own filter that forbids `poll`, a `recv` with `MSG_WAITALL` still fails at a reset in place of giving its first part. If we kept that error back, another thread would take the stream for whole.
