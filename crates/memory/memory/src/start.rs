@@ -29,6 +29,9 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         context.name
     );
     let disk = open_disk(&context, capacity.0)?;
+    if disk.is_none() {
+        sk_sys::spill_claim::SpillClaim::withdraw(context.data_dir());
+    }
     let budget = Budget::new(capacity.0, disk.as_ref().map_or(0, |disk| disk.size_bytes));
     sk_sys::heap::map_blocks_from(budget.largest_kept_block_bytes);
     let pool =
@@ -72,13 +75,13 @@ fn neighbours(context: &NodeContext, role: Role) -> impl Iterator<Item = &NodeCo
 /// A node does without a disk that cannot serve, unless the rack's file counts on one.
 fn open_disk(context: &NodeContext, capacity_bytes: u64) -> anyhow::Result<Option<Arc<Disk>>> {
     let (size, folder) = (context.config.spill, context.data_dir());
-    let sharers = neighbours(context, Role::Memory).count();
+    let others = neighbours(context, Role::Memory).filter(|node| node.address != context.node().address);
+    let other_folders: Vec<_> = others.map(|node| &*node.data_dir).collect();
     let size_bytes = size.map(|size| size.0.min(Budget::spill_bytes_max(capacity_bytes)));
-    sk_sys::spill_claim::SpillClaim::withdraw(folder);
     if size_bytes == Some(0) {
         return Ok(None);
     }
-    match Disk::open(folder, size_bytes, capacity_bytes, sharers.max(1) as u64) {
+    match Disk::open(folder, size_bytes, capacity_bytes, &other_folders) {
         Ok(disk) => Ok(Some(Arc::new(disk))),
         Err(error) if size.is_none() => {
             tracing::warn!(%error, "cannot spill pages to {}, so both copies stay in DRAM", folder.display());

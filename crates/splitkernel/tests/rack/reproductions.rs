@@ -107,6 +107,16 @@ fn a_step_never_runs_in_two_images() {
 }
 
 #[test]
+fn a_restarted_memory_node_keeps_its_spill_room() {
+    assert_holds("rolling_restart_shrinks_the_spill_room");
+}
+
+#[test]
+fn files_leave_an_added_memory_node_its_spill_room() {
+    assert_holds("files_take_an_added_memory_nodes_spill_room");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

@@ -7,6 +7,7 @@
 
 mod leader;
 mod names;
+mod rack_file;
 mod service;
 mod start;
 mod status;

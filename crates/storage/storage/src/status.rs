@@ -17,6 +17,7 @@ use sk_transport::{Endpoint, NodeContext, RevocationSource};
 
 use crate::leader::Replica;
 use crate::names::Names;
+use crate::rack_file::RackFile;
 use crate::upkeep::LocalDisk;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -46,7 +47,7 @@ pub async fn report_to_manager(
         failure = stay_a_member(&membership) => failure?,
         () = follow_view(replica, &membership) => {}
         () = own_up_to_sickness(local, replica, &membership) => {}
-        () = keep_measuring(local, replica) => {}
+        () = keep_measuring(local, replica, RackFile::of(context)) => {}
         () = keep_reporting(&context.endpoint, local, replica, &membership) => {}
     }
     Ok(membership)
@@ -86,7 +87,7 @@ async fn follow_view(replica: &Replica, membership: &Membership) {
 }
 
 /// Tells the names group how much room this disk has, more finely the less that is.
-async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
+async fn keep_measuring(local: &LocalDisk, replica: &Replica, mut rack_file: RackFile) {
     let space = &local.store.space;
     let mut reported = None::<(Receipt, Room, Instant)>;
     loop {
@@ -94,7 +95,7 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica) {
             space.set_names_bytes(replica.group.read_local(Names::bytes));
         }
         space.set_names_file_bytes(replica.group.disk_bytes());
-        space.measure_neighbours(&replica.config);
+        space.measure_neighbours(rack_file.latest());
         let has_version_14 = replica.view.borrow().as_ref().is_some_and(|view| view.version >= Version(14));
         let group = replica.group.status();
         let room = Room {

@@ -37,12 +37,13 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Without a size, it takes no more than its part of half the free room, of which `sharers` want one.
+    /// Without a size, it takes its part of half the free room, of which it and the nodes with `other_folders` want one each.
+    /// It keeps a larger claim from before a restart, as far as that still fits, since admitted jobs count on it.
     pub fn open(
         folder: &Path,
         size_bytes: Option<u64>,
         capacity_bytes: u64,
-        sharers: u64,
+        other_folders: &[&Path],
     ) -> io::Result<Self> {
         if rustix::fs::statfs(folder)?.f_type as u64 == TMPFS_MAGIC {
             return Err(io::Error::other("it is in RAM"));
@@ -53,12 +54,16 @@ impl Disk {
         let opened = rustix::fs::open(&path, flags, Mode::RUSR | Mode::WUSR);
         let _ = std::fs::remove_file(&path);
         let file = File::from(opened?);
-        let share = free_bytes(&file)? / 2 / sharers / MIB * MIB;
+        let (free, device) = (free_bytes(&file)?, file.metadata()?.dev());
+        let share = free / 2 / (1 + other_folders.len() as u64) / MIB * MIB;
+        let here = other_folders.iter().filter(|other| other.metadata().is_ok_and(|it| it.dev() == device));
+        let unclaimed = here.map(|other| SpillClaim::read(other)).fold(free, u64::saturating_sub);
+        let kept = SpillClaim::read(folder).min(unclaimed) / MIB * MIB;
         let usual_bytes =
             capacity_bytes.saturating_mul(USUAL_TIMES_CAPACITY).min(Budget::spill_bytes_max(capacity_bytes));
-        let size_bytes = size_bytes.unwrap_or(share.min(usual_bytes));
+        let size_bytes = size_bytes.unwrap_or(share.max(kept).min(usual_bytes));
         // Even a `spill` that is too large for the disk leaves a quarter of it to files.
-        let claim = SpillClaim::create(folder, size_bytes.min(share / 2 * 3))?;
+        let claim = SpillClaim::create(folder, size_bytes.min(kept.max(share / 2 * 3)))?;
         let disk =
             Self { file, size_bytes, claim, usable_bytes: AtomicU64::new(0), health: Mutex::default() };
         disk.measure();
