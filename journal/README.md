@@ -180,6 +180,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [resumed-during-a-repair](bugs/resumed-during-a-repair.md): a job that resumed as a repair ended lost pages with the next failure
 - [move-changed-unread-bytes](bugs/move-changed-unread-bytes.md): a move lost spliced or received bytes and joined packets, and a suspension doubled those in a FIFO
 - [recover-ignored-the-archive](bugs/recover-ignored-the-archive.md): `recover` lost the ends of jobs, and ran completed and cancelled jobs again
+- [recover-missed-a-rerun](bugs/recover-missed-a-rerun.md): `recover` turned the success of a task that was run again into a failure
+- [stopping-job-ran-after-recover](bugs/stopping-job-ran-after-recover.md): a job that was being cancelled ran again after `recover`
 - [open-mode-of-a-step](bugs/open-mode-of-a-step.md): `srun -o` emptied a file that it was to append to, and appended to one that it was to empty
 - [log-of-a-running-job-expired](bugs/log-of-a-running-job-expired.md): a requeued job's first log expired while the job ran
 - [deleted-snapshot-lists-as-empty](bugs/deleted-snapshot-lists-as-empty.md): an open folder of a deleted snapshot gave no names and no error
@@ -496,6 +498,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [a-writer-waited-for-a-silent-disk](bugs/a-writer-waited-for-a-silent-disk.md): on a well-filled rack, a silent storage node stalled a writer for 35 s
 - [rolling-snapshots-kept-dead-bytes](bugs/rolling-snapshots-kept-dead-bytes.md): a schedule of snapshots stopped compaction
 - [files-took-the-spill-room](bugs/files-took-the-spill-room.md): files took the room that admitted jobs counted on
+- [restart-shrank-the-spill-room](bugs/restart-shrank-the-spill-room.md): a restarted memory node came back with half its spill room
+- [added-nodes-spill-room](bugs/added-nodes-spill-room.md): files took the spill room of memory nodes that were added later
 - [a-replica-outgrew-its-disk](bugs/a-replica-outgrew-its-disk.md): a replica whose files had filled its disk waited for good
 - [locks-were-refused-without-room-for-names](bugs/locks-were-refused-without-room-for-names.md): with no room for names, every new lock gave `ENOSPC`
 - [overwriting-gave-edquot](bugs/overwriting-gave-edquot.md): overwriting short records near a quota gave `EDQUOT`

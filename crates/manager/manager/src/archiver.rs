@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::monitor::replica_id;
 use crate::monitor::{Appends, Monitor};
-use crate::state::{Command, RackState};
+use crate::state::{Command, ROOT, RackState};
 use sk_protocol::ids::Role;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,13 +54,20 @@ impl Monitor {
 
     /// Call it before anybody is told of these jobs. `recover` may go on from the disk of a replica that lags, and would run
     /// a batch job again unless the archive has its end. A job that has failed with its node fails in that case too.
-    pub async fn await_third_copies(&self, jobs: Vec<JobId>) {
+    /// If they `are_cancelled`, the archive is also told of those that have yet to stop.
+    pub async fn await_third_copies(&self, jobs: Vec<JobId>, are_cancelled: bool) {
         let lacks_one = |RackState { queue, .. }: &RackState| {
             let mut unarchived =
                 jobs.iter().filter(|id| queue.unarchived().jobs.contains(id)).map(|id| &queue.jobs[id]);
             unarchived.any(|job| queue.spec_of(job).batch.is_some() && job.state != JobState::NodeFail)
         };
         let archived = async {
+            if are_cancelled && !self.appends.is_stalled.load(Ordering::SeqCst) {
+                let records = self.read(|state| state.records_of_cancellations(&jobs));
+                if !records.is_empty() && self.append_to_archive(records).await.is_err() {
+                    return;
+                }
+            }
             loop {
                 let finished = self.appends.finished.notified();
                 if self.appends.is_stalled.load(Ordering::SeqCst) || !self.read(lacks_one) {
@@ -103,9 +110,18 @@ impl Monitor {
             let found =
                 self.archive.find(&RecordFilter { jobs: jobs.into(), ..RecordFilter::default() }).await?;
             removed_until = removed_until.max(found.removed_until);
-            let records = found.attempts.into_iter().map(|archived| archived.job).collect();
+            let records: Vec<_> = found.attempts.into_iter().map(|archived| archived.job).collect();
+            // These come first, since no task can be requeued once the others' ends have finished its array.
+            for attempt in self.read(|state| state.queue.reruns_among(&records)) {
+                self.propose(Command::RequeueEnded { attempt, uid: ROOT, is_held: false }).await?;
+            }
             for ends in self.read(|state| state.queue.news_among(records)).chunks(ENDS_PER_ENTRY) {
                 self.propose(Command::AdoptEnds(ends.into())).await?;
+            }
+            for stopping in found.stopping.iter().rev() {
+                if let Some(cancel) = self.read(|state| state.queue.lost_cancellation(&stopping.job)) {
+                    self.propose(cancel).await?;
+                }
             }
         }
         self.propose(Command::EndsAdopted { epoch, unrecorded_until: removed_until.unwrap_or_default() })

@@ -309,7 +309,26 @@ impl RackState {
     /// As many of the unarchived attempts as fit in one segment.
     pub fn records_to_archive(&self) -> Vec<Record> {
         let last = self.queue.unarchived().jobs.iter().filter_map(|&id| self.job(id, ROOT).ok());
-        let records = self.earlier_attempts(Bound::Unbounded, ROOT).chain(last).map(|job| {
+        self.segment_of(self.earlier_attempts(Bound::Unbounded, ROOT).chain(last))
+    }
+
+    /// For those of the batch jobs that are cancelled but have yet to stop. Older builds would take these for ends.
+    pub fn records_of_cancellations(&self, jobs: &[JobId]) -> Vec<Record> {
+        let is_stopping = |job: &Job| {
+            let stop = job.stop.as_ref().map(|stop| (stop.state, stop.requeue));
+            let ending = job.start.as_ref().and_then(|start| start.ending.as_ref());
+            let fate = stop.or(ending.map(|ending| (ending.outcome.state, ending.requeue)));
+            fate == Some((JobState::Cancelled, false)) && self.queue.spec_of(job).batch.is_some()
+        };
+        let stopping = jobs
+            .iter()
+            .filter(|id| self.queue.is_strict() && self.queue.jobs.get(id).is_some_and(is_stopping));
+        let records = self.segment_of(stopping.filter_map(|&id| self.job(id, ROOT).ok()));
+        records.into_iter().map(|record| Record { may_have_log: false, ..record }).collect()
+    }
+
+    fn segment_of(&self, attempts: impl Iterator<Item = JobInfo>) -> Vec<Record> {
+        let records = attempts.map(|job| {
             let submission = self.queue.jobs[&job.attempt.job].submission;
             Record::new(&job, self.queue.submissions[&submission].tasks as u32)
         });

@@ -273,6 +273,44 @@ fn jobs_that_end_while_a_manager_is_away_keep_their_ends_when_the_rack_goes_on_f
     assert_eq!(rack.cli(&format!("logs {unknown}")).succeeded(), "the result\n");
 }
 
+#[test]
+fn a_task_that_was_run_again_while_a_manager_was_away_keeps_its_latest_end() {
+    let rack = Rack::up("--compute 2");
+    let script =
+        "[ $SLURM_ARRAY_TASK_ID = 1 ] || until [ -e /rack/go ]; do sleep 0.1; done; [ -e /rack/mended ]";
+    let array = crate::batch::submit(&rack, "--mem 64M -a 1-2", script);
+    let states = || rack.cli(&format!("sacct -nPD -o State -j {array}_1")).succeeded();
+    wait_until("the task has failed", || states() == "FAILED\n");
+    await_manager_2(&rack);
+    rack.kill("manager-2");
+    rack.wait_for_state("manager-2", "down");
+    rack.shell("", "touch /rack/mended");
+    rack.cli(&format!("scontrol requeue {array}_1")).succeeded();
+    rack.shell("", "touch /rack/go");
+    rack.cli(&format!("wait {array}")).succeeded();
+    go_on_from_the_disk_of_manager_2(&rack);
+
+    rack.cli(&format!("wait {array}")).succeeded();
+    assert_eq!(states().lines().last(), Some("COMPLETED"));
+}
+
+#[test]
+fn a_job_that_is_still_stopping_stays_cancelled_when_the_rack_goes_on_from_a_manager_that_was_away() {
+    let rack = Rack::up("--compute 2");
+    let script = "trap '' TERM; echo ran >> /rack/runs; sleep 300";
+    let job = crate::batch::submit(&rack, "--mem 64M --requeue", script);
+    wait_until("the job runs", || rack.files().join("runs").exists());
+    await_manager_2(&rack);
+    rack.kill("manager-2");
+    rack.wait_for_state("manager-2", "down");
+    rack.cli(&format!("scancel {job}")).succeeded();
+    go_on_from_the_disk_of_manager_2(&rack);
+
+    let states = || rack.cli(&format!("sacct -nPD -o State -j {job}")).succeeded();
+    wait_until("the attempt has ended", || !["RUNNING\n", "COMPLETING\n"].contains(&&*states()));
+    assert_eq!(states(), "CANCELLED\n");
+}
+
 /// `after_its_end` is given the job that has run, before the managers forget that.
 fn check_that_a_lost_start_is_not_repeated(
     rack: &Rack,

@@ -47,6 +47,8 @@ pub struct Archived {
 pub struct Found {
     /// Each once, in the order of their ids.
     pub attempts: Vec<Archived>,
+    /// Those that were cancelled while a manager lagged, and whose ends have no record.
+    pub stopping: Vec<Archived>,
     /// Records of attempts that ended up to this moment may have expired, or been lost.
     pub missing_until: Option<Timestamp>,
     /// The same, for those that were lost.
@@ -147,6 +149,7 @@ impl ArchiveClient {
                     (identity(it), std::cmp::Reverse((it.job.ended, it.job.was_requeued)))
                 });
                 found.attempts.dedup_by_key(|it| identity(it));
+                found.stopping = found.attempts.extract_if(.., |it| !it.job.state.has_ended()).collect();
                 return Ok(Found { missing_until, lost_until, removed_until, ..found });
             }
         }

@@ -22,7 +22,9 @@ impl RackFile {
         if let Ok(text) = std::fs::read_to_string(self.rack_dir.join("rack.toml"))
             && text != self.text
         {
-            if let Some(mut config) = toml::from_str::<RackConfig>(&text).ok().filter(|it| !it.nodes.is_empty()) {
+            if let Some(mut config) =
+                toml::from_str::<RackConfig>(&text).ok().filter(|it| !it.nodes.is_empty())
+            {
                 config.nodes.values_mut().for_each(|node| node.data_dir = self.rack_dir.join(&node.data_dir));
                 self.config = Arc::new(config);
             }

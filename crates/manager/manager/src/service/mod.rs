@@ -83,13 +83,13 @@ impl Monitor {
             let status = self.group.status();
             Response::NotLeader { leader: status.leader, reason: status.waiting }
         });
-        self.await_third_copies(match &response {
+        let told_of = match &response {
             Response::Done => cancelled,
             Response::Job(job) => vec![job.attempt.job],
             Response::Jobs { jobs, .. } => jobs.iter().map(|job| job.attempt.job).collect(),
             _ => Vec::new(),
-        })
-        .await;
+        };
+        self.await_third_copies(told_of, matches!(response, Response::Done)).await;
         response
     }
 

@@ -3,12 +3,16 @@
 //! The lost part of the log may have ended or cancelled any job that this state takes to be queued or running. So until
 //! the archive has been read, no job starts, and none is ended for the loss of its node or its checkpoint.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{JobInfo, JobState, Outcome, TimeSuspended, Timestamp};
 use sk_protocol::sharing::{HeldBy, JobChange};
 
+use super::Command;
 use super::queue::Queue;
+use super::stopping::cancelled_by;
 use super::stored::{Doubt, OtherNode, Share, Start};
 
 /// A job's latest attempt, as the archive has it.
@@ -47,6 +51,22 @@ impl Queue {
             })
         };
         records.into_iter().filter(|record| record.state.has_ended()).filter_map(end_of).collect()
+    }
+
+    /// The last attempts of the tasks that have ended here, and that these records show to have been requeued afterwards.
+    pub(crate) fn reruns_among(&self, records: &[JobInfo]) -> BTreeSet<AttemptId> {
+        let rerun = |record: &JobInfo| {
+            let job = self.jobs.get(&record.attempt.job).filter(|job| job.state.has_ended())?;
+            let latest = record.attempt.attempt + u32::from(record.was_requeued);
+            (job.attempt < latest).then_some(AttemptId { attempt: job.attempt, ..record.attempt })
+        };
+        records.iter().filter_map(rerun).collect()
+    }
+
+    /// The command that cancels again a job which the archive shows to have been stopping.
+    pub(crate) fn lost_cancellation(&self, record: &JobInfo) -> Option<Command> {
+        let uid = if record.reason == Some(cancelled_by(record.uid)) { record.uid } else { super::ROOT };
+        self.awaits_end_of(record.attempt).then_some(Command::CancelTask { job: record.attempt.job, uid })
     }
 
     fn awaits_end_of(&self, attempt: AttemptId) -> bool {

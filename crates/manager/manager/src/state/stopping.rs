@@ -30,7 +30,7 @@ impl Queue {
 
     pub(super) fn cancel_task(&mut self, now: Timestamp, id: JobId, uid: u32) -> Result<(), String> {
         self.find(id, uid)?;
-        let reason = format!("it was cancelled by user {uid}");
+        let reason = cancelled_by(uid);
         match self.jobs[&id].state {
             JobState::Pending => self.finish(now, id, Outcome::killed(JobState::Cancelled, reason)),
             _ => self.stop_for_good(id, &reason, false),
@@ -153,4 +153,8 @@ impl Queue {
         self.touched.nodes.push(start.node.name);
         Some(stop)
     }
+}
+
+pub(super) fn cancelled_by(uid: u32) -> String {
+    format!("it was cancelled by user {uid}")
 }
