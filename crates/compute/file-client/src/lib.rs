@@ -32,7 +32,7 @@ pub use sk_fuse::detach_dead_mounts;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::User;
-use sk_protocol::storage::{FileError, FileKind, InodeId, SessionHolder, scratch_name};
+use sk_protocol::storage::{DiskUsage, FileError, FileKind, InodeId, SessionHolder, scratch_name};
 use sk_storage_client::{Session, StorageClient};
 
 pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint, PrintedFile};
@@ -152,6 +152,16 @@ impl FileClient {
     /// the loss. Their locks are free, and this client was not yet fenced at some time after the call.
     pub async fn publish(&self) -> Result<(), FileError> {
         self.0.files.publish().await
+    }
+
+    /// What the user owns, and may own.
+    pub async fn usage_of(&self, uid: u32) -> Result<DiskUsage, FileError> {
+        self.0.session.usage_of(uid).await
+    }
+
+    /// As this node last heard, which may be a second ago.
+    pub fn is_near_quota(&self, uid: u32) -> bool {
+        self.0.session.is_near_quota(uid)
     }
 
     /// Reads from a file in [`Mounts::logs`], without a mount. Gives its owner too, or `None` if it is absent.

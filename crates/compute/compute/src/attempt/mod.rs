@@ -27,6 +27,8 @@ const MANAGER_TIMEOUT: Duration = Duration::from_millis(250);
 /// Within this the job's children have been killed, or else their nodes fenced.
 const CHILDREN_TIMEOUT: Duration = Duration::from_secs(5);
 const RETURN_POLL_PERIOD: Duration = Duration::from_millis(5);
+/// Logs are made in spite of a quota on files, so that a job can delete some. But they outlive their jobs.
+const FILES_BEYOND_QUOTA_MAX: u64 = 4096;
 
 pub struct Attempt {
     pub monitor: Arc<Monitor>,
@@ -56,7 +58,11 @@ impl Attempt {
                 if self.may_have_run {
                     self.stop_if_it_has_run().await;
                 }
-                self.begin().await.map(|()| (batch.program.clone(), Wiring::Batch))
+                let begun = async {
+                    self.begin().await?;
+                    self.check_quota_for_log().await
+                };
+                begun.await.map(|()| (batch.program.clone(), Wiring::Batch))
             }
             None => self.attach(attached, outcome_for_run).await,
         };
@@ -185,6 +191,27 @@ impl Attempt {
             Ok(()) = leave => {}
         }
         self.start_clock();
+        Ok(())
+    }
+
+    async fn check_quota_for_log(&self) -> anyhow::Result<()> {
+        let (files, uid) = (&self.monitor.files, self.job.node.user.uid);
+        if !files.is_near_quota(uid) {
+            return Ok(());
+        }
+        let usage = tokio::select! {
+            biased;
+            stop = self.job.stopped() => anyhow::bail!(stop.reason),
+            usage = files.usage_of(uid) => usage,
+        };
+        // Whatever has failed the question will keep the log from being made.
+        let Ok(usage) = usage else { return Ok(()) };
+        let excess = usage.quota.files.map_or(0, |most| usage.files.saturating_sub(most));
+        anyhow::ensure!(
+            excess < FILES_BEYOND_QUOTA_MAX,
+            "its log does not fit, since its user is {excess} files over the disk quota; remove logs with \
+             `splitkernel logs --remove`, or other files with `splitkernel run`"
+        );
         Ok(())
     }
 

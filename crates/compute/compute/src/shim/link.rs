@@ -17,7 +17,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::messages::{Admission, Answer, FreezerOrder, FromShim, Notice, Question, Saved, Status, ToShim};
+use super::messages::{
+    Admission, Allowance, Answer, FreezerOrder, FromShim, Notice, Question, Saved, Status, ToShim,
+};
 use crate::control;
 
 const OUTBOX_MESSAGES: usize = 16;
@@ -94,9 +96,9 @@ impl Shim {
     pub async fn save(
         &self,
         path: PathBuf,
-        with_spare_files: bool,
+        spare_files: Option<Allowance>,
     ) -> anyhow::Result<Result<Saved, Refusal>> {
-        match self.ask(Question::Freezer(FreezerOrder::Save { path, with_spare_files })).await? {
+        match self.ask(Question::Freezer(FreezerOrder::Save { path, spare_files })).await? {
             Answer::Saved(outcome) => Ok(outcome),
             _ => bail!(DIED),
         }

@@ -14,7 +14,7 @@ use sk_protocol::version::Version;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Description, Hold, Supervisor};
 
-use super::messages::{Saved, Source};
+use super::messages::{Allowance, Saved, Source};
 use super::{holdings, spare_files};
 use crate::sandbox::in_image;
 
@@ -55,7 +55,7 @@ pub fn write(
     shared_memory: &JobFolder,
     path: &Path,
     version: Version,
-    with_spare_files: bool,
+    spare_files: Option<Allowance>,
 ) -> Result<Saved, Refusal> {
     let began = Instant::now();
     description.manifest.container_image = super::container_image::inode_number()?;
@@ -64,8 +64,8 @@ pub fn write(
     description.manifest.reduce_for_rack(version)?;
     let tie_to_node = holdings::tie_to_node(&description.manifest);
     let work = || {
-        if with_spare_files && tie_to_node.is_none() {
-            spare_files::save(&description, path)?;
+        if let Some(allowance) = spare_files.filter(|_| tie_to_node.is_none()) {
+            spare_files::save(&description, path, allowance)?;
         }
         shared_memory.flush();
         memory.flush_frozen()?;

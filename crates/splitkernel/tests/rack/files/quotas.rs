@@ -245,3 +245,44 @@ fn a_refused_append_fails_no_overwrite_through_another_descriptor() {
     }
     assert_eq!([appender.ask("close(log)"), job.ask("close(log)")], ["EDQUOT", "None"]);
 }
+
+#[test]
+fn logs_take_no_user_far_beyond_a_quota_on_files() {
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    user.shell("mkdir /rack/all/many; cd /rack/all/many; seq 4100 | xargs touch").succeeded();
+    rack.cli("quota set --user 1001 --files 10").succeeded();
+    let submit = || user.cli("submit --wait --mem 64M -- true");
+    let before = usage(&rack, 1001, "files");
+    wait_until("a job is refused its log", || {
+        assert!(usage(&rack, 1001, "files") < before + 200, "its logs pile up");
+        !submit().status.success()
+    });
+    assert!(submit().stderr.contains("files over the disk quota"));
+    user.shell("cd /rack/all/many; seq 1000 | xargs rm").succeeded();
+    wait_until("they no longer count", || usage(&rack, 1001, "files") < 4000);
+    submit().succeeded();
+}
+
+#[test]
+fn the_copies_of_suspended_jobs_programs_stay_within_their_users_quota() {
+    let rack = open_rack("");
+    let user = rack.account(1001);
+    rack.shell("", "cd /rack; cp /bin/dash sh; head -c 12M /dev/urandom >> sh");
+    rack.cli("quota set --user 1001 --bytes 36M").succeeded();
+    let script = "exec /rack/sh -c 'touch ready$SLURM_JOB_ID; until [ -e go ]; do sleep 0.2; done'";
+    let submit =
+        || sk_testkit::finish(user.command("submit --parsable --mem 64M -D /rack/all --wrap").arg(script));
+    let ids = [(); 4].map(|()| submit().succeeded().trim().to_owned());
+    wait_until("they run", || ids.iter().all(|id| rack.files().join(format!("all/ready{id}")).exists()));
+    let roots = usage(&rack, 0, "bytes");
+    rack.cli(&format!("suspend {}", ids[0])).succeeded();
+    wait_until("its copy counts", || usage(&rack, 1001, "bytes") > 12 * MIB);
+    rack.cli(&format!("suspend {}", ids[1..].join(" "))).succeeded();
+    assert!(ids.iter().all(|id| rack.json(&format!("jobs {id}"))[0]["node"].is_null()));
+    assert!(usage(&rack, 0, "bytes") < roots + 12 * MIB);
+    wait_until("the user is within the quota", || usage(&rack, 1001, "bytes") <= 36 * MIB);
+    std::fs::write(rack.files().join("all/go"), "").unwrap();
+    rack.cli(&format!("resume {}", ids.join(" "))).succeeded();
+    ids.iter().for_each(|id| _ = rack.cli(&format!("wait {id}")).succeeded());
+}

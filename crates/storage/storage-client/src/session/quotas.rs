@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use sk_protocol::storage::{Change, FileError, Identity, NamesReply, NamesRequest, Query};
+use sk_protocol::storage::{Change, DiskUsage, FileError, Identity, NamesReply, NamesRequest, Query};
 use sk_protocol::version::Version;
 
 use super::{Session, expect_reply};
@@ -92,6 +92,12 @@ impl Session {
             return Ok(true);
         }
         Ok(std::mem::take(&mut refused.was_reclaiming) || self.0.quotas.wait_for_room(uid, since).await)
+    }
+
+    pub async fn usage_of(&self, uid: u32) -> Result<DiskUsage, FileError> {
+        let users =
+            expect_reply!(self.ask(NamesRequest::Inventory).await?, NamesReply::Inventory(all) => all.users)?;
+        Ok(users.into_iter().find(|user| user.uid == uid).unwrap_or(DiskUsage { uid, ..Default::default() }))
     }
 
     /// The changes of such a user go to the names group at once, so that the user's own calls get the refusals.
