@@ -18,7 +18,7 @@ use sk_protocol::storage::{Attributes, FileKind, InodeId};
 use crate::Result;
 use crate::callers::system_calls;
 use crate::coherence::pinned_pages;
-use crate::coherence::resizer::Resizer;
+use crate::coherence::resizer::{Resizer, outwait};
 use crate::commit::Committer;
 use crate::inode::{Inode, Inodes, SizePromise, State};
 use crate::kernel_cache::gate::Gate;
@@ -231,8 +231,29 @@ impl Revalidator {
             }
             return is_safe;
         }
-        let _pass = self.kernel_cache.gate().pass(&inode, WHOLE_FILE).await;
-        prober.grow_to(inode.id, size).await
+        self.grow_unless_held_up(&inode, size).await
+    }
+
+    /// The kernel can hold our `getattr` up until a `write` that extends the file is over, and that waits for our pass.
+    /// We cannot tell such a `write` from its requests. So the pass is given back, once no late answer can change the size.
+    async fn grow_unless_held_up(&self, inode: &Arc<Inode>, size: u64) -> bool {
+        let (pass, prober) =
+            (self.kernel_cache.gate().pass(inode, WHOLE_FILE).await, self.kernel_cache.prober());
+        let mut growing = std::pin::pin!(prober.grow_to(inode.id, size));
+        loop {
+            match tokio::time::timeout(LOCK_TIMEOUT, &mut growing).await {
+                Ok(has_grown) => return has_grown,
+                Err(_) if inode.state.lock().cached_writes.is_idle() => {}
+                Err(_) => break,
+            }
+        }
+        let answered = inode.state.lock().cached_writes.forbid_growth();
+        outwait(answered).await;
+        // With the new size it goes on to drop pages, which needs the pass.
+        let _pass = (prober.kernel_size(inode.id).await >= Some(size)).then_some(pass);
+        let has_grown = growing.await;
+        inode.state.lock().cached_writes.allow_growth();
+        has_grown
     }
 
     /// The answer to a `getattr` of one of our own threads.
@@ -240,7 +261,8 @@ impl Revalidator {
         let mut state = inode.state.lock();
         let attributes = state.visible_attributes();
         match self.kernel_cache.prober().resize_of(thread) {
-            Some(Resize::Up(size)) if !state.ceiling.is_falling() => {
+            Some(Resize::Up(size)) if !state.ceiling.is_falling() && state.cached_writes.allows_growth() => {
+                state.cached_writes.note_growth(thread, |other| self.kernel_cache.prober().is_probing(other));
                 return within_ceiling(&state, Attributes { size, ..attributes });
             }
             Some(Resize::Down(descent)) if state.ceiling.is_under_way(descent) => {

@@ -14,6 +14,10 @@ pub struct CachedWrites {
     lock_holders: u32,
     /// A write waits for our answer, and we have all that it has copied. It may have the page at this offset locked.
     pause: Option<Option<u64>>,
+    /// Our threads that have been told a larger size, for which the kernel drops pages.
+    growing_threads: Vec<u32>,
+    /// How many of those that want such an answer have no pass any more.
+    bans_on_growth: u32,
 }
 
 impl CachedWrites {
@@ -44,6 +48,25 @@ impl CachedWrites {
 
     pub fn is_idle(&self) -> bool {
         !self.is_announced
+    }
+
+    pub fn allows_growth(&self) -> bool {
+        self.bans_on_growth == 0
+    }
+
+    pub fn note_growth(&mut self, thread: u32, is_alive: impl Fn(u32) -> bool) {
+        self.growing_threads.retain(|&other| other != thread && is_alive(other));
+        self.growing_threads.push(thread);
+    }
+
+    /// Until [`Self::allow_growth`]. Gives the threads that may have yet to act on their answers.
+    pub fn forbid_growth(&mut self) -> Vec<u32> {
+        self.bans_on_growth += 1;
+        self.growing_threads.clone()
+    }
+
+    pub fn allow_growth(&mut self) {
+        self.bans_on_growth -= 1;
     }
 
     /// Whether no write has copied to these pages what it has yet to send, nor will before we answer it.
