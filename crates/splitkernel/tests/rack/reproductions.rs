@@ -177,6 +177,16 @@ fn managers_with_old_disks_trust_no_node_that_missed_a_revocation() {
 }
 
 #[test]
+fn a_user_at_a_quota_can_overwrite_a_fragmented_file_that_a_snapshot_shows() {
+    assert_holds("snapshot_hangs_the_writes_of_a_user_over_a_quota");
+}
+
+#[test]
+fn a_long_write_that_extends_a_file_returns_though_another_node_changes_it() {
+    assert_holds("extending_write_waits_for_a_probe");
+}
+
+#[test]
 fn a_revoked_users_job_revives_no_task() {
     assert_holds("cancelled_task_revives_another_after_scancel");
 }

@@ -4,18 +4,21 @@
 //! room for only one chunk, which the disks keep from writers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use sk_protocol::storage::{CHUNK_BYTES_MAX, ChunkId, ChunkKind, Extent, InodeId, PAGE_ITEMS_MAX};
+use sk_protocol::storage::{CHUNK_BYTES_MAX, ChunkId, ChunkKind, Extent, FileError, InodeId, PAGE_ITEMS_MAX};
 use sk_storage_client::Session;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use super::Replica;
 use super::rewrite::{open_session, rewrite};
-use crate::names::Names;
+use crate::names::{Kept, Names};
 use crate::store::space::kept_for_compaction;
 
 const TICK: Duration = Duration::from_secs(2);
@@ -40,19 +43,27 @@ pub const URGENT: Effort = Effort { used_share_max: 0.875, steps_at_once: 8 };
 pub struct RoomDemand {
     wanted_at: Mutex<Option<Instant>>,
     freed_at: Mutex<Option<Instant>>,
+    /// Each step that is under way has a clone.
+    under_way: Arc<()>,
+    /// The last step to end has failed, so those under way are likely to.
+    is_stuck: AtomicBool,
     alarm: Notify,
 }
 
 impl RoomDemand {
-    /// Returns whether compaction has lately freed room.
+    /// Returns whether compaction has lately freed room, or is about to.
     pub fn note_full_disks(&self) -> bool {
         *self.wanted_at.lock() = Some(Instant::now());
         self.alarm.notify_one();
-        is_recent(&self.freed_at)
+        is_recent(&self.freed_at) || (Arc::strong_count(&self.under_way) > 1 && !self.is_stuck.load(Relaxed))
     }
 
-    pub fn note_progress(&self) {
-        *self.freed_at.lock() = Some(Instant::now());
+    /// Writers wait for the step, however slow it is.
+    pub async fn run_step(&self, step: impl Future<Output = Result<(), FileError>>) -> Result<(), FileError> {
+        let _under_way = self.under_way.clone();
+        let outcome = step.await;
+        self.is_stuck.store(outcome.is_err(), Relaxed);
+        outcome.inspect(|()| *self.freed_at.lock() = Some(Instant::now()))
     }
 
     pub fn is_urgent(&self) -> bool {
@@ -140,9 +151,9 @@ async fn compact(
     let step = |extents: Vec<Extent>| async move {
         let _turn = turns.acquire().await;
         let Ok(session) = session.get_or_try_init(|| open_session(replica)).await else { return };
-        match rewrite(replica, session, inode, &extents, ChunkKind::Compacted).await {
-            Ok(()) => replica.leadership.room_demand.note_progress(),
-            Err(error) => tracing::debug!(%inode, %error, "cannot compact a file"),
+        let step = rewrite(replica, session, inode, &extents, Kept::Left, ChunkKind::Compacted);
+        if let Err(error) = replica.leadership.room_demand.run_step(step).await {
+            tracing::debug!(%inode, %error, "cannot compact a file");
         }
     };
     stream::iter(victims.into_steps()).for_each_concurrent(effort.steps_at_once, step).await;
@@ -184,9 +195,22 @@ impl Victims {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use sk_protocol::storage::SessionId;
 
     use super::*;
+
+    #[tokio::test]
+    async fn writers_wait_for_a_slow_step_unless_the_last_one_has_failed() {
+        let demand = RoomDemand::default();
+        let is_room_coming_in_a_step = || {
+            let mut step = Box::pin(demand.run_step(std::future::pending()));
+            (&mut step).now_or_never().is_none() && demand.note_full_disks()
+        };
+        assert!(is_room_coming_in_a_step() && !demand.note_full_disks());
+        _ = demand.run_step(async { Err(FileError::NoSpace) }).await;
+        assert!(!is_room_coming_in_a_step());
+    }
 
     #[test]
     fn each_step_empties_whole_chunks_and_the_emptiest_come_first() {

@@ -78,7 +78,7 @@ pub async fn defragment(
             return Err(FileError::NoSpace);
         }
         offset = extents.last().expect("a group has extents").end();
-        rewrite(replica, session, inode, &extents, ChunkKind::Ordinary).await?;
+        rewrite(replica, session, inode, &extents, kept, ChunkKind::Ordinary).await?;
     }
     Ok(())
 }

@@ -50,18 +50,18 @@ pub async fn run(replica: &Replica) {
     }
 }
 
-/// Returns whether it has rewritten any file, or found more of the extents to be due to holes.
+/// Returns whether it has left any file with fewer extents, or found more of the extents to be due to holes.
 async fn join_extents(replica: &Replica, uid: u32) -> bool {
     let Ok(session) = open_session(replica).await else { return false };
-    let (mut next, mut has_rewritten, mut bytes) = (Some(InodeId(0)), false, 0);
+    let (mut next, mut has_joined, mut bytes) = (Some(InodeId(0)), false, 0);
     while let Some(first) = next {
         let mut files = Vec::new();
         next = replica.group.read_local(|names| names.find_charged_for_extents(first, uid, &mut files));
         for file in files {
-            let is_due =
-                replica.group.read_local(|names| names.next_to_defragment(file, 0, Kept::Copied).is_some());
-            has_rewritten |=
-                is_due && defragment(replica, &session, file, Kept::Copied, || true).await.is_ok();
+            let count = || replica.group.read_local(|names| names.extent_count(file));
+            let before = count();
+            _ = defragment(replica, &session, file, Kept::Copied, || true).await;
+            has_joined |= count() < before;
             bytes += replica.group.read_local(|names| names.extent_bytes_if_joined(file)).unwrap_or(0);
         }
         tokio::task::yield_now().await;
@@ -71,5 +71,5 @@ async fn join_extents(replica: &Replica, uid: u32) -> bool {
     let has_logged = bytes != excused
         && is_known_to_all
         && replica.group.propose(&Command::ExcuseExtents { uid, bytes }).await.is_ok();
-    has_rewritten || (has_logged && bytes > excused)
+    has_joined || (has_logged && bytes > excused)
 }

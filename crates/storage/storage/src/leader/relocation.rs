@@ -77,10 +77,13 @@ async fn relocate(replica: &Replica, file: InodeId, effort: &Effort) -> Option<(
     }
     let session = open_session(replica).await.ok()?;
     for extents in steps {
-        if let Some((old, chunk)) = copy(replica, &session, extents, ChunkKind::Compacted).await.ok()? {
-            session.rewrite(file, &old, chunk, true).await.ok()?;
-            replica.leadership.room_demand.note_progress();
-        }
+        let step = async {
+            match copy(replica, &session, extents, ChunkKind::Compacted).await? {
+                Some((old, chunk)) => session.rewrite(file, &old, chunk, true).await,
+                None => Ok(()),
+            }
+        };
+        replica.leadership.room_demand.run_step(step).await.ok()?;
     }
     Some(())
 }

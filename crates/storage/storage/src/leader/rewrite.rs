@@ -5,6 +5,7 @@ use sk_protocol::storage::{ChunkKind, Extent, FileError, InodeId, SessionHolder}
 use sk_storage_client::{Session, StoredChunk};
 
 use super::Replica;
+use crate::names::Kept;
 
 const READS_AT_ONCE: usize = 8;
 /// Extents of one chunk are read together if no more than this lies between them.
@@ -20,9 +21,10 @@ pub async fn rewrite(
     session: &Session,
     inode: InodeId,
     extents: &[Extent],
+    kept: Kept,
     kind: ChunkKind,
 ) -> Result<(), FileError> {
-    let live = replica.group.read_local(|names| names.still_in_use(inode, extents));
+    let live = replica.group.read_local(|names| names.still_in_use(inode, extents, kept));
     let Some((old, chunk)) = copy(replica, session, live, kind).await? else { return Ok(()) };
     session.rewrite(inode, &old, chunk, false).await
 }

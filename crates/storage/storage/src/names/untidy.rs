@@ -1,7 +1,7 @@
 //! What compaction and defragmentation ask. Long searches go by pages, since no command is applied during a question.
 
 use sk_file_tree::{Extents, lines_up};
-use sk_protocol::storage::{Attributes, CHUNK_BYTES_MAX, Extent, InodeId, PAGE_ITEMS_MAX};
+use sk_protocol::storage::{Attributes, CHUNK_BYTES_MAX, CheckpointSpec, Extent, InodeId, PAGE_ITEMS_MAX};
 
 use super::Names;
 use super::contents::is_wasteful;
@@ -58,7 +58,7 @@ impl Names {
 
     /// Visits one page of a file's extents, each with the share of its chunk that is in use. Returns where the next begins.
     pub fn visit_extents(&self, id: InodeId, offset: u64, mut visit: impl FnMut(Extent, f64)) -> Option<u64> {
-        let mut rest = self.extents_of(id)?.within(offset..u64::MAX);
+        let mut rest = self.extents_of(id, Kept::Left)?.within(offset..u64::MAX);
         for extent in
             rest.by_ref().take(PAGE_ITEMS_MAX as usize).filter(|it| !self.catalog.is_pinned(it.chunk))
         {
@@ -68,8 +68,8 @@ impl Names {
     }
 
     /// The parts of these extents that the file still has.
-    pub fn still_in_use(&self, id: InodeId, old: &[Extent]) -> Vec<Extent> {
-        let Some(extents) = self.extents_of(id) else { return Vec::new() };
+    pub fn still_in_use(&self, id: InodeId, old: &[Extent], kept: Kept) -> Vec<Extent> {
+        let Some(extents) = self.extents_of(id, kept) else { return Vec::new() };
         old.iter()
             .flat_map(|old| extents.within(old.offset..old.end()).filter(|part| lines_up(part, old)))
             .collect()
@@ -77,10 +77,7 @@ impl Names {
 
     /// The next extents after `offset` that would be better off together in one new chunk.
     pub fn next_to_defragment(&self, id: InodeId, offset: u64, kept: Kept) -> Option<Vec<Extent>> {
-        let extents = match kept {
-            Kept::Left => self.extents_of(id)?,
-            Kept::Copied => &self.tree.inode(id).ok()?.file().ok()?.extents,
-        };
+        let extents = self.extents_of(id, kept)?;
         let is_well_used = |extent: &Extent| self.catalog.used_share(extent.chunk) >= TIDY_SHARE;
         let mut rest = (extents.ending_after(offset))
             .filter(|extent| extent.length < TIDY_EXTENT_BYTES || !is_well_used(extent))
@@ -103,25 +100,25 @@ impl Names {
 
     /// The recall of the file's lease would.
     pub(super) fn rewrite_would_void_a_checkpoint(&self, id: InodeId) -> bool {
-        let concerns_a_checkpoint =
-            self.checkpoints.guarding(id).is_some() || self.checkpoints.locking(id).next().is_some();
-        concerns_a_checkpoint && self.leases.is_leased(id)
+        self.voided_by_rewrite(id).next().is_some()
     }
 
-    /// Rewriting for the file alone what a snapshot keeps would only take more room, so such files and chunks are left out.
-    fn extents_of(&self, id: InodeId) -> Option<&Extents> {
-        if self.rewrite_would_void_a_checkpoint(id) {
-            return None;
-        }
-        Some(
-            &self
-                .tree
-                .inode(id)
-                .ok()
-                .filter(|inode| !self.tree.is_in_a_snapshot(inode))?
-                .file()
-                .ok()?
-                .extents,
-        )
+    fn voided_by_rewrite(&self, id: InodeId) -> impl Iterator<Item = &CheckpointSpec> {
+        let concerned = self.checkpoints.guarding(id).into_iter().chain(self.checkpoints.locking(id));
+        concerned.filter(move |_| self.leases.is_leased(id)).map(|found| &found.saved.spec)
+    }
+
+    /// Absent if the file must not be rewritten. Copying what a snapshot keeps takes more room, and no job's only copy is given up.
+    fn extents_of(&self, id: InodeId, kept: Kept) -> Option<&Extents> {
+        let inode = self.tree.inode(id).ok()?;
+        let must_stay = match kept {
+            Kept::Left => self.rewrite_would_void_a_checkpoint(id) || self.tree.is_in_a_snapshot(inode),
+            Kept::Copied => self.voided_by_rewrite(id).any(|spec| spec.is_only_copy),
+        };
+        Some(&inode.file().ok().filter(|_| !must_stay)?.extents)
+    }
+
+    pub fn extent_count(&self, id: InodeId) -> usize {
+        self.tree.inode(id).and_then(|inode| inode.file()).map_or(0, |file| file.extents.count())
     }
 }
