@@ -12,4 +12,4 @@
 
 **Cost.** Disks of under 1G are compacted by fewer steps at once.
 
-**Still open.** With the fix, the test failed in one run of seven, and the cause is unknown. The node that was killed did not lead, and the writer gave up 7 s after the kill. We cannot provoke that at will, so the test is ignored, and otherwise unchanged.
+With this fix the test still failed in one run of seven, for [another reason](later-batches-took-the-room.md).

@@ -5,6 +5,7 @@ mod appends;
 mod kept_index;
 mod merge;
 mod patch;
+mod uploads;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,14 +18,13 @@ use tokio::sync::Semaphore;
 
 use self::appends::{await_turn, end_turn};
 use self::patch::commit_patch;
+use self::uploads::take_upload;
 use crate::Result;
 use crate::inode::batch::{Batch, BatchKind};
 use crate::inode::handles::OpenFile;
 use crate::inode::{Inode, Sealed, State};
 use crate::kernel_cache::KernelCache;
 
-/// Keeps a commit's extents well within what the storage monitors accept.
-const BATCHES_PER_COMMIT_MAX: usize = 16;
 /// A file that is written in larger or more scattered batches gains little from being delegated.
 const DEFERRED_BYTES_MAX: usize = 1 << 20;
 const DEFERRED_PIECES_MAX: usize = 64;
@@ -60,18 +60,9 @@ impl Committer {
         if is_part {
             self.seal_at_end_of_write(inode, state);
         }
-        let upload = (batch.kind != BatchKind::Patch).then(|| {
-            let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
-            let will_be_a_step =
-                !is_part && self.can_be_a_step(inode, &batch) && session.is_delegated(inode.id);
-            self.runtime.spawn(async move {
-                match (is_shared, will_be_a_step) {
-                    (false, _) => session.store_scratch(data).await,
-                    (true, true) => session.store(data).await,
-                    (true, false) => session.store_or_inline(data).await,
-                }
-            })
-        });
+        let after = if state.pending.stores_in_order() { state.pending.sealed_count() } else { 0 };
+        let upload =
+            (batch.kind != BatchKind::Patch).then(|| self.begin_upload(inode, &batch, is_part, after));
         self.enqueue(inode, state, Sealed { batch, written_at, is_part, upload, room: Some(room) });
     }
 
@@ -219,6 +210,9 @@ impl Committer {
             {
                 stored = self.session.store_scratch(batch.data.clone()).await;
             }
+            if matches!(stored, Err(FileError::NoSpace)) && self.upload_again_in_order(inode, chunks.len()) {
+                continue;
+            }
             let chunk = stored?;
             extents.extend(batch.extents(chunk.id(), bytes));
             bytes += batch.len() as u64;
@@ -276,19 +270,6 @@ async fn commit(
     let attributes = session.commit(inode.id, mode, extents, chunks, written_at, clears_set_id).await?;
     inode.state.lock().learn_own_commit(attributes, asked_at);
     Ok(())
-}
-
-type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
-
-fn take_upload(inode: &Inode, index: usize, sort: (BatchKind, bool)) -> Option<(Batch, Upload)> {
-    let mut state = inode.state.lock();
-    let sealed =
-        state.pending.sealed().get(index).filter(|sealed| (sealed.batch.kind, sealed.is_part) == sort)?;
-    sealed
-        .upload
-        .as_ref()
-        .filter(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
-    Some((sealed.batch.clone(), state.pending.take_upload(index)?))
 }
 
 /// Later writes go too, so that the file never has a hole where its writer put data.

@@ -38,6 +38,8 @@ pub struct Pending {
     has_part: bool,
     /// Since when the oldest batch has waited for another node's append to end, or for room within a quota.
     refused_at: Option<Instant>,
+    /// Until no sealed batch is left, each is stored only when it is the oldest.
+    stores_in_order: bool,
 }
 
 impl Pending {
@@ -128,11 +130,22 @@ impl Pending {
     pub fn note_committed(&mut self, count: usize) {
         self.sealed.drain(..count);
         self.refused_at = None;
+        self.stores_in_order &= !self.sealed.is_empty();
+    }
+
+    pub fn stores_in_order(&self) -> bool {
+        self.stores_in_order
+    }
+
+    /// Gives the batches, whose uploads must be replaced.
+    pub fn begin_storing_in_order(&mut self) -> impl Iterator<Item = &mut Sealed> {
+        self.stores_in_order = true;
+        self.sealed.iter_mut()
     }
 
     pub fn lose_all(&mut self) {
         self.sealed.drain(..).filter_map(|sealed| sealed.upload).for_each(|upload| upload.abort());
-        (self.open, self.refused_at) = (None, None);
+        (self.open, self.refused_at, self.stores_in_order) = (None, None, false);
     }
 
     pub fn note_refusal(&mut self) {

@@ -153,7 +153,6 @@ async fn a_writer_reads_on_after_a_refused_write_but_not_after_the_loss_of_accep
 }
 
 #[test]
-#[ignore = "an open bug fails it now and then; see docs/known-issues.md"]
 fn a_file_that_takes_most_of_the_rack_can_be_overwritten_while_a_storage_node_fails() {
     const WRITER: &str = "import os, random
 file, block = os.open('/rack/table', os.O_WRONLY | os.O_CREAT), os.urandom(128 << 10)

@@ -33,6 +33,11 @@ impl Session {
         }
     }
 
+    /// For a writer that has given chunks up. The next full disk is waited out again.
+    pub fn expect_room(&self) {
+        self.0.client.expect_room();
+    }
+
     /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
     pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
         self.store_as(self.new_chunk(ChunkKind::Ordinary), data).await

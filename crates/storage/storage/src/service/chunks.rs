@@ -91,6 +91,9 @@ async fn put(
     let length = blocks.data.len();
     let stored = local.store.put(chunk, blocks).await;
     local.sweep_queue.add([chunk]);
+    if stored == Err(ChunkError::Full) {
+        local.sweep_queue.hurry();
+    }
     stored?;
     local.counters.written_bytes.inc_by(length as u64);
     Ok(receipt)

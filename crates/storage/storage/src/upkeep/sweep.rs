@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sk_protocol::storage::{ChunkId, DiskReport, NamesReply, NamesRequest, PAGE_ITEMS_MAX};
+use tokio::sync::Notify;
 
 use super::LocalDisk;
 use super::label::{KEEP_FILE, Label};
 use crate::store::blocking;
 
 const PERIOD: Duration = Duration::from_secs(2);
+const PERIOD_WHEN_FULL: Duration = Duration::from_millis(500);
 const QUEUED_MAX: usize = 1 << 20;
 
 /// The chunks that this node does not know to be needed. Asking only about them keeps sweeps cheap.
 #[derive(Default)]
-pub struct SweepQueue(Mutex<Queued>);
+pub struct SweepQueue(Mutex<Queued>, Notify);
 
 #[derive(Default)]
 struct Queued {
@@ -30,6 +32,11 @@ impl SweepQueue {
         if queued.chunks.len() > QUEUED_MAX {
             *queued = Queued { chunks: Vec::new(), all: true };
         }
+    }
+
+    /// A writer has been refused, perhaps for chunks that it has just given up.
+    pub fn hurry(&self) {
+        self.1.notify_one();
     }
 
     pub fn add_all(&self) {
@@ -62,7 +69,8 @@ pub async fn run(local: &LocalDisk, label: Label) {
             }
         }
         local.store.compact_packs().await;
-        tokio::time::sleep(PERIOD).await;
+        tokio::time::sleep(PERIOD_WHEN_FULL).await;
+        _ = tokio::time::timeout(PERIOD - PERIOD_WHEN_FULL, local.sweep_queue.1.notified()).await;
     }
 }
 

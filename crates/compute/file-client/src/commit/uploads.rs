@@ -1,0 +1,65 @@
+//! Stores a file's sealed batches as chunks: all at once, or one after another if the disks are too full for that.
+
+use sk_storage_client::StoredChunk;
+
+use super::Committer;
+use crate::Result;
+use crate::inode::Inode;
+use crate::inode::batch::{Batch, BatchKind};
+
+/// Keeps a commit's extents well within what the storage monitors accept.
+const BATCHES_PER_COMMIT_MAX: usize = 16;
+
+type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
+
+impl Committer {
+    /// The upload waits until `after` of the file's batches have been committed or lost.
+    pub(super) fn begin_upload(&self, inode: &Inode, batch: &Batch, is_part: bool, after: u64) -> Upload {
+        let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
+        let will_be_a_step = !is_part && self.can_be_a_step(inode, batch) && session.is_delegated(inode.id);
+        let mut settled = inode.settled_batches.subscribe();
+        self.runtime.spawn(async move {
+            _ = settled.wait_for(|&count| count >= after).await;
+            match (is_shared, will_be_a_step) {
+                (false, _) => session.store_scratch(data).await,
+                (true, true) => session.store(data).await,
+                (true, false) => session.store_or_inline(data).await,
+            }
+        })
+    }
+
+    /// For when the batch at this index has found no room. Says whether it has another upload now.
+    ///
+    /// Later batches may have taken that room. They cannot be committed first, so they free none of the bytes that they overwrite.
+    /// Their chunks are given up, and each batch is stored only once those before it are committed.
+    pub(super) fn upload_again_in_order(&self, inode: &Inode, refused: usize) -> bool {
+        let mut state = inode.state.lock();
+        let (size, pending) = (state.attributes().size, &mut state.pending);
+        let overwrites =
+            |batch: &Batch| batch.kind != BatchKind::Append && batch.segments(0..size).next().is_some();
+        let may_help = pending.sealed().len() > 1 && pending.sealed().iter().any(|it| overwrites(&it.batch));
+        if !may_help || pending.stores_in_order() {
+            return false;
+        }
+        let settled = pending.settled_count();
+        for (index, sealed) in pending.begin_storing_in_order().enumerate().skip(refused) {
+            if index == refused || sealed.upload.is_some() {
+                let upload = self.begin_upload(inode, &sealed.batch, sealed.is_part, settled + index as u64);
+                sealed.upload.replace(upload).inspect(|earlier| earlier.abort());
+            }
+        }
+        self.session.expect_room();
+        true
+    }
+}
+
+pub(super) fn take_upload(inode: &Inode, index: usize, sort: (BatchKind, bool)) -> Option<(Batch, Upload)> {
+    let mut state = inode.state.lock();
+    let sealed =
+        state.pending.sealed().get(index).filter(|sealed| (sealed.batch.kind, sealed.is_part) == sort)?;
+    sealed
+        .upload
+        .as_ref()
+        .filter(|upload| index == 0 || (index < BATCHES_PER_COMMIT_MAX && upload.is_finished()))?;
+    Some((sealed.batch.clone(), state.pending.take_upload(index)?))
+}
