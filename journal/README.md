@@ -276,6 +276,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [repeated-lines-among-others](bugs/repeated-lines-among-others.md): with `--open-mode=truncate`, a resume repeated lines in a shared output file
 - [snapshot-kept-dead-bytes](bugs/snapshot-kept-dead-bytes.md): bytes that had died before a snapshot were not freed on full disks.
 - [drain-counted-on-old-capacities](bugs/drain-counted-on-old-capacities.md): a storage node could be drained though the other disks had filled since they joined.
+- [later-batches-took-the-room](bugs/later-batches-took-the-room.md): a file's later writes took the room that its oldest needed, which gave `ENOSPC`.
+- [snapshot-hung-writes-at-a-quota](bugs/snapshot-hung-writes-at-a-quota.md): after a snapshot, every write of an overdrawn user waited for ever.
+- [extending-write-waited-for-a-probe](bugs/extending-write-waited-for-a-probe.md): a `write` that extended a file and our own `getattr` waited for each other.
+- [overload-costs-copies-and-leaders](bugs/overload-costs-copies-and-leaders.md): three cases in which slowness or a cut still costs a copy or a leader.
 - [sparse-file-barred-overwrites](bugs/sparse-file-barred-overwrites.md): a limit below a very sparse file made every overwrite give `EDQUOT`.
 - [a-snapshot-missed-a-waiting-write](bugs/a-snapshot-missed-a-waiting-write.md): a snapshot lacked a write that had waited for a buffer
 - [promises-under-moves](bugs/promises-under-moves.md): the tests under moves were ignored, and hid two bugs

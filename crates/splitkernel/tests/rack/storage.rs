@@ -411,3 +411,47 @@ fn racks_with_one_or_two_storage_nodes_keep_that_many_copies_and_can_grow() {
     lose(&rack, "storage-0");
     verify(&rack, 0..9);
 }
+
+mod known_issues {
+    use sk_testkit::must_fail_with;
+
+    use super::*;
+
+    #[test]
+    fn new_chunks_get_three_copies_while_a_link_between_storage_nodes_is_cut() {
+        let rack = storage_rack(3);
+        rack.wait_until_replicated();
+        let leader = names_leader(&rack);
+        let other = if leader == "storage-0" { "storage-1" } else { "storage-0" };
+        let link = CuttableLink::new(&rack, &leader, other);
+        rack.wait_until_replicated();
+        link.cut();
+        must_fail_with("short of copies", || {
+            for round in 0..20 {
+                save(&rack, 16 * round..16 * (round + 1));
+                sleep(Duration::from_millis(500));
+                let status = rack.json("status").to_string();
+                assert!(!status.contains("short of copies"), "{status}");
+            }
+        });
+    }
+
+    #[test]
+    fn storage_nodes_that_get_a_few_percent_of_a_cpu_keep_their_leader() {
+        let (rack, nodes) = (storage_rack(3), ["storage-0", "storage-1", "storage-2"]);
+        rack.wait_until_replicated();
+        let changes = || nodes.map(|node| rack.log(node).matches("the group's leader changed").count());
+        let before = changes();
+        must_fail_with("lost its leader", || {
+            for node in nodes.iter().cycle().take(30) {
+                nodes.iter().for_each(|node| rack.freeze(node));
+                sleep(Duration::from_millis(1200));
+                // They get their turns one after another, as on one crowded CPU.
+                rack.resume(node);
+                sleep(Duration::from_millis(50));
+                nodes.iter().for_each(|node| rack.resume(node));
+                assert_eq!(changes(), before, "a node has lost its leader");
+            }
+        });
+    }
+}

@@ -362,3 +362,15 @@ fn a_late_memory_node_keeps_its_copies_for_a_while_if_several_are_starved_but_no
         assert_eq!(watched.out(), only("memory-0", Suspected));
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_slow_link_takes_neither_of_the_last_two_memory_nodes_out() {
+        let mut watched = Watched::of(Rack::new(3, &[4, 4]), 3);
+        watched.slow_down("compute-0", "memory-0");
+        watched.run(2000);
+        sk_testkit::must_fail_with("Suspected", || assert_eq!(watched.out(), []));
+    }
+}
