@@ -12,6 +12,13 @@ def shows(look, value, time_limit=1):
         time.sleep(0.01)
     return is_early or look() == value";
 
+/// A reader that has heard of a truncation, and not yet of the growth that followed, would get `SIGBUS`. The kernel's own copy
+/// from the mapping only fails.
+const PEEK: &str = "ends = pipe()
+def peek(mapping):
+    try: return read(ends[0], write(ends[1], memoryview(mapping)[:3]))
+    except OSError as error: assert error.errno == errno.EFAULT";
+
 fn reader(mut puppet: Puppet) -> Puppet {
     puppet.run(&format!("exec({SHOWS:?})"));
     puppet
@@ -27,11 +34,12 @@ fn on_login_machine(rack: &Rack) -> Puppet {
 fn every_open_descriptor_and_mapping_shows_another_machines_write_within_a_second() {
     let (rack, job, mut writer) = Puppet::pair();
     let mut readers = [reader(job), reader(on_login_machine(&rack))];
+    readers.iter_mut().for_each(|reader| reader.run(&format!("exec({PEEK:?})")));
     let looks = [
         ("O_RDONLY", "m = None", "pread(f, 3, 0)"),
         ("O_RDWR", "m = None", "pread(f, 3, 0)"),
-        ("O_RDONLY", "m = mmap.mmap(f, 0, mmap.MAP_SHARED, mmap.PROT_READ)", "m[:3]"),
-        ("O_RDONLY", "m = mmap.mmap(f, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)", "m[:3]"),
+        ("O_RDONLY", "m = mmap.mmap(f, 0, mmap.MAP_SHARED, mmap.PROT_READ)", "peek(m)"),
+        ("O_RDONLY", "m = mmap.mmap(f, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)", "peek(m)"),
     ];
     let writes = [
         ("write(w, b'one'); fsync(w)", "b'one'"),
