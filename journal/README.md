@@ -167,6 +167,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [racing-resizes-missed-mappings](bugs/racing-resizes-missed-mappings.md): two nodes that resized a mapped file at once did not wait for each other's mappings
 - [unseen-programs-shared-a-database](bugs/unseen-programs-shared-a-database.md): mounts in pid namespaces let two machines into one LMDB
 - [unseen-programs-lost-appends](bugs/unseen-programs-lost-appends.md): a mount in a pid namespace let `RWF_APPEND` overwrite other machines' appends
+- [two-tests-of-mappings-failed-under-load](bugs/two-tests-of-mappings-failed-under-load.md): a reader's `SIGBUS` between two truncations, and a test that ran out of time
 - [full-rack-killed-sqlite](bugs/full-rack-killed-sqlite.md): on a full rack, a query of a WAL database killed its program
 - [sync-missed-stores](bugs/sync-missed-stores.md): with no loop device or an old kernel, a login machine's `sync` did not save stores to mappings
 - [write-lease-lost-direct-reads](bugs/write-lease-lost-direct-reads.md): under a write lease, an unlock lost a direct read into a mapping
@@ -263,6 +264,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [wait-kept-an-earlier-code](bugs/wait-kept-an-earlier-code.md): `sbatch --wait` failed for a task that had since succeeded
 - [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): open: `-w a,b`, `--exclusive` and a hold of a stopped `srun`.
 - [each-step-is-a-job](bugs/each-step-is-a-job.md): open: on another node, steps share no `/tmp`, memory or cache.
+- [move-switched-an-images-folder](bugs/move-switched-an-images-folder.md): after a move, a job saw a new `/app` of its image, and could write to the old one
 - [step-got-a-replaced-image](bugs/step-got-a-replaced-image.md): a step ran in two container images.
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.

@@ -16,6 +16,7 @@ mod trial;
 mod upgrade;
 
 use std::collections::BTreeSet;
+use std::ffi::CString;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,18 @@ pub struct Manifest {
     /// When its first node wrote its script, since 1970. The shim fills this in.
     #[serde(default, skip_serializing_if = "is_default")]
     pub script_time: Option<Duration>,
+    /// What its root shows of its container image, by path. The shim fills this in.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub image_entries: Vec<(CString, ImageEntry)>,
+}
+
+/// A job's root has the image's entries as they were when it began, whatever has become of their names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ImageEntry {
+    /// By its inode number.
+    Folder(u64),
+    File(u64),
+    Link(CString),
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.
@@ -86,6 +99,7 @@ pub struct Seed {
     pub pids: BTreeSet<Pid>,
     pub clocks: Clocks,
     pub container_image: Option<u64>,
+    pub image_entries: Vec<(CString, ImageEntry)>,
     pub script_time: Option<Duration>,
 }
 
@@ -122,6 +136,7 @@ impl Manifest {
             pids: pids.collect(),
             clocks: self.clocks,
             container_image: self.container_image,
+            image_entries: self.image_entries.clone(),
             script_time: self.script_time,
         }
     }

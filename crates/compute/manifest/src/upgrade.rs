@@ -17,6 +17,7 @@ impl Manifest {
         };
         let mut is_restricted = self.inodes.iter().any(|it| matches!(it, Inode::Pipe { mode: Some(_), .. }));
         (self.ipc_objects_made, self.ticks, self.script_time) = (0, None, None);
+        self.image_entries.clear();
         for process in &mut self.processes {
             match &mut process.state {
                 State::Zombie { peak_bytes, credentials, times, uncredited, .. } => {

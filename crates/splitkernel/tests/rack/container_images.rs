@@ -72,6 +72,40 @@ fn a_resumed_job_keeps_its_image_though_another_has_taken_that_name() {
 }
 
 #[test]
+fn a_job_keeps_its_images_entries_when_it_resumes_and_stays_where_it_is_if_a_file_is_renamed() {
+    let rack = rack_with_image();
+    let change = |script| {
+        finish(Command::new("sh").args(["-ec", script]).current_dir(rack.files().join("image"))).succeeded();
+    };
+    change(
+        "mkdir app spare gone var/data; echo old | tee replaced app/version spare/version var/data/version",
+    );
+    let look = "cat version /app/version /spare/version /var/data/version /link; ! ls /added && ! cat /replaced && ! touch new";
+    let script =
+        format!("cd /app; {}; {}; ({look}) 2> /dev/null", gate("/rack/all/first"), gate("/rack/all/second"));
+    let job = submit(&rack.account(1001), "--container-image /rack/image -o out", &script);
+    await_gate(&rack, "first");
+    rack.cli(&format!("suspend {job}")).succeeded();
+    wait_until("it has left its node", || rack.json(&format!("jobs {job}"))[0]["node"].is_null());
+    change(
+        "mv app app.old; mv spare ..; mv var/data var/old; mkdir app var/data added; ln -sf app/version link",
+    );
+    change("chmod 777 app.old; rm -r gone replaced; echo new | tee replaced app/version var/data/version");
+    open(&rack, "first");
+    rack.cli(&format!("resume {job}")).succeeded();
+    await_gate(&rack, "second");
+    rack.cli(&format!("move {job}")).succeeded();
+
+    change("mv etc/marker etc/old; echo new > etc/marker");
+    // The other node may still know the old file by its number.
+    let moved = rack.cli(&format!("move {job}"));
+    assert!(moved.status.success() || moved.refusal().contains("/etc/marker"), "{}", moved.stderr);
+    open(&rack, "second");
+    rack.cli(&format!("wait {job}")).succeeded();
+    assert_eq!(fs::read_to_string(rack.files().join("all/out")).unwrap(), "old\nold\nold\nold\ninside\n");
+}
+
+#[test]
 fn an_image_is_refused_if_it_is_missing_closed_to_the_user_or_not_the_racks() {
     let rack = rack_with_image();
     rack.shell(

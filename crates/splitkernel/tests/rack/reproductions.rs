@@ -307,6 +307,11 @@ fn a_move_keeps_each_process_in_its_own_mount_of_a_folder() {
 }
 
 #[test]
+fn a_move_keeps_a_job_in_the_old_folder_of_its_image() {
+    assert_holds("move_switches_a_job_to_a_new_folder_of_its_image");
+}
+
+#[test]
 fn sbatch_wait_goes_by_the_last_attempt_of_each_task() {
     assert_holds("sbatch_wait_fails_for_a_task_that_was_run_again");
 }

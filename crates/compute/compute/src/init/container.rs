@@ -4,15 +4,16 @@
 //! followed, and every mount point is made in a tmpfs of our own, into which the image's entries are bound.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::ffi::{CString, OsStr};
 use std::fs::{self, File};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use rustix::fs::{CWD, Dir, FileType, Mode, OFlags, ResolveFlags, fstat, openat};
 use rustix::mount::{MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
+use sk_manifest::{ImageEntry, Seed};
 use sk_sys::file_handle::locate_fuse_inode;
 
 use super::privileges;
@@ -39,19 +40,16 @@ const KEPT: [&str; 12] = [
 const ENTRIES_MAX: usize = 1000;
 const PLACE: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 
-/// Call it once the job's usual root is complete. A resumed job's image is the `saved` inode, wherever its path now leads.
-pub fn replace_root(image: &Path, saved: Option<u64>, launch: &Launch) -> anyhow::Result<()> {
+/// Call it once the job's usual root is complete. A resumed job's image is the one in its `seed`, wherever its path now leads.
+pub fn replace_root(image: &Path, seed: Option<&Seed>, launch: &Launch) -> anyhow::Result<()> {
     let usual = File::open(IMAGE_DIR)?;
     let locate = |path: &Path| {
         sk_sys::paths::locate(&usual, path, ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS)
     };
-    let image = match (privileges::as_user(&launch.user, || Ok(locate(image)?)), saved) {
-        (named, None) => named?,
-        (Ok(named), Some(saved)) if fstat(&named)?.st_ino == saved => named,
-        (_, Some(saved)) => {
-            let found = locate_fuse_inode(File::open(&launch.files)?.as_fd(), saved).ok();
-            found.filter(|it| fstat(it).is_ok_and(|it| it.st_nlink > 0)).context("it has been removed")?
-        }
+    let named = privileges::as_user(&launch.user, || Ok(locate(image)?));
+    let image = match seed.and_then(|it| it.container_image) {
+        None => named?,
+        Some(saved) => find_again(saved, named.ok(), launch).context("it has been removed")?,
     };
     ensure!(
         fstat(&image)?.st_dev == fstat(locate("/rack".as_ref())?)?.st_dev,
@@ -79,8 +77,55 @@ pub fn replace_root(image: &Path, saved: Option<u64>, launch: &Launch) -> anyhow
         make_mount_point(&target, tree)?;
         move_mount(tree, "", CWD, target, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
     }
-    mirror(&image, "/".as_ref(), &kept.into_keys().collect::<Vec<_>>(), launch)?;
+    let kept: Vec<_> = kept.into_keys().collect();
+    // Older checkpoints list no entries.
+    match seed.map(|it| &it.image_entries).filter(|entries| !entries.is_empty()) {
+        Some(entries) => restore(&image, entries, &kept, launch)?,
+        None => mirror(&image, "/".as_ref(), &kept, launch)?,
+    }
     Ok(make_read_only(IMAGE_DIR.as_ref())?)
+}
+
+/// Finds a saved inode that still has a name. `named` is what its old path leads to.
+fn find_again(number: u64, named: Option<OwnedFd>, launch: &Launch) -> Option<OwnedFd> {
+    named.filter(|it| fstat(it).is_ok_and(|it| it.st_ino == number)).or_else(|| {
+        let found = locate_fuse_inode(File::open(&launch.files).ok()?.as_fd(), number).ok();
+        found.filter(|it| fstat(it).is_ok_and(|it| it.st_nlink > 0))
+    })
+}
+
+/// Binds what the job had of its image on its last node.
+fn restore(
+    image: &OwnedFd,
+    entries: &[(CString, ImageEntry)],
+    kept: &[&Path],
+    launch: &Launch,
+) -> anyhow::Result<()> {
+    let entries: BTreeMap<_, _> =
+        entries.iter().map(|(path, entry)| (Path::new(OsStr::from_bytes(path.to_bytes())), entry)).collect();
+    for (&path, &entry) in &entries {
+        let (inner, target) = (path.strip_prefix("/")?, in_image(path));
+        if kept.iter().any(|it| path.starts_with(it)) {
+            continue;
+        }
+        // Root makes its folders, which must lie in no link and no mount.
+        let is_below_another = path.ancestors().skip(1).any(|above| entries.contains_key(above));
+        let is_plain = inner.components().all(|part| matches!(part, Component::Normal(_)));
+        ensure!(is_plain && !is_below_another, "its {} cannot be an entry", path.display());
+        fs::create_dir_all(target.parent().expect("it is below the root"))?;
+        match *entry {
+            ImageEntry::Link(ref link) => rustix::fs::symlink(link, target)?,
+            ImageEntry::Folder(number) | ImageEntry::File(number) => {
+                let rules = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+                let named =
+                    privileges::as_user(&launch.user, || Ok(sk_sys::paths::locate(image, inner, rules)?));
+                let source = find_again(number, named.ok(), launch)
+                    .with_context(|| format!("its {} has been renamed", path.display()))?;
+                add_entry(&source, path, kept, launch)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Binds what one of the image's folders holds, entry by entry where something `kept` lies below.
@@ -96,20 +141,22 @@ fn mirror(folder: &OwnedFd, at: &Path, kept: &[&Path], launch: &Launch) -> anyho
         if name == "." || name == ".." || kept.contains(&path.as_path()) {
             continue;
         }
-        let source = openat(folder, name, PLACE | OFlags::NOFOLLOW, Mode::empty())?;
-        let (target, leads_to_kept) = (in_image(&path), kept.iter().any(|it| it.starts_with(&path)));
-        match FileType::from_raw_mode(fstat(&source)?.st_mode) {
-            FileType::Directory if leads_to_kept => mirror(&source, &path, kept, launch)?,
-            _ if leads_to_kept => anyhow::bail!("its {} is no folder", path.display()),
-            FileType::Symlink => {
-                rustix::fs::symlink(rustix::fs::readlinkat(&source, "", Vec::new())?, target)?
-            }
-            FileType::Directory | FileType::RegularFile => {
-                make_mount_point(&target, &source)?;
-                bind_open(source.as_fd(), &target, Access::ReadOnly)?;
-            }
-            _ => {}
+        add_entry(&openat(folder, name, PLACE | OFlags::NOFOLLOW, Mode::empty())?, &path, kept, launch)?;
+    }
+    Ok(())
+}
+
+fn add_entry(source: &OwnedFd, path: &Path, kept: &[&Path], launch: &Launch) -> anyhow::Result<()> {
+    let (target, leads_to_kept) = (in_image(path), kept.iter().any(|it| it.starts_with(path)));
+    match FileType::from_raw_mode(fstat(source)?.st_mode) {
+        FileType::Directory if leads_to_kept => mirror(source, path, kept, launch)?,
+        _ if leads_to_kept => anyhow::bail!("its {} is no folder", path.display()),
+        FileType::Symlink => rustix::fs::symlink(rustix::fs::readlinkat(source, "", Vec::new())?, target)?,
+        FileType::Directory | FileType::RegularFile => {
+            make_mount_point(&target, source)?;
+            bind_open(source.as_fd(), &target, Access::ReadOnly)?;
         }
+        _ => {}
     }
     Ok(())
 }

@@ -39,7 +39,7 @@ pub fn prepare() -> anyhow::Result<()> {
 
 /// A resumed job has a `seed`.
 pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<()> {
-    let (saved_image, script_time) = seed.map_or((None, None), |it| (it.container_image, it.script_time));
+    let script_time = seed.and_then(|it| it.script_time);
     limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
     limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
     bind(&launch.files, in_image("/rack"), Access::Writable)?;
@@ -63,7 +63,7 @@ pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<()> {
         bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
     }
     if let Some(image) = &launch.program.image {
-        super::container::replace_root(image, saved_image, launch)
+        super::container::replace_root(image, seed, launch)
             .with_context(|| format!("cannot use the image {}", image.display()))?;
     }
 

@@ -1,29 +1,79 @@
-//! Follows a job's container image by its inode number. Users update an image by turning a link or swapping folders.
+//! Follows a job's container image and its entries by their inode numbers. Users update an image by turning a link or swapping folders.
 
-use std::fs::File;
+use std::ffi::{CString, OsStr};
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::fs::{
+    AtFlags, CWD, FileType, ResolveFlags, Statx, StatxAttributes, StatxFlags, fstat, readlinkat, statx,
+};
+use sk_manifest::{ImageEntry, Manifest, Seed};
+use sk_sys::file_handle::locate_fuse_inode;
 use sk_sys::stand_in::{Role, StandIn};
 
-use crate::sandbox::CONTAINER_IMAGE_DIR;
+use crate::sandbox::{CONTAINER_IMAGE_DIR, in_image};
 
-/// Of the image that pid 1 has mounted, if the job has one.
-pub fn inode_number() -> io::Result<Option<u64>> {
-    let found = statx(CWD, CONTAINER_IMAGE_DIR, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
-    Ok(found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT).then_some(found.stx_ino))
+/// It sends the rack's files no request.
+fn look_at(path: &Path) -> io::Result<Statx> {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+    Ok(statx(CWD, path, flags, StatxFlags::INO | StatxFlags::TYPE)?)
 }
 
-/// Has the kernel look the folder up at its present place among the rack's `files`, so that pid 1 can open it by its number.
-pub fn look_up(files: &Path, number: u64) -> io::Result<()> {
-    let (files, stand_in) =
-        (File::open(files)?, StandIn { folder: number, name: ".".into(), role: Role::File(number) });
-    // The file client does that for a folder that still exists, and then refuses it as a stand-in.
-    match stand_in.send(files.as_fd()) {
-        Ok(()) => StandIn { role: Role::Withdrawn, ..stand_in }.send(files.as_fd()),
-        Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(()),
-        Err(error) => Err(error),
+fn is_mounted(found: &Statx) -> bool {
+    found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+}
+
+/// Notes the image that pid 1 has mounted, if the job has one.
+pub fn describe(manifest: &mut Manifest) -> io::Result<()> {
+    let image = look_at(CONTAINER_IMAGE_DIR.as_ref())?;
+    if !is_mounted(&image) {
+        return Ok(());
     }
+    manifest.container_image = Some(image.stx_ino);
+    // Only pid 1's own tmpfs is searched, which holds the links and the mount points.
+    let mut folders = vec![Path::new("/").to_owned()];
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(in_image(&folder))? {
+            let path = folder.join(entry?.file_name());
+            let found = look_at(&in_image(&path))?;
+            let is_racks =
+                (found.stx_dev_major, found.stx_dev_minor) == (image.stx_dev_major, image.stx_dev_minor);
+            let entry = match FileType::from_raw_mode(found.stx_mode.into()) {
+                FileType::Symlink => ImageEntry::Link(readlinkat(CWD, in_image(&path), Vec::new())?),
+                FileType::Directory if is_racks => ImageEntry::Folder(found.stx_ino),
+                FileType::RegularFile if is_racks => ImageEntry::File(found.stx_ino),
+                FileType::Directory if !is_mounted(&found) => {
+                    folders.push(path);
+                    continue;
+                }
+                _ => continue,
+            };
+            manifest.image_entries.push((CString::new(path.as_os_str().as_bytes())?, entry));
+        }
+    }
+    Ok(())
+}
+
+/// Lets pid 1 open the image and its renamed folders by their numbers. After a failure, it may still find one by its path.
+///
+/// Entries that are gone are taken out of the `seed`. The job could not have used them on its last node either.
+pub fn prepare(files: &Path, seed: &mut Seed) {
+    let (Some(number), Ok(files)) = (seed.container_image, File::open(files)) else { return };
+    look_up(&files, number);
+    let Ok(image) = locate_fuse_inode(files.as_fd(), number) else { return };
+    seed.image_entries.retain(|(path, entry)| {
+        let (ImageEntry::Folder(number) | ImageEntry::File(number)) = *entry else { return true };
+        let rules = ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS;
+        let named = sk_sys::paths::locate(&image, OsStr::from_bytes(path.to_bytes()), rules);
+        named.and_then(fstat).is_ok_and(|it| it.st_ino == number) || look_up(&files, number)
+    });
+}
+
+/// Has the kernel look a folder up at its present place among the rack's `files`. Gives false if the inode has been removed.
+fn look_up(files: &File, number: u64) -> bool {
+    let question = StandIn { folder: number, name: ".".into(), role: Role::File(number) };
+    !question.send(files.as_fd()).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }

@@ -58,7 +58,7 @@ pub fn write(
     spare_files: Option<Allowance>,
 ) -> Result<Saved, Refusal> {
     let began = Instant::now();
-    description.manifest.container_image = super::container_image::inode_number()?;
+    super::container_image::describe(&mut description.manifest)?;
     let script_time = fs::metadata(in_image(SCRIPT_PATH)).and_then(|script| script.modified());
     description.manifest.script_time = script_time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     description.manifest.reduce_for_rack(version)?;

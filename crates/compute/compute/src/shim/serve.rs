@@ -246,8 +246,7 @@ impl Tenant {
                 seed.pids.clear();
             }
             tokio::task::spawn_blocking(move || {
-                // After a failure, pid 1 may still find it by its path.
-                _ = seed.container_image.map(|number| container_image::look_up(&files, number));
+                container_image::prepare(&files, &mut seed);
                 holdings::await_ports(&ports);
                 control::send(init, &seed)
             });

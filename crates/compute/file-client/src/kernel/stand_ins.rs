@@ -39,6 +39,13 @@ impl Volume {
                 }
                 return Err(FileError::IsDirectory);
             }
+            // Nothing can stand in for this name, so it only asks whether the inode is still there.
+            if let Role::File(number) = stand_in.role
+                && stand_in.name == "."
+            {
+                let is_there = attributes(&client, InodeId(number)).await?.links > 0;
+                return if is_there { Ok(()) } else { Err(FileError::NotFound) };
+            }
             if !is_scratch
                 && matches!(stand_in.role, Role::File(_))
                 && names_an_open_file(&client, folder, &stand_in).await

@@ -120,6 +120,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         segments,
         vdso: crate::vdso::contents()?,
         container_image: None,
+        image_entries: Vec::new(),
         script_time: None,
         ipc_objects_made: job.ipc_objects_made.get(),
     };
