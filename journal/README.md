@@ -266,6 +266,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [each-step-is-a-job](bugs/each-step-is-a-job.md): open: on another node, steps share no `/tmp`, memory or cache.
 - [move-switched-an-images-folder](bugs/move-switched-an-images-folder.md): after a move, a job saw a new `/app` of its image, and could write to the old one
 - [step-got-a-replaced-image](bugs/step-got-a-replaced-image.md): a step ran in two container images.
+- [suspension-closed-an-output-fifo](bugs/suspension-closed-an-output-fifo.md): a suspension closed the FIFO that a job printed to
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.
 - [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.

@@ -317,6 +317,11 @@ fn sbatch_wait_goes_by_the_last_attempt_of_each_task() {
 }
 
 #[test]
+fn a_suspension_cuts_off_no_reader_of_an_output_fifo() {
+    assert_holds("suspension_ends_the_output_that_goes_to_a_fifo");
+}
+
+#[test]
 fn a_resume_keeps_output_that_another_machine_has_synced() {
     assert_holds("resume_cuts_output_that_another_machine_synced");
 }

@@ -41,6 +41,25 @@ fn a_job_is_suspended_in_place_if_it_holds_something_of_its_nodes() {
 }
 
 #[test]
+fn a_job_whose_stream_is_a_fifo_is_not_saved_but_one_whose_stream_is_a_device_is() {
+    let (rack, system) = (Rack::up("--compute 2"), tempfile::tempdir_in("/var/lib").unwrap());
+    let fifo = system.path().join("fifo");
+    sk_testkit::finish(Command::new("mkfifo").arg(&fifo)).succeeded();
+    let _both_ends = fs::File::options().read(true).write(true).open(&fifo).unwrap();
+    let script = format!("echo ready; {AWAIT_GO}");
+    for option in ["-e", "-i"] {
+        let id = start(&rack, &format!("--requeue {option} {}", fifo.display()), &script);
+        for order in ["checkpoint", "move"] {
+            let refusal = rack.cli(&format!("{order} {id}")).refusal().to_lowercase();
+            assert!(refusal.contains("fifo"), "{order}: {refusal}");
+        }
+        rack.cli(&format!("cancel {id}")).succeeded();
+    }
+    let id = start(&rack, "--requeue -e /dev/null", &script);
+    ["checkpoint", "move"].iter().for_each(|order| _ = rack.cli(&format!("{order} {id}")).succeeded());
+}
+
+#[test]
 fn a_suspended_job_does_not_wait_for_the_ports_of_its_own_connections() {
     let rack = Rack::up("--compute 1");
     let connect = r#"python3 -uc 'import socket, time

@@ -109,7 +109,7 @@ impl<'a> Inodes<'a> {
         let stream = self.job.streams.get().and_then(|all| all.iter().position(|it| *it == (device, number)));
 
         Ok(match (kind, volume, stream) {
-            (FileType::Fifo, None, Some(stream)) => Inode::Stream(stream as u8),
+            (FileType::Fifo, None, Some(stream)) if target.is_relative() => Inode::Stream(stream as u8),
             (FileType::Fifo, None, _) if target.is_relative() => describe_pipe(link, found, None)?,
             (FileType::Fifo, Some(volume @ (Volume::Tmp | Volume::SharedMemory)), _) => {
                 let is_named =

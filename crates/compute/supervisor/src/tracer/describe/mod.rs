@@ -18,6 +18,7 @@ mod timers;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::CString;
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use sk_manifest::{CpuTimes, Manifest, Pid, Process, Refusal, State};
@@ -29,7 +30,7 @@ pub use self::timers::{list as list_timers, note_pending_signals};
 use super::tracees::Tracees;
 use crate::description::Description;
 use crate::filter::later;
-use crate::identity::{self, Mounts};
+use crate::identity::{self, Identity, Mounts};
 use crate::job::Job;
 use crate::procfs::{self, Fields};
 use crate::sizes::Subject;
@@ -50,6 +51,7 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
         return lasting(format!("it has used {feature}"));
     }
     let family = family(tracees, first)?;
+    refuse_output_to_a_fifo(first)?;
     let leaders: Vec<_> = family.iter().map(|(it, _)| *it).filter(|&it| tracees.contains(it)).collect();
     refuse_shared_tables(leaders.clone())?;
     let segments = memory::segments(job, first)?;
@@ -183,6 +185,24 @@ fn family(tracees: &Tracees, first: Tracee) -> Result<Vec<(Tracee, Option<Tracee
         return not_now("one of its processes is just being born");
     }
     Ok(family)
+}
+
+/// The job has only a pipe for such a file, which its pid 1 copies. The FIFO's reader would see the job leave, or go back.
+fn refuse_output_to_a_fifo(first: Tracee) -> Result<()> {
+    let mut forebears = std::iter::successors(Some(first.0), |&pid| procfs::parent(pid));
+    let init = forebears
+        .find(|&pid| procfs::own_pid(pid) == Some(1))
+        .ok_or_else(|| io::Error::from(io::ErrorKind::NotFound))?;
+    let is_named_fifo = |link: &Path| {
+        Identity::of(link).is_ok_and(|it| it.kind.is_fifo())
+            && link.read_link().is_ok_and(|it| it.is_absolute())
+    };
+    for descriptor in std::fs::read_dir(format!("/proc/{init}/fd"))? {
+        if is_named_fifo(&descriptor?.path()) {
+            return lasting("its output goes to a FIFO");
+        }
+    }
+    Ok(())
 }
 
 /// `clone` can have processes share their descriptors or their working directory, as threads do.
