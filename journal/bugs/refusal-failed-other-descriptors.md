@@ -11,3 +11,6 @@
 **Test.** `a_refused_append_fails_no_overwrite_through_another_descriptor`, which failed before.
 
 **Cost.** None.
+
+**A flaw in that fix.** `a_quota_fails_a_job_whose_output_it_cuts_short_but_no_job_for_being_resumed` then failed. Pid 1 hears of a job's refused output through a descriptor of its own, which after a move is another open file.
+So descriptors of output files still hear of every refusal.

@@ -2,7 +2,7 @@
 //!
 //! A running process keeps the old version of a file that is upgraded. A job that has left its node holds nothing, so it is
 //! rebuilt from the copy of any such file that has changed meanwhile. The copies belong to the job's user, for the quota's sake, in a
-//! folder that only root can enter.
+//! folder that no job can reach.
 
 use std::collections::HashMap;
 use std::fs::{self, File};

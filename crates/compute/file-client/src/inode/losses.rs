@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use sk_protocol::storage::{FileError, InodeId};
@@ -25,6 +26,8 @@ pub struct Losses {
     last_accepted_batch: u64,
     /// The count at the last loss that took such bytes. Any other only made the calls fail that brought its bytes.
     last_of_accepted: u64,
+    /// The count at the last loss that was no race, refusals included.
+    last_for_outputs: u64,
     writers: Vec<Writer>,
     /// By handle, its last `write` that waited for its commit.
     awaited_writes: BTreeMap<u64, AwaitedWrite>,
@@ -91,6 +94,7 @@ impl Losses {
 
     fn add_refusal(&mut self, error: FileError) {
         (self.count, self.last) = (self.count + 1, Some(error));
+        self.last_for_outputs = self.count;
     }
 
     /// Every batch after the first `settled` is lost. The jobs that wrote them fail unless they hear of it.
@@ -151,7 +155,9 @@ impl Losses {
             None => self.last_of_accepted > count,
         };
         let was_refused = self.awaited_writes.get(&file.id).is_some_and(|write| write.is_refused);
-        if self.last_of_all > count || has_lost_bytes || was_refused { self.since(count) } else { Ok(()) }
+        // A job's pid 1 must hear of a refusal through whichever descriptor the job has printed.
+        let last = if file.is_output.load(Relaxed) { self.last_for_outputs } else { self.last_of_all };
+        if last > count || has_lost_bytes || was_refused { self.since(count) } else { Ok(()) }
     }
 
     /// The losses that are this handle's to report.
