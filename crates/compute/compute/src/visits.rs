@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use sk_membership::Membership;
+use sk_membership::{ManagerError, Membership};
 use sk_protocol::compute::{Attach, VISIT_SERVICE};
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Exit, JobState, Outcome};
@@ -64,12 +64,20 @@ pub fn offer(listener: &Listener, endpoint: Endpoint, membership: Membership, jo
 /// Gives `None` for a refusal.
 async fn check_visit_from_job(membership: &Membership, uid: u32, visitor: JobId, host: JobId) -> Option<()> {
     let view = membership.view();
-    if visitor >= host || !view.revoked.contains_key(&uid) {
+    if visitor == host || !view.revoked.contains_key(&uid) {
         return Some(());
     }
-    let both = async { tokio::try_join!(membership.manager().job(visitor), membership.manager().job(host)) };
+    // A step on another node, or a job of a nested `run`, may be later than the revocation.
+    let head_submitted = async |id| {
+        let mut job = membership.manager().job(id).await?;
+        while let Some(parent) = job.parent {
+            job = membership.manager().job(parent).await?;
+        }
+        Ok::<_, ManagerError>(job.submitted)
+    };
+    let both = async { tokio::try_join!(head_submitted(visitor), head_submitted(host)) };
     let (visitor, host) = tokio::time::timeout(ATTACH_TIMEOUT, both).await.ok()?.ok()?;
-    (!view.is_job_revoked(uid, visitor.submitted) || view.is_job_revoked(uid, host.submitted)).then_some(())
+    (!view.is_job_revoked(uid, visitor) || view.is_job_revoked(uid, host)).then_some(())
 }
 
 async fn serve(

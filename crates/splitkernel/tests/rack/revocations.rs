@@ -138,7 +138,8 @@ fn a_job_of_a_revoked_credential_visits_only_jobs_that_are_as_old() {
     };
     let alice = rack.account(1001);
     let script = "echo ready; for turn in 0 1; do until host=$(cat /rack/host$turn) && [ $host ]; do sleep 0.1; done 2> /dev/null
-        /run/splitkernel-bin/srun --jobid $host --overlap echo visited < /dev/null || echo refused; done";
+        for through in '' '/run/splitkernel-bin/splitkernel run --mem 64M --'; do
+        $through /run/splitkernel-bin/srun --jobid $host --overlap echo visited < /dev/null || echo refused; done; done";
     let mut old = sk_testkit::start(alice.command("run --mem 64M -- sh -c").arg(script));
     assert_eq!(old.read_line(), "ready");
     let early = start_host(&alice);
@@ -147,6 +148,6 @@ fn a_job_of_a_revoked_credential_visits_only_jobs_that_are_as_old() {
     std::thread::sleep(std::time::Duration::from_millis(5100));
     for (turn, host, answer) in [(0, early, "visited"), (1, start_host(&rack.account(1001)), "refused")] {
         std::fs::write(rack.files().join(format!("host{turn}")), host).unwrap();
-        assert_eq!(old.read_line(), answer);
+        assert_eq!([old.read_line(), old.read_line()], [answer; 2]);
     }
 }
