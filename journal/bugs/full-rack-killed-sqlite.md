@@ -17,4 +17,4 @@ Serving the older index and failing all locks, which gives wrong rows within a t
 
 **Tests.** `a_database_on_a_full_rack_answers_queries_and_refuses_changes` and `an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere_until_there_is_room`.
 
-**Cost.** Up to 8 MiB of a machine's memory, for all its users. Beyond that, or for an index of over 4 MiB, which means 2 GiB of log, the stores are still lost. While an index is kept, `fsync` of it saves nothing, and other machines read zeros.
+**Cost.** Up to 8 MiB of a machine's memory, for all its users. Beyond that, or for an index of over 4 MiB, which means 2 GiB of log, the stores are still lost, as `a_large_index_outlasts_a_quota` shows, which is expected to fail. While an index is kept, `fsync` of it saves nothing, and other machines read zeros.

@@ -16,4 +16,5 @@
 The test is `a_mount_that_has_been_cut_off_for_the_grace_time_serves_no_cached_bytes_to_a_holder_of_a_lock`. The cost is that such a machine's cached files also wait through a long outage of all storage nodes.
 
 **What is left.** While the mount's process alone is stopped, its kernel serves cached pages as before. FUSE gives pages no lifetime, so nothing but that process can take them back.
+A second process that held the connection could do so while only the first is stopped, and was not tried. It would not be enough: a load from a mapped page never enters the kernel, so after a pause of the whole machine, a program can read one before any process of ours has run.
 `a_stopped_mount_serves_no_cached_bytes_once_its_lock_is_gone` is expected to fail.

@@ -4,7 +4,7 @@
 
 **How it showed.** A login program had a file open for reading and writing, and never mapped it. While its mount was stopped, a job's `fsync` or truncation of that file waited. For truncations that is new [since they wait for mappings](changes-that-missed-mappings.md).
 
-**Cause.** FUSE sends no request for an `mmap`, or for a store to a cached page. So a silent mount may have a mapping that it did not have when it was last heard.
+**Cause.** FUSE sends no request for an `mmap`, or for a store to a cached page (`fuse_file_mmap` and `fuse_page_mkwrite` in `fs/fuse/file.c`). So a silent mount may have a mapping that it did not have when it was last heard.
 
 **Fix.** None. These were considered:
 

@@ -179,14 +179,21 @@ async fn a_database_on_a_full_rack_answers_queries_and_refuses_changes() {
     users.into_iter().for_each(|user| _ = user.0.finish().succeeded());
 }
 
-/// These are the calls and the first word of an LMDB's lock file. A `sync` drops a job's pages.
+/// Gives a job that has mapped an index of this size as `m`, by the calls and with the first word of an LMDB's lock file.
+fn user_of_an_index_beyond_a_quota(rack: &Rack, size: u32) -> Puppet {
+    rack.cli("quota set --user 1001 --bytes 100K").succeeded();
+    let mut job = Puppet::on(rack, "compute-0");
+    job.run("f = open('index', O_CREAT | O_RDWR); fchown(f, 1001, 0); lockf(f, LOCK_EX, 1)");
+    job.run(&format!("ftruncate(f, {size}); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1)"));
+    job.run("m[:4] = bytes.fromhex('dec0efbe'); fsync(f)");
+    job
+}
+
+/// A `sync` drops a job's pages.
 #[test]
 fn an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere_until_there_is_room() {
     let rack = Rack::up("");
-    rack.cli("quota set --user 1001 --bytes 100K").succeeded();
-    let mut job = Puppet::on(&rack, "compute-0");
-    job.run("f = open('index', O_CREAT | O_RDWR); fchown(f, 1001, 0); lockf(f, LOCK_EX, 1); ftruncate(f, 2000000)");
-    job.run("m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1); m[:4] = bytes.fromhex('dec0efbe'); fsync(f)");
+    let mut job = user_of_an_index_beyond_a_quota(&rack, 2000000);
     job.run("m[4:] = b'x' * 1999996; sync(); pwrite(f, b'y', 2000000); m[4] = 0; fsync(f); sync()");
     let seen = job.ask("m[:5].hex(), m[:].count(b'x'), pread(f, 9, 1999999)");
     assert_eq!(seen, "('dec0efbe00', 1999995, b'xy')");
@@ -199,4 +206,17 @@ fn an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere_until_there
         saved().ends_with(b"xy")
     });
     job.0.finish().succeeded();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_large_index_outlasts_a_quota() {
+        let rack = Rack::up("");
+        let mut job = user_of_an_index_beyond_a_quota(&rack, 5000000);
+        job.begin("m[4:2000000] = b'x' * 1999996");
+        let ended = job.0.finish();
+        sk_testkit::must_fail_with("quota", || assert!(ended.status.success(), "{}", ended.stderr));
+    }
 }
