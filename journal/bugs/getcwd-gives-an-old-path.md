@@ -12,6 +12,8 @@ A folder that another machine has removed gives `ENOENT`.
 **Test.** `getcwd_follows_a_folder_that_another_node_has_renamed`, which failed before.
 
 **Cost.** One stop for each `getcwd`: 24 µs outside `/rack`, and 37 to 47 µs under leases, in an unoptimised build on a crowded host. Without leases it also takes the lookups that a `stat` of its path would.
+An independent test of the fix, by a model, measured 1.4 to 2.8 ms on a busy host while another node made ten files a second in a folder above, where the call had taken 3 µs. It also waits while the storage nodes have no quorum
+(`getcwd_needs_no_storage_node_after_another_node_has_changed_a_folder_above`, expected to fail). Only they know whether such a folder has moved, so trusting an earlier lookup for a while would bring the old path back.
 
 **Still open.** A login mount never hears of the call, and no mount hears of a `readlink` of `/proc/PID/cwd`. [Dropping the old name](moved-folder-is-stale.md) was tried, and only turns the old path into `ENOENT`.
 `getcwd_on_a_login_machine_follows_a_folder_that_a_job_has_renamed` is expected to fail. From reading, a job can still get `ENOENT` once, if the folder moves between our lookup and the call, and another thread then tries the old path.
