@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{CHUNK_BYTES_MAX, Change, CommitMode, Extent, FileError};
 
 use super::{Committer, commit};
@@ -22,7 +23,30 @@ pub const KEPT_BYTES_MAX: usize = 8 << 20;
 /// The first word of SQLite's index and of LMDB's. Any other file that is locked like an index may be somebody's only copy.
 const FORMATS: [u32; 2] = [3_007_000, 0xBEEF_C0DE];
 
+fn is_known_format(bytes: &[u8]) -> bool {
+    FORMATS.iter().any(|word| bytes.starts_with(&word.to_ne_bytes()))
+}
+
 impl Committer {
+    /// For an index that may tell of writes which its database has lost. Later transactions would go behind a hole in the log.
+    /// So nobody may use it here until all its users have left, and another node finds it erased.
+    pub async fn condemn_index(self: &Arc<Self>, index: &Arc<Inode>, error: FileError) -> Result<()> {
+        let start = RangeReader::with_pending(&self.session, index).read(0..size_of::<u32>() as u64).await?;
+        if !is_known_format(&start.concat()) {
+            return Ok(());
+        }
+        tracing::warn!(inode = %index.id, "a database has lost writes, so all its users must close it");
+        index.state.lock().losses.add(error);
+        // SQLite's last user would copy from the log by the index, with no lock on that.
+        self.kernel_cache.drop_all_pages(index).await;
+        self.commit_all(index).await;
+        self.change_saved_index(
+            index,
+            Change::Punch { inode: index.id, offset: 0, length: PAGE_BYTES as u64 },
+        )
+        .await
+    }
+
     /// Commits the oldest batches, or keeps them if they are an index's and find no room. Gives their number.
     pub(super) async fn commit_or_keep_oldest(&self, inode: &Inode) -> Result<usize> {
         let is_kept = {
@@ -62,22 +86,23 @@ impl Committer {
         );
         bytes.resize(end as usize, 0);
         batches.iter().flat_map(|batch| batch.segments(0..end)).for_each(|it| it.apply(&mut bytes, 0));
-        let is_known_format = FORMATS.iter().any(|word| bytes.starts_with(&word.to_ne_bytes()));
         let room =
             Arc::clone(&self.room_for_indexes).try_acquire_many_owned(end.saturating_sub(known) as u32);
-        let Some(room) = room.ok().filter(|_| kept.is_some() || is_known_format) else { return Ok(None) };
+        let Some(room) = room.ok().filter(|_| kept.is_some() || is_known_format(&bytes)) else {
+            return Ok(None);
+        };
         inode.state.lock().mapping.keep_index(bytes.into(), room);
         if kept.is_none() {
             tracing::warn!(inode = %inode.id, "a database's index has found no room, and is kept in memory");
-            self.change_kept_file(inode, Change::Punch { inode: inode.id, offset: 0, length: end }).await?;
+            self.change_saved_index(inode, Change::Punch { inode: inode.id, offset: 0, length: end }).await?;
         }
         if end > size {
-            self.change_kept_file(inode, Change::Extend { inode: inode.id, size: end }).await?;
+            self.change_saved_index(inode, Change::Extend { inode: inode.id, size: end }).await?;
         }
         Ok(Some(batches.len()))
     }
 
-    async fn change_kept_file(&self, inode: &Inode, change: Change) -> Result<()> {
+    async fn change_saved_index(&self, inode: &Inode, change: Change) -> Result<()> {
         let asked_at = Instant::now();
         let changed = self.session.change(change).await?;
         inode.state.lock().learn_own_commit(changed.attributes, asked_at);

@@ -103,6 +103,8 @@ impl Databases {
         if !index.state.lock().mapping.is_own_index() {
             // They may have been opened while another node had the index.
             self.revalidate_companions(index).await?;
+            // Its first user builds it from what was saved.
+            self.take_unheard_loss(index);
             note_own(index);
         }
         Ok(())
@@ -215,6 +217,10 @@ impl Databases {
     /// For any change to a lock.
     pub async fn before_lock(&self, file: &OpenFile, lock: &Lock) -> Result<()> {
         self.refuse_reader(file, lock).await?;
+        if lock.mode == LockMode::Exclusive {
+            // The last writer may have been killed with its lock.
+            self.condemn_if_ahead(&file.inode).await?;
+        }
         if lock.mode != LockMode::Unlocked {
             file.inode.state.lock().check_index()?;
         }
@@ -226,8 +232,24 @@ impl Databases {
         if publishes {
             // If this node dies, the next must find all that the index tells of.
             self.committer.publish(&self.companions(&file.inode)).await?;
+            self.condemn_if_ahead(&file.inode).await?;
         }
         Ok(())
+    }
+
+    /// A writer that has heard of a loss has undone its transaction. Any other has put it into the index.
+    async fn condemn_if_ahead(&self, index: &Arc<Inode>) -> Result<()> {
+        let is_own = index.state.lock().mapping.is_own_index();
+        match is_own.then(|| self.take_unheard_loss(index)).flatten() {
+            Some(error) => self.committer.condemn_index(index, error).await,
+            None => Ok(()),
+        }
+    }
+
+    /// A database's files are in one folder.
+    fn take_unheard_loss(&self, index: &Inode) -> Option<FileError> {
+        let files = self.companions(index).into_iter().filter(|file| file.shares_folder_with(index));
+        files.fold(None, |found, file| file.state.lock().losses.take_unheard_for_index().or(found))
     }
 
     /// For a lock that was tested and found taken. SQLite gives up if this fails, but would try a refused lock for minutes.

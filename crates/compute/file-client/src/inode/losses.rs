@@ -26,6 +26,8 @@ pub struct Losses {
     last_accepted_batch: u64,
     /// The count at the last loss that took such bytes. Any other only made the calls fail that brought its bytes.
     last_of_accepted: u64,
+    /// Those that a database's index has answered for, or that came before its use.
+    known_to_index: u64,
     /// The count at the last loss that was no race, refusals included.
     last_for_outputs: u64,
     writers: Vec<Writer>,
@@ -168,6 +170,12 @@ impl Losses {
     /// Whether the handle's user may count on bytes that are lost.
     pub fn are_missed_by(&self, file: &OpenFile) -> bool {
         self.last_of_accepted > file.losses_at_open && self.of(file).is_err()
+    }
+
+    /// Gives any loss of accepted bytes that their writer has not heard of, once.
+    pub fn take_unheard_for_index(&mut self) -> Option<FileError> {
+        let known = std::mem::replace(&mut self.known_to_index, self.count);
+        self.last.filter(|_| self.last_of_accepted > known.max(self.reported))
     }
 
     /// Whether the file must be remembered, even once it is closed, until a login machine's `syncfs` has told of its loss.

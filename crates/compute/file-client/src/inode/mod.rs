@@ -31,7 +31,7 @@ mod waiters;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -145,6 +145,11 @@ impl Inode {
             noted_locks: Default::default(),
             reprieve: Default::default(),
         }
+    }
+
+    /// As far as the kernel has last been shown them.
+    pub fn shares_folder_with(&self, other: &Self) -> bool {
+        self.last_folder.load(Ordering::Relaxed) == other.last_folder.load(Ordering::Relaxed)
     }
 
     pub fn is_shared(&self) -> bool {

@@ -3,7 +3,7 @@
 use sk_testkit::Rack;
 
 use super::Puppet;
-use super::full_rack::fill_to_the_brim;
+use super::full_rack::{fill, fill_to_the_brim};
 
 /// `ask` gives the rows, or `None` after an error.
 fn prepare(puppet: &mut Puppet) {
@@ -206,6 +206,31 @@ fn an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere_until_there
         saved().ends_with(b"xy")
     });
     job.0.finish().succeeded();
+}
+
+/// These are the calls of SQLite's writer, which syncs its log only with `synchronous = FULL`. The rack fills up unnoticed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_uses_an_index_that_tells_of_lost_writes_to_its_log() {
+    let rack = Rack::up("--node-disk 140M");
+    let mut users = ["full", "normal"].map(|name| {
+        let mut user = user_in(rack.files());
+        user.run(&format!(
+            "mkdir('{name}'); chdir('{name}'); log, f = (open(it, O_CREAT | O_RDWR) for it in 'li')"
+        ));
+        user.run("lockf(f, LOCK_EX, 1); ftruncate(f, 8192); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1)");
+        user.run("m[:4] = struct.pack('I', 3007000); fsync(f)");
+        user
+    });
+    let _ballast = fill(&rack).await;
+    for user in &mut users {
+        user.run("lockf(f, LOCK_EX, 1, 120); write(log, bytes(900000))");
+    }
+    let [full, normal] = &mut users;
+    assert_eq!(full.ask("fsync(log)"), "ENOSPC");
+    full.run("lockf(f, LOCK_UN, 1, 120); lockf(f, LOCK_EX, 1, 120)");
+    normal.ask("m[16] = 1; lockf(f, LOCK_UN, 1, 120)");
+    assert_eq!([normal.ask("lockf(f, LOCK_SH, 1, 123)"), normal.ask("open('i', O_RDWR)")], ["ENOSPC"; 2]);
+    assert_eq!(rack.shell("", "head -c 4 /rack/normal/i"), "\0\0\0\0");
 }
 
 mod known_issues {
