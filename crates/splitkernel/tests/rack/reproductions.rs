@@ -72,6 +72,11 @@ fn fallocate_counts_two_copies_in_tmp_and_all_bytes_beyond_a_files_end() {
 }
 
 #[test]
+fn a_nodes_death_changes_the_time_of_no_file_that_it_had_not_leased() {
+    assert_holds("death_of_another_node_changes_a_files_time");
+}
+
+#[test]
 fn a_refused_write_is_not_read_on_its_node() {
     assert_holds("refused_write_is_read_on_its_node");
 }

@@ -57,7 +57,8 @@ pub async fn run(replica: &Replica, term: u64) {
     loop {
         let tick = |names: &Names| leadership.lapses.lock().tick(names, leadership.now());
         for session in replica.group.read_own_term(term, tick).unwrap_or_default() {
-            leadership.looks.lock().forget(SystemTime::now().into());
+            let now = SystemTime::now().into();
+            replica.group.read_local(|names| leadership.looks.lock().note_lapse(names, session, now));
             let is_upgraded = replica.group.read_local(Names::rack_version) >= Version(13);
             let command =
                 if is_upgraded { Command::FreeLeases { session } } else { Command::EndLeases(session) };

@@ -51,7 +51,7 @@ impl Looks {
     /// Notes what the request will show, or gives a commit its time. Call it when the leader of `term` gets the request.
     pub fn see(&mut self, names: &Names, request: &mut NamesRequest, term: u64, now: FileTime) -> Turn {
         if std::mem::replace(&mut self.term, term) != term {
-            self.forget(now);
+            self.unknown_until = now;
         }
         match request {
             NamesRequest::Query(session, query) => {
@@ -85,9 +85,9 @@ impl Looks {
         Turn::default()
     }
 
-    /// For looks that the leader cannot know of, such as those under the leases of a session that has ended.
-    pub fn forget(&mut self, now: FileTime) {
-        self.unknown_until = now;
+    /// For a session that has ended, and may have looked at whatever it had leased until now.
+    pub fn note_lapse(&mut self, names: &Names, session: SessionId, now: FileTime) {
+        names.leases().held_by(session).for_each(|file| self.note(session, file, now));
     }
 
     fn note(&mut self, session: SessionId, file: InodeId, now: FileTime) {
