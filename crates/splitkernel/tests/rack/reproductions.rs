@@ -77,6 +77,11 @@ fn a_nodes_death_changes_the_time_of_no_file_that_it_had_not_leased() {
 }
 
 #[test]
+fn a_removal_in_tmp_that_waits_for_a_quota_keeps_no_file_from_being_freed() {
+    assert_holds("unlink_in_tmp_at_a_quota_stops_all_reclaiming");
+}
+
+#[test]
 fn a_refused_write_is_not_read_on_its_node() {
     assert_holds("refused_write_is_read_on_its_node");
 }

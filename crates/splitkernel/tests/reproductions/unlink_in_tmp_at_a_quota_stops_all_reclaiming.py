@@ -4,8 +4,6 @@
 A job has many files in /tmp. Its user goes over the quota elsewhere. One of the job's threads syncs a file in /tmp, and waits for
 room, while another removes a file there. The user deletes files to make room. Both calls then hang for ever, and no file that
 anybody deletes anywhere on the rack is freed any more.
-Cause: `Namespace::remove_name` keeps new orphans for all of its call, which here waits in `end_draft` for the refused commit.
-That waits in `wait_for_quota` until the orphans are destroyed.
 Right: the job ends, and another user's deleted file is freed. CONTROL=1 has the job make a file instead of removing one.
 """
 

@@ -307,11 +307,11 @@ impl Namespace {
     }
 
     async fn remove_name(&self, place: &Place, removal: Change, user: Option<&Identity>) -> Result<InodeId> {
-        let (asked_at, _orphans_kept) = (Instant::now(), self.session.keep_new_orphans());
-        let Attributes { inode, links, .. } =
-            self.learn_change(self.session.change_for(removal, user).await?, asked_at);
+        let asked_at = Instant::now();
+        let (changed, hold) = self.session.change_and_hold(removal, user).await?;
+        let Attributes { inode, links, .. } = self.learn_change(changed, asked_at);
         if links == 0 {
-            self.inodes.note_removal(inode, place, self.session.hold(inode));
+            self.inodes.note_removal(inode, place, hold);
         }
         Ok(inode)
     }

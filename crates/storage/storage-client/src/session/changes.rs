@@ -61,6 +61,15 @@ impl Session {
         if self.drafts().enter(change.subject()).await.is_some() {
             self.check_not_fenced().await?;
         }
+        self.change_and_hold(change, user).await
+    }
+
+    /// The inode that the change concerns is held before it can be destroyed, even if it has lost its last name.
+    pub async fn change_and_hold(
+        &self,
+        change: Change,
+        user: Option<&Identity>,
+    ) -> Result<(Changed, Hold), FileError> {
         let hold = |changed: Changed| (changed, self.hold(changed.attributes.inode));
         self.change_then(change, user, hold).await
     }
