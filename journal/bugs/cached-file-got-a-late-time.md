@@ -16,11 +16,14 @@
 
 **A flaw in that fix.** An independent test of it, by a model, paused the leader while a job of 100M began 128 writes of 1 MiB. All of them now waited, which passed the bound on a job's waiting writes, and it was killed.
 A job that has used half of that bound now leaves the leases to the commit (`a_job_of_many_writers_outlives_a_paused_storage_node`). With 256 such writes it is killed as before, once the buffers are full:
-FUSE has one queue for all of a node's jobs, so each request must be read and kept. `a_small_job_with_hundreds_of_large_writes_under_way_outlives_a_pause_of_the_storage_nodes` is expected to fail.
+FUSE has one queue for all of a node's jobs, so each request must be read and kept. Nor can we make a direct write wait before it is sent, since the kernel asks nothing first (`fuse_direct_write_iter` in `fs/fuse/file.c`).
+A short count would reach the program. We [tried sharing one copy](../patches/shared-copies-of-waiting-writes.patch) among writes of the same bytes, and the test then passed. That is not in the product:
+it hashes every waiting write, and does nothing for writes that differ. `a_small_job_with_hundreds_of_large_writes_under_way_outlives_a_pause_of_the_storage_nodes` is expected to fail.
 
 **A node's death did the same,** as an independent test of files, by a model, found. When its leases lapsed, every file in the rack counted as looked at. Now only those that it had leased do.
 `a_nodes_death_changes_the_time_of_no_file_that_it_had_not_leased` failed before.
 
 **What stays.** If another machine looks at the file, writes it or takes a lease on it between the `write` and the commit, or the leader changes, the file still gets the commit's time. That machine may have used the old bytes,
 and keeping the earlier time [was tried](write-older-than-its-readers.md): `make` and `tar` then missed the write for good. Only a commit within every `write` would avoid both.
+We [tried that](../patches/commit-within-each-write.patch), and the test passed. But a login machine then made 158 small writes a second instead of 3,900, in one run each on a crowded host with a less optimised build.
 `a_write_keeps_its_time_though_another_node_looks_at_the_file` is expected to fail.

@@ -6,6 +6,9 @@
 
 **Cause.** The refusal waits in case files have just been deleted, and the kernel keeps the folder locked until we answer (`open_last_lookups` in `fs/namei.c`).
 
-**Why it stays.** No fix was tried. The leader does not know of deletions that another node has yet to save, or that a removed file has just been closed. An answer at once could give `EDQUOT` to a user who has just made room, which is worse.
+**Tried.** [Refusing at once](../patches/refuse-by-a-quota-at-once.patch) if the leader knows of no deleted file that is about to go. The test passed. But a user at the limit who closed a removed file and made another got `EDQUOT` in 4 of 5 tries,
+and in none of 5 without the patch. The leader hears of a `close` only by the next heartbeat, and of another node's deletions only once they are saved.
+
+**Why it stays.** That wrong error is worse than the delay. Answering `ESTALE` would free the folder, and let us wait before the kernel's second try. But there is only one such try, which other races need, and a `write` gets none.
 
 **Test.** `a_refusal_by_a_quota_delays_no_other_user_in_that_folder`, which is expected to fail.
