@@ -25,6 +25,7 @@ If another machine has removed it, a change of mode, owner or times is made to t
 
 **A flaw in that fix.** An independent test of it, by a model, hung a job for good. So that its hold came in time, a removal kept every new orphan in the rack alive until it returned. In `/tmp` it can wait for a commit that waits for a quota, and so for those orphans.
 It now takes its hold as a creation does (`a_removal_in_tmp_that_waits_for_a_quota_keeps_no_file_from_being_freed`).
+A lookup in `/tmp` closed the same circle, ever since a refusal has waited for orphans without limit. It now keeps none, since the kernel lets no removal pass it there. The test has both.
 
 **What stays.** The contents and extended attributes are gone if another machine removed the name. To a FUSE server, an `O_PATH` descriptor looks just like a cached name: the kernel calls no `open` for it (`do_dentry_open` in `fs/open.c`).
 The only way to tell them apart is to have the kernel evict the inode if it can (`fuse_notify_prune`), and that drops its cached pages. Each machine would have to hear of every removal in the rack before any file could be destroyed.

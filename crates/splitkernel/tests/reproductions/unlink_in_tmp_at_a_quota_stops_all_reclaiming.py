@@ -2,7 +2,7 @@
 """Promise: a quota gives an error, calls end, and one user harms no other (F20, M10). Deleting files frees their room.
 
 A job has many files in /tmp. Its user goes over the quota elsewhere. One of the job's threads syncs a file in /tmp, and waits for
-room, while another removes a file there. The user deletes files to make room. Both calls then hang for ever, and no file that
+room, while another removes a file there, and a third looks a name up. The user deletes files to make room. All calls then hang for ever, and no file that
 anybody deletes anywhere on the rack is freed any more.
 Right: the job ends, and another user's deleted file is freed. CONTROL=1 has the job make a file instead of removing one.
 """
@@ -23,6 +23,7 @@ sys.stdin.readline()
 os.write(file, os.urandom(1 << 20))
 threading.Thread(target=os.fsync, args=[file]).start()
 time.sleep(0.5)
+threading.Timer(0.15, os.path.exists, ['/var/tmp/absent']).start()
 print('removing', flush=True)
 os.{"mkdir('/tmp/new')" if os.environ.get("CONTROL") else "unlink('/tmp/1')"}
 """

@@ -67,7 +67,8 @@ impl Namespace {
         let sharing = self.inodes.get(parent)?.sharing;
         loop {
             let asked_at = Instant::now();
-            let _orphans_kept = self.session.keep_new_orphans();
+            // A scratch lookup can wait for a commit that waits for those orphans. The kernel keeps its name from being removed.
+            let _orphans_kept = (sharing == Sharing::Shared).then(|| self.session.keep_new_orphans());
             let attributes = match self.session.lookup(parent, name).await {
                 Err(FileError::NotFound) if (parent, name) == (InodeId::FILES, SNAPSHOTS_NAME.as_bytes()) => {
                     self.session.attributes(InodeId::SNAPSHOTS).await
