@@ -175,7 +175,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [write-lease-lost-direct-reads](bugs/write-lease-lost-direct-reads.md): under a write lease, an unlock lost a direct read into a mapping
 - [refused-write-failed-reads](bugs/refused-write-failed-reads.md): SQLite called a sound database malformed after one `ENOSPC`
 - [logs-passed-a-quota](bugs/logs-passed-a-quota.md): ended jobs' empty logs took a user beyond a quota without bound
-- [spare-copies-escaped-the-quota](bugs/spare-copies-escaped-the-quota.md): a user could fill the disks by suspending jobs, and `quota` blamed root
+- [spare-copies-escaped-the-quota](bugs/spare-copies-escaped-the-quota.md): a user can fill the disks by suspending jobs, and `quota` blames root (open)
 - [refusal-failed-other-descriptors](bugs/refusal-failed-other-descriptors.md): one `EDQUOT` failed every other writer of the file on that node
 - [guard-waited-for-a-mapping](bugs/guard-waited-for-a-mapping.md): three machines that wrote and truncated one file hung on it
 - [joined-append-kept-an-old-layout](bugs/joined-append-kept-an-old-layout.md): a reader of a log got zeros, and a patch saved them

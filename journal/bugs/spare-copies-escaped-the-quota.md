@@ -1,14 +1,16 @@
-# Suspended jobs' copies of their programs escaped the quota
+# Suspended jobs' copies of their programs escape the quota
 
 **Found by.** An independent test of quotas, by a model.
 
-**How it showed.** A user with a quota of 2M suspended four jobs that ran one program of 100M. The rack stored 410M more, and `quota` blamed root.
+**How it shows.** A user with a quota of 2M suspended four jobs that ran one program of 100M. The rack stored 410M more, and `quota` blamed root.
 
-**Cause.** [Those copies](upgrade-stranded-a-suspended-job.md) were root's.
+**Cause.** [Those copies](upgrade-stranded-a-suspended-job.md) are root's.
 
-**Fix.** Each is given to the job's user before it is written, though its folder stays root's. A job's copies may take half of what is left of the quota, so that a suspension leaves the user's running jobs room.
-A file that does not fit gets no copy, and the job is suspended all the same.
+**It is still open.** We built two fixes.
 
-**Test.** `the_copies_of_suspended_jobs_programs_stay_within_their_users_quota`, which failed before. Four jobs that race for room for two were tried with a script.
+| Attempt | Outcome |
+|---|---|
+| Give the copies to the user, and let each job take half of what is left of the quota | Taken out again. Two independent tests, by a model, found that a suspended array used up the quota, so that the user's running job failed with `EDQUOT`. That takes only plain use |
+| Give them to a uid that is derived from the user's, with a budget as large as the quota, and show them as the user's `KEPT` | It passed both of those tests, but came too late for an independent one, so it is only [a patch](../patches/spare-copies-with-their-own-budget.patch). Jobs that are suspended at the same moment can still pass the budget together |
 
-**Cost.** One more question for each suspension, and 3 s if it loses such a race. The job of a user with little room may not outlive an upgrade.
+**Test.** `the_copies_of_suspended_jobs_programs_stay_within_their_users_quota`, which is expected to fail. `a_suspended_array_leaves_its_users_quota_to_a_running_job` holds, and its script failed with the first attempt.

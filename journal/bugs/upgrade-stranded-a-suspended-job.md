@@ -20,7 +20,7 @@ If one has changed by the resume, the job gets the copy, as a file with no name 
 **Test.** `a_suspended_job_outlives_an_upgrade_of_its_c_library_and_can_still_be_moved` and `undoing_a_touch_of_its_program_ends_no_suspended_job`.
 `a_job_never_goes_on_in_an_overwritten_program_but_may_read_one` used to expect `NODE_FAIL`, and now expects the old program's output.
 
-**Cost.** Each suspension writes and syncs those files, up to 512 files and 512 MiB. They [count against the quota](spare-copies-escaped-the-quota.md). Suspending a Python job took 0.46 s where it had taken 0.17, in one run each on a crowded host, and with a less optimised build.
+**Cost.** Each suspension writes and syncs those files, up to 512 files and 512 MiB. They [count against no quota](spare-copies-escaped-the-quota.md). Suspending a Python job took 0.46 s where it had taken 0.17, in one run each on a crowded host, and with a less optimised build.
 
 **What remains.** Files beyond that bound get no copy, and nor do those of a job that an earlier release suspended (`a_suspended_job_outlives_an_upgrade_of_a_system_file_of_over_512_mib`, which is expected to fail).
 Without the bound, any user could fill the rack past her quota by suspending jobs. Suspending such a job in place would make it die with its node, and keep `drain` waiting, which an upgrade needs.

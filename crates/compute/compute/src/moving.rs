@@ -171,7 +171,7 @@ async fn save(
     running.shim.flush().await?;
     let flushed = began.elapsed();
     let freeze = async {
-        let held = running.shim.save(checkpoint_path(monitor, checkpoint), None).await??;
+        let held = running.shim.save(checkpoint_path(monitor, checkpoint), false).await??;
         if let Some(generation) = generation {
             running.shim.order(FreezerOrder::Keep(generation)).await?;
         }

@@ -332,6 +332,11 @@ fn a_suspension_cuts_off_no_reader_of_an_output_fifo() {
 }
 
 #[test]
+fn a_suspended_array_leaves_its_users_quota_to_a_running_job() {
+    assert_holds("suspended_jobs_use_up_their_users_quota");
+}
+
+#[test]
 fn a_resume_keeps_output_that_another_machine_has_synced() {
     assert_holds("resume_cuts_output_that_another_machine_synced");
 }

@@ -23,7 +23,7 @@ use sk_protocol::storage::TAILS_SINCE;
 use crate::jobs::{Job, Presence, Running};
 use crate::monitor::Monitor;
 use crate::moving::{CheckpointFolder, drain_frozen_output, time_allowed};
-use crate::shim::{FreezerOrder, spare_files};
+use crate::shim::FreezerOrder;
 
 /// What the node that resumes a job needs, besides its manifest. A later release must be able to read it.
 #[derive(Serialize, Deserialize)]
@@ -76,11 +76,7 @@ async fn save(
     let freeze = async {
         // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
         job.drain_output().await;
-        let spare_files = match purpose {
-            Purpose::Standby => None,
-            Purpose::Suspension => Some(spare_files::allowance(files.usage_of(job.node.user.uid).await?)),
-        };
-        let saved = running.shim.save(folder.path(monitor), spare_files).await??;
+        let saved = running.shim.save(folder.path(monitor), purpose == Purpose::Suspension).await??;
         let obstacle = if purpose == Purpose::Standby { &saved.standby_obstacle } else { &saved.tie_to_node };
         if let Some(obstacle) = obstacle {
             bail!(obstacle.clone());

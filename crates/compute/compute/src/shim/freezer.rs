@@ -13,7 +13,7 @@ use sk_supervisor::{Hold, Supervisor};
 use sk_sys::ptrace::Tracee;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::messages::{Allowance, Answer, FreezerOrder, FromShim, Saved};
+use super::messages::{Answer, FreezerOrder, FromShim, Saved};
 use super::saving::{self, FREEZE_TIMEOUT};
 use crate::bounds::sampler::Sampler;
 
@@ -104,8 +104,8 @@ impl State {
             FreezerOrder::Describe => {
                 self.on_its_cpus(move || saving::describe(&supervisor, None).map(drop)).await??
             }
-            FreezerOrder::Save { path, spare_files } => {
-                return self.save(path, spare_files).await.map(Answer::Saved);
+            FreezerOrder::Save { path, with_spare_files } => {
+                return self.save(path, with_spare_files).await.map(Answer::Saved);
             }
             FreezerOrder::DumpCore(pid) => self.dump_core(pid).await?,
             FreezerOrder::Keep(generation) => {
@@ -140,7 +140,7 @@ impl State {
     async fn save(
         &mut self,
         path: PathBuf,
-        spare_files: Option<Allowance>,
+        with_spare_files: bool,
     ) -> anyhow::Result<Result<Saved, Refusal>> {
         let (supervisor, memory, shared_memory) =
             (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
@@ -159,7 +159,7 @@ impl State {
             }
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
-            saving::write(description, &memory, &shared_memory, &path, version, spare_files)
+            saving::write(description, &memory, &shared_memory, &path, version, with_spare_files)
                 .map(|saved| (hold, saved))
         };
         Ok(self.on_its_cpus(work).await?.map(|(hold, saved)| {

@@ -17,9 +17,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::messages::{
-    Admission, Allowance, Answer, FreezerOrder, FromShim, Notice, Question, Saved, Status, ToShim,
-};
+use super::messages::{Admission, Answer, FreezerOrder, FromShim, Notice, Question, Saved, Status, ToShim};
 use crate::control;
 
 const OUTBOX_MESSAGES: usize = 16;
@@ -96,9 +94,9 @@ impl Shim {
     pub async fn save(
         &self,
         path: PathBuf,
-        spare_files: Option<Allowance>,
+        with_spare_files: bool,
     ) -> anyhow::Result<Result<Saved, Refusal>> {
-        match self.ask(Question::Freezer(FreezerOrder::Save { path, spare_files })).await? {
+        match self.ask(Question::Freezer(FreezerOrder::Save { path, with_spare_files })).await? {
             Answer::Saved(outcome) => Ok(outcome),
             _ => bail!(DIED),
         }

@@ -57,14 +57,6 @@ pub enum Question {
     Finish,
 }
 
-/// What one job's spare copies of files may take, and whose they are.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Allowance {
-    pub uid: u32,
-    pub bytes: u64,
-    pub files: u64,
-}
-
 /// Each may be given to a job in any state, and leaves it running if it fails.
 #[derive(Serialize, Deserialize)]
 pub enum FreezerOrder {
@@ -80,7 +72,7 @@ pub enum FreezerOrder {
     /// Freeze the job, and write its checkpoint to this file. It then stays frozen until it is resumed or killed.
     Save {
         path: PathBuf,
-        spare_files: Option<Allowance>,
+        with_spare_files: bool,
     },
     /// Have the memory nodes keep the pages of a job that has been saved, as they are now.
     Keep(Generation),

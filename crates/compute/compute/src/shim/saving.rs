@@ -14,7 +14,7 @@ use sk_protocol::version::Version;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Description, Hold, Supervisor};
 
-use super::messages::{Allowance, Saved, Source};
+use super::messages::{Saved, Source};
 use super::{holdings, spare_files};
 use crate::sandbox::in_image;
 
@@ -55,7 +55,7 @@ pub fn write(
     shared_memory: &JobFolder,
     path: &Path,
     version: Version,
-    spare_files: Option<Allowance>,
+    with_spare_files: bool,
 ) -> Result<Saved, Refusal> {
     let began = Instant::now();
     super::container_image::describe(&mut description.manifest)?;
@@ -64,8 +64,8 @@ pub fn write(
     description.manifest.reduce_for_rack(version)?;
     let tie_to_node = holdings::tie_to_node(&description.manifest);
     let work = || {
-        if let Some(allowance) = spare_files.filter(|_| tie_to_node.is_none()) {
-            spare_files::save(&description, path, allowance)?;
+        if with_spare_files && tie_to_node.is_none() {
+            spare_files::save(&description, path)?;
         }
         shared_memory.flush();
         memory.flush_frozen()?;

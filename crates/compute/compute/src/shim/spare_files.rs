@@ -1,37 +1,25 @@
 //! Keeps copies of a suspended job's system files and code beside its checkpoint.
 //!
 //! A running process keeps the old version of a file that is upgraded. A job that has left its node holds nothing, so it is
-//! rebuilt from the copy of any such file that has changed meanwhile. The copies belong to the job's user, for the quota's sake, in a
-//! folder that no job can reach.
+//! rebuilt from the copy of any such file that has changed meanwhile.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, ErrorKind, Read};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::io::{self, BufWriter, Read};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use sk_manifest::{FileKind, Inode, InodeIndex, Manifest, Volume};
-use sk_protocol::storage::DiskUsage;
 use sk_supervisor::{Description, Spare};
 
 use super::holdings;
-use super::messages::{Allowance, Source};
+use super::messages::Source;
 
 /// For one job. Its largest files get no copy if they do not fit.
 const COPIED_BYTES_MAX: u64 = 512 << 20;
-const COPIES_MAX: u64 = 512;
+const COPIES_MAX: usize = 512;
 const BUFFER_BYTES: usize = 256 << 10;
-
-/// Half of what is left of a quota stays for the user's running jobs.
-pub fn allowance(DiskUsage { uid, bytes, files, quota, .. }: DiskUsage) -> Allowance {
-    let share = |most: Option<u64>, used| most.map_or(u64::MAX, |most| most.saturating_sub(used) / 2);
-    Allowance {
-        uid,
-        bytes: share(quota.bytes, bytes).min(COPIED_BYTES_MAX),
-        files: share(quota.files, files).min(COPIES_MAX),
-    }
-}
 
 /// Where the copy of one of the rack's files is.
 pub fn of_rack_file(checkpoint: &Path, inode: u64) -> PathBuf {
@@ -39,7 +27,7 @@ pub fn of_rack_file(checkpoint: &Path, inode: u64) -> PathBuf {
 }
 
 /// The job must have been frozen since it was described.
-pub fn save(description: &Description, checkpoint: &Path, allowance: Allowance) -> anyhow::Result<()> {
+pub fn save(description: &Description, checkpoint: &Path) -> anyhow::Result<()> {
     let mut files = Vec::new();
     for (index, copy) in places(&description.manifest, checkpoint) {
         let Some(original) = description.links.get(&index) else { continue };
@@ -49,33 +37,22 @@ pub fn save(description: &Description, checkpoint: &Path, allowance: Allowance) 
     files.sort();
     // A file's hard links share a copy.
     files.dedup_by(|a, b| a.2 == b.2);
-    let mut room = allowance.bytes;
-    for (_, bytes, copy, original) in files.into_iter().take(allowance.files as usize) {
+    let mut room = COPIED_BYTES_MAX;
+    for (_, bytes, copy, original) in files.into_iter().take(COPIES_MAX) {
         if bytes <= room {
             room -= bytes;
-            match write(original, bytes, &copy, allowance.uid) {
-                // Another job of the user's has taken the room meanwhile.
-                Err(error) if error.kind() == ErrorKind::QuotaExceeded => return Ok(discard(&copy)?),
-                outcome => outcome.context("a program or system file cannot be copied")?,
-            }
+            write(original, bytes, &copy).context("a program or system file cannot be copied")?;
         }
     }
     Ok(())
 }
 
-/// A file with lost writes would fail the checkpoint, until it has been emptied or the kernel has forgotten it.
-fn discard(copy: &Path) -> io::Result<()> {
-    File::create(copy)?;
-    fs::remove_file(copy)
-}
-
-fn write(original: &Path, bytes: u64, copy: &Path, uid: u32) -> io::Result<()> {
+fn write(original: &Path, bytes: u64, copy: &Path) -> io::Result<()> {
     let original = File::open(original)?;
     let mode = original.metadata()?.mode();
     // The copy's own mode says whether some users may only execute the original.
     let mode = if ((mode & 0o111) << 2) & !mode == 0 { 0o600 } else { 0o700 };
     let copy = File::options().write(true).create_new(true).mode(mode).open(copy)?;
-    fchown(&copy, Some(uid), None)?;
     let (time, mut copy) = (original.metadata()?.modified()?, BufWriter::with_capacity(BUFFER_BYTES, copy));
     io::copy(&mut original.take(bytes), &mut copy)?;
     let copy = copy.into_inner()?;
