@@ -8,6 +8,8 @@
 
 **Fix.** The claim's file also has the whole claim. A starting node keeps that, as far as it fits beside its neighbours' claims. The file is locked while the node runs, so storage nodes leave the whole claim free while it is down.
 
-**Test.** `a_restarted_memory_node_keeps_its_spill_room`, which failed without the fix, and the unit test `a_node_that_is_down_claims_the_room_of_its_spilled_pages_too`.
+An independent test of that fix found that after `down` and `up` on a disk that had become fuller, the old claims took all its room. So `up` withdraws them if no node runs.
 
-**Cost.** A restart no longer gives files more room. To lower a claim, set `spill`. An older build notes only what it has yet to take, so that is all that the restart of an upgrade can keep.
+**Test.** `a_rack_that_is_started_again_on_a_fuller_disk_leaves_files_room`, whose script failed without the second fix. Also `a_restarted_memory_node_keeps_its_spill_room`, which failed without the fix, and the unit test `a_node_that_is_down_claims_the_room_of_its_spilled_pages_too`.
+
+**Cost.** A node's restart no longer gives files more room. To lower a claim, set `spill`. An older build notes only what it has yet to take, so that is all that the restart of an upgrade can keep.

@@ -28,7 +28,7 @@ impl SpillClaim {
         Ok(Self { file, whole_bytes, written_bytes: AtomicU64::new(u64::MAX) })
     }
 
-    /// For a node that spills nothing.
+    /// For a node that spills nothing, or on whose room no job counts.
     pub fn withdraw(folder: &Path) {
         _ = std::fs::remove_file(folder.join(FILE_NAME));
     }

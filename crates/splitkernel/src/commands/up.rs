@@ -7,6 +7,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::manager::{NodeState, RackStatus};
 use sk_storage_client::StorageClient;
+use sk_sys::spill_claim::SpillClaim;
 
 use super::{credentials, recover};
 use crate::host::{self, Disk, Host, Shape, Started};
@@ -47,6 +48,10 @@ pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     credentials::issue_missing(rack, &config)?;
 
     let was_running = config.nodes.keys().any(|node| host.is_running(&node.to_string()));
+    if !was_running {
+        // No job's pages have outlasted the rack, so its disks' free room is shared out anew.
+        config.nodes_of(Role::Memory).for_each(|(_, node)| SpillClaim::withdraw(&node.data_dir));
+    }
     let mut started = Vec::new();
     let outcome = tokio::select! {
         outcome = start_and_wait(rack, &host, &config, is_new, &mut started) => outcome,

@@ -127,6 +127,11 @@ fn files_leave_an_added_memory_node_its_spill_room() {
 }
 
 #[test]
+fn a_rack_that_is_started_again_on_a_fuller_disk_leaves_files_room() {
+    assert_holds("restarted_rack_leaves_files_no_room");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }
