@@ -6,7 +6,7 @@
 
 **Cause.** Another node finds the image by its path.
 
-**Fix.** `srun` compares the inodes at the top of its own root with those at that path, before any task starts, and again on each other node. If they differ, the step fails and says why. Passing an inode number instead would let a user open any folder.
+**Fix.** `srun` compares the inodes at the top of its own root with those at that path, before any task starts, and again on each other node. If they differ, the step fails and says why. An independent test found that a removed entry failed the step too, so a missing one now passes. Passing an inode number instead would let a user open any folder.
 
 **Test.** `a_step_never_runs_in_two_images`, whose script failed on the build before.
 

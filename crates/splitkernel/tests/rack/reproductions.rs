@@ -132,6 +132,11 @@ fn a_rack_that_is_started_again_on_a_fuller_disk_leaves_files_room() {
 }
 
 #[test]
+fn a_step_runs_though_a_file_was_removed_from_its_image() {
+    assert_holds("removing_a_stray_file_from_an_image_fails_its_steps");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

@@ -87,7 +87,8 @@ fn a_job_never_goes_on_in_an_overwritten_program_but_may_read_one() {
     install("/bin/false");
 
     let reason = r#""tool", whose code it runs, has been overwritten"#;
-    assert!(rack.cli(&format!("move {moved}")).refusal().contains(reason));
+    let refused = rack.cli(&format!("move {moved}"));
+    assert!(refused.refusal().contains(reason), "{refused:?}");
     rack.cli(&format!("cancel {moved}")).succeeded();
     rack.cli(&format!("wait {moved}"));
     rack.cli(&format!("resume {suspended} {reader}"));

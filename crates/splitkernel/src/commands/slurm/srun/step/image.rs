@@ -33,10 +33,11 @@ impl ImageEntries {
         Ok(Self(entries))
     }
 
-    pub fn check_are_in(&self, folder: &Path) -> Result<()> {
+    /// An entry that has only been removed is no sign of another image.
+    pub fn check_not_replaced_in(&self, folder: &Path) -> Result<()> {
         for (name, &number) in &self.0 {
             ensure!(
-                folder.join(name).metadata().is_ok_and(|found| found.ino() == number),
+                folder.join(name).metadata().ok().is_none_or(|found| found.ino() == number),
                 "the job's image has been replaced since it started, so other nodes would not get its /{name}; \
                  put the image back, or submit the job again"
             );

@@ -157,7 +157,7 @@ impl Step {
         program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
         let ledger = Ledger::open()?;
         if !is_first {
-            part.image.check_are_in("/".as_ref())?;
+            part.image.check_not_replaced_in("/".as_ref())?;
             part.head.map(|head| ledger.lock(Entry::Head(head))).transpose()?;
             // This node has temporary folders of its own.
             if program.variable("TMPDIR").is_some_and(|folder| std::fs::create_dir_all(folder).is_err()) {
@@ -213,7 +213,7 @@ impl Step {
         let mut image = ImageEntries::default();
         if let Some(path) = own_image().filter(|_| nodes != [job.node]) {
             image = ImageEntries::of_own_root()?;
-            image.check_are_in(&path)?;
+            image.check_not_replaced_in(&path)?;
         }
         let (number, Tasks { count, cpus_each, .. }) = (numbers::next()?, self.tasks);
         let list = NodeList(nodes.clone()).to_string();
