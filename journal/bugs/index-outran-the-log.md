@@ -1,17 +1,17 @@
 # A database's index told of writes that its log had lost
 
-**Found by.** An independent test of the [kept index](full-rack-killed-sqlite.md), by a model.
+**Found by.** An independent test of [an attempt to keep indexes in memory](full-rack-killed-sqlite.md), by a model.
 
 **How it showed.** One job kept a WAL database open. Another, with `synchronous = NORMAL`, met a quota that had just been set, and lost a write to the log. Later jobs committed rows with `FULL`, and those were gone once the first job had closed the database.
 
 **Cause.** Such a writer puts its transaction into the index without waiting for the log. Later commits then went behind a hole in the log, where recovery does not look.
-Before indexes were kept, the index's stores were mostly lost too, which shut everybody out.
+Without that attempt, which has been taken out, the index's stores are mostly lost too, which shuts everybody out. But they are small, and can find room where the log's write found none.
 
-**Fix.** When an exclusive lock on an index is given up or taken, we look for lost writes that no `write` or `fsync` has reported, among its users' open files in the same folder. If there are any, the index counts as having lost stores,
-whether it is kept or saved. Its pages are dropped, and its first page is erased, so that another node rebuilds it.
+**Fix.** When an exclusive lock on an index is given up or taken, we look for lost writes that no `write` or `fsync` has reported, among its users' open files in the same folder. If there are any, the index counts as having lost stores.
+Its pages are dropped, and its first page is erased, so that another node rebuilds it.
 
 **Not chosen.** Doing so at every loss. With `FULL`, the writer hears of it from `fsync` and leaves the index alone, so its database can go on.
 
-**Test.** `nobody_uses_an_index_that_tells_of_lost_writes_to_its_log`, which failed before. It makes SQLite's calls, since with SQLite itself the loss is a race.
+**Test.** `nobody_uses_an_index_that_tells_of_lost_writes_to_its_log`, which failed before. It makes SQLite's calls, since with SQLite itself the loss is a race. `no_commit_goes_behind_a_hole_in_a_databases_log` runs that race.
 
 **Cost.** After such a loss, the database's users on that machine get errors or `SIGBUS` until all have closed it. An unreported loss in any other open file of that folder has the same effect. Each exclusive lock on an index looks through the machine's open files.

@@ -327,6 +327,11 @@ fn a_move_keeps_each_process_in_its_own_mount_of_a_folder() {
 }
 
 #[test]
+fn no_commit_goes_behind_a_hole_in_a_databases_log() {
+    assert_holds("kept_index_outruns_a_databases_log");
+}
+
+#[test]
 fn a_move_keeps_a_job_in_the_old_folder_of_its_image() {
     assert_holds("move_switches_a_job_to_a_new_folder_of_its_image");
 }

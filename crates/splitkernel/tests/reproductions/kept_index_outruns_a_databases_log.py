@@ -4,7 +4,7 @@
 One job has a WAL database open and is idle. Another updates it with `synchronous=normal`, meets a quota that was just set, and is
 killed because a write to the log is lost. The quota is raised. Later jobs commit rows with `synchronous=full`, and read them back.
 Once the idle job has closed the database, those rows are gone, or the database is corrupt.
-Cause: commit/kept_index.rs keeps the index's stores although the log's writes that they tell of were lost. So later commits go
+Cause: the index's stores were kept although the log's writes that they tell of were lost. So later commits went
 behind a hole in the log.
 Right: every row whose commit succeeded is there. CONTROL=1 has the writer use `synchronous=full`, so it gets an error instead.
 """

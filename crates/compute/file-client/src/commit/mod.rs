@@ -2,7 +2,7 @@
 
 pub mod announcements;
 mod appends;
-mod kept_index;
+mod index_ahead;
 mod merge;
 mod patch;
 mod uploads;
@@ -14,7 +14,6 @@ use bytes::Bytes;
 use sk_protocol::storage::{CommitMode, Extent, FileError, FileTime};
 use sk_storage_client::{Session, StoredChunk};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 use self::appends::{await_turn, end_turn};
 use self::patch::commit_patch;
@@ -38,14 +37,11 @@ pub struct Committer {
     session: Session,
     kernel_cache: Arc<KernelCache>,
     runtime: Handle,
-    /// A permit is a byte of a [kept index](kept_index).
-    room_for_indexes: Arc<Semaphore>,
 }
 
 impl Committer {
     pub fn new(session: Session, kernel_cache: Arc<KernelCache>) -> Self {
-        let room_for_indexes = Semaphore::new(kept_index::KEPT_BYTES_MAX).into();
-        Self { session, kernel_cache, runtime: Handle::current(), room_for_indexes }
+        Self { session, kernel_cache, runtime: Handle::current() }
     }
 
     /// Sends the open batch on its way. One task commits for as long as the file has sealed batches.
@@ -74,9 +70,7 @@ impl Committer {
         batch: &Batch,
         written_at: FileTime,
     ) -> bool {
-        let is_next = state.pending.sealed().is_empty()
-            && !state.pending.has_part()
-            && state.mapping.kept_index().is_none();
+        let is_next = state.pending.sealed().is_empty() && !state.pending.has_part();
         let is_small = batch.len() <= CREDITED_BYTES_MAX && self.can_be_a_step(inode, batch);
         let Some(mode) = batch.kind.commit_mode().filter(|_| is_next && is_small && inode.is_shared()) else {
             return false;
@@ -163,7 +157,7 @@ impl Committer {
                 inode.state.lock().pending.note_refusal();
             }
             let losses = inode.state.lock().losses.count();
-            let outcome = self.commit_or_keep_oldest(&inode).await;
+            let outcome = self.commit_oldest(&inode).await;
             if outcome.is_err() && inode.state.lock().pending.has_appends() {
                 end_turn(&self.session, inode.id).await;
             }

@@ -94,7 +94,7 @@ impl State {
         }
         if !self.handles.may_be_mapped() {
             self.handles.may_be_mapped_after_close = false;
-            self.end_use_as_index();
+            self.mapping.note_last_close();
             if !self.twins.are_worth_keeping() {
                 self.drop_twins();
             }

@@ -1,10 +1,6 @@
 //! What this node and the others know of each other's [mappings](crate::coherence::mappings) of one file.
 
-use std::ops::Range;
-
-use bytes::Bytes;
 use sk_protocol::storage::{DataVersion, FileError};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::State;
 
@@ -24,8 +20,6 @@ pub struct Mapping {
     last_outdated_batch: u64,
     /// The file is a [database's](crate::files::databases) index, which this node has had to itself since it counted so many losses.
     own_index_since: Option<u64>,
-    /// That index's bytes and their room in memory, while it is [kept](crate::commit::kept_index) here and erased in the rack.
-    kept_index: Option<(Bytes, OwnedSemaphorePermit)>,
     /// A program was refused byte 0 while this node lacked the index. So it takes the index for one that others keep current.
     has_misled_joiner: bool,
     /// It has been mapped since a lock last suggested that it is an index.
@@ -100,24 +94,6 @@ impl Mapping {
         self.own_index_since.is_some()
     }
 
-    /// It lies over the committed bytes, and under the pending writes.
-    pub fn kept_index(&self) -> Option<&Bytes> {
-        self.kept_index.as_ref().map(|(bytes, _)| bytes)
-    }
-
-    /// `room` is for what it has grown by. Does nothing if the index's last user has left.
-    pub fn keep_index(&mut self, bytes: Bytes, mut room: OwnedSemaphorePermit) {
-        if let Some((_, earlier)) = self.kept_index.take() {
-            room.merge(earlier);
-            drop(room.split(room.num_permits().saturating_sub(bytes.len())));
-        }
-        self.kept_index = self.is_own_index().then_some((bytes, room));
-    }
-
-    pub fn note_index_saved(&mut self) {
-        self.kept_index = None;
-    }
-
     /// A program has asked to have byte 0 to itself, as LMDB does to learn whether it must set the index up.
     pub fn note_founding(&mut self, is_granted: bool) {
         self.has_misled_joiner = !is_granted;
@@ -138,27 +114,14 @@ impl Mapping {
     pub fn was_mapped_since_sign(&self) -> bool {
         self.was_mapped_since_sign
     }
+
+    /// No handle is left that could back a mapping.
+    pub(super) fn note_last_close(&mut self) {
+        (self.own_index_since, self.has_misled_joiner) = (None, false);
+    }
 }
 
 impl State {
-    /// No handle is left that could back a mapping.
-    pub(super) fn end_use_as_index(&mut self) {
-        (self.mapping.own_index_since, self.mapping.has_misled_joiner) = (None, false);
-        if self.mapping.kept_index.take().is_some() {
-            self.distrust_cache();
-        }
-    }
-
-    /// This machine has punched these bytes out, or cut them off.
-    pub fn note_erased(&mut self, range: Range<u64>) {
-        if let Some((kept, _)) = &mut self.mapping.kept_index {
-            let (mut bytes, place) = (kept.to_vec(), |at: u64| at.min(kept.len() as u64) as usize);
-            bytes[place(range.start)..place(range.end)].fill(0);
-            *kept = bytes.into();
-        }
-        self.twins.zero(range);
-    }
-
     /// The present version, if another node's mapping may lack it.
     pub fn unannounced_version(&self) -> Option<DataVersion> {
         Some(self.attributes.version).filter(|&version| self.mapping.announced < version)

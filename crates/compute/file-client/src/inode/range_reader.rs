@@ -116,7 +116,8 @@ impl<'a> RangeReader<'a> {
                 fetched.filter(|layout| revision(&layout.attributes) == revision(&state.attributes));
             if let Some(layout) = fetched.or_else(|| state.layouts.covering(range.start)) {
                 let range = range.start..end.min(layout.complete_until);
-                let pending = if self.with_pending { unsaved_segments(&state, &range) } else { Vec::new() };
+                let pending =
+                    if self.with_pending { state.pending.segments(range.clone()) } else { Vec::new() };
                 let plan = Plan { range, layout, pending };
                 let seen = look(&state, &plan);
                 return Ok(Some((plan, seen)));
@@ -164,15 +165,6 @@ impl<'a> RangeReader<'a> {
         };
         Ok(extents.iter().map(segment).collect())
     }
-}
-
-/// What only this machine has of `range`, in order.
-fn unsaved_segments(state: &State, range: &Range<u64>) -> Vec<Segment<Bytes>> {
-    let kept = state.mapping.kept_index().filter(|kept| range.start < kept.len() as u64).map(|kept| {
-        let after = kept.slice(range.start as usize..kept.len().min(range.end as usize));
-        Segment { offset: range.start, after, before: None }
-    });
-    kept.into_iter().chain(state.pending.segments(range.clone())).collect()
 }
 
 /// The parts of ascending, disjoint extents that lie in `range`.

@@ -152,62 +152,6 @@ fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
     }
 }
 
-const COUNT: &str = "ask('select count(*) from t')";
-
-/// The first query after a change stores to the index.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_database_on_a_full_rack_answers_queries_and_refuses_changes() {
-    let rack = Rack::up("--node-disk 32M");
-    let mut users = [Puppet::on(&rack, "compute-0"), user_in(rack.files())];
-    for (name, user) in users.iter_mut().enumerate() {
-        prepare(user);
-        user.run(&format!("mkdir('{name}'); chdir('{name}')"));
-        create(user);
-        user.run("db.executescript('insert into t values (2); insert into t values (3)')");
-    }
-    let _ballast = fill_to_the_brim(&rack).await;
-    let steps = [
-        (COUNT, "[(3,)]"),
-        ("__import__('ctypes').CDLL(None).syncfs(open('.', O_RDONLY))", "0"),
-        ("ask('insert into t values (zeroblob(600000))')", "None"),
-        (COUNT, "[(3,)]"),
-    ];
-    for (step, outcome) in steps {
-        users.iter_mut().for_each(|user| user.begin(step));
-        users.iter_mut().for_each(|user| assert_eq!(user.outcome(), outcome, "{step}"));
-    }
-    users.into_iter().for_each(|user| _ = user.0.finish().succeeded());
-}
-
-/// Gives a job that has mapped an index of this size as `m`, by the calls and with the first word of an LMDB's lock file.
-fn user_of_an_index_beyond_a_quota(rack: &Rack, size: u32) -> Puppet {
-    rack.cli("quota set --user 1001 --bytes 100K").succeeded();
-    let mut job = Puppet::on(rack, "compute-0");
-    job.run("f = open('index', O_CREAT | O_RDWR); fchown(f, 1001, 0); lockf(f, LOCK_EX, 1)");
-    job.run(&format!("ftruncate(f, {size}); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1)"));
-    job.run("m[:4] = bytes.fromhex('dec0efbe'); fsync(f)");
-    job
-}
-
-/// A `sync` drops a job's pages.
-#[test]
-fn an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere_until_there_is_room() {
-    let rack = Rack::up("");
-    let mut job = user_of_an_index_beyond_a_quota(&rack, 2000000);
-    job.run("m[4:] = b'x' * 1999996; sync(); pwrite(f, b'y', 2000000); m[4] = 0; fsync(f); sync()");
-    let seen = job.ask("m[:5].hex(), m[:].count(b'x'), pread(f, 9, 1999999)");
-    assert_eq!(seen, "('dec0efbe00', 1999995, b'xy')");
-    let saved = || std::fs::read(rack.files().join("index")).unwrap();
-    assert!(saved() == vec![0; 2000001]);
-
-    rack.cli("quota set --user 1001 --bytes none").succeeded();
-    sk_testkit::wait_until("it is saved", || {
-        job.run("m[5] ^= 1; fsync(f)");
-        saved().ends_with(b"xy")
-    });
-    job.0.finish().succeeded();
-}
-
 /// These are the calls of SQLite's writer, which syncs its log only with `synchronous = FULL`. The rack fills up unnoticed.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nobody_uses_an_index_that_tells_of_lost_writes_to_its_log() {
@@ -236,12 +180,19 @@ async fn nobody_uses_an_index_that_tells_of_lost_writes_to_its_log() {
 mod known_issues {
     use super::*;
 
-    #[test]
-    fn a_large_index_outlasts_a_quota() {
-        let rack = Rack::up("");
-        let mut job = user_of_an_index_beyond_a_quota(&rack, 5000000);
-        job.begin("m[4:2000000] = b'x' * 1999996");
+    /// The first query after a change stores to the index.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_database_on_a_full_rack_answers_a_query() {
+        let rack = Rack::up("--node-disk 32M");
+        let mut job = Puppet::on(&rack, "compute-0");
+        prepare(&mut job);
+        create(&mut job);
+        job.run("db.executescript('insert into t values (2); insert into t values (3)')");
+        let _ballast = fill_to_the_brim(&rack).await;
+        job.begin(ROWS);
         let ended = job.0.finish();
-        sk_testkit::must_fail_with("quota", || assert!(ended.status.success(), "{}", ended.stderr));
+        sk_testkit::must_fail_with("it was killed", || {
+            assert!(ended.status.success(), "it was killed: {}", ended.stderr)
+        });
     }
 }
