@@ -28,3 +28,4 @@ Two things must be done before the call, so they are done only in jobs whose `--
 
 **A later fix.** A program that its user could execute but not read still died, since the thread could not open it. A review of the fix, by a model, suggested that. The supervisor now lends the thread a descriptor, which is closed before the program begins
 (`an_execute_only_program_can_have_a_static_array_larger_than_its_node`, which failed before). Its interpreter must still be readable.
+A review of that fix, by a model, saw that a kill or a `SIGSTOP` from outside, in the microseconds before the thread asks for the descriptor, would leave the supervisor waiting for ever. It now gives up if the thread stops, and the process then dies. That race was not reproduced, and has no test.

@@ -6,8 +6,9 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use sk_sys::agent::{Area, FINAL_CALL, checked};
 use sk_sys::call_table::{self, Entry};
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
@@ -15,10 +16,12 @@ use sk_sys::seccomp::NotificationFd;
 use zerocopy::IntoBytes;
 
 use crate::addresses::{PAGE, overlap};
+use crate::procfs;
 use crate::registers::{answered, replaced};
 use crate::stops::{Stops, killed};
 
 const WORKSPACE_BYTES: u64 = 32 << 20;
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const ENTRIES_AT_ONCE: usize = 1024;
 const DATA_OFFSET: u64 = PAGE + (ENTRIES_AT_ONCE * size_of::<Entry>()) as u64;
 
@@ -203,11 +206,21 @@ impl Caller<'_> {
         tracee.read(table, entries.as_mut_bytes())
     }
 
-    /// Gives a process's only thread one of our files, at `place`.
+    /// Gives a process's only thread one of our files, at `place`. It fails if a signal stops or kills the thread first.
     pub fn lend(&mut self, listener: &NotificationFd, file: OwnedFd, place: u64) -> io::Result<()> {
         let pid = self.tracee.0;
-        let pidfd = pidfd_open(Pid::from_raw(pid).ok_or_else(killed)?, PidfdFlags::empty())?;
-        let answer = || listener.add_descriptors(pid, pidfd.as_fd(), &[(file.as_fd(), place)]);
+        let answer = || {
+            // A pidfd shows no stop, and a tracee stops even on its way out. So a thread closes this pipe at either.
+            let ((given_up, is_running), (_waiting, answered)) = (io::pipe()?, mpsc::channel::<()>());
+            std::thread::Builder::new().name("lender".into()).spawn(move || {
+                while answered.recv_timeout(LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout)
+                    && !procfs::is_still(pid)
+                    && !procfs::has_exited(pid)
+                {}
+                drop(is_running);
+            })?;
+            listener.add_descriptors(pid, given_up.as_fd(), &[(file.as_fd(), place)])
+        };
         self.run_table(&mut [[NotificationFd::CALL as u64, 0, 0, 0, 0, 0, 0, 0]], answer)
     }
 
