@@ -487,6 +487,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [move-was-refused-with-eio](bugs/move-was-refused-with-eio.md): a refused move did not name its reason.
 - [step-failed-for-a-drained-node](bugs/step-failed-for-a-drained-node.md): a step beyond its job's nodes did not wait.
 - [killed-sharer-left-its-space-unpaged](bugs/killed-sharer-left-its-space-unpaged.md): a thread that was killed as it got an agent kept its space from being paged.
 - [three-flaws-in-steps](bugs/three-flaws-in-steps.md): `srun` died over a quota, hung on unread input, and lacked some variables.

@@ -164,7 +164,10 @@ async fn save(
     let (Monitor { files, mounts, .. }, began) = (monitor, Instant::now());
     save_ahead(monitor, job, running, false).await?;
     // A drain asks again and again, so a job that cannot move should be refused before its cache is flushed.
-    running.shim.order(FreezerOrder::Describe).await?;
+    // Libraries are left out, since one that is overwritten changes under a running job too.
+    let programs_among =
+        |code: Vec<CodeFile>| files.running_code(code.into_iter().filter(|file| file.is_program).collect());
+    programs_among(running.shim.describe().await?).await?;
     files.create_scratch(checkpoint, &ROOT).await?;
     // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
     job.drain_output().await;
@@ -190,8 +193,7 @@ async fn save(
     files.check_none_awaits_a_name(held.in_rack.iter().chain(&held.in_tmp))?;
     let (in_rack, in_tmp) = tokio::join!(files.orphans_among(held.in_rack), files.orphans_among(held.in_tmp));
     ensure!(in_rack.len() + in_tmp.len() <= ORPHANS_MAX, "it has over {ORPHANS_MAX} removed files open");
-    // Libraries are left out, since one that is overwritten changes under a running job too.
-    let programs = files.running_code(held.code.into_iter().filter(|file| file.is_program).collect()).await?;
+    let programs = programs_among(held.code).await?;
     ensure!(
         programs.len() <= PROGRAMS_MAX,
         "it runs over {PROGRAMS_MAX} different programs from the rack's files"

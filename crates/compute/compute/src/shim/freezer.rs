@@ -98,11 +98,17 @@ impl State {
                 (self.hold, self.is_suspended) = (Some(hold), true);
             }
             FreezerOrder::Resume => (self.hold, self.is_suspended) = (None, false),
-            FreezerOrder::Describe if self.hold.is_some() => {
-                self.on_its_cpus(move || supervisor.describe(saving::DESCRIPTION_TIMEOUT).map(drop)).await??
-            }
             FreezerOrder::Describe => {
-                self.on_its_cpus(move || saving::describe(&supervisor, None).map(drop)).await??
+                let is_frozen = self.hold.is_some();
+                let describe = move || {
+                    let description = if is_frozen {
+                        supervisor.describe(saving::DESCRIPTION_TIMEOUT)?
+                    } else {
+                        saving::describe(&supervisor, None)?.1
+                    };
+                    Ok::<_, Refusal>(super::holdings::code_files(&description.manifest))
+                };
+                return Ok(Answer::Described(self.on_its_cpus(describe).await??));
             }
             FreezerOrder::Save { path, with_spare_files } => {
                 return self.save(path, with_spare_files).await.map(Answer::Saved);

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use sk_manifest::Refusal;
 use sk_protocol::compute::LiveStep;
 use sk_protocol::placement::GroupId;
+use sk_protocol::storage::CodeFile;
 use sk_protocol::view::RackView;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -88,6 +89,14 @@ impl Shim {
 
     pub async fn order(&self, order: FreezerOrder) -> anyhow::Result<()> {
         self.ask(Question::Freezer(order)).await.map(drop)
+    }
+
+    /// Gives the rack's files whose code the job runs, if it could be saved.
+    pub async fn describe(&self) -> anyhow::Result<Vec<CodeFile>> {
+        match self.ask(Question::Freezer(FreezerOrder::Describe)).await? {
+            Answer::Described(code) => Ok(code),
+            _ => bail!(DIED),
+        }
     }
 
     /// `path` is in the sandbox. The job's output and files are the caller's to settle afterwards.

@@ -12,6 +12,7 @@ use sk_protocol::compute::LiveStep;
 use sk_protocol::ids::NodeId;
 use sk_protocol::job::{JobReport, VirtualNode};
 use sk_protocol::placement::GroupId;
+use sk_protocol::storage::CodeFile;
 use sk_protocol::view::RackView;
 use sk_transport::CallError;
 
@@ -138,6 +139,8 @@ pub enum Answer {
     Steps(Vec<LiveStep>),
     /// To a [`FreezerOrder`].
     Obeyed,
+    /// With the rack's files whose code the job runs.
+    Described(Vec<CodeFile>),
     Saved(Result<Saved, Refusal>),
     /// With the groups of memory nodes that may hold something of the job's.
     Finished(Box<Status>, Vec<GroupId>),
