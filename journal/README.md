@@ -171,7 +171,6 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stored-zeros-stay-holes](bugs/stored-zeros-stay-holes.md): at a quota, a store over stored zeros gives `EDQUOT`. Still open
 - [index-outran-the-log](bugs/index-outran-the-log.md): after a lost write to a database's log, later commits vanished
 - [full-rack-killed-sqlite](bugs/full-rack-killed-sqlite.md): on a full rack, a query of a WAL database kills its program. Still open
-- [sync-missed-stores](bugs/sync-missed-stores.md): with no loop device or an old kernel, a login machine's `sync` did not save stores to mappings
 - [write-lease-lost-direct-reads](bugs/write-lease-lost-direct-reads.md): under a write lease, an unlock lost a direct read into a mapping
 - [refused-write-failed-reads](bugs/refused-write-failed-reads.md): SQLite called a sound database malformed after one `ENOSPC`
 - [logs-passed-a-quota](bugs/logs-passed-a-quota.md): ended jobs' empty logs took a user beyond a quota without bound

@@ -17,7 +17,7 @@ another node's write, the read succeeds and the mapping keeps its old bytes. Job
 | Eviction | `POSIX_FADV_DONTNEED`, which spares mapped, pinned and dirty pages. `cachestat` tells which went, and only their twins are freed |
 | For a version that turned out to be our own commit's | We wait for that commit's answer first. Without this, one read of 13,405 was lost beside a loop of `open`s |
 
-It needs Linux 6.16, before which `sync_file_range` returns without waiting for our answers. Such kernels now [get no writable shared mappings](sync-missed-stores.md). Jobs' nodes still drop.
+It needs Linux 6.16, before which `sync_file_range` returns without waiting for our answers. Such kernels, and jobs' nodes, still drop.
 
 **Growth.** `fuse_do_setattr` compares the size in our answer with its own, which it reads only after that answer. If they differ, it calls `invalidate_inode_pages2` on the whole file. No flag turns that off:
 `FUSE_EXPLICIT_INVAL_DATA` covers only the answers to `getattr` and lookups. But `FUSE_NOTIFY_STORE` raises the kernel's size and drops nothing, so we send one before we answer a truncation that extends the file (`sys/src/fuse_size.rs`).

@@ -17,4 +17,7 @@ Where it cannot, it saves each write before answering, and only stores to a mapp
 A login machine's `sync` waits for the rack, and for a mount whose process is stopped. So a job's `sync` no longer goes on to the kernel, where it would wait for its node's other mounts.
 
 **Tried later,** for stores on a mount with no loop device: answering each write-back only once it was committed. On Linux 7.3 `syncfs` still returned 0 with none of 4 MiB saved, so that was taken out again.
-Such a mount is sent nothing for the call, and cannot fail it. So it now [refuses the mappings](sync-missed-stores.md).
+Such a mount is sent nothing for the call, and cannot fail it. It could only refuse all shared mappings, which would stop SQLite and NumPy on every kernel before 6.18.
+`syncfs_waits_for_the_stores_on_a_login_machine_with_no_loop_device`, which is expected to fail, shows that the call returns even while the mount is stopped.
+
+**That refusal was built** ([the patch](../patches/refusing-mappings-with-no-sync.patch)), and it ended the loss. It was undone, because it broke SQLite's WAL mode, LMDB and `numpy.memmap` on most login machines, and made each read by a descriptor that can write a round trip.

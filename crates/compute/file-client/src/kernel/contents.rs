@@ -270,8 +270,6 @@ impl Volume {
             return reply.refuse(Errno::ENOMEM);
         }
         let data = Parked::new(data);
-        // Such a mount's kernel may be too old to drop the pages that were read during a direct write.
-        let drops_pages = self.misses_syncs && write.source == Source::Direct;
         let work = async move |client: Arc<Client>| {
             let _charge = charge;
             let _locked = (write.source == Source::Direct).then(|| Gate::note_locked(&file.inode));
@@ -291,9 +289,6 @@ impl Volume {
             let stale = client.writer.write(&file, write, &data).await?;
             let paused = pause(&file, write, length);
             client.writer.drop_stale_pages(&file.inode, stale).await;
-            if drops_pages {
-                client.kernel_cache.drop_pages(&file.inode, write.offset..end.1).await;
-            }
             if write.source == Source::WriteThrough {
                 client.kernel_cache.wait_for_room().await;
             }

@@ -47,6 +47,8 @@ const BACKGROUND_REQUESTS_MAX: u16 = 32;
 const COHERENT_DIRECT_WRITES: Version = Version(7, 46);
 /// From this one on, it passes `sync` on to a mount of a block device.
 const SYNC_OF_BLOCK_DEVICES: Version = Version(7, 45);
+/// From this one on, which is Linux 6.16's, a page counts as being written back until we have answered.
+const AWAITED_WRITE_BACKS: Version = Version(7, 44);
 const MOUNT_NAME: &str = "splitkernel";
 
 pub struct Volume {
@@ -54,7 +56,7 @@ pub struct Volume {
     root: Root,
     direct_writes: bool,
     has_block_device: bool,
-    /// Nobody will tell us of a `sync`, so each write is saved before it returns, and nothing may be stored to a mapping.
+    /// Nobody will tell us of a `sync`, so each write is saved before it returns.
     misses_syncs: bool,
     colocation: Colocation,
     read_ahead: Option<ReadAheadThread>,
@@ -172,9 +174,10 @@ impl Volume {
         self.misses_syncs = self.root.is_unsupervised() && !kernel_tells_of_syncs;
         if self.misses_syncs {
             tracing::warn!(
-                "writes will be slow, and shared mappings for writing will give ENODEV: to hear of `sync`, a mount needs Linux 6.18 and a loop device"
+                "writes will be slow: to hear of `sync`, a mount needs Linux 6.18 and a loop device"
             );
-        } else if self.root.is_unsupervised() {
+        }
+        if self.root.is_unsupervised() && config.kernel_abi() >= AWAITED_WRITE_BACKS {
             self.client.kernel_cache.spare_mapped_pages();
             // Without this, a `getattr` that changes a file's size drops all its pages. Every such kernel has it.
             _ = config.add_capabilities(InitFlags::FUSE_EXPLICIT_INVAL_DATA);
@@ -191,10 +194,6 @@ impl Volume {
     fn open_flags(&self, flags: OpenFlags) -> FopenFlags {
         let mut open_flags = match flags.acc_mode() {
             OpenAccMode::O_WRONLY if self.direct_writes => {
-                FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO
-            }
-            // The kernel refuses a shared mapping of a handle that skips the cache (`fuse_file_mmap`).
-            OpenAccMode::O_RDWR if self.misses_syncs => {
                 FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_DIRECT_IO
             }
             _ => FopenFlags::FOPEN_KEEP_CACHE,

@@ -99,18 +99,21 @@ fn a_login_machine_that_cannot_hear_of_syncs_saves_each_write_at_once() {
     assert_eq!(rack.shell("-D /rack", "cat open"), "saved");
 }
 
-/// No `sync` could save the stores to a shared mapping there.
-#[test]
-fn a_login_machine_that_cannot_hear_of_syncs_refuses_mappings_that_could_be_stored_to() {
-    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-    let (_mount, folder) = super::mount_apart(&rack, &[], WITHOUT_LOOP_DEVICES);
-    user.run(&format!("chdir({folder:?}); made = open('file', O_RDWR | O_CREAT); write(made, b'old')"));
-    user.run(
-        "opened = open('file', O_RDWR); shown = mmap.mmap(open('file', O_RDONLY), 0, prot=mmap.PROT_READ)",
-    );
-    assert_eq!([user.ask("mmap.mmap(made, 0)"), user.ask("mmap.mmap(opened, 0)")], ["ENODEV"; 2]);
-    assert_eq!(user.ask("mmap.mmap(made, 0, mmap.MAP_PRIVATE)[:], shown[:]"), "(b'old', b'old')");
-    assert_eq!(user.ask("pwrite(opened, b'new', 0), shown[:], pread(made, 9, 0)"), "(3, b'new', b'new')");
-    rack.shell("", "echo later >> /rack/file");
-    assert_eq!(user.ask("flock(made, LOCK_SH); pread(made, 8, 0)"), "b'newlater'");
+mod known_issues {
+    use super::*;
+
+    /// The mount is stopped, so it cannot have saved anything if the call returns.
+    #[test]
+    fn syncfs_waits_for_the_stores_on_a_login_machine_with_no_loop_device() {
+        let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+        let (mount, folder) = super::super::mount_apart(&rack, &[], WITHOUT_LOOP_DEVICES);
+        user.run(&format!("f = open({:?}, O_RDWR | O_CREAT); ftruncate(f, 9)", folder.join("file")));
+        user.run("import ctypes, threading; m = mmap.mmap(f, 0); m[0] = 1");
+        user.run(&format!("mount = {}; kill(mount, signal.SIGSTOP)", mount.pid()));
+        user.run(
+            "call = threading.Thread(None, ctypes.CDLL(None).syncfs, None, [f]); call.start(); call.join(20)",
+        );
+        let waits = user.ask("(call.is_alive(), kill(mount, signal.SIGCONT))[0]");
+        sk_testkit::must_fail_with("it has returned", || assert_eq!(waits, "True", "it has returned"));
+    }
 }
