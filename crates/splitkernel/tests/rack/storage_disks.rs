@@ -327,7 +327,11 @@ fn repair_leaves_writers_room_while_a_node_is_away() {
     save_52_mebibytes(&rack);
     rack.wait_until_replicated();
     lose(&rack, "storage-3");
-    wait_until("repair has done what it can", || rack.used_bytes("storage") >= 134 << 20);
+    // A sixteenth is kept for writers. A 45th mebibyte fits only while the disk's reported size is a full 48.
+    let is_nearly_full = |node: &&str| rack.node(node).used_bytes >= 44 << 20;
+    wait_until("repair has done what it can", || {
+        ["storage-0", "storage-1", "storage-2"].iter().all(is_nearly_full)
+    });
     std::thread::sleep(std::time::Duration::from_secs(2));
     save_a_mebibyte(rack.files().join("new")).unwrap();
 }

@@ -145,7 +145,7 @@ def has_recovered(job):
     failure, nothing can tell those from another writer's, so that job may begin again."""
     found = info(job)
     was_miscounted = job == workers["checkpointed"] and found["attempt"] > 1
-    if was_miscounted and "others have written too" in (found.get("began_again") or ""):
+    if was_miscounted and "may have printed" in (found.get("began_again") or ""):
         return found["state"] == "RUNNING"
     return found["resumed"] and found["checkpoint"]
 

@@ -45,6 +45,7 @@ fn what_a_machine_has_removed_itself_lasts_just_as_long_as_its_descriptors() {
         holder.run(
             "held = [open(it, O_PATH) for it in names] + [open('folder', O_RDONLY)]; Path('new').touch()",
         );
+        holder.run("mkfifo('fifo'); held.append(open('fifo', O_RDWR)); unlink('fifo')");
         holder.run("unlink('unlinked'); rename('new', 'replaced'); rmdir('folder')");
     }
     outwait_removals(&mut job);
@@ -53,9 +54,10 @@ fn what_a_machine_has_removed_itself_lasts_just_as_long_as_its_descriptors() {
         let contents = holder.ask("[Path(f'/proc/self/fd/{f}').read_text() for f in held[:2]]");
         assert_eq!(contents, "['unlinked', 'replaced']");
         assert_eq!(holder.ask("setxattr(held[2], 'user.a', b'b'); getxattr(held[2], 'user.a')"), "b'b'");
+        assert_eq!(holder.ask("fchmod(held[3], 0o600); fstat(held[3]).st_mode & 0o777 == 0o600"), "True");
         holder.run("list(map(close, held))");
     }
-    wait_until("all are destroyed", || inodes(&mut job) <= before - 6);
+    wait_until("all are destroyed", || inodes(&mut job) <= before - 8);
 }
 
 #[test]
