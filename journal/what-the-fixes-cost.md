@@ -1,17 +1,20 @@
 # What the fixes of 0.4.0 cost
 
-We ran one Python job on a rack on one host of 32 cores, on `547c64a2` and on `57469e91` in turn, three times each. Each figure is the median of the three runs' means, with their range.
-The host's other tenants slowed the later runs, so only ranges that do not overlap show a cost.
+We ran [one script](what-the-fixes-cost.py) on a rack on one host of 32 cores, on `547c64a2` and on `bfd45e74` in turn, three times each. Each figure is the median of the three runs' means, with their range.
+Only ranges that do not overlap show a cost.
 
-| Operation | Calls in a run | `547c64a2` | `57469e91` | Likely cause, not measured by itself |
+| Operation | Calls in a run | `547c64a2` | `bfd45e74` | Likely cause, not measured by itself |
 |---|---|---|---|---|
-| Create a file of one byte | 5,000 | 0.38 ms (0.32 to 0.42) | 0.44 ms (0.44 to 0.44) | Unknown |
-| Create one and rename it | 1,000 | 0.48 ms (0.39 to 0.58) | 3.5 ms (3.4 to 3.8) | A rename is saved before it returns |
-| Write 4K and `fsync` | 1,000 | 3.1 ms (1.8 to 3.6) | 3.3 ms (3.2 to 3.8) | |
-| `ftruncate` | 500 | 2.2 ms (1.3 to 2.4) | 3.9 ms (3.4 to 4.5) | It asks about other nodes' mappings |
-| `alarm` | 50,000 | 1.1 µs (0.8 to 1.1) | 22 µs (21 to 24) | Setting a timer stops in the supervisor |
-| `srun true` in a job | 50 | 16 ms (10 to 18) | 29 ms (27 to 32) | The count of steps is two truncations |
-| `run -- true` | 50 | 41 ms (32 to 53) | 50 ms (44 to 51) | |
+| Create a file of one byte | 5,000 | 0.32 ms (0.31 to 0.34) | 0.34 ms (0.34 to 0.37) | |
+| Create one and rename it | 1,000 | 0.39 ms (0.39 to 0.45) | 2.9 ms (2.8 to 3.3) | A rename is saved before it returns |
+| Write 4K and `fsync` | 1,000 | 2.2 ms (2.0 to 2.3) | 3.3 ms (3.1 to 3.6) | A commit's first write recalls leases |
+| `ftruncate` | 500 | 2.0 ms (1.9 to 2.3) | 3.2 ms (3.1 to 3.5) | It asks about other nodes' mappings |
+| `alarm` | 50,000 | 0.9 µs (0.8 to 1.2) | 18 µs (18 to 19) | Setting a timer stops in the supervisor |
+| `getcwd` | 50,000 | 0.9 µs (0.8 to 1.1) | 37 µs (37 to 37) | It stops in the supervisor, which looks the path up |
+| `srun true` in a job | 50 | 17 ms (13 to 17) | 26 ms (23 to 27) | Numbering the step |
+| `run -- true` | 50 | 37 ms (33 to 38) | 38 ms (34 to 39) | |
+| Create a file on a login machine | 2,000 | 6.5 ms (6.4 to 7.3) | 7.8 ms (7.4 to 8.5) | Unknown |
+| 1,024 scattered stores and `msync` there | 10 | 38 ms (36 to 41) | 43 ms (41 to 44) | |
 
 ## Testing the fixes
 

@@ -10,8 +10,11 @@ Without that attempt, which has been taken out, the index's stores are mostly lo
 **Fix.** When an exclusive lock on an index is given up or taken, we look for lost writes that no `write` or `fsync` has reported, among its users' open files in the same folder. If there are any, the index counts as having lost stores.
 Its pages are dropped, and its first page is erased, so that another node rebuilds it.
 
+An independent test of that fix found two faults in it. Another user's loss in the same folder shut a healthy database, so only files with the index's owner now count.
+And a stranger's `fsync` could report the loss first and so hide it, so a report through a descriptor that only reads no longer counts. One through another process's writable descriptor still does.
+
 **Not chosen.** Doing so at every loss. With `FULL`, the writer hears of it from `fsync` and leaves the index alone, so its database can go on.
 
-**Test.** `nobody_uses_an_index_that_tells_of_lost_writes_to_its_log`, which failed before. It makes SQLite's calls, since with SQLite itself the loss is a race. `no_commit_goes_behind_a_hole_in_a_databases_log` runs that race.
+**Test.** `nobody_uses_an_index_that_tells_of_lost_writes_to_its_log`, which failed before. It makes SQLite's calls, since with SQLite itself the loss is a race. The scripts of `another_users_lost_write_shuts_no_database` and `a_strangers_sync_hides_no_loss_in_a_databases_log` failed before the later changes. `no_commit_goes_behind_a_hole_in_a_databases_log` runs that race.
 
-**Cost.** After such a loss, the database's users on that machine get errors or `SIGBUS` until all have closed it. An unreported loss in any other open file of that folder has the same effect. Each exclusive lock on an index looks through the machine's open files.
+**Cost.** After such a loss, the database's users on that machine get errors or `SIGBUS` until all have closed it. An unreported loss in any other open file of that owner in that folder has the same effect. Each exclusive lock on an index looks through the machine's open files.

@@ -11,3 +11,6 @@
 **Test.** `repair_leaves_writers_room_while_a_node_is_away`, `a_drain_is_refused_if_the_files_do_not_fit_elsewhere`, `a_chunk_that_is_lost_keeps_no_others_from_moving`, and the unit test `a_full_disk_mends_a_damaged_copy_and_compacts_packs_that_are_mostly_in_use`, which was not run without the fix. The choice of the next disk and the repeated pass were checked only by the scripts that showed them.
 
 **Cost.** On a rack that has lost a node and is nearly full, more chunks stay at two copies. `status` reports them.
+
+**A wrong test.** `repair_leaves_writers_room_while_a_node_is_away` first waited until three disks of 48 MiB held 134 MiB, which needs two of them to reach the ceiling of 45 exactly. In 8 of 24 runs on crowded CPUs they held 133.
+It now waits for 44 on each, which a reader who had not written the change judged as strict. Why a disk stops one chunk short was not established.

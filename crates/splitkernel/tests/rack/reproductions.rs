@@ -137,6 +137,16 @@ fn a_step_runs_though_a_file_was_removed_from_its_image() {
 }
 
 #[test]
+fn another_users_lost_write_shuts_no_database() {
+    assert_holds("neighbours_lost_write_shuts_a_database");
+}
+
+#[test]
+fn a_strangers_sync_hides_no_loss_in_a_databases_log() {
+    assert_holds("strangers_sync_hides_the_loss_in_a_log");
+}
+
+#[test]
 fn srun_needs_no_quota() {
     assert_holds("sruns_own_file_kills_a_job_over_its_quota");
 }

@@ -327,7 +327,7 @@ fn repair_leaves_writers_room_while_a_node_is_away() {
     save_52_mebibytes(&rack);
     rack.wait_until_replicated();
     lose(&rack, "storage-3");
-    // A sixteenth is kept for writers. A 45th mebibyte fits only while the disk's reported size is a full 48.
+    // A sixteenth is kept for writers, so repair stops within one chunk of 45 MiB.
     let is_nearly_full = |node: &&str| rack.node(node).used_bytes >= 44 << 20;
     wait_until("repair has done what it can", || {
         ["storage-0", "storage-1", "storage-2"].iter().all(is_nearly_full)

@@ -246,9 +246,11 @@ impl Databases {
         }
     }
 
-    /// A database's files are in one folder.
+    /// A database's index and log are in one folder, and one user has made both.
     fn take_unheard_loss(&self, index: &Inode) -> Option<FileError> {
-        let files = self.companions(index).into_iter().filter(|file| file.shares_folder_with(index));
+        let owner = |file: &Inode| file.state.lock().attributes().uid;
+        let is_its = |file: &Arc<Inode>| file.shares_folder_with(index) && owner(file) == owner(index);
+        let files = self.companions(index).into_iter().filter(is_its);
         files.fold(None, |found, file| file.state.lock().losses.take_unheard_for_index().or(found))
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use fuser::OpenAccMode;
 use sk_protocol::storage::{FileError, InodeId};
 
 use super::handles::OpenFile;
@@ -26,7 +27,7 @@ pub struct Losses {
     last_accepted_batch: u64,
     /// The count at the last loss that took such bytes. Any other only made the calls fail that brought its bytes.
     last_of_accepted: u64,
-    /// Those that a database's index has answered for, or that came before its use.
+    /// Those that a database's index has answered for, that a writer has heard of, or that came before its use.
     known_to_index: u64,
     /// The count at the last loss that was no race, refusals included.
     last_for_outputs: u64,
@@ -85,7 +86,7 @@ impl Losses {
 
     /// The file has been emptied, so its lost writes no longer matter to whoever opens it, nor at all in a scratch file.
     pub fn note_emptied(&mut self, is_scratch: bool) {
-        self.reported = self.count;
+        (self.reported, self.known_to_index) = (self.count, self.count);
         self.last.take_if(|_| is_scratch);
     }
 
@@ -175,7 +176,7 @@ impl Losses {
     /// Gives any loss of accepted bytes that their writer has not heard of, once.
     pub fn take_unheard_for_index(&mut self) -> Option<FileError> {
         let known = std::mem::replace(&mut self.known_to_index, self.count);
-        self.last.filter(|_| self.last_of_accepted > known.max(self.reported))
+        self.last.filter(|_| self.last_of_accepted > known)
     }
 
     /// Whether the file must be remembered, even once it is closed, until a login machine's `syncfs` has told of its loss.
@@ -193,6 +194,9 @@ impl Losses {
     pub fn report_since(&mut self, count: u64, to: Option<&OpenFile>) -> Result<(), FileError> {
         to.map_or(self.since(count), |file| self.concerning(file, count)).inspect_err(|_| {
             self.reported = self.count;
+            if to.is_none_or(|file| file.access != OpenAccMode::O_RDONLY) {
+                self.known_to_index = self.count;
+            }
             if let Some(job) = to.and_then(OpenFile::job)
                 && std::mem::take(&mut self.writer(&job).has_unheard_loss)
             {
