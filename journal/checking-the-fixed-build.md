@@ -32,7 +32,7 @@ The first five cannot be judged again, since their records lack the bytes. So th
 
 **Two renames and two removals gave `ENOSPC`** while another program had filled the storage disks, and snapshots existed. F20 allows that, but the checker excuses only writes.
 A directed case showed twice that such a rack refuses to remove a file that a snapshot shows, removes other files, and removes that one too once the snapshot is deleted.
-That is [a known cost](bugs/room-for-names-counted-too-little.md), though the manual does not state it.
+That is [a known cost](bugs/room-for-names-counted-too-little.md).
 
 **The time limits were missed 2,539 times,** in 529,046 operations and 4,497 submissions. These fail no run of `history`.
 

@@ -21,6 +21,9 @@ Only ranges that do not overlap show a cost.
 Independent searches of `d183e28f`, by models, found 18 bugs: 2 in clients' records, 4 in the servers, and 12 in the operator's tools and Slurm's commands.
 Three more read the fixes that followed, and found 17, of which 13 were wholly or partly caused by a fix. Three of those came from letting an ended task run again, which broke the assumption that an end is final.
 
+Searches of `1415202e` found 28 more: 17 in the queue and the operator's tools, 8 in files and moves, and 3 in the servers. Four tests of the fixes that followed made 12 reports, nine of them regressions.
+We undid three fixes: [an index kept in memory](bugs/full-rack-killed-sqlite.md), [copies of programs that counted for their user](bugs/spare-copies-escaped-the-quota.md), and [a refusal of mappings](bugs/sync-saves-nothing.md).
+
 The check of clients' records made these runs on `d183e28f`, on crowded CPUs:
 
 | Checker | Seeds, each with its faults | Result |
