@@ -71,8 +71,13 @@ impl Kills {
     pub fn expect(&mut self, tracees: &mut Tracees, signal: i32, claim: &Claim) {
         let signals = signal_set([signal]);
         let leaders = tracees.tasks().filter(|&(id, task)| task.process == id).map(|(id, _)| id);
-        let targets: Vec<_> =
-            leaders.filter(|&it| must_take_first(tracees, it, None, signals, true)).collect();
+        // A process with one thread could start another before the signal is sent.
+        let ignores_alone = |process: Tracee| {
+            !tracees.has_threads(process) && Signals::of(process.0).is_ok_and(|it| it.ignored & signals != 0)
+        };
+        let targets: Vec<_> = leaders
+            .filter(|&it| must_take_first(tracees, it, None, signals, true) || ignores_alone(it))
+            .collect();
         for process in targets {
             for thread in tracees.threads_of(process).collect::<Vec<_>>() {
                 tracees.pause_for(thread, signals);
