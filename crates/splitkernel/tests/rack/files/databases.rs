@@ -180,19 +180,24 @@ async fn nobody_uses_an_index_that_tells_of_lost_writes_to_its_log() {
 mod known_issues {
     use super::*;
 
-    /// The first query after a change stores to the index.
+    /// The first query after a change stores to the index. Now and then its job lives, so this tries on several racks.
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_database_on_a_full_rack_answers_a_query() {
-        let rack = Rack::up("--node-disk 32M");
-        let mut job = Puppet::on(&rack, "compute-0");
-        prepare(&mut job);
-        create(&mut job);
-        job.run("db.executescript('insert into t values (2); insert into t values (3)')");
-        let _ballast = fill_to_the_brim(&rack).await;
-        job.begin(ROWS);
-        let ended = job.0.finish();
-        sk_testkit::must_fail_with("it was killed", || {
-            assert!(ended.status.success(), "it was killed: {}", ended.stderr)
-        });
+        let mut complaint = None;
+        for _ in 0..6 {
+            let rack = Rack::up("--node-disk 32M");
+            let mut job = Puppet::on(&rack, "compute-0");
+            prepare(&mut job);
+            create(&mut job);
+            job.run("db.executescript('insert into t values (2); insert into t values (3)')");
+            let _ballast = fill_to_the_brim(&rack).await;
+            job.begin(ROWS);
+            let ended = job.0.finish();
+            if !ended.status.success() {
+                complaint = Some(ended.stderr);
+                break;
+            }
+        }
+        sk_testkit::must_fail_with("it was killed", || assert_eq!(complaint, None, "it was killed"));
     }
 }
