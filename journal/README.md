@@ -505,6 +505,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
 - [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused beside many timers, and voided by another's new file
+- [checkpoint-waited-for-new-processes](bugs/checkpoint-waited-for-new-processes.md): a job that kept starting programs could be refused its checkpoint after 30 s
 - [suspended-on-a-full-rack](bugs/suspended-on-a-full-rack.md): a suspension on a full rack killed a job that had unsaved files in `/tmp`
 - [killed-for-lack-of-an-agent](bugs/killed-for-lack-of-an-agent.md): a job under `ulimit -v` or its own filter was killed when it needed paging.
 - [repair-of-tmp-took-the-writers-room](bugs/repair-of-tmp-took-the-writers-room.md): repairing `/tmp` gave other jobs `ENOSPC`

@@ -25,9 +25,9 @@ Neither was run without its fix, but racks showed both bugs. Beside those 1,500 
 ## A refusal that remains
 
 On a crowded host, `a_checkpoint_adds_nothing_to_the_memory_of_many_small_processes` has failed with "its processes did not hold still to be paged".
-We first blamed the wait for a scan that finds no unpaged process, since the test's job keeps starting programs. But no job that we tried could keep that wait from ending, so we took that change out again.
+We first blamed the wait for a scan that finds no unpaged process, since the test's job keeps starting programs. But no job that we tried could keep that wait from ending, so we took that change out again. [That was a mistake](checkpoint-waited-for-new-processes.md).
 
-The likely cause is a lack of CPU time. On a CPU that was shared with twelve busy loops, the 200 processes were paged steadily, at about ten a second, against a limit of 30 s. The whole checkpoint then passed its limit of 60 s, and was refused.
+A lack of CPU time has the same effect. On a CPU that was shared with twelve busy loops, the 200 processes were paged steadily, at about ten a second, against a limit of 30 s. The whole checkpoint then passed its limit of 60 s, and was refused.
 On a CPU of its own it takes under 3 s. The test and the limits are unchanged.
 
 Limits that begin again at each sign of progress would not be enough. The job would next be frozen for its description and its flush, which are as slow, and a checkpoint must not hold a job for minutes. A refusal leaves it unharmed, and it is tried again.

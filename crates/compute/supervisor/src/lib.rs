@@ -200,6 +200,7 @@ impl Supervisor {
     /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.
     ///
     /// Says why if that could harm the job, or was not done within `timeout`. It works on stopped processes.
+    /// Those that a running job starts meanwhile are left out.
     pub fn page_every_process(&self, timeout: Duration) -> Result<(), String> {
         let (report, done) = mpsc::sync_channel(1);
         let answer =

@@ -70,3 +70,22 @@ fn a_flushed_process_can_be_read_by_address_from_memory_nodes_alone() {
     );
     rack.resume("compute-0");
 }
+
+/// A checkpoint begins with the same flush. A process cannot be paged while it waits in `vfork`, and some always do.
+#[test]
+fn a_flush_does_not_wait_for_processes_that_began_after_it() {
+    const MAIN: &str = r#"
+        for (int count = 0;; usleep(50000)) {
+            if (fork() == 0) {
+                if (vfork() == 0) sleep(1);
+                _exit(0);
+            }
+            while (waitpid(-1, NULL, WNOHANG) > 0) {}
+            if (++count == 5) write(1, "ready\n", 6);
+        }"#;
+    let rack = Rack::up("--compute 1");
+    let mut job = rack.spawn("", &[&crate::pager_limits::install(&rack, MAIN)]);
+    assert_eq!(job.read_line(), "ready");
+    let id = rack.json("jobs")[0]["id"].to_string().replace('"', "");
+    rack.cli(&format!("inspect {id} --flush")).succeeded();
+}

@@ -1,12 +1,14 @@
 //! The periodic scan: what the tracer does by the clock, because no stop announces it.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::io;
 use std::rc::Rc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use sk_sys::ptrace::Tracee;
 
 use super::charges::Charges;
 use super::tracees::{ExitAction, Memory, Tracees};
@@ -31,8 +33,9 @@ pub struct Scan {
     cpu_limits_due: Instant,
     /// Each asks that every process be paged, and is told when they are.
     paging_requests: Receiver<PagingRequest>,
-    /// The one that is being carried out.
-    paging_request: Option<PagingRequest>,
+    /// The one that is being carried out, and the processes that the job had when that began. It waits for no others,
+    /// since a job that keeps starting programs may have a new one at every scan.
+    paging_request: Option<(PagingRequest, HashSet<Tracee>)>,
 }
 
 impl Scan {
@@ -109,16 +112,16 @@ impl Scan {
     /// children that still have no agent.
     fn choose_processes_to_page(&mut self, tracees: &mut Tracees) {
         if self.paging_request.is_none() {
-            self.paging_request = self.paging_requests.try_recv().ok();
+            let processes = || tracees.tasks().map(|(_, task)| task.process).collect();
+            self.paging_request = self.paging_requests.try_recv().ok().map(|report| (report, processes()));
         }
-        if let Some(report) = &self.paging_request
+        if let Some((report, _)) = &self.paging_request
             && let Some(obstacle) = super::adoption::obstacle_to_saving(&self.job, tracees)
         {
             _ = report.try_send(Err(obstacle));
             self.paging_request = None;
         }
-        let (mut total, wants_all) = (tracees.light_bytes(), self.paging_request.is_some());
-        let (mut lights, mut wanted) = (Vec::new(), Vec::new());
+        let (mut total, mut lights, mut wanted) = (tracees.light_bytes(), Vec::new(), Vec::new());
         for space in tracees.spaces() {
             match (&space.memory, tracees.running_user(space)) {
                 (_, Some(user)) if self.job.unfiltered_visitors.borrow().contains(&user) => {}
@@ -128,15 +131,16 @@ impl Scan {
                 _ => {}
             }
         }
-        if lights.is_empty() && wanted.is_empty() {
-            self.paging_request.take().map(|report| report.try_send(Ok(())));
+        let mut unpaged = lights.iter().map(|&(_, user)| user).chain(wanted.iter().copied());
+        if !unpaged.any(|user| self.is_awaited(tracees, user)) {
+            self.paging_request.take().map(|(report, _)| report.try_send(Ok(())));
         }
         lights.sort_by_key(|&(bytes, _)| Reverse(bytes));
         for (bytes, user) in lights {
             if bytes > self.job.light_process_limit() || total > self.job.light_total_limit() {
                 total -= bytes;
                 wanted.push(user);
-            } else if wants_all {
+            } else if self.is_awaited(tracees, user) {
                 tracees.space_of_mut(user).want_for_saving();
                 tracees.pause(user);
             }
@@ -145,6 +149,13 @@ impl Scan {
             tracees.space_of_mut(user).want_adopted();
             tracees.pause(user);
         }
+    }
+
+    /// Whether the paging request waits for this thread's space, which a `vfork` child shares with its parent.
+    fn is_awaited(&self, tracees: &Tracees, thread: Tracee) -> bool {
+        self.paging_request.as_ref().is_some_and(|(_, processes)| {
+            tracees.space_of(thread).users.iter().any(|&user| processes.contains(&tracees.task(user).process))
+        })
     }
 
     /// A wait that we restarted began its timeout afresh, so we interrupt it when the first one would have ended.
