@@ -119,17 +119,23 @@ fn a_job_keeps_its_output_file_wherever_its_pattern_would_lead_now() {
     assert_eq!(rack.shell("", "ls /rack | grep -c compute || true"), "0\n");
 }
 
+/// The job prints 1 before its checkpoint and 2 after it, and ends with `last`. Another job appends in between.
+fn crash_a_job_whose_output_is_shared(rack: &Rack, last: &str) -> String {
+    let script = format!("{AT}; echo 1; at act; echo 2; at go; {last}");
+    let id = submit(rack, "--requeue --open-mode truncate -o /rack/out", &script);
+    wait_until("it has begun", || words(rack, "out") == "1");
+    rack.shell("", "echo other >> /rack/out");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    touch(rack, "act");
+    wait_until("it has acted", || words(rack, "out") == "1 other 2");
+    crash_node_of(rack, &id);
+    id
+}
+
 #[test]
 fn a_failure_empties_no_file_that_another_wrote_to_before_the_checkpoint() {
     let rack = Rack::up("--compute 1");
-    let script = format!("{AT}; echo 1; at act; echo 2; at go");
-    let id = submit(&rack, "--requeue --open-mode truncate -o /rack/out", &script);
-    wait_until("it has begun", || words(&rack, "out") == "1");
-    rack.shell("", "echo other >> /rack/out");
-    rack.cli(&format!("checkpoint {id}")).succeeded();
-    touch(&rack, "act");
-    wait_until("it has acted", || words(&rack, "out") == "1 other 2");
-    crash_node_of(&rack, &id);
+    let id = crash_a_job_whose_output_is_shared(&rack, "true");
     assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (true, "1 other 2"));
 }
 
@@ -217,13 +223,6 @@ fn a_resume_during_an_upgrade_repeats_no_line_in_a_shared_output_file() {
     let mut up = Command::new(older.path());
     sk_testkit::finish(up.args(["up", "--compute", "1"]).env("SPLITKERNEL_RACK", rack.dir())).succeeded();
     wait_until("it has the older version", || rack.json("status")["version"] == 13);
-    let script = format!("{AT}; echo 1; at act; echo 2; at go; echo 3");
-    let id = submit(&rack, "--requeue --open-mode truncate -o /rack/out", &script);
-    wait_until("it has begun", || words(&rack, "out") == "1");
-    rack.shell("", "echo other >> /rack/out");
-    rack.cli(&format!("checkpoint {id}")).succeeded();
-    touch(&rack, "act");
-    wait_until("it has acted", || words(&rack, "out") == "1 other 2");
-    crash_node_of(&rack, &id);
+    let id = crash_a_job_whose_output_is_shared(&rack, "echo 3");
     assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (false, "1 2 3"));
 }
