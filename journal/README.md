@@ -503,6 +503,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [one-panic-stopped-every-replica](bugs/one-panic-stopped-every-replica.md): a change that made the metadata service panic would have stopped it for good.
 - [patch-starved-by-a-writer](bugs/patch-starved-by-a-writer.md): an `msync`, and a snapshot behind it, waited for as long as another node wrote other bytes of a page
 - [signal-during-a-long-move](bugs/signal-during-a-long-move.md): a signal during a move of over 10 s was dropped
+- [test-link-starved-its-node](bugs/test-link-starved-its-node.md): the test kit's cuttable link cut off its node unasked
 - [killed-for-a-guess](bugs/killed-for-a-guess.md): guesses and old measurements of unpaged memory counted against `--mem`
 - [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused beside many timers, and voided by another's new file
 - [checkpoint-waited-for-new-processes](bugs/checkpoint-waited-for-new-processes.md): a job that kept starting programs could be refused its checkpoint after 30 s

@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
 use crate::{Rack, Running, procfs, start};
 
 /// Stands in front of one node, and can hold up all that one other node exchanges with it.
@@ -34,9 +36,13 @@ impl CuttableLink {
         thread::spawn(move || {
             for caller in front.incoming().flatten() {
                 let Ok(callee) = TcpStream::connect(&real_address) else { continue };
-                let switch = if is_held_by(&caller, from_pid) { switch.clone() } else { Arc::default() };
-                relay(&caller, &callee, switch.clone());
-                relay(&callee, &caller, switch);
+                let switch = switch.clone();
+                // Finding the caller takes a while on a busy host, and the next connection must not wait for that.
+                thread::spawn(move || {
+                    let switch = if is_held_by(&caller, from_pid) { switch } else { Arc::default() };
+                    relay(&caller, &callee, switch.clone());
+                    relay(&callee, &caller, switch);
+                });
             }
         });
         rack.kill(to);
@@ -78,16 +84,24 @@ fn relay(from: &TcpStream, to: &TcpStream, switch: Arc<Switch>) {
     });
 }
 
-/// Whether the other end of this loopback connection belongs to that monitor, or to one of its shims. See proc_net(5).
+/// Whether the other end of this connection belongs to that monitor, or to one of its shims.
+///
+/// It asks their sockets, since reading the host's table of connections can take longer than a node waits for an answer.
 fn is_held_by(connection: &TcpStream, pid: u32) -> bool {
     let (Ok(theirs), Ok(ours)) = (connection.peer_addr(), connection.local_addr()) else { return false };
-    let ends = format!("0100007F:{:04X} 0100007F:{:04X}", theirs.port(), ours.port());
-    let table = fs::read_to_string("/proc/net/tcp").unwrap();
-    let inodes =
-        table.lines().filter(|row| row.contains(&ends)).filter_map(|row| row.split_whitespace().nth(9));
-    let sockets: Vec<_> = inodes.map(|inode| format!("socket:[{inode}]")).collect();
-    let holders = procfs::shims(pid).into_iter().chain([pid]);
-    let descriptors = holders.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
-    let mut targets = descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok());
-    targets.any(|target| sockets.iter().any(|socket| target.as_os_str() == socket.as_str()))
+    let mut sockets = procfs::shims(pid).into_iter().chain([pid]).flat_map(sockets_of);
+    sockets
+        .any(|it| it.local_addr().is_ok_and(|it| it == theirs) && it.peer_addr().is_ok_and(|it| it == ours))
+}
+
+/// Copies of a process's sockets, of any kind. It has none if it has ended.
+fn sockets_of(pid: u32) -> impl Iterator<Item = TcpStream> {
+    let process = Pid::from_raw(pid as i32).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    descriptors
+        .filter(|it| fs::read_link(it.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:")))
+        .filter_map(move |it| {
+            let number = it.file_name().to_str()?.parse().ok()?;
+            pidfd_getfd(process.as_ref()?, number, PidfdGetfdFlags::empty()).ok().map(TcpStream::from)
+        })
 }
