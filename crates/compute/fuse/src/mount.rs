@@ -42,6 +42,9 @@ pub struct Mount {
     _watchdog: Option<Watchdog>,
     channel: Arc<OwnedFd>,
     session: BackgroundSession,
+    /// The end of a mount namespace asks the server of a block device's mount to finish, and waits for it. A killed server
+    /// that is the last there would wait for itself. With this open, the kernel closes `/dev/fuse` first.
+    _namespace: Option<File>,
 }
 
 /// Finds a mount although a folder above it is renamed. A descriptor would do so too, but would keep the mount busy.
@@ -92,6 +95,8 @@ impl Mount {
             MountOption::NoDev,
             MountOption::NoAtime,
         ];
+        let _namespace =
+            settings.block_device.as_ref().map(|_| File::open("/proc/thread-self/ns/mnt")).transpose()?;
         let mount_at = |directory: &Path| -> io::Result<_> {
             let session = match &settings.block_device {
                 None => Session::new(filesystem, directory, &config)?,
@@ -123,7 +128,7 @@ impl Mount {
         let device = device_of(&directory)?;
         let id =
             rustix::fs::statx(CWD, &directory, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_mnt_id;
-        let mount = Self { directory, device, id, dead_binds, _watchdog: None, channel, session };
+        let mount = Self { directory, device, id, dead_binds, _watchdog: None, channel, session, _namespace };
         tune(mount.connection(), "read_ahead_kb", settings.read_ahead_bytes / 1024);
         limit_dirty_bytes(mount.connection(), settings.dirty_bytes);
         Ok(mount)

@@ -81,8 +81,8 @@ pub(super) fn kill_with_its_watchdogs(client: u32) {
         let output = fs::read_link(format!("/proc/{pid}/fd/1")).unwrap_or_default();
         connections.iter().any(|connection| output.ends_with(format!("{connection}/abort")))
     };
+    wait_until("it has a watchdog", || procfs::pids().any(|pid| is_watchdog(&pid)));
     let watchdogs: Vec<_> = procfs::pids().filter(is_watchdog).collect();
-    assert!(!watchdogs.is_empty());
     watchdogs.into_iter().chain([client]).for_each(|pid| procfs::signal(pid, Signal::KILL));
 }
 
@@ -127,6 +127,15 @@ fn a_client_that_was_killed_with_its_watchdog_while_it_dropped_pages_can_be_star
         assert_eq!(fs::read(waiting.rack.files().join("file")).unwrap(), vec![1; 1 << 20]);
         wait_until("jobs run", || waiting.rack.cli("run -- true").status.success());
     }
+}
+
+/// The kernel then unmounts its files, as in a container that is killed.
+#[test]
+fn a_mount_that_is_killed_with_all_else_in_its_namespace_dies_completely() {
+    let rack = Rack::up("--compute 0");
+    let (mount, _) = super::mount_apart(&rack, &[], "true");
+    kill_with_its_watchdogs(mount.pid());
+    wait_until("the client is gone", || !procfs::is_alive(mount.pid()));
 }
 
 mod known_issues {
