@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rustix::process::Pid;
 pub use rustix::process::Signal;
@@ -27,6 +28,16 @@ fn bytes_in(pid: u32, file: &str, names: &[&str]) -> u64 {
 
 pub fn signal(pid: u32, signal: Signal) {
     let _ = rustix::process::kill_process(Pid::from_raw(pid.cast_signed()).expect("a pid"), signal);
+}
+
+/// Returns once the process runs no more of its code. `SIGSTOP` wakes only one thread, and the others go on until that has
+/// had a CPU. It may be waiting in the kernel instead, so this waits for a second at most.
+pub fn stop(pid: u32) {
+    signal(pid, Signal::STOP);
+    let began = Instant::now();
+    while stat(pid).is_some_and(|fields| !"TtZ".contains(&fields[0])) && began.elapsed().as_secs() < 1 {
+        std::thread::sleep(Duration::from_micros(100));
+    }
 }
 
 /// To its threads and its session, since a CPU may be divided among either: autogroups, in sched(7).

@@ -184,7 +184,7 @@ impl Rack {
     }
 
     pub fn freeze(&self, name: &str) {
-        procfs::signal(self.pid(name), Signal::STOP);
+        procfs::stop(self.pid(name));
     }
 
     pub fn resume(&self, name: &str) {

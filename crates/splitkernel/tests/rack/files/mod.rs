@@ -40,7 +40,7 @@ mod xattrs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use sk_testkit::procfs::{Signal, signal};
+use sk_testkit::procfs::{Signal, signal, stop};
 use sk_testkit::{Rack, Running};
 
 const PUPPET: [&str; 4] = ["python3", "-u", "-c", include_str!("puppet.py")];
@@ -84,7 +84,7 @@ impl SecondMount {
     }
 
     fn signal(&self, kind: Signal) {
-        signal(self.process.pid(), kind);
+        if kind == Signal::STOP { stop(self.process.pid()) } else { signal(self.process.pid(), kind) }
     }
 }
 
