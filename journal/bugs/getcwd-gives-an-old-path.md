@@ -16,4 +16,12 @@ An independent test of the fix, by a model, measured 1.4 to 2.8 ms on a busy hos
 (`getcwd_needs_no_storage_node_after_another_node_has_changed_a_folder_above`, expected to fail). Only they know whether such a folder has moved, so trusting an earlier lookup for a while would bring the old path back.
 
 **Still open.** A login mount never hears of the call, and no mount hears of a `readlink` of `/proc/PID/cwd`. [Dropping the old name](moved-folder-is-stale.md) was tried, and only turns the old path into `ENOENT`.
-`getcwd_on_a_login_machine_follows_a_folder_that_a_job_has_renamed` is expected to fail. From reading, a job can still get `ENOENT` once, if the folder moves between our lookup and the call, and another thread then tries the old path.
+`getcwd_on_a_login_machine_follows_a_folder_that_a_job_has_renamed` is expected to fail.
+
+## `ENOENT` during a rename
+
+An independent test of the fix, by a model, had four workers call `getcwd` while another machine renamed their folder. One call failed for every three renames.
+The folder moved after the supervisor had let one call go, and its lookup of the old path for another worker made the kernel take the folder for removed.
+
+The supervisor now follows a `getcwd` in `/rack` to its exit, and has one that gave `ENOENT` made again, up to eight times. A folder that has really been removed is refused at the entry, as before.
+That costs a second stop. The test is `getcwd_never_fails_for_busy_workers_whose_folder_another_machine_renames`, which failed before.

@@ -10,8 +10,26 @@ use std::path::Path;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, Statx, StatxFlags, open, openat2, statx};
 use sk_sys::rack_files;
 
+use crate::registers::failure;
+
 /// A folder that keeps moving gets the last path that we have found for it.
 const MOST_CORRECTIONS: usize = 8;
+
+/// How often in a row a thread has made its `getcwd` again.
+///
+/// If the folder moves after we have let the call go, any lookup of the old path, ours too, makes the kernel take the folder
+/// for removed. The next try corrects that, or is refused if it has really been removed.
+#[derive(Default)]
+pub struct Repeats(usize);
+
+impl Repeats {
+    /// Takes the kernel's answer.
+    pub fn is_another_due(&mut self, result: i64) -> bool {
+        let is_due = result == failure(libc::ENOENT) && self.0 < MOST_CORRECTIONS;
+        self.0 = if is_due { self.0 + 1 } else { 0 };
+        is_due
+    }
+}
 
 /// A stopped thread's working folder, which is one of the rack's.
 pub struct WorkingFolder {

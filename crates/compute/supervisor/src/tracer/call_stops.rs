@@ -86,6 +86,11 @@ impl Tracer {
                 // Another thread may take the ignored signal that has ended the wait.
                 task.must_pause |= task.restart.may_be_cut_short(&thread)?;
             }
+            ExitAction::CheckWorkingFolder => {
+                if task.getcwd_repeats.is_another_due(exit.rax as i64) {
+                    tracee.set_registers(&postponed(&exit))?
+                }
+            }
             ExitAction::RestoreWait(entry) => crate::restart::end_replaced_wait(tracee, &entry, exit.rax)?,
             ExitAction::Open { entry, flags }
                 if flags & libc::O_ASYNC == 0 && output_files::must_be_repeated(&entry, exit.rax) =>

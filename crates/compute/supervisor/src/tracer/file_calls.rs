@@ -117,8 +117,7 @@ impl FileCalls {
                 grown.map(|inode| Request::NoteMapping { inode, bytes: 0..u64::MAX, is_writable: false })
             }
             Call::NameWorkingFolder => self
-                .find_at(format!("/proc/{}/cwd", tracee.0).as_ref())
-                .map(|identity| WorkingFolder { thread: tracee.0, identity })
+                .working_folder(tracee)
                 .filter(|folder| !folder.is_surely_in_place())
                 .map(|folder| Request::Correct(folder.into())),
             // Other programs make a `statfs` for us: see `opens`.
@@ -206,6 +205,12 @@ impl FileCalls {
     pub fn command_for_flock(&self, tracee: Tracee, descriptor: i32, operation: i32) -> Option<u32> {
         let kind = FileType::from_raw_mode(self.find(tracee, descriptor)?.stx_mode.into());
         rack_files::flock_command(operation).filter(|_| kind.is_dir())
+    }
+
+    /// Gives `None` unless it is one of the rack's shared folders.
+    pub fn working_folder(&self, tracee: Tracee) -> Option<WorkingFolder> {
+        let identity = self.find_at(format!("/proc/{}/cwd", tracee.0).as_ref())?;
+        Some(WorkingFolder { thread: tracee.0, identity })
     }
 
     pub fn inode(&self, tracee: Tracee, descriptor: i32) -> Option<u64> {

@@ -254,6 +254,9 @@ impl Trap<'_> {
                 None
             }
             Call::CreateTimer(place) => self.run_then(ExitAction::NoteTimer(place)),
+            Call::NameWorkingFolder if self.file_calls.working_folder(tracee).is_some() => {
+                self.run_then(ExitAction::CheckWorkingFolder)
+            }
             Call::SetPtracer => self.run_then(ExitAction::NotePtracer),
             Call::CreateIpcObject => {
                 job.ipc_objects_made.update(|count| count + 1);

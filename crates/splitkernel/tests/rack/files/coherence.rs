@@ -165,6 +165,22 @@ fn getcwd_follows_a_folder_that_another_node_has_renamed() {
     assert_eq!(worker.ask("getcwd()"), "ENOENT");
 }
 
+#[test]
+fn getcwd_never_fails_for_busy_workers_whose_folder_another_machine_renames() {
+    let rack = Rack::up("");
+    let folder = |number: u32| rack.files().join(number.to_string());
+    std::fs::create_dir(folder(0)).unwrap();
+    let mut job = Puppet(rack.spawn("-c 2 -D /rack/0", &super::PUPPET));
+    job.run("import threading; errors, stop = [], threading.Event(); threading.excepthook = errors.append");
+    job.run("work = lambda: any(getcwd() is None for _ in iter(stop.is_set, True))");
+    job.run("workers = [threading.Thread(target=work) for _ in range(8)]; [it.start() for it in workers]");
+    for number in 0..60 {
+        std::fs::rename(folder(number), folder(number + 1)).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    assert_eq!(job.ask("stop.set(); [it.join() for it in workers]; errors, getcwd()"), "([], '/rack/60')");
+}
+
 /// Defines `exchange`, which gives 0 or the error's name.
 const EXCHANGE: &str = "import ctypes as c; libc = c.CDLL(None, use_errno=True); \
     exchange = lambda *paths: libc.renameat2(-100, paths[0], -100, paths[1], 2) and errno.errorcode[c.get_errno()]";

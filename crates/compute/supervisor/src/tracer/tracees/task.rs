@@ -17,6 +17,7 @@ use crate::subreapers::Wait;
 use crate::timers::Timers;
 
 const MOST_OWN_TIMERS: usize = 64;
+use crate::working_folder::Repeats;
 
 pub struct Task {
     /// Its process's leader.
@@ -41,6 +42,7 @@ pub struct Task {
     pub may_reach_out: bool,
     /// The arguments of an open that it is to make again. See `output_files`.
     pub refused_open: Option<[u64; 6]>,
+    pub getcwd_repeats: Repeats,
     /// The signal that it has put back for another thread. See `signal_waits`.
     pub returned_signal: Option<ReturnedSignal>,
     /// In a leader: its process's timers that are set.
@@ -83,6 +85,8 @@ pub enum ExitAction {
     RestoreWait(Box<Registers>),
     /// Have it make its own call again, for which it has waited in another.
     RepeatUnlessFailed(Box<Registers>),
+    /// Have it make its `getcwd` again, if that has lost a race with a rename. See `working_folder`.
+    CheckWorkingFolder,
     /// Look at the file that it has opened, perhaps with these flags.
     Open { entry: Box<Registers>, flags: i32 },
     /// Follow a call that we have sent it to make after its own.
@@ -131,6 +135,7 @@ impl Task {
             must_pause: false,
             may_reach_out: false,
             refused_open: None,
+            getcwd_repeats: Repeats::default(),
             returned_signal: None,
             timers: Timers::default(),
             bereaved_thread: None,
