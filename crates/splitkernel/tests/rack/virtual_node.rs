@@ -63,5 +63,9 @@ fn rack_folders_appear_where_the_configuration_puts_them_and_tmp_is_private() {
     // Whoever may rename the folder must not get the monitor to mount something else.
     fs::rename(rack.files().join("people"), rack.files().join("moved")).unwrap();
     std::os::unix::fs::symlink("/root", rack.files().join("people")).unwrap();
-    assert!(rack.run("", &["true"]).refusal().contains("people"));
+    // Nor must that fail the jobs that do not need it.
+    let job = rack.run("", &["sh", "-c", "ls -A /home; ! touch /home/a && cat /usr/local/data/sets/b"]);
+    assert!(job.stderr.contains("warning: cannot put the rack's folder people at /home"), "{job:?}");
+    assert_eq!(job.succeeded(), "b\n");
+    rack.account(1001).shell("! ls /home").succeeded();
 }

@@ -109,8 +109,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     let earlier = launch.output_mark.as_ref().map(|mark| output::reopen(mark, &launch.output_paths));
     let earlier = earlier.transpose().context("cannot open its output file again")?;
     let name = home::EarlyName::for_job(&launch);
-    root::enter(&launch, seed.as_ref())?;
-    let mut warnings = Vec::new();
+    let mut warnings = root::enter(&launch, seed.as_ref())?;
     match home::find(&launch, name) {
         Ok(home) => launch.program.set_variable("HOME", Some(home)),
         Err(error) => {

@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use nix::sched::CloneFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
 use rustix::mount::MountFlags;
 use sk_manifest::Seed;
 use sk_protocol::compute::SCRIPT_PATH;
@@ -37,18 +38,29 @@ pub fn prepare() -> anyhow::Result<()> {
         .context("cannot mount /proc")
 }
 
-/// A resumed job has a `seed`.
-pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<()> {
+/// A resumed job has a `seed`. Gives the warnings for the job's user.
+pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<Vec<String>> {
     let script_time = seed.and_then(|it| it.script_time);
     limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
     limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
     bind(&launch.files, in_image("/rack"), Access::Writable)?;
     scratch::mount(&launch.scratch).context("cannot mount its /tmp and /var/tmp")?;
     bind(&launch.shared_memory, in_image("/dev/shm"), Access::Writable)?;
+    let mut warnings = Vec::new();
     for (path, folder) in &launch.mounts {
-        bind_rack_folder(&launch.files, folder, path).with_context(|| {
-            format!("cannot put the rack's folder {} at {}", folder.display(), path.display())
-        })?;
+        let failure = format!("cannot put the rack's folder {} at {}", folder.display(), path.display());
+        match reach_rack_folder(&launch.files, folder, path) {
+            // A user may have put a link or a file there, which must not fail everybody's jobs. A resumed job may be using it.
+            Err(Errno::LOOP | Errno::NOTDIR) if seed.is_none() => {
+                let target = in_image(path);
+                cover(&target, || Ok(rustix::fs::chmod(&target, Mode::empty())?)).context(failure.clone())?;
+                warnings.push(format!("warning: {failure}, since a link or a file is in its way"));
+            }
+            found => {
+                let bind = |found: OwnedFd| bind_open(found.as_fd(), &in_image(path), Access::Writable);
+                found.map_err(io::Error::from).and_then(bind).context(failure)?
+            }
+        }
     }
     launch
         .script
@@ -70,7 +82,8 @@ pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<()> {
     // Unlike `pivot_root`, this needs no unmounting. It also makes the kernel refuse new user namespaces,
     // in which a job could mount a local tmpfs (user_namespaces(7)).
     rustix::process::chroot(IMAGE_DIR)?;
-    Ok(rustix::process::chdir("/")?)
+    rustix::process::chdir("/")?;
+    Ok(warnings)
 }
 
 /// It is read-only, so that a script which writes beside `$0` fails, and does not lose what it wrote.
@@ -114,8 +127,8 @@ fn cover_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {
 }
 
 /// Makes the folder if it is missing. Users may own its parents, so no link is followed on the way.
-fn bind_rack_folder(files: &Path, folder: &Path, path: &Path) -> anyhow::Result<()> {
-    let mut reached = File::open(files)?;
+fn reach_rack_folder(files: &Path, folder: &Path, path: &Path) -> rustix::io::Result<OwnedFd> {
+    let mut reached = rustix::fs::open(files, OFlags::CLOEXEC, Mode::empty())?;
     // Like `/tmp`, until an operator says otherwise. But among the homes, one user could then take another's name.
     let holds_homes =
         path == Path::new(MOUNTED_HOMES) || folder.iter().find(|&it| it != "/") == Some(HOMES_NAME.as_ref());
@@ -132,7 +145,7 @@ fn bind_rack_folder(files: &Path, folder: &Path, path: &Path) -> anyhow::Result<
             _ = rustix::fs::mkdirat(&reached, name, mode);
             open()
         });
-        reached = next?.into();
+        reached = next?;
     }
-    Ok(bind_open(reached.as_fd(), &in_image(path), Access::Writable)?)
+    Ok(reached)
 }
