@@ -16,6 +16,10 @@ Otherwise we look for a lease in `/proc/locks`, which is slow to read. At first 
 The test of login machines got a case for each, and failed before.
 That test then failed beside another: a lease on any file with the same number, on any file system, had been taken for this file's. The device is now compared too.
 
+It still failed in 1 of 15 runs, and a loop of its case with a lease had the old time in 20 of 268 turns. The mount's other work had begun to break the lease. `/proc/locks` lists such a lease as the read lease that it will become, although it still keeps every opener out.
+Now a refused `open` also leads to borrowing, and the loop gave 0 of 208. The test has a case that begins the break itself, which failed in 4 of 5 runs before.
+A refused `open` reads the list up to three times, since the kernel gives it out in pieces and skips a line if an earlier lock ends in between. We have not seen that cause a failure.
+
 **Left.** A mapper that is no child of the opening thread is not found, nor the descriptor of a lease whose taker has closed it. `a_stat_on_a_login_machine_finds_a_store_by_a_descriptor_that_another_process_opened` is expected to fail.
 The kernel tells of a dirty page only through a descriptor. So each `fstat` of a file that is merely open would have to read `/proc/locks` and open the file, which takes milliseconds and shows in `inotify`.
 

@@ -21,7 +21,7 @@ use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
 use crate::inode::Descent;
-use crate::kernel_cache::write_leases::Leases;
+use crate::kernel_cache::write_leases::{Leases, open_or_borrow};
 
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
@@ -144,15 +144,9 @@ impl Prober {
     ) -> Option<T> {
         // Without the file, a login machine would have to drop pages that a direct read may have pinned.
         let may_borrow = self.top.get() == Some(&InodeId::FILES);
-        let outcome = self.on_own_thread(move |root| match open_fuse_inode(root.as_fd(), inode.0) {
-            Err(error) if may_borrow && error.kind() == io::ErrorKind::WouldBlock => {
-                match Leases::on(root, inode)?.borrow_descriptor() {
-                    Some(file) => work(&file),
-                    // The lease may just have ended.
-                    None => work(&open_fuse_inode(root.as_fd(), inode.0)?.into()),
-                }
-            }
-            file => work(&file?.into()),
+        let outcome = self.on_own_thread(move |root| match may_borrow {
+            true => open_or_borrow(root, inode, work),
+            false => work(&open_fuse_inode(root.as_fd(), inode.0)?.into()),
         });
         outcome.await.ok()
     }
@@ -167,7 +161,8 @@ impl Prober {
             leases if leases.has_write_lease() => {
                 work(&*leases.borrow_descriptor().ok_or(io::ErrorKind::WouldBlock)?)
             }
-            _ => work(&open_fuse_inode(root.as_fd(), inode.0)?.into()),
+            // One that is being broken is listed as what it will become, but still keeps us out.
+            _ => open_or_borrow(root, inode, work),
         });
         outcome.await.ok()
     }

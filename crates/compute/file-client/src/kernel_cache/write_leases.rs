@@ -3,11 +3,34 @@
 use std::fs::File;
 use std::io;
 use std::mem::ManuallyDrop;
+use std::os::fd::AsFd;
 use std::path::Path;
 
 use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use sk_protocol::storage::InodeId;
+use sk_sys::file_handle::open_fuse_inode;
+
+/// The kernel lists its locks a piece at a time, and leaves one out if an earlier one ends in between.
+const LOOKS_MAX: usize = 3;
+
+/// Calls `work` with the file open for reading, or if a lease forbids that, with a [borrowed](Leases::borrow_descriptor) descriptor.
+pub fn open_or_borrow<T>(
+    mount: &File,
+    file: InodeId,
+    work: impl FnOnce(&File) -> io::Result<T>,
+) -> io::Result<T> {
+    for _ in 0..LOOKS_MAX {
+        match open_fuse_inode(mount.as_fd(), file.0) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            opened => return work(&opened?.into()),
+        }
+        if let Some(borrowed) = Leases::on(mount, file)?.borrow_descriptor() {
+            return work(&borrowed);
+        }
+    }
+    Err(io::ErrorKind::WouldBlock.into())
+}
 
 /// The leases that one file had a moment ago.
 pub struct Leases {

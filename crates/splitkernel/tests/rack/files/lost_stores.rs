@@ -176,6 +176,9 @@ fn a_store_on_a_login_machine_gives_its_file_a_new_time_at_once_and_only_once() 
         "m = libc.mmap(None, 1, 3, 1, open(name, O_RDWR), None); c.memset(m, 1, 1); libc.mprotect(c.c_void_p(m), 1, 1)",
         "f = open(name, O_RDWR); m = mmap.mmap(f, 0); signal.signal(signal.SIGIO, signal.SIG_IGN); \
          libc.fcntl(f, F_SETLEASE, F_WRLCK); m[0] = 1",
+        // This `open` fails, and begins to break the lease.
+        "f = open(name, O_RDWR); m = mmap.mmap(f, 0); libc.fcntl(f, F_SETLEASE, F_WRLCK); \
+         libc.open(name.encode(), O_NONBLOCK); m[0] = 1",
         "child = subprocess.Popen([sys.executable, '-c', 'import mmap; m = mmap.mmap(2, 0); m[0] = 1; input(1)'], \
          stdin=-1, stdout=-1, stderr=open(name, O_RDWR)); child.stdout.read(1)",
     ];
