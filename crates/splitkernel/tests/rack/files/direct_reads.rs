@@ -20,9 +20,15 @@ fn are_reads_of_length_kept(rack: &Rack, length: usize, flags: &str, meanwhile: 
         "rounds = []; work = lambda: [rounds.append(({meanwhile}) and 0) for _ in iter(int, 1)]"
     ));
     user.run("threading.Thread(daemon=True, target=work).start()");
-    user.run(&format!("from itertools import count, takewhile; turns = takewhile(lambda n: n < 1000 or len(rounds) < {rounds}, count())"));
-    user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * len(m) for n in turns)")
-        == "True"
+    user.run("from itertools import count, takewhile");
+    // An answer's timeout is for a hang, and a crowded host makes only ten rounds a second.
+    let part = rounds.min(100);
+    (0..rounds.div_ceil(part)).all(|_| {
+        user.run(&format!("goal = len(rounds) + {part}"));
+        user.run("turns = takewhile(lambda n: n < 1000 or len(rounds) < goal, count())");
+        user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * len(m) for n in turns)")
+            == "True"
+    })
 }
 
 const DIRECT: &str = "O_RDONLY | O_DIRECT";

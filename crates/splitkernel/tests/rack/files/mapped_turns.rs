@@ -197,14 +197,17 @@ mod known_issues {
     #[test]
     fn racing_stores_to_one_word_leave_one_of_their_numbers_or_give_an_error() {
         let (rack, mut first, mut second) = pair();
-        fs::write(rack.files().join("best"), [0; 8]).unwrap();
-        [&mut first, &mut second].into_iter().for_each(|puppet| puppet.run("m = mapped('best')"));
-        first.run("c.c_long.from_buffer(m).value = 256");
-        second.run("c.c_long.from_buffer(m).value = 1");
-        let is_refused = [first.ask("msync(m)"), second.ask("msync(m)")].contains(&"EBUSY".into());
-        let is_torn = fs::read(rack.files().join("best")).unwrap() == 257u64.to_le_bytes();
-        sk_testkit::must_fail_with("nobody stored 257", || {
-            assert!(is_refused || !is_torn, "nobody stored 257")
-        });
+        // Anybody's `sync` between two stores leaves no race, so there are several.
+        let is_torn_unnoticed = |name: u32| {
+            let file = rack.files().join(name.to_string());
+            fs::write(&file, [0; 8]).unwrap();
+            [&mut first, &mut second].into_iter().for_each(|it| it.run(&format!("m = mapped('{name}')")));
+            first.run("c.c_long.from_buffer(m).value = 256");
+            second.run("c.c_long.from_buffer(m).value = 1");
+            let is_refused = [first.ask("msync(m)"), second.ask("msync(m)")].contains(&"EBUSY".into());
+            !is_refused && fs::read(file).unwrap() == 257u64.to_le_bytes()
+        };
+        let is_torn = (0..10).any(is_torn_unnoticed);
+        sk_testkit::must_fail_with("nobody stored 257", || assert!(!is_torn, "nobody stored 257"));
     }
 }
