@@ -6,11 +6,13 @@ that was just set. Meanwhile somebody runs `sync db-wal`, which fails. The quota
 with `synchronous=full`. Once all have closed the database, those rows are gone, or it is corrupt.
 Cause: inode/losses.rs, `take_unheard_for_index` takes a loss that any `fsync` has reported for one that its writer has undone.
 So nobody is shut out, and later commits go behind a hole in the log.
-Right: every row whose commit succeeded is there. CONTROL=1 leaves the `sync` out."""
+Right: every row whose commit succeeded is there. CONTROL=1 leaves the `sync` out.
+CHECKPOINT=1 has another connection's checkpoint sync the log instead."""
 
 import os
 import subprocess as sp
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rack import Rack, need, verdict
 
@@ -30,6 +32,12 @@ except sqlite3.Error as error:
     print(error, flush=True)
 sys.stdin.read()
 db.close()
+"""
+CHECKPOINTER = """
+db.execute('select * from rows').fetchall()
+print('ready', flush=True)
+sys.stdin.read()
+db.execute('pragma wal_checkpoint')
 """
 INSERTER = """
 db.execute('pragma synchronous=full')
@@ -53,19 +61,23 @@ def run(code, path):
     return child.communicate("", timeout=60)[0].strip(), child.returncode
 
 
-with Rack(compute=1) as rack:
+def try_on(rack):
     rack.files.chmod(0o777)
-    for turn in range(8):
+    for turn in range(4):
         path = rack.files / f"db-{turn}"
         need(run(MAKER, path)[1] == 0, "no database was made")
         writer = start(WRITER, path)
         rack.children.append(writer)
         need(writer.stdout.readline() == "ready\n", "the writer did not start")
+        checkpointer = os.environ.get("CHECKPOINT") and start(CHECKPOINTER, path)
+        need(not checkpointer or checkpointer.stdout.readline() == "ready\n", "the checkpointer did not start")
         time.sleep(0.7)
         rack.sk("quota", "set", "--user", 2001, "--bytes", "190K")
         print(file=writer.stdin, flush=True)
         time.sleep(0.5)
-        if not os.environ.get("CONTROL"):
+        if checkpointer:
+            checkpointer.communicate("", timeout=60)
+        elif not os.environ.get("CONTROL"):
             sp.run(["sync", f"{path}-wal"], stderr=sp.DEVNULL)
         writer.stdout.readline()
         rack.sk("quota", "set", "--user", 2001, "--bytes", "10G")
@@ -79,4 +91,9 @@ with Rack(compute=1) as rack:
         for file in rack.files.glob("db-*"):
             file.unlink()
         time.sleep(2)
-    verdict(held, f"{committed} later commits succeeded. Found: {found}")
+    return held, f"{committed} later commits succeeded. Found: {found}"
+
+
+# A turn waits for nine seconds. Turns on one rack cannot overlap, since any commit tells the mount of a new quota.
+with Rack(compute=1) as first, Rack(compute=1) as second, ThreadPoolExecutor() as pool:
+    verdict(*min(pool.map(try_on, [first, second])))

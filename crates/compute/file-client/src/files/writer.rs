@@ -255,7 +255,7 @@ impl Writer {
         if write.is_awaited {
             state.losses.note_awaited(file, batch);
         } else {
-            state.losses.note_accepted(batch);
+            state.losses.note_accepted((write.source != Source::WriteBack).then_some(file), batch);
         }
         if write.source == Source::WriteBack {
             state.losses.note_write_back(batch, &segment.range());

@@ -27,13 +27,25 @@ pub struct Losses {
     last_accepted_batch: u64,
     /// The count at the last loss that took such bytes. Any other only made the calls fail that brought its bytes.
     last_of_accepted: u64,
-    /// Those that a database's index has answered for, that a writer has heard of, or that came before its use.
+    /// Those that a database's index has answered for, that their writers have heard of, or that came before its use.
     known_to_index: u64,
     /// The count at the last loss that was no race, refusals included.
     last_for_outputs: u64,
     writers: Vec<Writer>,
     /// By handle, its last `write` that waited for its commit.
     awaited_writes: BTreeMap<u64, AwaitedWrite>,
+    /// By handle, its last `write` that did not.
+    accepted_writes: BTreeMap<u64, AcceptedWrite>,
+}
+
+/// Stands for all the handles that have been closed, which can hear of nothing.
+const CLOSED_HANDLES: u64 = u64::MAX;
+
+#[derive(Default)]
+struct AcceptedWrite {
+    batch: u64,
+    /// It is lost, and neither its handle nor a database's index has heard of that.
+    is_missed: bool,
 }
 
 struct AwaitedWrite {
@@ -86,7 +98,8 @@ impl Losses {
 
     /// The file has been emptied, so its lost writes no longer matter to whoever opens it, nor at all in a scratch file.
     pub fn note_emptied(&mut self, is_scratch: bool) {
-        (self.reported, self.known_to_index) = (self.count, self.count);
+        self.reported = self.count;
+        self.take_unheard_for_index();
         self.last.take_if(|_| is_scratch);
     }
 
@@ -108,6 +121,10 @@ impl Losses {
             self.add_refusal(error)
         }
         self.awaited_writes.values_mut().for_each(|write| write.is_refused |= write.batch > settled);
+        for write in self.accepted_writes.values_mut() {
+            // The number of a lost batch may be given out again.
+            write.is_missed |= std::mem::take(&mut write.batch) > settled;
+        }
         for writer in self.writers.iter_mut().filter(|writer| writer.last_batch > settled) {
             writer.last_batch = 0;
             writer.blame(error);
@@ -176,6 +193,7 @@ impl Losses {
     /// Gives any loss of accepted bytes that their writer has not heard of, once.
     pub fn take_unheard_for_index(&mut self) -> Option<FileError> {
         let known = std::mem::replace(&mut self.known_to_index, self.count);
+        self.accepted_writes.values_mut().for_each(|write| write.is_missed = false);
         self.last.filter(|_| self.last_of_accepted > known)
     }
 
@@ -194,7 +212,12 @@ impl Losses {
     pub fn report_since(&mut self, count: u64, to: Option<&OpenFile>) -> Result<(), FileError> {
         to.map_or(self.since(count), |file| self.concerning(file, count)).inspect_err(|_| {
             self.reported = self.count;
-            if to.is_none_or(|file| file.access != OpenAccMode::O_RDONLY) {
+            if let Some(write) = to.and_then(|file| self.accepted_writes.get_mut(&file.id)) {
+                write.is_missed = false;
+            }
+            // SQLite's checkpointer syncs the log too, and cannot undo another connection's transaction.
+            let have_writers_heard = !self.accepted_writes.values().any(|write| write.is_missed);
+            if have_writers_heard && to.is_none_or(|file| file.access != OpenAccMode::O_RDONLY) {
                 self.known_to_index = self.count;
             }
             if let Some(job) = to.and_then(OpenFile::job)
@@ -205,9 +228,12 @@ impl Losses {
         })
     }
 
-    /// The batch has bytes whose writer goes on before they are committed.
-    pub fn note_accepted(&mut self, batch: u64) {
+    /// The batch has bytes whose writer goes on before they are committed. Stores to a mapping have no known handle.
+    pub fn note_accepted(&mut self, through: Option<&OpenFile>, batch: u64) {
         self.last_accepted_batch = batch;
+        if let Some(file) = through {
+            self.accepted_writes.entry(file.id).or_default().batch = batch;
+        }
     }
 
     /// The batch has bytes of a `write` through this handle, which fails if they are lost.
@@ -217,6 +243,11 @@ impl Losses {
 
     pub fn end_handle(&mut self, file: &OpenFile) {
         self.awaited_writes.remove(&file.id);
+        if let Some(write) = self.accepted_writes.remove(&file.id) {
+            let closed = self.accepted_writes.entry(CLOSED_HANDLES).or_default();
+            closed.batch = closed.batch.max(write.batch);
+            closed.is_missed |= write.is_missed;
+        }
     }
 
     pub fn note_write(&mut self, job: &Arc<JobRecord>, batch: u64) {

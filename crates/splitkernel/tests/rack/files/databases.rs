@@ -3,7 +3,7 @@
 use sk_testkit::Rack;
 
 use super::Puppet;
-use super::full_rack::{fill, fill_to_the_brim};
+use super::full_rack::{fill, overfill};
 
 /// `ask` gives the rows, or `None` after an error.
 fn prepare(puppet: &mut Puppet) {
@@ -152,52 +152,76 @@ fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
     }
 }
 
+/// SQLite's first user, with its log and its index in a new folder.
+fn founder_in(rack: &Rack, folder: &str) -> Puppet {
+    let mut user = user_in(rack.files());
+    user.run(&format!(
+        "mkdir('{folder}'); chdir('{folder}'); log, f = (open(it, O_CREAT | O_RDWR) for it in 'li')"
+    ));
+    user.run("lockf(f, LOCK_EX, 1); ftruncate(f, 8192); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1)");
+    user.run("m[:4] = struct.pack('I', 3007000); fsync(f)");
+    user
+}
+
+const BEGIN_AND_LOG: &str = "lockf(f, LOCK_EX, 1, 120); write(log, bytes(900000))";
+
+#[track_caller]
+fn assert_an_unsynced_commit_shuts(rack: &Rack, folder: &str, writer: &mut Puppet) {
+    writer.ask("m[16] = 1; lockf(f, LOCK_UN, 1, 120)");
+    let uses = [writer.ask("lockf(f, LOCK_SH, 1, 123)"), writer.ask("open('i', O_RDWR)")];
+    assert_eq!(uses, ["ENOSPC"; 2], "{folder}");
+    assert_eq!(rack.shell("", &format!("head -c 4 /rack/{folder}/i")), "\0\0\0\0");
+}
+
 /// These are the calls of SQLite's writer, which syncs its log only with `synchronous = FULL`. The rack fills up unnoticed.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nobody_uses_an_index_that_tells_of_lost_writes_to_its_log() {
     let rack = Rack::up("--node-disk 140M");
-    let mut users = ["full", "normal"].map(|name| {
-        let mut user = user_in(rack.files());
-        user.run(&format!(
-            "mkdir('{name}'); chdir('{name}'); log, f = (open(it, O_CREAT | O_RDWR) for it in 'li')"
-        ));
-        user.run("lockf(f, LOCK_EX, 1); ftruncate(f, 8192); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1)");
-        user.run("m[:4] = struct.pack('I', 3007000); fsync(f)");
-        user
-    });
+    let mut users = ["full", "normal"].map(|folder| founder_in(&rack, folder));
     let _ballast = fill(&rack).await;
-    for user in &mut users {
-        user.run("lockf(f, LOCK_EX, 1, 120); write(log, bytes(900000))");
-    }
+    users.iter_mut().for_each(|user| user.run(BEGIN_AND_LOG));
     let [full, normal] = &mut users;
     assert_eq!(full.ask("fsync(log)"), "ENOSPC");
     full.run("lockf(f, LOCK_UN, 1, 120); lockf(f, LOCK_EX, 1, 120)");
-    normal.ask("m[16] = 1; lockf(f, LOCK_UN, 1, 120)");
-    assert_eq!([normal.ask("lockf(f, LOCK_SH, 1, 123)"), normal.ask("open('i', O_RDWR)")], ["ENOSPC"; 2]);
-    assert_eq!(rack.shell("", "head -c 4 /rack/normal/i"), "\0\0\0\0");
+    assert_an_unsynced_commit_shuts(&rack, "normal", normal);
+}
+
+/// SQLite's checkpointer syncs the log while a writer has the lock.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_the_writers_own_sync_clears_an_index_of_lost_writes_to_its_log() {
+    let rack = Rack::up("--node-disk 140M");
+    let folders = ["full", "read", "written", "closed"];
+    let mut writers = folders.map(|folder| founder_in(&rack, folder));
+    let mut other = user_in(rack.files());
+    other.run("logs = [open(f'{it}/l', O_RDONLY if it == 'read' else O_RDWR) for it in ('full', 'read', 'written', 'closed')]");
+    let _ballast = fill(&rack).await;
+    writers.iter_mut().for_each(|writer| writer.run(BEGIN_AND_LOG));
+    let [full, read, written, closed] = &mut writers;
+    closed.ask("close(log)");
+    assert_eq!([0, 1, 2, 3].map(|log| other.ask(&format!("fsync(logs[{log}])"))), ["ENOSPC"; 4]);
+    assert_eq!(full.ask("fsync(log)"), "ENOSPC");
+    full.run("lockf(f, LOCK_UN, 1, 120); lockf(f, LOCK_EX, 1, 120)");
+    for (folder, writer) in folders[1..].iter().zip([read, written, closed]) {
+        assert_an_unsynced_commit_shuts(&rack, folder, writer);
+    }
 }
 
 mod known_issues {
     use super::*;
 
-    /// The first query after a change stores to the index. Now and then its job lives, so this tries on several racks.
+    /// The first query after a change stores to the index.
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_database_on_a_full_rack_answers_a_query() {
-        let mut complaint = None;
-        for _ in 0..6 {
-            let rack = Rack::up("--node-disk 32M");
-            let mut job = Puppet::on(&rack, "compute-0");
-            prepare(&mut job);
-            create(&mut job);
-            job.run("db.executescript('insert into t values (2); insert into t values (3)')");
-            let _ballast = fill_to_the_brim(&rack).await;
-            job.begin(ROWS);
-            let ended = job.0.finish();
-            if !ended.status.success() {
-                complaint = Some(ended.stderr);
-                break;
-            }
-        }
-        sk_testkit::must_fail_with("it was killed", || assert_eq!(complaint, None, "it was killed"));
+        let rack = Rack::up("--node-disk 140M");
+        let mut job = Puppet::on(&rack, "compute-0");
+        prepare(&mut job);
+        create(&mut job);
+        job.run("db.executescript('insert into t values (2); insert into t values (3)')");
+        let _ballast = overfill(&rack).await;
+        job.begin(ROWS);
+        let ended = job.0.finish();
+        sk_testkit::must_fail_with("it was killed", || {
+            assert!(ended.status.success(), "it was killed: {}", ended.stderr)
+        });
     }
 }

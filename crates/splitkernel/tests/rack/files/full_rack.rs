@@ -11,23 +11,23 @@ use crate::storage_sessions::visitor;
 pub async fn fill(rack: &Rack) -> (Session, Vec<StoredChunk>) {
     let (session, mut ballast) = (visitor(rack).await, Vec::new());
     for bytes in [CHUNK_BYTES_MAX, 256 << 10] {
-        ballast.extend(store_until_full(&session, bytes).await);
+        ballast.extend(store_until_full(async || session.store(vec![7; bytes].into()).await).await);
     }
     (session, ballast)
 }
 
-/// The same, and leaves no room for even one byte. Each refusal takes seconds, so all lengths are stored at once.
-pub async fn fill_to_the_brim(rack: &Rack) -> (Session, Vec<StoredChunk>) {
+/// The same, and takes the room that is kept for compaction too. So not even one byte fits, though a refused chunk's
+/// single copy or an overwritten one is deleted later. Disks of under 128M have no such room.
+pub async fn overfill(rack: &Rack) -> (Session, Vec<StoredChunk>) {
     let session = visitor(rack).await;
-    let fillers = [1 << 20, 1 << 15, 1 << 10, 1 << 5, 1].map(|bytes| store_until_full(&session, bytes));
-    let ballast = futures::future::join_all(fillers).await.into_iter().flatten().collect();
+    let ballast = store_until_full(async || session.store_compacted(vec![7; 1 << 20].into()).await).await;
     (session, ballast)
 }
 
-async fn store_until_full(session: &Session, bytes: usize) -> Vec<StoredChunk> {
+async fn store_until_full(store: impl AsyncFn() -> Result<StoredChunk, FileError>) -> Vec<StoredChunk> {
     let mut ballast = Vec::new();
     loop {
-        match session.store(vec![7; bytes].into()).await {
+        match store().await {
             Ok(chunk) => ballast.push(chunk),
             Err(FileError::NoSpace) => return ballast,
             Err(error) => panic!("{error}"),
