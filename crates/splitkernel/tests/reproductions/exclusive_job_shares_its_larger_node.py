@@ -26,7 +26,7 @@ with Rack(compute=2) as rack:
             "sleep 300",
             cwd=rack.files,
         ).strip()
-        return within(10, lambda: rack.sk("squeue", "-h", "-t", "R", "-j", job))
+        return within(30, lambda: rack.sk("squeue", "-h", "-t", "R", "-j", job))
 
     rack.down()
     config = rack.dir / "rack.toml"

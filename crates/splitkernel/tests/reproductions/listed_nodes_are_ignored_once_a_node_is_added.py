@@ -25,7 +25,7 @@ with Rack(compute=2) as rack:
     need(within(30, lambda: nodes_of(first)), "the first job did not start")
     job = sbatch("-w", "compute-[0-1]", "--wrap", "sleep 300")
     rack.sk("up", "--compute", 3)
-    within(5, lambda: nodes_of(job))
+    within(30, lambda: nodes_of(job))
     rack.sk("scancel", first)
     need(within(30, lambda: nodes_of(job)), "the job did not start")
     verdict(

@@ -9,11 +9,12 @@ Right: steps share what their job holds on a node, as they do on its first. With
 
 import os
 
-from rack import Rack, verdict, within
+from rack import Rack, need, verdict, within
 
-SCRIPT = "sleep 2; srun --overlap sleep 1000 & sleep 2; srun hostname"
+SCRIPT = """srun --overlap sh -c 'touch began.$SLURM_ARRAY_TASK_ID.$SLURM_PROCID; exec sleep 1000' &
+until [ -e go ]; do sleep 0.1; done; srun hostname"""
 
-with Rack(compute=2) as rack:
+with Rack(compute=2, extra=["--node-spill", "0"]) as rack:
     memory = (rack.status()["reservable_bytes"] >> 20) // (
         7 if os.environ.get("CONTROL") else 4
     ) - 10
@@ -31,6 +32,8 @@ with Rack(compute=2) as rack:
     def states():
         return rack.sk("sacct", "-nP", "-o", "State", "-j", array).split()
 
+    need(within(60, lambda: len([*rack.files.glob("began.*")]) == 4), "the monitors did not start")
+    (rack.files / "go").touch()
     has_ended = within(20, lambda: states() == ["COMPLETED"] * 2)
     waits = rack.sk("squeue", "-h", "-O", "Name,Explanation:80").splitlines()
     verdict(

@@ -8,7 +8,7 @@ Right: it stays held. With CONTROL=1 `srun` is not stopped."""
 
 import os
 import signal
-import time
+from pathlib import Path
 
 from rack import Rack, need, verdict, within
 
@@ -31,9 +31,10 @@ with Rack(compute=1) as rack:
     need(within(30, waiting), "srun did not wait")
     if not os.environ.get("CONTROL"):
         srun.send_signal(signal.SIGTSTP)
-    time.sleep(2)
+        stat = Path(f"/proc/{srun.pid}/stat")
+        need(within(30, lambda: ") T " in stat.read_text()), "srun did not stop")
     rack.sk("scontrol", "hold", waiting())
     srun.send_signal(signal.SIGCONT)
     rack.sk("scancel", first)
-    has_run = within(10, (rack.files / "ran").exists)
+    has_run = within(30, (rack.files / "ran").exists)
     verdict(not has_run, f"the held job has run: {has_run}")

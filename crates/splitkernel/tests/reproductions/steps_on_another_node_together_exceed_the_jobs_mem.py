@@ -11,7 +11,11 @@ import os
 from rack import Rack, verdict
 
 NODE = f"$(scontrol show hostnames | {'head' if os.environ.get('CONTROL') else 'tail'} -n 1)"
-TASK = "import os, time; data = os.urandom(110 << 20); print(1, flush=True); time.sleep(5); print(-1)"
+# Each task keeps its memory until all three have theirs, or for a minute, and then for 5 s more.
+TASK = """import os, time
+data = os.urandom(110 << 20); print(1, flush=True); end = time.monotonic() + 60
+while open("out").read().split().count("1") < 3 and time.monotonic() < end: time.sleep(0.1)
+time.sleep(5); print(-1)"""
 SCRIPT = (
     f"for step in 1 2 3; do srun -N1 -n1 -w {NODE} python3 -c '{TASK}' & done; wait"
 )
