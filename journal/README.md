@@ -543,6 +543,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [no-cache-on-a-jobs-other-node](bugs/no-cache-on-a-jobs-other-node.md): a job timed out while its task waited for cache on the job's own second node
 - [killed-at-the-old-limit](bugs/killed-at-the-old-limit.md): a job was killed at its old time limit after an extension had been confirmed
 - [urgent-job-never-started](bugs/urgent-job-never-started.md): an urgent job never started, or kept others suspended for nothing
+- [short-steps-refused-suspensions](bugs/short-steps-refused-suspensions.md): a step that was ending, or had yet to attach, refused a suspension for its whole job
+- [visitor-held-up-a-resume](bugs/visitor-held-up-a-resume.md): a job stayed paused for 10 s after its resume if `srun --jobid` was waiting for it
+- [expected-failures-had-thin-margins](bugs/expected-failures-had-thin-margins.md): five tests showed their open bugs only if the host kept up
 - [sigwait-got-the-wrong-signals](bugs/sigwait-got-the-wrong-signals.md): `sigwait` got a `SIGCHLD` that Linux drops, and `sigtimedwait` missed others
 - [upgrade-stranded-a-suspended-job](bugs/upgrade-stranded-a-suspended-job.md): a suspended job waited for ever after an upgrade of the C library, and ended if its program was overwritten
 - [arrival-marked-a-neighbours-file-deleted](bugs/arrival-marked-a-neighbours-file-deleted.md): an arriving job made a neighbour's program look deleted

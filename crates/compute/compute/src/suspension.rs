@@ -13,8 +13,11 @@ use crate::monitor::Monitor;
 use crate::shim::FreezerOrder;
 use crate::{cache, moving};
 
-/// An attached job cannot start once its `run` command has been frozen, so it is waited for only this long.
+/// A job that has yet to start keeps an order waiting for only this long.
 const ATTACH_PATIENCE: Duration = Duration::from_secs(2);
+/// A step or child whose processes have just ended cannot be frozen, and must not refuse for its whole family. So its
+/// refusal waits this long for the news of its end, which cancels it.
+const END_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Keeps the job as the manager wants it. While it runs, that includes keeping its cache at its share.
 ///
@@ -67,13 +70,30 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
     _ = running.shim.order(FreezerOrder::Abandon).await;
 }
 
-/// For as long as the job's `run` command has not attached.
-pub async fn refuse_orders(monitor: &Monitor, job: &Job) -> Infallible {
+pub async fn until_ordered(job: &Job) {
+    _ = job.wanted.subscribe().wait_for(|wanted| *wanted != Wanted::Running).await;
+}
+
+/// For a step or child whose `run` command has not attached, and is being frozen with the parent. It holds nothing on this
+/// node yet, so it obeys by not starting. Returns once it may start.
+pub async fn obey_before_attaching(monitor: &Monitor, job: &Job) {
     let mut orders = job.wanted.subscribe();
     loop {
-        _ = orders.wait_for(|wanted| *wanted != Wanted::Running).await;
+        let wanted = *orders.borrow_and_update();
+        if wanted == Wanted::Running {
+            return;
+        }
+        answer(monitor, job, wanted, None);
+        _ = orders.changed().await;
+    }
+}
+
+/// For as long as the job has not started.
+pub async fn refuse_orders(monitor: &Monitor, job: &Job) -> Infallible {
+    loop {
+        until_ordered(job).await;
         tokio::time::sleep(ATTACH_PATIENCE).await;
-        answer(monitor, job, *orders.borrow(), Some("it is still starting; try again".into()));
+        answer(monitor, job, *job.wanted.borrow(), Some("it is still starting; try again".into()));
     }
 }
 
@@ -84,7 +104,12 @@ async fn suspend(monitor: &Monitor, job: &Job, running: &Running, wanted: Wanted
     };
     check_locks()?;
     job.presence.lock().await.is_paused = true;
-    monitor.files.sparing_scratch(job.node.attempt, running.shim.order(FreezerOrder::Suspend)).await?;
+    let frozen =
+        monitor.files.sparing_scratch(job.node.attempt, running.shim.order(FreezerOrder::Suspend)).await;
+    if frozen.is_err() && job.spec.parent.is_some() {
+        tokio::time::sleep(END_PATIENCE).await;
+    }
+    frozen?;
     check_locks()?;
     // Frozen, it could not delete files that find no room before they are refused for good.
     let settling = monitor.files.settle_scratch(&monitor.mounts, job.node.attempt);

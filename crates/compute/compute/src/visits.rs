@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::os::fd::{AsFd, OwnedFd};
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use sk_membership::{ManagerError, Membership};
@@ -13,15 +14,17 @@ use sk_protocol::job::{Exit, JobState, Outcome};
 use sk_transport::{Endpoint, Link, LinkCredential, Listener, Peer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::sync::{MutexGuard, Notify, Semaphore, mpsc, oneshot};
 
 use crate::attach::{self, ATTACH_TIMEOUT, Attached, Pipes};
 use crate::control::{self, ToInit, Visit};
-use crate::jobs::{Job, Jobs, Links, may_see};
+use crate::jobs::{Job, Jobs, Links, Presence, may_see};
 
 /// Each has a process and three threads outside its job's bounds, until its output has been read.
 const VISITS_A_USER_MAX: usize = 64;
 const WAITING_MESSAGES_MAX: usize = 64;
+const PAUSE_PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 /// What a visitor's `srun` asks for.
 struct Requests {
@@ -135,7 +138,7 @@ async fn run(
     let pid = started.map_err(anyhow::Error::msg)?;
     {
         // From its admission until its end, the supervisor refuses to describe the job.
-        let presence = job.void_checkpoint("`srun --jobid` has run a program in it").await;
+        let presence = await_unpaused(&job).await?;
         ensure!(presence.is_here, "it is moving to another node; try again");
         running.shim.admit_visitor(pid).await?;
     }
@@ -153,6 +156,20 @@ async fn run(
     tokio::select! {
         exit = control::receive_async(&mut from_parent) => Ok(exit?),
         never = pass_on => never,
+    }
+}
+
+/// Voids the job's checkpoint. The lock is not kept while the job is paused, since it takes that lock to let the job go on.
+async fn await_unpaused(job: &Job) -> anyhow::Result<MutexGuard<'_, Presence>> {
+    let began = Instant::now();
+    loop {
+        let presence = job.void_checkpoint("`srun --jobid` has run a program in it").await;
+        if !(presence.is_paused && presence.is_here) {
+            return Ok(presence);
+        }
+        drop(presence);
+        ensure!(began.elapsed() < PAUSE_PATIENCE, "it is paused");
+        tokio::time::sleep(PAUSE_POLL_PERIOD).await;
     }
 }
 

@@ -27,6 +27,9 @@ const DRAIN_TICKS: u64 = 3;
 /// A dead node is fenced well within this. After it, the node lives and only our link to it is cut.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// [`MOVE_AFTER`] is counted in this many parts, so that a suspension of our own job uses up only one.
+const MOVE_TICKS: u32 = 20;
+
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub enum Reached {
@@ -57,7 +60,9 @@ pub async fn reach(queue: &Queue, job: &JobInfo, program: &Program, has_terminal
         }
     };
     let ask_to_move = async {
-        tokio::time::sleep(MOVE_AFTER).await;
+        for _ in 0..MOVE_TICKS {
+            tokio::time::sleep(MOVE_AFTER / MOVE_TICKS).await;
+        }
         if !has_answered.get() {
             _ = queue.manager.move_elsewhere(job.attempt).await;
         }

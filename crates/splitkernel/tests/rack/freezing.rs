@@ -147,3 +147,24 @@ fn a_job_that_cannot_be_frozen_in_time_runs_on_unharmed() {
     assert!(refusal.contains("did not pause within 2s"), "{refusal}");
     job.finish().succeeded();
 }
+
+#[test]
+fn a_visitor_that_waits_for_a_frozen_job_does_not_keep_it_frozen() {
+    let rack = Rack::up("--compute 1");
+    let job = crate::batch::submit(&rack, "", "touch /rack/began; sleep 1000");
+    wait_until("it has begun", || rack.files().join("began").exists());
+    let freezer = Freezer::new(&rack);
+    let attempt = wait_for("the job runs", || freezer.running_job());
+    wait_until("it is frozen", || freezer.ask(Request::Freeze { attempt }).is_ok());
+    let monitor = rack.pid("compute-0");
+    let has_visit = || {
+        let arguments = |pid| std::fs::read_to_string(format!("/proc/{pid}/cmdline")).ok();
+        procfs::descendants(monitor).into_iter().filter_map(arguments).any(|it| it.contains("job-visit"))
+    };
+    let srun = sk_testkit::start(&mut rack.command(&format!("srun --jobid {job} --overlap -D / echo in")));
+    wait_until("the visit has begun", has_visit);
+    // If the visitor needs longer to reach its wait, it is simply let in.
+    std::thread::sleep(Duration::from_millis(500));
+    freezer.ask(Request::Thaw { attempt }).unwrap();
+    assert_eq!(srun.finish().succeeded(), "in\n");
+}

@@ -270,15 +270,29 @@ impl Attempt {
         outcome: oneshot::Receiver<Outcome>,
     ) -> anyhow::Result<(Program, Wiring)> {
         let (attach, links) = tokio::select! {
-            Ok(attached) = attached => attached,
+            attached = self.await_command(attached) => attached?,
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
-            () = tokio::time::sleep(ATTACH_TIMEOUT) => anyhow::bail!("its `run` command never attached"),
-            never = suspension::refuse_orders(&self.monitor, &self.job) => match never {},
         };
         self.begin().await?;
         let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
         tokio::spawn(attach::serve(self.job.clone(), links, pipes, outcome));
         Ok((attach.program, Wiring::Attached(job_ends, attach.terminal)))
+    }
+
+    /// A suspension of the job's parent freezes the `run` command, which afterwards gets its full time again.
+    async fn await_command(
+        &self,
+        mut attached: oneshot::Receiver<(Attach, Links)>,
+    ) -> anyhow::Result<(Attach, Links)> {
+        let (monitor, job, has_parent) = (&self.monitor, &self.job, self.spec.parent.is_some());
+        loop {
+            tokio::select! {
+                attached = &mut attached => return Ok(attached?),
+                () = tokio::time::sleep(ATTACH_TIMEOUT) => anyhow::bail!("its `run` command never attached"),
+                () = suspension::until_ordered(job), if has_parent => suspension::obey_before_attaching(monitor, job).await,
+                never = suspension::refuse_orders(monitor, job), if !has_parent => match never {},
+            }
+        }
     }
 
     fn outcome(&self, exit: anyhow::Result<Exit>, started: bool) -> Outcome {

@@ -1,8 +1,9 @@
 //! A job's tasks on other nodes are parts of that job, and fare as those on its first node do.
 
 use std::fs;
+use std::time::Duration;
 
-use sk_testkit::wait_until;
+use sk_testkit::{wait_for, wait_until};
 
 use super::{Login, sorted};
 
@@ -89,4 +90,29 @@ fn a_script_outlives_a_step_that_outgrows_its_own_memory_and_a_child_that_is_can
     login.wait_for_file("began");
     login.shell("scancel -A other -t RUNNING");
     assert_eq!(login.end_of(&job), "COMPLETED");
+}
+
+/// The child is held while its command is stopped, so that it gets its node and cannot attach.
+#[test]
+fn a_job_is_suspended_with_a_child_that_has_yet_to_attach() {
+    let login = Login::up("--compute 2");
+    login.shell("splitkernel drain compute-1");
+    let script = "at() { until [ -e $1 ]; do sleep 0.1; done; }
+        splitkernel run -w compute-1 --mem 64M -- touch ran &
+        at stop; kill -STOP $!; until grep -qi '^State:.t' /proc/$!/status; do sleep 0.1; done; touch stopped
+        at go; kill -CONT $!; wait $!";
+    let job = login.sbatch("-w compute-0 --mem 128M", script);
+    let child = wait_for("the child waits", || {
+        Some(login.shell("squeue -h -t PD -n touch -o %i")).filter(|it| !it.is_empty())
+    });
+    login.shell(&format!("scontrol hold {child}; touch stop"));
+    login.wait_for_file("stopped");
+    login.shell(&format!("splitkernel drain --undo compute-1; scontrol release {child}"));
+    wait_until("the child has a node", || login.shell(&format!("squeue -h -j {child} -o %T")) == "RUNNING");
+    login.shell(&format!("scontrol suspend {job}"));
+    // A node otherwise waits 15 s for a command to attach.
+    std::thread::sleep(Duration::from_secs(16));
+    login.shell(&format!("touch go; scontrol resume {job}"));
+    assert_eq!(login.end_of(&job), "COMPLETED", "{}", login.read(&format!("slurm-{job}.out")));
+    assert!(login.path("ran").exists());
 }
