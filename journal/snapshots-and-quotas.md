@@ -13,7 +13,8 @@ The first two were rejected by reading, and were not built.
 | Keep old values of single inodes and single names | Chosen. A temporary name leaves no trace, since an old value that has become true again is dropped |
 
 With a million files in one folder, on a quiet machine, the state machine took 11 µs for the snapshot, at most 0.7 ms for removing each file afterwards, and at most 5.8 ms for a step of pruning.
-An earlier run on a host with five times more work than CPUs had one removal take 124 ms. The ignored test `no_command_takes_100_ms_around_a_snapshot_of_a_million_files` repeats this.
+An earlier run on a host with five times more work than CPUs had one removal take 124 ms. The figures are the longest times of single commands, applied in one process with no disk or network: take the snapshot, remove each file of one chunk, delete the snapshot, and prune.
+Times depend on the host, so the tests count work instead: `a_snapshot_takes_memory_only_for_what_changes_afterwards_and_keeps_no_scratch_file` and `a_deleted_snapshot_is_freed_in_steps_of_bounded_size`.
 
 A file's extents are still copied whole at its first change: about 10 MB for a file of 200 GB.
 

@@ -13,4 +13,8 @@
 **Cost.** On a rack that has lost a node and is nearly full, more chunks stay at two copies. `status` reports them.
 
 **A wrong test.** `repair_leaves_writers_room_while_a_node_is_away` first waited until three disks of 48 MiB held 134 MiB, which needs two of them to reach the ceiling of 45 exactly. In 8 of 24 runs on crowded CPUs they held 133.
-It now waits for 44 on each, which a reader who had not written the change judged as strict. Why a disk stops one chunk short was not established.
+It now waits for 44 on each, which a reader who had not written the change judged as strict.
+
+The product was right. The test's buffer is not aligned, so a mebibyte spans 257 pages, and the kernel sends it as two writes. On so small a rack each is committed by itself, so a file is a large chunk and a tiny one, and each is placed by itself.
+A disk that gets more tiny chunks than large ones is a few kilobytes past 44 MiB after its 44th large one, and the 45th would pass the ceiling. With an aligned buffer, 12 disks of 12 stopped at exactly 45 MiB.
+With one that began 1,000 bytes into a page, every large chunk was 1,000 bytes short, and 2 disks of 12 stopped at 44 MiB and 8,000 bytes. Repair stops only when the next chunk does not fit, so 44 is always reached.

@@ -235,38 +235,24 @@ fn a_quota_refuses_only_growth_and_counts_a_removed_file_until_it_is_destroyed()
 }
 
 #[test]
-#[ignore = "it takes a gigabyte, and needs a quiet machine"]
-fn no_command_takes_100_ms_around_a_snapshot_of_a_million_files() {
-    fn timed(what: &str, times: usize, mut command: impl FnMut(usize)) {
-        let time = |round| {
-            let began = std::time::Instant::now();
-            command(round);
-            began.elapsed()
-        };
-        let longest = (0..times).map(time).max().unwrap();
-        println!("{what}: at most {longest:?}");
-        assert!(longest.as_millis() < 100);
-    }
+fn a_deleted_snapshot_is_freed_in_steps_of_bounded_size() {
+    const FILES: usize = 5000;
     let (mut rack, session, _) = Rack::with_file(3);
-    for name in 0..1_000_000 {
-        let (file, chunk) = (
-            rack.create(session, InodeId::FILES, &name.to_string(), FileKind::Regular),
-            rack.store(session, 9, &[0, 1]),
-        );
+    for name in 0..FILES {
+        let file = rack.create(session, InodeId::FILES, &name.to_string(), FileKind::Regular);
+        let chunk = rack.store(session, 9, &[0, 1]);
         rack.commit(file, 0, &chunk).unwrap();
     }
-    let (mut token, before) = (0, rack.names.bytes());
-    timed("taking it", 1, |_| token = rack.snapshot());
-    timed("removing a file", 1_000_000, |name| {
+    let token = rack.snapshot();
+    for name in 0..FILES {
         rack.change(session, Change::Unlink { parent: InodeId::FILES, name: name.to_string().into() })
             .unwrap();
         rack.apply(Command::DestroyOrphans(vec![name as u64]));
-    });
-    println!("the names took {before} bytes, and the snapshot alone takes {}", rack.names.bytes());
-    let list =
-        Query::List { directory: rack.top_of(session, token).unwrap(), after: Name::new(), limit: 1024 };
-    timed("listing a page", 3, |_| _ = rack.names.query(session, list.clone()).unwrap());
-    timed("deleting it", 1, |_| rack.administer(AdminChange::DeleteSnapshot { token }));
-    timed("a step of pruning", 1000, |_| _ = rack.apply(Command::PruneSnapshots));
-    assert_eq!(rack.names.catalog.chunk_count(), 0);
+    }
+    rack.administer(AdminChange::DeleteSnapshot { token });
+    // A step looks at 2048 old inodes, of which the first is the folder.
+    for chunks_left in [FILES, FILES - 2047, FILES - 2047 - 2048, 0] {
+        assert_eq!(rack.names.catalog.chunk_count(), chunks_left);
+        rack.apply(Command::PruneSnapshots);
+    }
 }
