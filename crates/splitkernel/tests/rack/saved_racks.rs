@@ -95,12 +95,24 @@ fn assert_every_replica_has_all(rack: &Rack) {
         });
         let leaders = [rack.leader(), storage];
         assert_has_all(rack);
+        let count = unproven.len();
         unproven.retain(|node| !leaders.iter().any(|leader| leader == node));
-        leaders.iter().for_each(|leader| rack.kill(leader));
-        leaders.iter().for_each(|leader| rack.wait_for_state(leader, "down"));
-        leaders.iter().for_each(|leader| rack.start(leader));
-        leaders.iter().for_each(|leader| rack.wait_for_state(leader, "up"));
+        // A follower keeps its election timeout until it stands or restarts. With a long one it could lose every time.
+        if unproven.len() == count {
+            for node in &unproven {
+                restart(rack, &[node]);
+                rack.wait_until_replicated();
+            }
+        }
+        restart(rack, &[&leaders[0], &leaders[1]]);
     }
+}
+
+fn restart(rack: &Rack, nodes: &[&str]) {
+    nodes.iter().for_each(|node| rack.kill(node));
+    nodes.iter().for_each(|node| rack.wait_for_state(node, "down"));
+    nodes.iter().for_each(|node| rack.start(node));
+    nodes.iter().for_each(|node| rack.wait_for_state(node, "up"));
 }
 
 fn assert_the_queue_runs(rack: &Rack) {
