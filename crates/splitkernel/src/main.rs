@@ -57,11 +57,14 @@ fn main() -> ExitCode {
         Ok(arguments) => arguments,
         Err(error) => return refuse_usage(&error),
     };
+    let is_of_the_rack = matches!(arguments.command, Command::Node(_) | Command::Mount(_));
+    if is_of_the_rack {
+        sk_sys::launch::keep_ended_children();
+    }
     if arguments.detach {
         // This fails only in a monitor that has restarted itself, and so has a session already.
         let is_new = rustix::process::setsid().is_ok();
         // Whoever started us writes a byte once it has recorded our pid. Without that, `down` would never find us.
-        let is_of_the_rack = matches!(arguments.command, Command::Node(_) | Command::Mount(_));
         if is_new && is_of_the_rack && std::io::stdin().read_exact(&mut [0]).is_err() {
             return fail("the command that started this process has ended", FAILURE);
         }

@@ -131,6 +131,11 @@ pub fn reset_signals(ignored: u64) {
     unblock_signals();
 }
 
+/// Undoes an inherited `SIG_IGN` for `SIGCHLD`, under which children vanish as they end and `wait` fails.
+pub fn keep_ended_children() {
+    exchange_action(libc::SIGCHLD, Some(libc::SIG_DFL));
+}
+
 /// Ends this process with the signal, so that its parent's `waitpid` sees it. It leaves no core file.
 pub fn die_of(signal: i32) -> ! {
     exchange_action(signal, Some(libc::SIG_DFL));

@@ -182,6 +182,11 @@ fn munmap_on_a_login_machine_saves_its_stores_beside_another_mapper() {
 }
 
 #[test]
+fn a_rack_comes_up_though_its_launcher_ignores_sigchld() {
+    assert_holds("up_fails_if_sigchld_is_ignored");
+}
+
+#[test]
 fn a_backup_works_after_an_interrupted_one() {
     assert_holds("interrupted_backup_stops_all_later_backups");
 }
