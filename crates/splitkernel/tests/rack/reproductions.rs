@@ -435,6 +435,20 @@ mod known_issues {
     }
 
     #[test]
+    fn a_script_can_fork_within_its_limit_on_processes_after_a_checkpoint() {
+        sk_testkit::must_fail_with("could not be paged", || {
+            super::assert_holds("checkpoint_makes_a_fork_kill_a_job_within_its_ulimit")
+        });
+    }
+
+    #[test]
+    fn a_script_with_an_unlimited_stack_can_limit_its_addresses_after_a_checkpoint() {
+        sk_testkit::must_fail_with("could not be paged", || {
+            super::assert_holds("checkpoint_makes_an_unlimited_stack_fill_a_later_ulimit")
+        });
+    }
+
+    #[test]
     fn steps_on_another_node_share_their_jobs_mem() {
         sk_testkit::must_fail_with("the job is COMPLETED", || {
             super::assert_holds("steps_on_another_node_together_exceed_the_jobs_mem")

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """W1, and checkpoints.md: a program needs no change for a checkpoint, which leaves its job unharmed.
 
-A user's small script sets `ulimit -u 100`, and later runs 40 subshells with a command each, so 81 processes. A checkpoint in between
+A user's small script sets `ulimit -u 100`, and later starts 60 subshells one by one, which each run a command. A checkpoint in between
 makes the shell paged, so each subshell needs an agent. The first that cannot have one kills the whole job, and no `fork` fails.
 It takes a monitor without CAP_SYS_RESOURCE. Right: the job completes. CONTROL=1 leaves the checkpoint out."""
 
+import ctypes
 import os
 
 from rack import Rack, need, verdict, within
@@ -13,12 +14,17 @@ SCRIPT = """
 ulimit -u 100
 echo ready
 until [ -e /rack/go ]; do sleep 0.1; done
-for i in $(seq 40); do { sleep 3; :; } & done
-wait
+for i in $(seq 60); do
+    { /bin/true; : > /tmp/$i; kill -STOP $BASHPID; } &
+    until [ -e /tmp/$i ]; do :; done
+done
 """
 
+PR_CAPBSET_DROP, CAP_SYS_RESOURCE = 24, 24
+need(ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_SYS_RESOURCE, 0, 0, 0) == 0, "the capability could not be dropped")
+
 with Rack(compute=1) as rack:
-    user = ["setpriv", "--reuid=61234", "--regid=61234", "--clear-groups"]
+    user = ["setpriv", "--reuid=61847", "--regid=61847", "--clear-groups"]
     job = rack.sk("submit", "--parsable", "--requeue", "--", *user, "bash", "-c", SCRIPT).strip()
     need(within(30, lambda: "ready" in rack.attempt("logs", job)[1]), "the job did not start")
     if not os.environ.get("CONTROL"):

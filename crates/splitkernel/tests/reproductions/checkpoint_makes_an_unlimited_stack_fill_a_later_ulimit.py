@@ -3,8 +3,9 @@
 
 A script of a few MB begins with `ulimit -s unlimited`, and later sets `ulimit -v` to 1 GB for a command. A checkpoint in between
 makes the shell paged, which grows its stack to 1 GiB. So it is over that limit, and its next `fork` kills the whole job.
-Right: the job completes. CONTROL=1 leaves the checkpoint out."""
+It takes a monitor without CAP_SYS_RESOURCE. Right: the job completes. CONTROL=1 leaves the checkpoint out."""
 
+import ctypes
 import os
 
 from rack import Rack, need, verdict, within
@@ -17,6 +18,9 @@ ulimit -v 1000000
 for i in $(seq 20); do echo $(seq 30000 | sort | tail -1); done
 all=$(seq 200000)
 """
+
+PR_CAPBSET_DROP, CAP_SYS_RESOURCE = 24, 24
+need(ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_SYS_RESOURCE, 0, 0, 0) == 0, "the capability could not be dropped")
 
 with Rack(compute=1) as rack:
     job = rack.sk("submit", "--parsable", "--requeue", "--mem=1G", "--", "bash", "-c", SCRIPT).strip()
