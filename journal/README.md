@@ -509,6 +509,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [checkpoints-refused-on-busy-nodes](bugs/checkpoints-refused-on-busy-nodes.md): checkpoints were refused beside many timers, and voided by another's new file
 - [checkpoint-waited-for-new-processes](bugs/checkpoint-waited-for-new-processes.md): a job that kept starting programs could be refused its checkpoint after 30 s
 - [suspended-on-a-full-rack](bugs/suspended-on-a-full-rack.md): a suspension on a full rack killed a job that had unsaved files in `/tmp`
+- [tests-of-starvation-timed-their-host](bugs/tests-of-starvation-timed-their-host.md): tests that were to catch a hang failed on a slow host
 - [forks-at-a-hard-limit](bugs/forks-at-a-hard-limit.md): open: a paged process's `fork` kills its job if the child's limits forbid an agent
 - [killed-for-lack-of-an-agent](bugs/killed-for-lack-of-an-agent.md): a job under `ulimit -v` or its own filter was killed when it needed paging.
 - [repair-of-tmp-took-the-writers-room](bugs/repair-of-tmp-took-the-writers-room.md): repairing `/tmp` gave other jobs `ENOSPC`

@@ -5,6 +5,9 @@
 
 // Each takes a few seconds, so this only turns a hang into a failure.
 #define HANG_SECONDS 90
+// Those that fetch gigabytes take as long as their share of a CPU dictates. They have this long for each step instead.
+#define STALL_SECONDS 45
+#define STEP_BYTES (4 * MIB)
 #define BUSY_BYTES (64 * MIB)
 
 // So large that each new program is paged from its start.
@@ -17,6 +20,12 @@ static void *keep_rewriting_pages(void *seed) {
         memset(table + choice % (BUSY_BYTES / PAGE) * PAGE + 64, choice >> 15, PAGE);
         __asm__ volatile("" : : "r"(table) : "memory");
     }
+}
+
+// The line tells the test that the job is not stuck.
+static void end_step(void) {
+    alarm(STALL_SECONDS);
+    CHECK(write(1, "\n", 1) == 1);
 }
 
 // With few threads, whether one of them always has a fault waiting depends on the machine.
@@ -36,6 +45,7 @@ static void start_children(const char *promise, int threads) {
         pid_t child;
         CHECK(posix_spawn(&child, "/proc/self/exe", NULL, NULL, arguments, NULL) == 0 && status_of(child) == 0);
         CHECK(posix_spawn(&child, "/no such program", NULL, NULL, arguments, NULL) == ENOENT);
+        end_step();
     }
 }
 
@@ -43,28 +53,39 @@ PROMISE(children_start_while_their_parents_threads_keep_missing) { start_childre
 
 PROMISE(children_start_while_their_parent_always_has_a_fault_waiting) { start_children(__func__, MANY); }
 
-PROMISE(children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting) {
-    char *inherited = table + 2 * BUSY_BYTES;
-    fill(inherited, BUSY_BYTES, 1);
-    start_missing(MANY);
+// Six children each check every page of BUSY_BYTES, twice over.
+static void check_in_children(bool (*is_right)(long offset)) {
     pid_t children[6];
-    for (int i = 0; i < 6; i++) children[i] = IN_CHILD(CHECK(holds(inherited, BUSY_BYTES, 1) && holds(inherited, BUSY_BYTES, 1)));
+    int steps[2];
+    CHECK(pipe(steps) == 0);
+    for (int i = 0; i < 6; i++)
+        children[i] = IN_CHILD(for (long at = 0; at < 2 * BUSY_BYTES; at += PAGE) {
+            CHECK(is_right(at % BUSY_BYTES));
+            if ((at + PAGE) % STEP_BYTES == 0) CHECK(write(steps[1], "", 1) == 1);
+        });
+    for (close(steps[1]); read(steps[0], &(char){0}, 1) == 1;) end_step();
     for (int i = 0; i < 6; i++) CHECK(status_of(children[i]) == 0);
+}
+
+static bool is_idle_page_right(long offset) { return holds_at(table + 2 * BUSY_BYTES + offset, PAGE, 1, offset); }
+
+PROMISE(children_read_all_they_inherit_while_their_parent_always_has_a_fault_waiting) {
+    fill(table + 2 * BUSY_BYTES, BUSY_BYTES, 1);
+    start_missing(MANY);
+    check_in_children(is_idle_page_right);
 }
 
 static void *keep_storing_in_order(void *first) {
     for (long page = (long)first;; page = (page + 4) % (BUSY_BYTES / PAGE)) ((volatile char *)table)[page * PAGE]++;
 }
 
+static bool is_busy_page_right(long offset) { return holds(table + offset + 64, PAGE - 64, offset); }
+
 PROMISE(children_read_all_they_inherit_while_their_parents_threads_keep_storing_to_it) {
     alarm(HANG_SECONDS);
     for (long at = 0; at < BUSY_BYTES; at += PAGE) fill(table + at + 64, PAGE - 64, at);
     for (long first = 0; first < 4; first++) start_thread(keep_storing_in_order, (void *)first);
-    pid_t children[6];
-    for (int i = 0; i < 6; i++)
-        children[i] = IN_CHILD(for (long at = 0; at < 2 * BUSY_BYTES; at += PAGE)
-                                   CHECK(holds(table + at % BUSY_BYTES + 64, PAGE - 64, at % BUSY_BYTES)));
-    for (int i = 0; i < 6; i++) CHECK(status_of(children[i]) == 0);
+    check_in_children(is_busy_page_right);
 }
 
 static void *do_nothing(void *unused) { return unused; }

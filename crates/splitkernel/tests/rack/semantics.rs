@@ -66,7 +66,7 @@ fn holds_while_moving(file: &str, promise: &str) {
     let id = submit(&rack, &format!("{} --private-network", options_for(file)), &script);
     wait_until("it is ready", || log(&rack, &id).starts_with("ready"));
     let (mut moves, mut pause, mut refusals) = (0, Duration::ZERO, BTreeSet::new());
-    wait_until("the job ends", || {
+    let mut move_and_wait = || {
         let began = Instant::now();
         let moved = rack.cli(&format!("move {id}"));
         if moved.status.success() {
@@ -79,7 +79,16 @@ fn holds_while_moving(file: &str, promise: &str) {
         let (next, has_ended) = (Instant::now() + pause, || field(&rack, &id, "state") != "RUNNING");
         wait_until("the next move is due", || Instant::now() >= next || has_ended());
         has_ended()
-    });
+    };
+    // A long promise prints as it gets on.
+    let mut has_ended = false;
+    while !has_ended {
+        let printed = log(&rack, &id).len();
+        wait_until("the job ends or prints", || {
+            has_ended = move_and_wait();
+            has_ended || log(&rack, &id).len() > printed
+        });
+    }
     let output = log(&rack, &id);
     eprintln!("{promise}: {moves} moves, {refusals:?} {output:?}");
     rack.cli(&format!("wait {id}")).succeeded();
