@@ -172,7 +172,8 @@ impl Kills {
             if !is_alive || taker.is_some() || is_unsent || is_frozen {
                 return is_alive;
             }
-            if is_stopped(tracees, process) {
+            // A lone thread takes the signal before it runs on. Looking at thousands after each stop would stall the job.
+            if !tracees.has_threads(process) || is_stopped(tracees, process) {
                 return false;
             }
             let (held, coming): (Vec<_>, Vec<_>) =
