@@ -269,6 +269,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): open: `-w a,b`, `--exclusive` and a hold of a stopped `srun`.
 - [each-step-is-a-job](bugs/each-step-is-a-job.md): open: on another node, steps share no `/tmp`, memory or cache.
 - [move-switched-an-images-folder](bugs/move-switched-an-images-folder.md): after a move, a job saw a new `/app` of its image, and could write to the old one
+- [move-switched-a-mounted-folder](bugs/move-switched-a-mounted-folder.md): after a move, a job saw the folder that had replaced one of `[mounts]`
+- [large-epoll-set-froze-a-job](bugs/large-epoll-set-froze-a-job.md): a checkpoint took minutes to describe 16,000 epoll entries
+- [old-node-made-a-listener-ipv6-only](bugs/old-node-made-a-listener-ipv6-only.md): during an upgrade, a resumed job refused IPv4 connections
 - [step-got-a-replaced-image](bugs/step-got-a-replaced-image.md): a step ran in two container images.
 - [suspension-closed-an-output-fifo](bugs/suspension-closed-an-output-fifo.md): a suspension closed the FIFO that a job printed to
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.

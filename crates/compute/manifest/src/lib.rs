@@ -56,7 +56,7 @@ pub struct Manifest {
     /// When its first node wrote its script, since 1970. The shim fills this in.
     #[serde(default, skip_serializing_if = "is_default")]
     pub script_time: Option<Duration>,
-    /// What its root shows of its container image, by path. The shim fills this in.
+    /// What its root shows of its container image and of `[mounts]`, by path. The shim fills this in.
     #[serde(default, skip_serializing_if = "is_default")]
     pub image_entries: Vec<(CString, ImageEntry)>,
 }

@@ -4,6 +4,9 @@ use sk_protocol::version::Version;
 
 use crate::{FileKind, Inode, Manifest, Refusal, Setting, Socket, SocketState, State};
 
+/// Its level and its name.
+const IPV6_V6ONLY: (i32, i32) = (41, 26);
+
 impl Manifest {
     /// Leaves out the fields that a rack of this `version` may not know, or refuses if the job cannot do without one.
     pub fn reduce_for_rack(&mut self, version: Version) -> Result<(), Refusal> {
@@ -41,6 +44,12 @@ impl Manifest {
         for file in &mut self.files {
             if let FileKind::Epoll { watches } = &mut file.kind {
                 watches.iter_mut().for_each(|watch| watch.reported = 0);
+            }
+            if let FileKind::Socket(Socket { options, .. }) = &mut file.kind {
+                // The last release takes this option for set whenever it is listed.
+                options.retain(|it| {
+                    (it.level, it.name) != IPV6_V6ONLY || it.value.iter().any(|&byte| byte != 0)
+                });
             }
             if let FileKind::Socket(Socket { state: SocketState::Connected { undelivered, .. }, .. }) =
                 &mut file.kind

@@ -352,6 +352,16 @@ fn a_move_keeps_a_job_in_the_old_folder_of_its_image() {
 }
 
 #[test]
+fn a_move_keeps_a_job_in_the_old_folder_of_a_mount() {
+    assert_holds("move_switches_a_job_to_a_new_folder_of_its_mounts");
+}
+
+#[test]
+fn a_large_epoll_set_freezes_no_job_for_long() {
+    assert_holds("checkpoint_freezes_a_job_with_a_large_epoll_set");
+}
+
+#[test]
 fn sbatch_wait_goes_by_the_last_attempt_of_each_task() {
     assert_holds("sbatch_wait_fails_for_a_task_that_was_run_again");
 }

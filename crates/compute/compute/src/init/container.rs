@@ -87,7 +87,7 @@ pub fn replace_root(image: &Path, seed: Option<&Seed>, launch: &Launch) -> anyho
 }
 
 /// Finds a saved inode that still has a name. `named` is what its old path leads to.
-fn find_again(number: u64, named: Option<OwnedFd>, launch: &Launch) -> Option<OwnedFd> {
+pub(super) fn find_again(number: u64, named: Option<OwnedFd>, launch: &Launch) -> Option<OwnedFd> {
     named.filter(|it| fstat(it).is_ok_and(|it| it.st_ino == number)).or_else(|| {
         let found = locate_fuse_inode(File::open(&launch.files).ok()?.as_fd(), number).ok();
         found.filter(|it| fstat(it).is_ok_and(|it| it.st_nlink > 0))

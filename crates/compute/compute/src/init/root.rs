@@ -1,8 +1,10 @@
 //! Adds a job's own mounts to the node's image, and steps inside.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,7 +13,7 @@ use nix::sched::CloneFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use rustix::mount::MountFlags;
-use sk_manifest::Seed;
+use sk_manifest::{ImageEntry, Seed};
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::storage::HOMES_NAME;
 
@@ -49,7 +51,9 @@ pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<Vec<String>
     let mut warnings = Vec::new();
     for (path, folder) in &launch.mounts {
         let failure = format!("cannot put the rack's folder {} at {}", folder.display(), path.display());
-        match reach_rack_folder(&launch.files, folder, path) {
+        let named = reach_rack_folder(&launch.files, folder, path);
+        match seed.and_then(|seed| earlier_folder(seed, path, named.as_ref().ok(), launch)).map_or(named, Ok)
+        {
             // A user may have put a link or a file there, which must not fail everybody's jobs. A resumed job may be using it.
             Err(Errno::LOOP | Errno::NOTDIR) if seed.is_none() => {
                 let target = in_image(path);
@@ -124,6 +128,13 @@ fn cover_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// The folder that a resumed job had at `path`, unless that has been removed. Another may have its name by now.
+fn earlier_folder(seed: &Seed, path: &Path, named: Option<&OwnedFd>, launch: &Launch) -> Option<OwnedFd> {
+    let (_, entry) = seed.image_entries.iter().find(|(at, _)| OsStr::from_bytes(at.to_bytes()) == path)?;
+    let ImageEntry::Folder(number) = *entry else { return None };
+    super::container::find_again(number, named.and_then(|it| it.try_clone().ok()), launch)
 }
 
 /// Makes the folder if it is missing. Users may own its parents, so no link is followed on the way.

@@ -1,4 +1,4 @@
-//! Follows a job's container image and its entries by their inode numbers. Users update an image by turning a link or swapping folders.
+//! Follows a job's container image, its entries and the folders of `[mounts]` by their inode numbers. Users update them by turning a link or swapping folders.
 
 use std::ffi::{CString, OsStr};
 use std::fs::{self, File};
@@ -14,7 +14,7 @@ use sk_manifest::{ImageEntry, Manifest, Seed};
 use sk_sys::file_handle::locate_fuse_inode;
 use sk_sys::stand_in::{Role, StandIn};
 
-use crate::sandbox::{CONTAINER_IMAGE_DIR, in_image};
+use crate::sandbox::{CONTAINER_IMAGE_DIR, IMAGE_DIR, in_image};
 
 /// It sends the rack's files no request.
 fn look_at(path: &Path) -> io::Result<Statx> {
@@ -26,11 +26,25 @@ fn is_mounted(found: &Statx) -> bool {
     found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
 }
 
-/// Notes the image that pid 1 has mounted, if the job has one.
+/// Notes the folders of `[mounts]`, for a job with no image.
+fn describe_mounts(manifest: &mut Manifest) -> io::Result<()> {
+    let files = look_at(&in_image("/rack"))?;
+    for place in sk_fuse::places_of((files.stx_dev_major, files.stx_dev_minor))? {
+        if let Ok(inner) = place.directory.strip_prefix(IMAGE_DIR)
+            && place.part != Path::new("/")
+        {
+            let path = CString::new(Path::new("/").join(inner).as_os_str().as_bytes())?;
+            manifest.image_entries.push((path, ImageEntry::Folder(look_at(&place.directory)?.stx_ino)));
+        }
+    }
+    Ok(())
+}
+
+/// Notes the image that pid 1 has mounted, if the job has one, and the rack's folders that its root shows.
 pub fn describe(manifest: &mut Manifest) -> io::Result<()> {
     let image = look_at(CONTAINER_IMAGE_DIR.as_ref())?;
     if !is_mounted(&image) {
-        return Ok(());
+        return describe_mounts(manifest);
     }
     manifest.container_image = Some(image.stx_ino);
     // Only pid 1's own tmpfs is searched, which holds the links and the mount points.
@@ -61,7 +75,14 @@ pub fn describe(manifest: &mut Manifest) -> io::Result<()> {
 ///
 /// Entries that are gone are taken out of the `seed`. The job could not have used them on its last node either.
 pub fn prepare(files: &Path, seed: &mut Seed) {
-    let (Some(number), Ok(files)) = (seed.container_image, File::open(files)) else { return };
+    if seed.container_image.is_none() && seed.image_entries.is_empty() {
+        return;
+    }
+    let Ok(files) = File::open(files) else { return };
+    let Some(number) = seed.container_image else {
+        let is_there = |entry: &ImageEntry| matches!(*entry, ImageEntry::Folder(it) if look_up(&files, it));
+        return seed.image_entries.retain(|(_, entry)| is_there(entry));
+    };
     look_up(&files, number);
     let Ok(image) = locate_fuse_inode(files.as_fd(), number) else { return };
     seed.image_entries.retain(|(path, entry)| {

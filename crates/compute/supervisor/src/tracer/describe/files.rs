@@ -27,6 +27,8 @@ use crate::tracer::spent_edges;
 
 /// In any file system, a listing that is continued from here is over.
 const END_OF_FOLDER: u64 = i64::MAX as u64;
+/// The kernel walks a whole epoll set for each comparison with one of its entries, and the job is frozen meanwhile.
+const WATCHES_MAX: usize = 4096;
 
 pub struct Files<'a> {
     pub inodes: Inodes<'a>,
@@ -284,7 +286,11 @@ impl<'a> Files<'a> {
 
     fn watches_of(&self, epoll: Holder) -> Result<Vec<Watch>> {
         let (mut watches, mut counts) = (Vec::new(), HashMap::new());
-        for line in Fields::of(epoll.process.0, &format!("fdinfo/{}", epoll.number))?.all("tfd:") {
+        let fields = Fields::of(epoll.process.0, &format!("fdinfo/{}", epoll.number))?;
+        if fields.all("tfd:").count() > WATCHES_MAX {
+            return lasting(format!("it has an epoll set with over {WATCHES_MAX} entries"));
+        }
+        for line in fields.all("tfd:") {
             let word =
                 |place, radix| procfs::number(line.split_ascii_whitespace().nth(place).unwrap_or(""), radix);
             let number = word(0, 10)? as i32;

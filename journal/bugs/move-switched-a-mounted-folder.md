@@ -1,0 +1,13 @@
+# A move switched a job to a new folder of `[mounts]`
+
+**Found by.** An independent test of moves, by a model.
+
+**How it showed.** `rack.toml` showed `datasets` at `/data`, and a new edition replaced it by two renames. A running job kept the old one until it was moved or resumed. It then read the rest of its input from the new one, and succeeded.
+
+**Cause.** Each node bound these folders by name, as it [once did an image's entries](move-switched-an-images-folder.md).
+
+**Fix.** The checkpoint lists their inodes among those entries, and the next node binds the same folders. One that has been removed is bound by name.
+
+**Test.** `a_move_keeps_a_job_in_the_old_folder_of_a_mount`, which failed before.
+
+**Cost.** A resume looks up each such folder once more. Until the rack's version is 14, and for older checkpoints, they are still bound by name.
