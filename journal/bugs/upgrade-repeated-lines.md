@@ -15,3 +15,15 @@ So does one that the old release has resumed a second time, and whose lines it h
 **Test.** `a_resume_during_an_upgrade_repeats_no_line_in_a_shared_output_file`, which repeats a line on a build without the fix. `upgrade_from_the_last_release.py` demanded a resume after every crash. It now lets that one job begin again, for this reason only, and holds with `HOW=crash SEED=1799514411`.
 
 **Cost.** Until the rack has version 14, a job that shares its output file, or that an old node has resumed before, can begin again after a crash.
+
+## The fix erased other tasks' output
+
+An independent test of the fix, by a model, found that a job with `--open-mode=truncate` emptied its shared file as it began again, and with it another task's synced result. Such a job now resumes, as under 547c64a2. The fix above stays for the modes that keep the file.
+`a_failure_during_an_upgrade_empties_no_shared_output_file` guards that. `failure_during_an_upgrade_empties_a_shared_output_file.py` shows it with the last release's binary, and failed before.
+
+## What remains
+
+With `--open-mode=truncate` and a checkpoint from before version 14, a resume repeats lines. The test above is now expected to fail, and `upgrade_from_the_last_release.py` can report such lines with `HOW=crash`.
+A file that is the job's own is not cut back either (`resume_during_an_upgrade_doubles_a_truncated_output.py`).
+
+Storage nodes before version 14 do not record who has written since the checkpoint. Cutting or emptying the file could therefore erase another job's lines, and repeated lines are the smaller harm.

@@ -501,6 +501,13 @@ mod known_issues {
     }
 
     #[test]
+    fn down_spares_a_suspended_job_though_the_settings_cannot_be_read() {
+        sk_testkit::must_fail_with("the job is lost", || {
+            super::assert_holds("down_destroys_a_suspended_job_after_a_typo")
+        });
+    }
+
+    #[test]
     fn a_hold_outlasts_the_continuation_of_a_stopped_srun() {
         sk_testkit::must_fail_with("the held job has run: True", || {
             super::assert_holds("resumed_srun_releases_a_hold")

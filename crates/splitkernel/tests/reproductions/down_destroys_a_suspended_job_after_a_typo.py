@@ -18,5 +18,5 @@ with Rack(compute=1) as rack:
     code, _, errors = rack.attempt("down")
     settings.write_text(before)
     rack.up()
-    is_lost = within(10, lambda: "NODE_FAIL" in rack.sk("jobs"))
+    is_lost = within(60, lambda: "NODE_FAIL" in rack.sk("jobs"))
     verdict(not is_lost, f"down gave {code} and said {errors!r}; the job is {'lost' if is_lost else 'kept'}")

@@ -21,6 +21,8 @@ pub struct Replay {
     mark: OutputMark,
     /// For each sink, a way to read its file, if the job writes to that itself.
     readers: Vec<Option<File>>,
+    /// As in [`BatchOutput`](crate::control::BatchOutput): whether the job would keep each file if it began again.
+    append: [bool; 2],
     earlier_log: io::Result<File>,
 }
 
@@ -41,7 +43,12 @@ impl Replay {
         let spans = mark.spans.iter().zip([&batch.output, &batch.error]);
         let readers = spans.map(|(span, path)| span.filter(|_| path.is_some()).map(open).transpose());
         let readers = readers.collect::<anyhow::Result<_>>()?;
-        Ok(Some(Self { mark, readers, earlier_log: Err(io::ErrorKind::NotFound.into()) }))
+        Ok(Some(Self {
+            mark,
+            readers,
+            append: batch.append,
+            earlier_log: Err(io::ErrorKind::NotFound.into()),
+        }))
     }
 
     /// Call it with root's rights.
@@ -59,15 +66,15 @@ impl Replay {
                 .and_then(|from| copy(&from, earlier, |piece| log.append(piece)))
                 .context(LOST)?;
         }
-        for (file, reader) in outputs.files().zip(self.readers) {
+        for ((file, reader), is_kept) in outputs.files().zip(self.readers).zip(self.append) {
             let Some(((mut file, span), from)) = file.zip(reader) else { continue };
             let length = file.metadata()?.len();
             ensure!(length >= span.end, LOST);
             // The job has added nothing to a shared span, since that would have voided its checkpoint. But a node from
-            // before version 14 does not void it.
+            // before version 14 does not void it. Repeated lines are still better than beginning again by emptying the file.
             let may_have_added = self.mark.fingerprint.is_some() && self.mark.digest.is_none();
             ensure!(
-                !(may_have_added && length > span.end && span.is_shared()),
+                !(is_kept && may_have_added && length > span.end && span.is_shared()),
                 "it may have printed to a file that others have written too"
             );
             if length > span.end && !span.is_shared() {
