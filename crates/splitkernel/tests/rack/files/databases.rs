@@ -209,6 +209,21 @@ async fn only_the_writers_own_sync_clears_an_index_of_lost_writes_to_its_log() {
 mod known_issues {
     use super::*;
 
+    #[test]
+    fn a_lock_files_unlock_publishes_the_stores_to_a_file_that_passes_for_an_index() {
+        let (_rack, mut job, mut reader) = Puppet::pair();
+        job.run(
+            "f, lock = (open(name, O_CREAT | O_RDWR) for name in ('file', 'lock')); write(f, b'0'); fsync(f)",
+        );
+        job.run("lockf(f, LOCK_SH, 1); lockf(f, LOCK_UN, 1); m = mmap.mmap(f, 0)");
+        // Anybody's `sync` can publish one of them.
+        let are_published = (1..=9).all(|digit| {
+            job.run(&format!("flock(lock, LOCK_EX); m[:] = b'{digit}'; flock(lock, LOCK_UN)"));
+            reader.ask("int(Path('file').read_text())") == digit.to_string()
+        });
+        sk_testkit::must_fail_with("an old byte", || assert!(are_published, "an old byte was read"));
+    }
+
     /// The first query after a change stores to the index.
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_database_on_a_full_rack_answers_a_query() {
