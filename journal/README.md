@@ -602,6 +602,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [dead-shim-unnoticed](bugs/dead-shim-unnoticed.md): a killed shim that waited for its own mount left its job running for ever
 - [client-killed-with-its-watchdog](bugs/client-killed-with-its-watchdog.md): a file client that was killed together with its watchdog could not die, nor its node start again (open on older kernels)
 - [data-dirs-hide-folders](bugs/data-dirs-hide-folders.md): a compute machine's folder is hidden from jobs if its path is another machine's `data_dir` (open)
+- [tree-removal-counted-pauses](bugs/tree-removal-counted-pauses.md): a test's count of log entries depended on the host's pauses
 - [link-failed-every-job](bugs/link-failed-every-job.md): a link in the place of a folder in `[mounts]` failed every job at its start
 - [frozen-nodes-still-answered](bugs/frozen-nodes-still-answered.md): a test could go on before the nodes that it had frozen had stopped
 - [last-in-its-namespace](bugs/last-in-its-namespace.md): a login mount that was killed with all else in its mount namespace waited for its own unmount

@@ -1,6 +1,6 @@
 //! What work on small files costs in requests and log entries, and that the shortcuts hide and lose nothing.
 
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::{Rack, wait_for, wait_until};
 
 use super::full_rack::fill;
 use super::{Puppet, names_detail, names_requests};
@@ -176,14 +176,20 @@ fn exclusive_locks_on_a_delegated_file_cost_no_log_entry_and_keep_everybody_else
     }
 }
 
+/// After a pause of 0.1 s the nodes no longer take the removal for a walk, so a run in which the host has caused one tells nothing.
 #[test]
 fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
-    let (rack, mut maker, mut remover) = Puppet::pair();
-    maker.run("[(makedirs(d := f'top/{n // 20}/{n}'), Path(d, 'file').touch()) for n in range(200)]");
-    drop(maker.0.finish());
-    let entries = log_entries_for(&rack, &mut remover, "subprocess.run(['rm', '-r', 'top'], check=True)");
+    const REMOVE: &str = "import time; rm = subprocess.Popen('stdbuf -oL rm -rv top'.split(), stdout=subprocess.PIPE); \
+        times = [time.monotonic() for _ in rm.stdout]; assert rm.wait() == 0";
+    let entries = wait_for("a removal has had no pause", || {
+        let (rack, mut maker, mut remover) = Puppet::pair();
+        maker.run("[(makedirs(d := f'top/{n // 20}/{n}'), Path(d, 'file').touch()) for n in range(200)]");
+        drop(maker.0.finish());
+        let entries = log_entries_for(&rack, &mut remover, REMOVE);
+        assert!(!rack.files().join("top").exists());
+        (remover.ask("max(b - a for a, b in zip(times, times[1:])) < 0.1") == "True").then_some(entries)
+    });
     assert!(entries < 150, "{entries} log entries for 211 folders");
-    assert!(!rack.files().join("top").exists());
 }
 
 #[test]
