@@ -9,4 +9,6 @@ On that host this took over a millisecond in a tenth of 300 tries, and up to 6 m
 
 **Fix.** `Rack::freeze` waits until the process has stopped, and so does the stopping of a second mount. No assertion has changed.
 
+`getcwd_needs_no_storage_node_after_another_node_has_changed_a_folder_above` also failed to show its bug, once in 18 runs before this fix. A lease that was granted late could explain that too, so it now makes up to ten changes.
+
 **Cost.** A few milliseconds for each.

@@ -118,13 +118,20 @@ fn a_refusal_by_a_quota_delays_no_other_user_in_that_folder() {
 #[test]
 fn getcwd_needs_no_storage_node_after_another_node_has_changed_a_folder_above() {
     let (rack, mut worker, mut other) = Puppet::pair();
-    worker.run("import threading; makedirs('project/a'); chdir('project/a'); asker = threading.Thread(target=getcwd)");
-    other.run("mkdir('project/b'); sync()");
+    worker.run("import threading; makedirs('project/a'); chdir('project/a')");
     let storage = ["storage-0", "storage-1", "storage-2"];
-    storage.iter().for_each(|node| rack.freeze(node));
-    let is_waiting = worker.ask("asker.start(); asker.join(1); asker.is_alive()");
-    storage.iter().for_each(|node| rack.resume(node));
-    must_fail_with("it waits", || assert_eq!(is_waiting, "False", "it waits"));
+    must_fail_with("it waits", || {
+        // A lease that the worker has asked for may be granted only after a change.
+        for number in 0..10 {
+            other.run(&format!("mkdir('project/{number}'); sync()"));
+            storage.iter().for_each(|node| rack.freeze(node));
+            let is_waiting = worker.ask(
+                "asker = threading.Thread(target=getcwd); asker.start(); asker.join(1); asker.is_alive()",
+            );
+            storage.iter().for_each(|node| rack.resume(node));
+            assert_eq!(is_waiting, "False", "it waits");
+        }
+    });
 }
 
 #[test]

@@ -267,6 +267,29 @@ fn logs_take_no_user_far_beyond_a_quota_on_files() {
 mod known_issues {
     use super::*;
 
+    /// Each refusal is another try at the race, and there are tens a second.
+    #[test]
+    fn a_refused_write_kills_no_job_whose_other_processes_are_changing_files() {
+        const JOB: &str = "import contextlib, os, time
+end = time.monotonic() + 90
+for name in 'abc':
+    if os.fork() == 0:
+        shared = os.open(name, os.O_WRONLY)
+        while time.monotonic() < end: os.pwrite(shared, b'x', 0)
+        os._exit(0)
+while time.monotonic() < end:
+    log = os.open('all/log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    with contextlib.suppress(OSError):
+        while True: os.write(log, os.urandom(1 << 16))
+    with contextlib.suppress(OSError): os.close(log)";
+        let rack = open_rack("");
+        rack.shell("", "cd /rack; touch a b c; chmod 666 a b c");
+        rack.cli("quota set --user 1001 --bytes 1M").succeeded();
+        let mut job = rack.account(1001).command("run -c 2 -D /rack -- /usr/bin/python3 -c");
+        let ended = sk_testkit::finish(job.arg(JOB));
+        sk_testkit::must_fail_with("could not be saved", || drop(ended.succeeded()));
+    }
+
     #[test]
     fn the_copies_of_suspended_jobs_programs_stay_within_their_users_quota() {
         let rack = open_rack("");
