@@ -176,10 +176,12 @@ fn exclusive_locks_on_a_delegated_file_cost_no_log_entry_and_keep_everybody_else
     }
 }
 
-/// After a pause of 0.1 s the nodes no longer take the removal for a walk, so a run in which the host has caused one tells nothing.
+/// The maker's node gives the whole tree up only if two steps in a row recall folders within 0.1 s. So a run in which the host
+/// has stretched two steps beyond that tells nothing. The file in `/tmp` marks the start.
 #[test]
 fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
-    const REMOVE: &str = "import time; rm = subprocess.Popen('stdbuf -oL rm -rv top'.split(), stdout=subprocess.PIPE); \
+    const REMOVE: &str = "import time; mknod('/tmp/start'); \
+        rm = subprocess.Popen('stdbuf -oL rm -rv /tmp/start top'.split(), stdout=subprocess.PIPE); \
         times = [time.monotonic() for _ in rm.stdout]; assert rm.wait() == 0";
     let entries = wait_for("a removal has had no pause", || {
         let (rack, mut maker, mut remover) = Puppet::pair();
@@ -187,7 +189,7 @@ fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
         drop(maker.0.finish());
         let entries = log_entries_for(&rack, &mut remover, REMOVE);
         assert!(!rack.files().join("top").exists());
-        (remover.ask("max(b - a for a, b in zip(times, times[1:])) < 0.1") == "True").then_some(entries)
+        (remover.ask("max(b - a for a, b in zip(times, times[2:])) < 0.1") == "True").then_some(entries)
     });
     assert!(entries < 150, "{entries} log entries for 211 folders");
 }
