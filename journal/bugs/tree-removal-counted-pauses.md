@@ -8,4 +8,6 @@ Six removals with no pause took 71 to 76 entries. Six with a pause of 0.12 s aft
 **Fix.** The test times each step of `rm` from its start, and judges the first run in which no two steps in a row have taken 0.1 s. The count does not decide which run that is, and the limit is unchanged.
 Timing single steps, from the first one's end, was not enough: 2 of 18 runs still failed.
 
+**Still open.** With the fix, 1 of 27 runs failed with no such pause, on a host with over twice as much work as CPUs. That cause is unknown.
+
 **Cost.** Another rack for each run that the host has paused.
