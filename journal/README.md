@@ -546,6 +546,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [replica-stops-for-lack-of-room](bugs/replica-stops-for-lack-of-room.md): a replica waited for ever for room for its snapshot
 - [repair-and-full-disks](bugs/repair-and-full-disks.md): repair took the writers' room, kept choosing a full disk, and held up an added node
 - [a-replica-never-led](bugs/a-replica-never-led.md): two tests of saved racks waited for an election that one replica kept losing
+- [two-leaders-counts](bugs/two-leaders-counts.md): a test of leases failed if the leader changed while it counted requests
 - [launcher-ignored-sigchld](bugs/launcher-ignored-sigchld.md): a compute node could not start under a launcher that ignored `SIGCHLD`
 - [silent-machine-gives-edquot](bugs/silent-machine-gives-edquot.md): writers waited a fixed time for deleted files that could not be destroyed yet
 - [checkpoint-drops-tmp-over-quota](bugs/checkpoint-drops-tmp-over-quota.md): small files were sent early, refused, and dropped

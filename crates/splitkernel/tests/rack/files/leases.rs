@@ -8,12 +8,18 @@ use sk_testkit::{CuttableLink, Rack, network, wait_until};
 
 use super::{Puppet, names_detail, names_requests};
 
+/// How many requests the metadata service gets during `work`, unless its leader changes. Each has a count of its own.
+fn requests_during(rack: &Rack, work: impl FnOnce()) -> Option<u64> {
+    let (leader, before) = (crate::storage::names_leader(rack), names_requests(rack));
+    work();
+    names_requests(rack).checked_sub(before).filter(|_| crate::storage::names_leader(rack) == leader)
+}
+
 /// Has the puppet repeat an expression until it gives its answers by itself.
 fn earn_leases(rack: &Rack, puppet: &mut Puppet, expression: &str) {
     wait_until("leases are taken", || {
-        let before = names_requests(rack);
-        puppet.run(&format!("[{expression} for _ in range(100)]"));
-        names_requests(rack) - before < 50
+        let repeat = || puppet.run(&format!("[{expression} for _ in range(100)]"));
+        requests_during(rack, repeat).is_some_and(|requests| requests < 50)
     });
 }
 
@@ -87,10 +93,9 @@ fn a_lease_in_a_busy_folder_answers_for_its_name_only_until_that_changes() {
     wait_until("both are leased, though their parent keeps changing", || {
         std::fs::create_dir(rack.files().join("output")).unwrap();
         std::fs::remove_dir(rack.files().join("output")).unwrap();
-        let before = names_requests(&rack);
-        reader.run("[stat('input/file') for _ in range(100)]");
+        let requests = requests_during(&rack, || reader.run("[stat('input/file') for _ in range(100)]"));
         // Each asks whether the parent may be searched, which no lease says.
-        names_requests(&rack) - before < 100 + 50
+        requests.is_some_and(|requests| requests < 100 + 50)
     });
     reader.run("stat('input/file')");
     writer.run("rename('input', 'moved'); mkdir('input')");
