@@ -176,8 +176,8 @@ fn exclusive_locks_on_a_delegated_file_cost_no_log_entry_and_keep_everybody_else
     }
 }
 
-/// The maker's node gives the whole tree up only if two steps in a row recall folders within 0.1 s. So a run in which the host
-/// has stretched two steps beyond that tells nothing. The file in `/tmp` marks the start.
+/// The maker's node gives the whole tree up once two folders are recalled within 0.1 s, and the removal must not race that.
+/// A pause ends the remover's walk, so a run in which the host has caused one tells nothing. The file in `/tmp` marks the start.
 #[test]
 fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
     const REMOVE: &str = "import time; mknod('/tmp/start'); \
@@ -187,6 +187,12 @@ fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
         let (rack, mut maker, mut remover) = Puppet::pair();
         maker.run("[(makedirs(d := f'top/{n // 20}/{n}'), Path(d, 'file').touch()) for n in range(200)]");
         drop(maker.0.finish());
+        let has_given_up = (0..10).any(|n| {
+            remover.run(&format!("utime('top/{n}/{}'); utime('top/{n}')", 20 * n + 10));
+            names_requests(&rack);
+            names_detail(&rack, "leased_inodes") < 100
+        });
+        assert!(has_given_up, "the maker's node keeps its leases");
         let entries = log_entries_for(&rack, &mut remover, REMOVE);
         assert!(!rack.files().join("top").exists());
         (remover.ask("max(b - a for a, b in zip(times, times[2:])) < 0.1") == "True").then_some(entries)
