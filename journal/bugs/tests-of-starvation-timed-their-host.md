@@ -13,3 +13,9 @@ On a host with five times more work than CPUs, one that passed in 32 s in CI was
 The build that first had the bug, `2a0fa89`, no longer showed it on so busy a host.
 
 **Cost.** These tests no longer notice a pager that is only several times slower. They may take longer than 90 s on a crowded host.
+
+## Four more that were called stuck
+
+A test gives up on a job that has printed nothing for 120 s. Four other promises of `semantics` took 50 s or more in some runs of CI, and two were given up on that crowded host:
+`reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted` and, with freezes, `a_remote_write_is_kept_though_its_target_is_moved_or_made_read_only_meanwhile`.
+Neither seems to hang. All four now print a line as they get on, and those two then ended rightly there, after 226 and 131 s. Their work and their checks are the same, and a real hang still fails them.

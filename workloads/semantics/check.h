@@ -66,6 +66,8 @@ void churn(void);
 // Does so in a thread, until the process ends.
 void churn_for_ever(void);
 bool on_rack(void);
+// For work that takes minutes on a crowded host. The test calls a job stuck once it has printed nothing for too long.
+void show_progress(void);
 // A file with no name, filled from `seed`.
 int filled_file(long bytes, long seed);
 

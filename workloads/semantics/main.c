@@ -124,6 +124,8 @@ void evict(const void *start, long bytes) {
 
 bool on_rack(void) { return access("/rack", F_OK) == 0; }
 
+void show_progress(void) { CHECK(write(1, "\n", 1) == 1); }
+
 int filled_file(long bytes, long seed) {
     char path[] = "/tmp/semantics-XXXXXX", *contents = map(bytes, 0);
     int file = mkstemp(path);

@@ -260,6 +260,7 @@ PROMISE(a_remote_write_is_kept_though_its_target_is_moved_or_made_read_only_mean
         while (calls_disturbed < calls_begun) sched_yield();
         for (long part = 0; part < written / PAGE; part++) CHECK(holds_at(pinned + part * PAGE, PAGE, 1, offsets[part]));
         CHECK(munmap(pinned, PINNED_BYTES) == 0);
+        if (call % 50 == 0) show_progress();
     }
 }
 

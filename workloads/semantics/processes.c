@@ -197,7 +197,7 @@ static void raise_stack_limit_for_ever(void) {
 
 PROMISE(raising_the_stack_limit_while_the_cache_is_full_does_not_hang) {
     pid_t raiser = IN_CHILD(churn_for_ever(); churn_for_ever(); raise_stack_limit_for_ever());
-    for (int i = 0; i < 10; i++) churn();
+    for (int i = 0; i < 10; i++) churn(), show_progress();
     CHECK(kill(raiser, SIGTERM) == 0 && WTERMSIG(status_of(raiser)) == SIGTERM);
 }
 

@@ -22,11 +22,7 @@ static void *keep_rewriting_pages(void *seed) {
     }
 }
 
-// The line tells the test that the job is not stuck.
-static void end_step(void) {
-    alarm(STALL_SECONDS);
-    CHECK(write(1, "\n", 1) == 1);
-}
+static void end_step(void) { alarm(STALL_SECONDS), show_progress(); }
 
 // With few threads, whether one of them always has a fault waiting depends on the machine.
 enum { FEW = 4, MANY = 64 };

@@ -252,6 +252,7 @@ PROMISE(reading_about_the_machine_loses_nothing_while_the_buffer_is_evicted) {
         char *buffer = a + rand() % (11 * MIB / PAGE) * PAGE;
         *(volatile char *)buffer = 0;
         CHECK(pread(file, buffer, MIB, 0) > 0 && memcmp(buffer, "MemTotal:", 9) == 0);
+        if (round % 4000 == 0) show_progress();
     }
 }
 

@@ -66,6 +66,7 @@ PROMISE(hints_change_no_byte) {
         fill(a, 12 * MIB, round);
         madvise(a, 12 * MIB, hints[round / 2]);
         CHECK(holds(a, 12 * MIB, round));
+        show_progress();
     }
 }
 
