@@ -29,3 +29,7 @@ Two things must be done before the call, so they are done only in jobs whose `--
 **A later fix.** A program that its user could execute but not read still died, since the thread could not open it. A review of the fix, by a model, suggested that. The supervisor now lends the thread a descriptor, which is closed before the program begins
 (`an_execute_only_program_can_have_a_static_array_larger_than_its_node`, which failed before). Its interpreter must still be readable.
 A review of that fix, by a model, saw that a kill or a `SIGSTOP` from outside, in the microseconds before the thread asks for the descriptor, would leave the supervisor waiting for ever. It now gives up if the thread stops, and the process then dies. That race was not reproduced, and has no test.
+
+**Still open.** An independent test, by a model, then sent `SIGCONT` to such programs as they started, and hung the job in two runs of two, with about 1,400 signals each. By reading, the signal interrupts the thread's wait for the descriptor, and nobody answers the call when the kernel restarts it.
+With `SIGSTOP` and `SIGCONT` in turn, 3 of 1,828 starts died of `SIGILL`. Neither happened to a readable copy. Serving the restarted call too should end the hang, but no fix has been tried.
+A readable copy did hang under `scancel --full -s STOP`, with its new agent stopped. Pid 1 knows agents by their name, so one that has none yet can get the stop, and is left out of every `SIGCONT`. That could happen to any paged process, but four runs with an ordinary program did not show it.
