@@ -276,7 +276,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old-node-made-a-listener-ipv6-only](bugs/old-node-made-a-listener-ipv6-only.md): during an upgrade, a resumed job refused IPv4 connections
 - [step-got-a-replaced-image](bugs/step-got-a-replaced-image.md): a step ran in two container images.
 - [suspension-closed-an-output-fifo](bugs/suspension-closed-an-output-fifo.md): a suspension closed the FIFO that a job printed to
-- [down-passes-over-unreadable-settings](bugs/down-passes-over-unreadable-settings.md): `down` loses suspended jobs if `rack.toml` has a typo. It is open
+- [down-passes-over-unreadable-settings](bugs/down-passes-over-unreadable-settings.md): `down` lost suspended jobs if `rack.toml` had a typo
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.
 - [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.

@@ -1,11 +1,13 @@
-# `down` loses suspended jobs if it cannot read `rack.toml`
+# `down` lost suspended jobs if it could not read `rack.toml`
 
 **Found by.** An independent test of the operator's commands, by a model.
 
 **How it showed.** With a typo in `rack.toml`, `down` succeeded without `--force`, and a suspended job was `NODE_FAIL` after the next `up`.
 
-**Cause.** `down` asks the managers for suspended jobs only if it can connect, since a broken rack must be able to stop too.
+**Cause.** `down` asked the managers for suspended jobs only if it could connect, since a broken rack must be able to stop too.
 
-**Open.** No fix was tried. It could ask for `--force` if the file cannot be read while nodes run.
+**Fix.** While a manager and a memory node run, `down` asks for `--force` if it cannot read the settings or its credential. It finds those nodes by their processes' records.
 
-**Test.** `down_spares_a_suspended_job_though_the_settings_cannot_be_read` is expected to fail.
+**Test.** `down_spares_a_suspended_job_though_the_settings_cannot_be_read`, whose script lost the job before.
+
+**Cost.** Stopping a running rack whose settings are broken takes `--force`.

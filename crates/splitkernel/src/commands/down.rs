@@ -28,16 +28,18 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     }
     let host = Host::lock(rack)?;
     let connection = rack.connect();
-    if let Ok((config, endpoint)) = &connection
-        && !arguments.force
-        && host.runs_any(config, Role::Memory)
-        && host.runs_any(config, Role::Manager)
-    {
-        refuse_if_jobs_are_suspended(&observer(config, endpoint)).await?;
+    if !arguments.force && host.runs_any(Role::Memory)? && host.runs_any(Role::Manager)? {
+        match &connection {
+            Ok((config, endpoint)) => refuse_if_jobs_are_suspended(&observer(config, endpoint)).await?,
+            Err(error) => bail!(
+                "cannot tell whether jobs are suspended, which would be lost; mend this, or run \
+                 `splitkernel down --force`: {error:#}"
+            ),
+        }
     }
     if let Ok((config, endpoint)) = connection
-        && host.runs_any(&config, Role::Storage)
-        && host.runs_any(&config, Role::Manager)
+        && host.runs_any(Role::Storage)?
+        && host.runs_any(Role::Manager)?
     {
         host.stop_writers(&config)?;
         // With this position, the next start can tell whether the storage nodes' disks are still the same.

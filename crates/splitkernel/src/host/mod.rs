@@ -97,8 +97,11 @@ impl<'a> Host<'a> {
             .is_some_and(|process| !(process.is_dying() && process.dies_by(Instant::now() + DYING_WAIT)))
     }
 
-    pub fn runs_any(&self, config: &RackConfig, role: Role) -> bool {
-        config.nodes_of(role).any(|(node, _)| self.is_running(&node.to_string()))
+    /// Goes by the records of processes, so it needs no settings.
+    pub fn runs_any(&self, role: Role) -> Result<bool> {
+        let records = fs::read_dir(self.rack.dir().join("run"))?.flatten();
+        let mut nodes = records.filter_map(|it| it.path().file_stem()?.to_str()?.parse::<NodeName>().ok());
+        Ok(nodes.any(|node| node.role == role && self.is_running(&node.to_string())))
     }
 
     pub fn start_node(&self, config: &RackConfig, node: NodeName) -> Result<Started> {

@@ -17,6 +17,11 @@ fn every_documented_dependency_is_accepted() {
 }
 
 #[test]
+fn down_spares_a_suspended_job_though_the_settings_cannot_be_read() {
+    assert_holds("down_destroys_a_suspended_job_after_a_typo");
+}
+
+#[test]
 fn the_dashboard_shows_how_a_requeued_task_ended() {
     assert_holds("dashboard_misses_a_requeued_task");
 }
@@ -497,13 +502,6 @@ mod known_issues {
     fn an_exclusive_job_has_all_of_its_larger_node() {
         sk_testkit::must_fail_with("larger node: True", || {
             super::assert_holds("exclusive_job_shares_its_larger_node")
-        });
-    }
-
-    #[test]
-    fn down_spares_a_suspended_job_though_the_settings_cannot_be_read() {
-        sk_testkit::must_fail_with("the job is lost", || {
-            super::assert_holds("down_destroys_a_suspended_job_after_a_typo")
         });
     }
 
