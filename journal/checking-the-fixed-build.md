@@ -54,3 +54,36 @@ A crowded host is [known to cause this](../docs/known-issues.md#delays-and-excee
 - Moves of jobs with threads or sockets.
 - Waits of 3 to 8 s for files while a compute node fails, and any wait on the failed node itself, which are not counted above.
 - The checkers themselves. We planted no false records this time, and repeated no run with its own seed.
+
+## A later check, of `b5e58f73`
+
+An independent test of clients' records, by a model, made seven more runs with 160 faults. It found no lost data and no wrong answer in them. One run failed, and **the time limits again did not hold.**
+Each rack shared three CPUs with two to seven others. Its copies of the checkers were mended for the two faults above.
+
+| Checker | Seed | Seconds | Faults | Result | Over a time limit |
+|---|---|---|---|---|---|
+| `history` | 952001 | 420 | 24 | Held, in 12,508 operations | R2 277, F17 26, J5 11, C2 6 |
+| `disk_history.py` | 952002 | 240 | 21 | Held. Two removals gave `ENOSPC`, which the mended check excuses | Not judged |
+| `together.py` | 952003 | 240 | 15 | Held, in 5,807 events | Not judged |
+| `history` | 952004 | 420 | 28 | **Failed:** R3, three times in 6,258 operations | R2 97, F17 3, J5 10 |
+| `together.py` | 952005 | 240 | 16 | Held, in 6,522 events | Not judged |
+| `history` | 952006 | 360 | 33 | Held, in 16,757 operations | R2 23, F17 2, J5 2 |
+| `history` | 952007 | 240 | 23 | Held, in 14,235 operations | R2 3 |
+
+**R3: three checkpointed jobs did not end within the checker's 300 s,** while it kept suspending and moving them. At the deadline one was making progress, and two were being resumed. Two had completed by the run's end.
+The third, on its fourth attempt, was `NODE_FAIL`. The limit of three requeues allows that, but its end was not matched to a fault. The tester blames the crowded CPUs and no hang, which is an inference. These jobs' whole output was not judged.
+
+**The time limits were missed 460 times,** in every run that judges them, with waits of 20 s. Those were not traced, or repeated on quiet CPUs. No run was repeated with its own seed, and no false records were planted.
+
+These other loads all held:
+
+| Load | Runs |
+|---|---|
+| The same random calls on the rack and on a local disk, in turns on two nodes and a login mount | 94 seeds, with no faults |
+| Stores, `pwrite` and loads beside 18 kinds of other call, on one to three machines | 126 of 5 or 6 s, with no faults |
+| Two machines extend one file, with readers and mappers | 12 of 6 s, and 6 of 33 s |
+| Appends of up to 3 MB on three machines, beside changes of names and attributes | One of 15 s |
+| SQLite in random modes, on three machines | 7, of which one had a storage node and a compute node killed. 24 copies from snapshots were intact |
+| LMDB with random flags | 7, of which one had killed users and those two faults |
+
+By reading the code, the same test found three bugs, and showed each with a script: [a refused write kills a busy job](bugs/refusal-kills-a-busy-job.md), [an unlock left out a mapping's stores](bugs/unlock-left-out-an-index.md), and [`MS_ASYNC` publishes nothing](bugs/asynchronous-msync-does-nothing.md).
