@@ -10,4 +10,7 @@
 
 **Test.** `down_spares_a_suspended_job_though_the_settings_cannot_be_read`, whose script lost the job before.
 
+**What remains.** If the managers do not answer, `down` still goes ahead. `down_spares_a_suspended_job_though_most_managers_are_down` is expected to fail.
+Asking for `--force` there too would break each script that stops a rack without a quorum, and was not tried.
+
 **Cost.** Stopping a running rack whose settings are broken takes `--force`.

@@ -8,6 +8,6 @@
 
 **Fix.** The checkpoint lists their inodes among those entries, and the next node binds the same folders. One that has been removed is bound by name.
 
-**Test.** `a_move_keeps_a_job_in_the_old_folder_of_a_mount`, which failed before.
+**Test.** `a_move_keeps_a_job_in_the_old_folder_of_a_mount`, which failed before. For a removed folder, `a_resumed_job_never_gets_the_folder_that_has_replaced_a_removed_mount` is expected to fail.
 
 **Cost.** A resume looks up each such folder once more. Until the rack's version is 14, and for older checkpoints, they are still bound by name.

@@ -21,4 +21,5 @@ with Rack(compute=1) as rack:
     rack.attempt("resume", job)
     need(within(60, lambda: "SUSPENDED" not in rack.sk("jobs")), "the job stayed suspended")
     is_lost = "RUNNING" not in rack.sk("jobs")
-    verdict(not is_lost and code != 0 and "--force" in errors, f"down gave {code} and said {errors!r}; the job is {'lost' if is_lost else 'kept'}")
+    has_refused = code != 0 and ("is suspended" if os.environ.get("CONTROL") else "cannot tell") in errors
+    verdict(has_refused and not is_lost, f"down gave {code} and said {errors!r}; the job is {'lost' if is_lost else 'kept'}")

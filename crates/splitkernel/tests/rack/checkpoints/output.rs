@@ -120,9 +120,9 @@ fn a_job_keeps_its_output_file_wherever_its_pattern_would_lead_now() {
 }
 
 /// The job prints 1 before its checkpoint and 2 after it, and ends with `last`. Another job appends in between.
-fn crash_a_job_whose_output_is_shared(rack: &Rack, last: &str) -> String {
+fn crash_a_job_whose_output_is_shared(rack: &Rack, mode: &str, last: &str) -> String {
     let script = format!("{AT}; echo 1; at act; echo 2; at go; {last}");
-    let id = submit(rack, "--requeue --open-mode truncate -o /rack/out", &script);
+    let id = submit(rack, &format!("--requeue --open-mode {mode} -o /rack/out"), &script);
     wait_until("it has begun", || words(rack, "out") == "1");
     rack.shell("", "echo other >> /rack/out");
     rack.cli(&format!("checkpoint {id}")).succeeded();
@@ -135,7 +135,7 @@ fn crash_a_job_whose_output_is_shared(rack: &Rack, last: &str) -> String {
 #[test]
 fn a_failure_empties_no_file_that_another_wrote_to_before_the_checkpoint() {
     let rack = Rack::up("--compute 1");
-    let id = crash_a_job_whose_output_is_shared(&rack, "true");
+    let id = crash_a_job_whose_output_is_shared(&rack, "truncate", "true");
     assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (true, "1 other 2"));
 }
 
@@ -232,9 +232,17 @@ fn older_build() -> OtherBuild {
 fn a_failure_during_an_upgrade_empties_no_shared_output_file() {
     let older = older_build();
     let rack = rack_of_version_13(&older);
-    let id = crash_a_job_whose_output_is_shared(&rack, "echo 3");
+    let id = crash_a_job_whose_output_is_shared(&rack, "truncate", "echo 3");
     let (has_resumed, output) = (finish(&rack, &id).1, words(&rack, "out"));
     assert!(has_resumed && output.starts_with("1 other 2") && output.ends_with("2 3"), "{output}");
+}
+
+#[test]
+fn a_job_that_appends_to_a_shared_output_file_begins_again_after_a_failure_during_an_upgrade() {
+    let older = older_build();
+    let rack = rack_of_version_13(&older);
+    let id = crash_a_job_whose_output_is_shared(&rack, "append", "echo 3");
+    assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (false, "1 other 2 1 2 3"));
 }
 
 mod known_issues {
@@ -244,7 +252,7 @@ mod known_issues {
     fn a_resume_during_an_upgrade_repeats_no_line_in_a_shared_output_file() {
         let older = older_build();
         let rack = rack_of_version_13(&older);
-        finish(&rack, &crash_a_job_whose_output_is_shared(&rack, "echo 3"));
+        finish(&rack, &crash_a_job_whose_output_is_shared(&rack, "truncate", "echo 3"));
         sk_testkit::must_fail_with("1 other 2 2 3", || assert_eq!(words(&rack, "out"), "1 other 2 3"));
     }
 }
