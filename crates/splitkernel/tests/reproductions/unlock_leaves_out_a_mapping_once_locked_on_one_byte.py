@@ -4,7 +4,7 @@
 A job reads a file's first byte under a shared `fcntl` lock, gives that lock up, and maps the file. It then stores numbers to
 the mapping, each under the `flock` of a lock file. A job on another node takes that `flock`, opens the file and reads zero.
 Cause: inode/locks.rs keeps `has_shared_one_byte` after an unlock of that byte, so files/databases.rs takes the file for a
-database's index. `State::may_have_stores` was false for an index, so `publish_for` collected none of its stores.
+database's index. `State::may_have_stores` is false for an index, so `publish_for` collects none of its stores.
 Right: the reader finds each number. CONTROL=1 locks two bytes instead of one."""
 
 import os

@@ -152,20 +152,6 @@ fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
     }
 }
 
-#[test]
-fn a_lock_file_and_a_stat_cover_the_stores_to_a_file_that_passes_for_an_index() {
-    let (rack, job, mut reader) = Puppet::pair();
-    for (name, mut user) in [("job", job), ("user", user_in(rack.files()))] {
-        user.run(&format!("Path('{name}').write_bytes(b'0'); f, lock = open('{name}', O_RDWR), open('lock', O_CREAT | O_RDWR)"));
-        user.run("lockf(f, LOCK_SH, 1, 128); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1, 123)");
-        for digit in 1..=3 {
-            user.run(&format!("flock(lock, LOCK_EX); m[:] = b'{digit}'; flock(lock, LOCK_UN)"));
-            assert_eq!(reader.ask(&format!("Path('{name}').read_text()")), format!("'{digit}'"), "{name}");
-        }
-        assert_eq!(user.ask("utime(f, (0, 0)); m[:] = b'4'; fstat(f).st_mtime > 0"), "True", "{name}");
-    }
-}
-
 /// SQLite's first user, with its log and its index in a new folder.
 fn founder_in(rack: &Rack, folder: &str) -> Puppet {
     let mut user = user_in(rack.files());
@@ -222,6 +208,21 @@ async fn only_the_writers_own_sync_clears_an_index_of_lost_writes_to_its_log() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    fn a_lock_files_unlock_publishes_the_stores_to_a_file_that_passes_for_an_index() {
+        let (_rack, mut job, mut reader) = Puppet::pair();
+        job.run(
+            "f, lock = (open(name, O_CREAT | O_RDWR) for name in ('file', 'lock')); write(f, b'0'); fsync(f)",
+        );
+        job.run("lockf(f, LOCK_SH, 1); lockf(f, LOCK_UN, 1); m = mmap.mmap(f, 0)");
+        // Anybody's `sync` can publish one of them.
+        let are_published = (1..=9).all(|digit| {
+            job.run(&format!("flock(lock, LOCK_EX); m[:] = b'{digit}'; flock(lock, LOCK_UN)"));
+            reader.ask("int(Path('file').read_text())") == digit.to_string()
+        });
+        sk_testkit::must_fail_with("an old byte", || assert!(are_published, "an old byte was read"));
+    }
 
     /// The first query after a change stores to the index.
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
