@@ -11,3 +11,6 @@
 **Test.** `a_move_keeps_a_job_in_the_old_folder_of_a_mount`, which failed before. For a removed folder, `a_resumed_job_never_gets_the_folder_that_has_replaced_a_removed_mount` is expected to fail.
 
 **Cost.** A resume looks up each such folder once more. Until the rack's version is 14, and for older checkpoints, they are still bound by name.
+
+**What remains.** An independent test of that fix, by a model, switched a job by renaming its folder just as it arrived (`move_during_a_rename_switches_a_mounted_folder.py`).
+By reading, the path is looked up once, and a folder that is not found there is taken for removed. No fix was tried.

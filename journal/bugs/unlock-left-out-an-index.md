@@ -9,7 +9,7 @@
 **Attempt** ([the patch](../patches/publishing-an-index-at-other-unlocks.patch)). Only the index's own unlocks make the exception. With it the script held, and so did the tests of databases, locks and lost stores.
 SQLite kept all its rows for 20 s beside a loop of `stat` on its index and a loop of `flock`, in a job and on a login machine. It committed about a quarter fewer, in one run on a crowded host.
 
-**Why it is left out.** It has every `stat` of an index in use, and every unlock by anything but a database, write that index back. It came too late for an independent test of that. Nothing is known against it.
+**Why it is left out.** It has every `stat` of an index in use, and every unlock by anything but a database, write that index back. An independent test, by a model, then showed that this [corrupts a database](index-saved-before-its-log.md) if the node dies at that moment, so it was undone.
 
 **Not chosen.** Forgetting the lock on one byte once it is given up, which would also let a second machine map such a file. An owner's record has no list of its ranges, and a database that went unrecognised would lose commits.
 

@@ -3,8 +3,8 @@
 
 A job commits to a WAL database with `synchronous=normal`, and meanwhile another of its threads unlocks a lock file. One storage
 node is slow for a tenth of a second, and the job's node dies. A job on another node, which was waiting for the database, takes it over.
-Cause: files/locks.rs, `publish_for` saves the index side by side with the log. If the log is slower, the next node inherits an
-index that tells of frames which the log lacks.
+Cause: whatever collects the index's stores saves them side by side with the log. If the log is slower, the next node inherits an
+index that tells of frames which the log lacks. An unlock does not collect them, but `syncfs` does: SYNCFS=1 calls that instead.
 Right: the second job commits a row, and a third finds it. CONTROL=1 leaves the unlock out."""
 
 import os
@@ -15,9 +15,10 @@ import time
 from rack import Rack, need, verdict
 
 OPEN = """
-import fcntl, mmap, os, sqlite3, sys, threading, time
+import ctypes, fcntl, mmap, os, sqlite3, sys, threading, time
 def connect(): return sqlite3.connect(sys.argv[1], isolation_level=None)
 """
+PUBLISH = "ctypes.CDLL(None).syncfs(lock.fileno())" if os.environ.get("SYNCFS") else "fcntl.flock(lock, fcntl.LOCK_UN)"
 WRITER = f"""
 db, lock = connect(), open(sys.argv[1] + '.lock', 'w')
 db.executescript('pragma journal_mode=wal; create table blobs(b); create table rows(a); insert into blobs values(randomblob(900000))')
@@ -29,7 +30,7 @@ input()
 threading.Thread(target=lambda: connect().executescript('pragma synchronous=normal; update blobs set b = randomblob(900000)')).start()
 while index[:] == before: time.sleep(0.0002)
 print('committing', flush=True)
-{"" if os.environ.get("CONTROL") else "fcntl.flock(lock, fcntl.LOCK_UN)"}
+{"" if os.environ.get("CONTROL") else PUBLISH}
 input()
 """
 JOINER = """
