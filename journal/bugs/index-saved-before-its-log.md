@@ -8,7 +8,7 @@ With healthy storage nodes, the log was saved first in each of about 45 kills.
 
 **Cause.** A database's own unlock saves the log before it collects the index. Anything else that collects the index saves the two side by side. By reading, the kernel's own write-back can do so too.
 
-**A fix that made it worse.** [Publishing an index at other files' unlocks](unlock-left-out-an-index.md) made a plain `flock` enough, in 3 runs of 3. That was undone.
+**A fix that made it worse.** [Publishing an index at other files' unlocks](unlock-left-out-an-index.md) made a plain `flock` enough, in 5 runs of 6. That was undone.
 
 **Open.** No fix was tried. An index's patch should wait for the earlier writes to its companions. Saving those before the write-back is not enough, since a transaction can come in between.
 

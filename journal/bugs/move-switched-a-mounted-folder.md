@@ -13,4 +13,5 @@
 **Cost.** A resume looks up each such folder once more. Until the rack's version is 14, and for older checkpoints, they are still bound by name.
 
 **What remains.** An independent test of that fix, by a model, switched a job by renaming its folder just as it arrived (`move_during_a_rename_switches_a_mounted_folder.py`).
+One swap in the first 150 ms of a move was enough for 9 jobs of 170, and 4 more got `ENOENT` (`swap_during_a_move_switches_a_mounted_folder.py`).
 By reading, the path is looked up once, and a folder that is not found there is taken for removed. No fix was tried.
