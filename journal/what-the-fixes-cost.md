@@ -10,7 +10,7 @@ Only ranges that do not overlap show a cost.
 | Write 4K and `fsync` | 1,000 | 2.2 ms (2.0 to 2.3) | 3.3 ms (3.1 to 3.6) | A commit's first write recalls leases |
 | `ftruncate` | 500 | 2.0 ms (1.9 to 2.3) | 3.2 ms (3.1 to 3.5) | It asks about other nodes' mappings |
 | `alarm` | 50,000 | 0.9 µs (0.8 to 1.2) | 18 µs (18 to 19) | Setting a timer stops in the supervisor |
-| `getcwd` | 50,000 | 0.9 µs (0.8 to 1.1) | 37 µs (37 to 37) | It stops in the supervisor, which looks the path up |
+| `getcwd` | 50,000 | 0.9 µs (0.8 to 1.1) | 37 µs (37 to 37) | It stops in the supervisor, which looks the path up. A later fix added a second stop in `/rack`, which took it from 32 to 55 µs on a crowded host |
 | `srun true` in a job | 50 | 17 ms (13 to 17) | 26 ms (23 to 27) | Numbering the step |
 | `run -- true` | 50 | 37 ms (33 to 38) | 38 ms (34 to 39) | |
 | Create a file on a login machine | 2,000 | 6.5 ms (6.4 to 7.3) | 7.8 ms (7.4 to 8.5) | Unknown |
