@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 /// 12. Suspending and moving jobs, shares and priorities, and credit for small files.
 /// 13. Checkpoints that outlive their compute node, snapshots and quotas.
 /// 14. Stricter rules for commits, quotas and the queue.
+/// 15. One sandbox for a job on each of its nodes, and lost ranges and reserved room in files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 /// The range includes the newest version of the release before, so that a rack can run both.
-const SPOKEN: Versions = Versions { oldest: Version(11), newest: Version(14) };
+const SPOKEN: Versions = Versions { oldest: Version(11), newest: Version(15) };
 
 /// Stands before the two versions in the binary. Tests make an older or a newer build by changing those in a copy.
 pub const MARK: [u8; 24] = *b"splitkernel's versions:\0";
