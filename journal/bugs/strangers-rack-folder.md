@@ -7,7 +7,7 @@ a planted key, with which the account ran a job as root.
 
 **Cause.** Nothing looked at who owned the folder. A node's `data_dir` and `--credential` had the same flaw.
 
-**Fix.** `splitkernel/src/trust.rs` follows the path, and refuses any folder or link on the way that another account owns or can replace. It is asked by every
+**Fix.** `cli/src/trust.rs` follows the path, and refuses any folder or link on the way that another account owns or can replace. It is asked by every
 command that root runs, and by `node` and `credentials` for anybody. `up` asks after making the folder, so there is no race, and keeps its umask from opening what it makes.
 
 **Tests.** `root_refuses_a_rack_folder_that_a_stranger_could_have_prepared`, `a_node_refuses_a_disk_folder_that_a_stranger_could_have_prepared`

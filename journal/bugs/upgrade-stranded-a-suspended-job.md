@@ -7,7 +7,7 @@ So did one whose program was only touched by a job that then resumed from a chec
 
 **Cause.** A running process keeps the old version of each file that it uses. A stored job had only their paths and versions.
 
-**Fix.** A suspension copies the job's system files, and the code that it runs from `/rack`, into its checkpoint's folder (`shim/spare_files.rs`).
+**Fix.** A suspension copies the job's system files, and the code that it runs from `/rack`, into its checkpoint's folder (`shim/src/spare_files.rs`).
 If one has changed by the resume, the job gets the copy, as a file with no name in its `/tmp`. Later moves take that along. The format of the checkpoint is unchanged.
 
 | Option | Verdict |

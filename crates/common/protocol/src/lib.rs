@@ -20,6 +20,7 @@ pub mod rpc;
 pub mod sharing;
 pub mod size;
 pub mod storage;
+pub mod study;
 mod timestamp;
 pub mod version;
 pub mod view;

@@ -8,6 +8,10 @@ use sk_protocol::ids::NodeName;
 
 use crate::{Credential, Endpoint, Listener, Metrics};
 
+/// A monitor's whole run. It is boxed because the body of an `async fn` is compiled in the crate that polls it, with
+/// every generic and async function that it reaches. Unboxed, all four monitors would be compiled in one crate.
+pub type MonitorFuture<E> = futures::future::LocalBoxFuture<'static, Result<(), E>>;
+
 #[derive(Clone)]
 pub struct NodeContext {
     /// Always one of `config.nodes`.

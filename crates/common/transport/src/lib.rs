@@ -26,7 +26,7 @@ mod tls;
 mod turns;
 
 pub use client::Client;
-pub use context::NodeContext;
+pub use context::{MonitorFuture, NodeContext};
 pub use credentials::{Authority, Credential, CredentialError, Peer};
 pub use endpoint::Endpoint;
 pub use endpoint::revocations::{KnownRevocations, LinkCredential, RevocationSource, RevocationsRpc};

@@ -51,7 +51,6 @@ use sk_manifest::PagerState;
 use sk_memory_client::MemoryClient;
 use sk_protocol::job::VirtualNode;
 pub use space::{Change, Fork, Pin, Space};
-pub use study::STUDY_VARIABLES;
 
 /// One process's pager.
 #[derive(Clone)]

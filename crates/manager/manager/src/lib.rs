@@ -26,7 +26,13 @@ mod stored_pages;
 mod tests;
 mod upgrade;
 
-pub use start::run;
+use sk_transport::{MonitorFuture, NodeContext};
+
+/// Runs the monitor.
+#[inline(never)]
+pub fn run(context: NodeContext) -> MonitorFuture<anyhow::Error> {
+    Box::pin(start::run(context))
+}
 
 /// The version of what a replica keeps on its disk. The Raft log's framing has its own.
 ///

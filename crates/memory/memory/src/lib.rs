@@ -13,6 +13,12 @@ mod start;
 mod status;
 pub mod store;
 
-pub use start::run;
+use sk_transport::{MonitorFuture, NodeContext};
+
+/// Runs the monitor.
+#[inline(never)]
+pub fn run(context: NodeContext) -> MonitorFuture<anyhow::Error> {
+    Box::pin(start::run(context))
+}
 
 pub const CAPACITY_BYTES_MIN: u64 = budget::Budget::CAPACITY_BYTES_MIN;

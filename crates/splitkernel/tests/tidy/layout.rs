@@ -72,6 +72,17 @@ fn monitors_have_one_shape_and_never_import_each_other() {
     }
 }
 
+/// They are the slowest crates to build, and the pager and the supervisor are among the most often changed.
+#[test]
+fn a_change_to_the_pager_rebuilds_no_monitor_and_no_command() {
+    let mut users = vec![String::from("cli")];
+    while let Some(user) = users.pop() {
+        let used = crates_used_by(&user);
+        assert!(!used.iter().any(|name| name == "pager"), "the commands reach the pager through {user}");
+        users.extend(used);
+    }
+}
+
 /// The workspace's lints deny it, so it is enough that every crate takes those, and only `sys` and the tests' own
 /// `test-sys` lift that.
 #[test]

@@ -17,7 +17,13 @@ mod upkeep;
 pub use leader::Lapses;
 pub use leader::Silences;
 pub use names::{Command, Names};
-pub use start::run;
+use sk_transport::{MonitorFuture, NodeContext};
+
+/// Runs the monitor.
+#[inline(never)]
+pub fn run(context: NodeContext) -> MonitorFuture<anyhow::Error> {
+    Box::pin(start::run(context))
+}
 
 /// Covers chunk files, packs, and the encoding of the names group's state and commands.
 ///

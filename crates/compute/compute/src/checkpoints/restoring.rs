@@ -12,12 +12,12 @@ use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobState, Orphans, Progress};
 use sk_protocol::memory::JobKey;
 use sk_protocol::storage::FileError;
+use sk_sandbox::checkpoint_files::{inheritance_path, of_rack_file};
 
 use super::{Note, fresh_folder_name, output};
 use crate::jobs::Job;
 use crate::monitor::Monitor;
 use crate::moving::{CheckpointFolder, MANIFEST_NAME};
-use crate::shim::{inheritance_path, spare_files};
 
 /// The job's last node leaves the checkpoint within moments, or else is fenced.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(20);
@@ -64,8 +64,7 @@ pub async fn claim(
         check_file(monitor, job, name, &file, "the storage nodes have lost its checkpoint").await?;
     }
     for (&inode, reason) in &overwritten {
-        check_file(monitor, job, name, &spare_files::of_rack_file(MANIFEST_NAME.as_ref(), inode), reason)
-            .await?;
+        check_file(monitor, job, name, &of_rack_file(MANIFEST_NAME.as_ref(), inode), reason).await?;
     }
     let (in_rack, in_tmp) =
         tokio::join!(files.orphans_among(found.in_rack), files.orphans_among(found.in_tmp));

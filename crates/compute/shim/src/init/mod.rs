@@ -37,12 +37,9 @@ use sk_sys::launch::{close_others_on_exec, reset_signals, send_signal};
 
 use self::log::PlannedLog;
 use self::output::Outputs;
-pub use self::output::check_outlasts_job;
 use self::parent::Parent;
-pub use self::pids::PidTable;
 use self::pids::{PidAllocator, PidFiles};
 use self::replay::Replay;
-pub use self::signals::is_job_terminating;
 use self::terminal::Terminal;
 pub use self::visitor::job_visit;
 use crate::announcements::Announcer;
@@ -224,7 +221,7 @@ impl Init {
                     }
                     ToInit::Terminate(reason) => {
                         kill_reason = Some(reason);
-                        signals::announce_termination();
+                        sk_sandbox::termination::announce_termination();
                         self.send(shim, Recipients::All, libc::SIGTERM);
                         // A stopped process could not act on it.
                         _ = send_signal(-1, libc::SIGCONT);

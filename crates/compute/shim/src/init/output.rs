@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use sk_protocol::compute::PRIVATE_FOLDERS;
 use sk_protocol::job::User;
+use sk_sandbox::output::check_outlasts_job;
 use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
 
 use super::log::Log;
@@ -81,16 +81,6 @@ pub fn reopen(mark: &OutputMark, paths: &BTreeMap<u64, PathBuf>) -> io::Result<E
         None => Ok((OpenOptions::new().write(true).open("/dev/null")?, OutputSpan::default())),
     };
     mark.spans.iter().map(|span| span.map(reopen).transpose()).collect()
-}
-
-/// Refuses an output file that would vanish with the job that we are in.
-pub fn check_outlasts_job(file: &File) -> io::Result<()> {
-    let found = file.metadata()?;
-    let holds_it = |folder: &&str| std::fs::metadata(folder).is_ok_and(|folder| folder.dev() == found.dev());
-    match PRIVATE_FOLDERS.iter().find(|folder| found.is_file() && holds_it(folder)) {
-        Some(folder) => Err(io::Error::other(format!("it is in {folder}, which ends with the job"))),
-        None => Ok(()),
-    }
 }
 
 /// Gives nothing unless it is one of the rack's files.

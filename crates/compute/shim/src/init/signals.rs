@@ -1,10 +1,8 @@
 //! Sends signals to a job's processes.
 
-use std::ffi::CStr;
-use std::fs;
-
 use sk_protocol::compute::{Relayed, STEP_RELAY_NAME};
 use sk_protocol::job::Recipients;
+use sk_sandbox::termination::is_job_terminating;
 use sk_sys::launch::send_signal;
 use sk_sys::signal_queue;
 
@@ -13,18 +11,6 @@ use crate::bounds::process_table::{Process, processes};
 /// What a terminal sends to its whole foreground group.
 const GROUP_SIGNALS: [i32; 6] =
     [libc::SIGINT, libc::SIGQUIT, libc::SIGHUP, libc::SIGTSTP, libc::SIGCONT, libc::SIGWINCH];
-
-/// Pid 1's name from just before it asks the job to end. That is how an `srun` knows, which gets no signal.
-const TERMINATING_NAME: &CStr = c"job-init-ending";
-
-pub fn announce_termination() {
-    _ = rustix::thread::set_name(TERMINATING_NAME);
-}
-
-/// Whether the job that we are in has been asked to end.
-pub fn is_job_terminating() -> bool {
-    fs::read("/proc/1/comm").is_ok_and(|name| name.trim_ascii_end() == TERMINATING_NAME.to_bytes())
-}
 
 /// Passes on a signal that `run` has caught, to whoever would have got it without us.
 pub fn pass_on(first_process: i32, signal: i32) {

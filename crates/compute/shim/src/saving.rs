@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
@@ -11,6 +11,7 @@ use sk_pager::JobMemory;
 use sk_protocol::codec;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::version::Version;
+use sk_sandbox::checkpoint_files::inheritance_path;
 use sk_shared_memory::JobFolder;
 use sk_supervisor::{Description, Hold, Supervisor};
 
@@ -96,8 +97,4 @@ pub fn write(
 pub fn inherit(memory: &JobMemory, Source { path, generation, .. }: &Source) -> anyhow::Result<()> {
     memory.pages().inherit(codec::decode(&fs::read(inheritance_path(path))?)?, *generation);
     Ok(())
-}
-
-pub fn inheritance_path(checkpoint: &Path) -> PathBuf {
-    checkpoint.with_extension("pages")
 }

@@ -2,18 +2,17 @@
 //!
 //! The pager and the supervisor charge what they know of. These bounds are for the rest: kernel memory, the shim's own,
 //! and whatever a job hides from its supervisor. A `cgroup` keeps them exactly, where the node has one to give. The
-//! `sampler`, `limits` and the monitor's `watch` keep most of them everywhere.
+//! shim's `sampler`, `limits` and the monitor's `watch` keep most of them everywhere.
 
 pub mod cgroup;
 pub mod descriptors;
-mod folder_locks;
+pub mod folder_locks;
 pub mod limits;
 pub mod priority;
 pub mod process_table;
 pub mod procfs;
-pub mod sampler;
 pub mod stalls;
-mod starvation;
+pub mod starvation;
 mod threads;
 
 use serde::{Deserialize, Serialize};

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use sk_manifest::{FileKind, Inode, InodeIndex, Manifest, Volume};
+use sk_sandbox::checkpoint_files::of_rack_file;
 use sk_supervisor::{Description, Spare};
 
 use super::holdings;
@@ -20,11 +21,6 @@ use super::messages::Source;
 const COPIED_BYTES_MAX: u64 = 512 << 20;
 const COPIES_MAX: usize = 512;
 const BUFFER_BYTES: usize = 256 << 10;
-
-/// Where the copy of one of the rack's files is.
-pub fn of_rack_file(checkpoint: &Path, inode: u64) -> PathBuf {
-    checkpoint.with_extension(format!("rack-{inode}"))
-}
 
 /// The job must have been frozen since it was described.
 pub fn save(description: &Description, checkpoint: &Path) -> anyhow::Result<()> {

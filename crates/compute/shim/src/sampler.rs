@@ -14,13 +14,13 @@ use sk_protocol::job::Usage;
 use sk_sys::maps::Maps;
 use sk_sys::measuring::compare_address_spaces;
 
-use super::Bounds;
-use super::descriptors;
-use super::folder_locks::FolderLockFinder;
-use super::process_table;
-use super::procfs::{distinct, job_threads, numbers_in, read, sum_of};
-use super::stalls::{StallFinder, Stalls};
-use super::starvation::Starvation;
+use crate::bounds::Bounds;
+use crate::bounds::descriptors;
+use crate::bounds::folder_locks::FolderLockFinder;
+use crate::bounds::process_table;
+use crate::bounds::procfs::{distinct, job_threads, numbers_in, read, sum_of};
+use crate::bounds::stalls::{StallFinder, Stalls};
+use crate::bounds::starvation::Starvation;
 use crate::stop::Stop;
 
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(100);

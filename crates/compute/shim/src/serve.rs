@@ -32,8 +32,8 @@ use super::messages::{Admission, Answer, FromShim, Notice, Question, Source, Sta
 use super::{container_image, saving, spare_files};
 use crate::announcements::Announcements;
 use crate::bounds::process_table;
-use crate::bounds::sampler::Sampler;
 use crate::curve::{Curve, Mean};
+use crate::sampler::Sampler;
 use crate::sandbox::{PROCESS_FILES_DIR, in_image, pid_namespace_of};
 use crate::stop::Stop;
 use crate::{control, self_fence};

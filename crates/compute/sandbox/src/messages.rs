@@ -21,6 +21,15 @@ use crate::bounds::stalls::Stalls;
 use crate::curve::Curve;
 use crate::stop::Stop;
 
+/// Each comes after two descriptors.
+#[derive(Serialize, Deserialize)]
+pub enum ToZygote {
+    /// The shim's socket to the monitor, and that of its job's pid 1. The answer is the shim's pid.
+    Fork { cgroup: Option<PathBuf> },
+    /// A shim's pidfd, and the file that aborts its `/dev/shm`.
+    Guard,
+}
+
 pub type Readiness = Result<Ready, String>;
 
 #[derive(Serialize, Deserialize)]

@@ -4,8 +4,6 @@
 //! *range* of its node's `table`, and we point its namespace's `ns_last_pid` there. The supervisor sees each `clone`, and
 //! asks for another range before this one can run out. Only a member of the namespace can set that counter.
 
-mod table;
-
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -17,10 +15,10 @@ use anyhow::Context;
 use rustix::thread::CapabilitySet;
 use sk_manifest::Seed;
 use sk_protocol::ids::AttemptId;
+use sk_sandbox::pid_table::{self as table, PidTable};
 use sk_supervisor::{PidRange, PidRequest};
 use sk_sys::launch::send_signal;
 
-pub use self::table::PidTable;
 use super::privileges;
 use crate::control;
 use crate::sandbox::PID_TABLE;

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::messages::{Answer, FreezerOrder, FromShim, Saved};
 use super::saving::{self, FREEZE_TIMEOUT};
-use crate::bounds::sampler::Sampler;
+use crate::sampler::Sampler;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(10);
