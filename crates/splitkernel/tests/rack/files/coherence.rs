@@ -6,7 +6,7 @@ use super::Puppet;
 
 /// Leaves a child of the puppet that repeats `work` until the job ends.
 pub fn keep_doing(puppet: &mut Puppet, work: &str) {
-    puppet.run(&format!("exec('if fork() == 0:\\n while True: ' + {work:?})"));
+    puppet.run(&format!("parent = getpid(); exec('if fork() == 0:\\n while getppid() == parent: ' + {work:?} + '\\n _exit(0)')"));
 }
 
 #[test]

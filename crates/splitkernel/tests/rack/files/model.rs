@@ -1,13 +1,21 @@
-//! Two nodes take turns to change one file in every way, through descriptors and mappings that they keep.
+//! Machines change one file in every way, through descriptors and mappings that they keep, and a model says what it must hold.
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+
+use sk_testkit::Rack;
 
 use super::Puppet;
 use super::coherence::keep_doing;
 
 const TURNS: usize = 100;
 const BYTES_MAX: usize = 40_000;
+/// While machines write at once, the file is dealt out among them in stripes, which share pages and words.
+const STRIPE_BYTES: usize = 333;
+const REOPEN: &str = "close(open('file', O_RDONLY))";
+/// Linux writes dirty pages back by itself after 30 s, and tells the file system nothing more, as `sync_file_range` does here.
+const WRITE_BACK: &str = "libc.sync_file_range(both, c.c_long(4096 * randrange(10)), c.c_long(4096 * randrange(4)), choice([2, 7])); \
+                          randrange(20) or libc.syncfs(both); time.sleep(randrange(20) / 1000)";
 
 /// Makes one random change to the model, and gives the call that does the same. There are few values, so that a store
 /// often puts back what an outdated page has.
@@ -48,64 +56,168 @@ fn change(random: &mut StdRng, model: &mut Vec<u8>) -> String {
     }
 }
 
-fn run(seed: u64) {
-    let (rack, first, second) = Puppet::pair();
-    let (mut puppets, mut random, mut model) = ([first, second], StdRng::seed_from_u64(seed), Vec::new());
-    for puppet in &mut puppets {
-        puppet.run("import ctypes as c, time; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p");
-        puppet.run("both, writing = (open('file', O_CREAT | access) for access in (O_RDWR, O_WRONLY))");
-        puppet.run(
-            "appending, only_appending = (open('file', O_APPEND | access) for access in (O_RDWR, O_WRONLY))",
-        );
-        puppet.run("mapped = libc.mmap(None, 1 << 24, 3, mmap.MAP_SHARED, both, c.c_long(0))");
-        keep_doing(puppet, "stat('file'); pread(both, 9000, 400 * urandom(1)[0] // 3); time.sleep(0.001)");
-    }
-    let mut history = Vec::new();
-    for _ in 0..TURNS {
-        let node = random.random_range(0..2);
-        let (begin, end) = match random.random_range(0..3) {
-            0 => ("flock(both, LOCK_EX)", "flock(both, LOCK_UN)"),
-            1 => ("lockf(both, LOCK_EX)", "lockf(both, LOCK_UN)"),
-            _ => ("close(open('file', O_RDONLY))", "fsync(writing)"),
-        };
-        let changes = (0..random.random_range(1..4)).map(|_| Some(()));
-        for step in [None].into_iter().chain(changes) {
-            let call = step.map_or(begin.into(), |()| change(&mut random, &mut model));
-            history.push(format!("compute-{node}: {call}"));
-            puppets[node].run(&call);
-            if random.random_bool(0.4) {
-                let look = match random.random() {
-                    true => "pread(both, 1 << 24, 0)".into(),
-                    false => format!("c.string_at(mapped, {})", model.len()),
-                };
-                let found = puppets[node].ask(&format!("fstat(both).st_size, {look}.hex()"));
-                let hex: String = model.iter().flat_map(|&byte| ['0', char::from(b'0' + byte)]).collect();
-                assert!(
-                    found == format!("({}, '{hex}')", model.len()),
-                    "seed {seed}: {look} after {history:#?}"
-                );
-            }
+/// The same for a change within one of the stripes that are this machine's, of so many. Only a `write` may extend the file.
+fn change_own_stripe(
+    random: &mut StdRng,
+    model: &mut Vec<u8>,
+    size: usize,
+    machine: usize,
+    of: usize,
+) -> String {
+    let stripe = random.random_range(0..=size.min(BYTES_MAX) / STRIPE_BYTES / of) * of + machine;
+    let at = stripe * STRIPE_BYTES + [0, 100, STRIPE_BYTES - 1][random.random_range(0..3)];
+    let (length, byte) = ((stripe + 1) * STRIPE_BYTES - at, random.random_range(0..3u8));
+    let (byte, call) = match random.random_range(0..10) {
+        0..6 if at + length <= size => (byte, format!("c.memset(mapped + {at}, {byte}, {length})")),
+        6 if at + length <= size => {
+            (0, format!("assert libc.fallocate(both, 3, c.c_long({at}), c.c_long({length})) == 0"))
         }
-        history.push(format!("compute-{node}: {end}"));
-        puppets[node].run(end);
-        // A mapping needs no lock or `open`. Each node puts back what its own page had before the other's store.
-        if !model.is_empty() && random.random_bool(0.3) {
-            let at = random.random_range(0..model.len());
-            puppets[1 - node].run("close(open('file', O_RDONLY))");
-            for (node, byte) in [(node, 1), (1 - node, 2), (node, 1)] {
-                let call =
-                    format!("c.memset(mapped + {at}, {byte}, 1); fsync(both); c.string_at(mapped + {at}, 1)");
-                history.push(format!("compute-{node}: {call}"));
-                puppets[node].run(&call);
-                model[at] = byte;
-            }
+        _ => {
+            let descriptor = if random.random() { "both" } else { "writing" };
+            (byte, format!("pwrite({descriptor}, bytes([{byte}]) * {length}, {at})"))
         }
-    }
-    assert!(std::fs::read(rack.files().join("file")).unwrap() == model, "seed {seed}: {history:#?}");
+    };
+    model.resize(model.len().max(at + length), 0);
+    model[at..][..length].fill(byte);
+    format!(
+        "{call}; assert pread(both, {length}, {at}) == bytes([{byte}]) * {length}; time.sleep({}e-3)",
+        random.random_range(0..30)
+    )
 }
 
-/// `FILE_MODEL_SEED` chooses another run.
+struct Trial {
+    seed: u64,
+    random: StdRng,
+    model: Vec<u8>,
+    history: Vec<String>,
+    machines: Vec<Puppet>,
+    rack: Rack,
+}
+
+impl Trial {
+    /// `FILE_MODEL_SEED` chooses another run.
+    fn new(rack: Rack, mut machines: Vec<Puppet>) -> Self {
+        let seed = std::env::var("FILE_MODEL_SEED").map_or(1, |seed| seed.parse().unwrap());
+        for puppet in &mut machines {
+            puppet.run("import ctypes as c, time; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p");
+            puppet.run("both, writing = (open('file', O_CREAT | access) for access in (O_RDWR, O_WRONLY))");
+            puppet.run(
+                "appending, only_appending = (open('file', O_APPEND | access) for access in (O_RDWR, O_WRONLY))",
+            );
+            puppet.run("mapped = libc.mmap(None, 1 << 24, 3, mmap.MAP_SHARED, both, c.c_long(0))");
+            keep_doing(
+                puppet,
+                "stat('file'); pread(both, 9000, 400 * urandom(1)[0] // 3); time.sleep(0.001)",
+            );
+        }
+        Self {
+            seed,
+            random: StdRng::seed_from_u64(seed),
+            model: Vec::new(),
+            history: Vec::new(),
+            machines,
+            rack,
+        }
+    }
+
+    fn run(&mut self, machine: usize, call: &str) {
+        self.history.push(format!("machine {machine}: {call}"));
+        self.machines[machine].run(call);
+    }
+
+    fn check(&mut self, machine: usize) {
+        let look = match self.random.random() {
+            true => "pread(both, 1 << 24, 0)".into(),
+            false => format!("c.string_at(mapped, {})", self.model.len()),
+        };
+        let found = self.machines[machine].ask(&format!("fstat(both).st_size, {look}.hex()"));
+        let hex: String = self.model.iter().flat_map(|&byte| ['0', char::from(b'0' + byte)]).collect();
+        let Self { seed, history, model, .. } = self;
+        assert!(
+            found == format!("({}, '{hex}')", model.len()),
+            "seed {seed}: {look} on machine {machine} after {history:#?}"
+        );
+    }
+
+    fn take_turn(&mut self) {
+        let machine = self.random.random_range(0..self.machines.len());
+        let (begin, end) = match self.random.random_range(0..3) {
+            0 => ("flock(both, LOCK_EX)", "flock(both, LOCK_UN)"),
+            1 => ("lockf(both, LOCK_EX)", "lockf(both, LOCK_UN)"),
+            _ => (REOPEN, "fsync(writing)"),
+        };
+        for step in 0..=self.random.random_range(1..4) {
+            let call = if step == 0 { begin.into() } else { change(&mut self.random, &mut self.model) };
+            self.run(machine, &call);
+            if self.random.random_bool(0.4) {
+                self.check(machine);
+            }
+        }
+        self.run(machine, end);
+        // A mapping needs no lock or `open`. Each machine puts back what its own page had before the other's store.
+        if !self.model.is_empty() && self.random.random_bool(0.3) {
+            let (at, other) =
+                (self.random.random_range(0..self.model.len()), (machine + 1) % self.machines.len());
+            self.run(other, REOPEN);
+            for (machine, byte) in [(machine, 1), (other, 2), (machine, 1)] {
+                self.run(
+                    machine,
+                    &format!(
+                        "c.memset(mapped + {at}, {byte}, 1); fsync(both); c.string_at(mapped + {at}, 1)"
+                    ),
+                );
+                self.model[at] = byte;
+            }
+        }
+    }
+
+    fn write_at_once(&mut self) {
+        let (size, count) = (self.model.len(), self.machines.len());
+        for (machine, puppet) in self.machines.iter_mut().enumerate() {
+            let change = |_| change_own_stripe(&mut self.random, &mut self.model, size, machine, count);
+            let line = format!("{REOPEN}; {}; fsync(writing)", Vec::from_iter((0..8).map(change)).join("; "));
+            puppet.begin(&line);
+            self.history.push(format!("machine {machine}, at once: {line}"));
+        }
+        let outcomes: Vec<_> = self.machines.iter_mut().map(Puppet::outcome).collect();
+        assert!(
+            outcomes.iter().all(|it| it == "None"),
+            "seed {}: {outcomes:?} after {:#?}",
+            self.seed,
+            self.history
+        );
+        for machine in 0..count {
+            self.run(machine, REOPEN);
+            self.check(machine);
+        }
+    }
+
+    fn finish(self) {
+        let saved = std::fs::read(self.rack.files().join("file")).unwrap();
+        assert!(saved == self.model, "seed {}: {:#?}", self.seed, self.history);
+    }
+}
+
 #[test]
 fn random_writes_and_stores_on_two_nodes_match_a_model() {
-    run(std::env::var("FILE_MODEL_SEED").map_or(1, |seed| seed.parse().unwrap()));
+    let (rack, first, second) = Puppet::pair();
+    let mut trial = Trial::new(rack, vec![first, second]);
+    (0..TURNS).for_each(|_| trial.take_turn());
+    trial.finish();
+}
+
+#[test]
+fn concurrent_writers_on_nodes_and_a_login_machine_match_a_model_whenever_their_kernels_write_back() {
+    let ((rack, first, second), mut user) = (Puppet::pair(), Puppet::on_login_machine());
+    user.run(&format!("chdir({:?})", rack.files()));
+    let mut trial = Trial::new(rack, vec![first, second, user]);
+    for puppet in &mut trial.machines {
+        puppet.run("from random import choice, randrange");
+        keep_doing(puppet, WRITE_BACK);
+    }
+    for _ in 0..TURNS / 5 {
+        (0..3).for_each(|_| trial.take_turn());
+        trial.write_at_once();
+    }
+    trial.finish();
 }
