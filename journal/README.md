@@ -172,8 +172,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [stored-zeros-stay-holes](bugs/stored-zeros-stay-holes.md): at a quota, a store over stored zeros gives `EDQUOT`. Still open
 - [index-outran-the-log](bugs/index-outran-the-log.md): after a lost write to a database's log, later commits vanished
 - [full-rack-had-room-again](bugs/full-rack-had-room-again.md): a refused chunk's single copy was deleted, so a test's bug did not show
-- [unlock-left-out-an-index](bugs/unlock-left-out-an-index.md): a lock file's next holder misses the stores to a file that was locked on one byte. Still open
-- [index-saved-before-its-log](bugs/index-saved-before-its-log.md): a crash beside a slow storage node can corrupt a WAL database. Still open
+- [unlock-left-out-an-index](bugs/unlock-left-out-an-index.md): a lock file's next holder missed the stores to a file that was locked on one byte
+- [index-saved-before-its-log](bugs/index-saved-before-its-log.md): a crash beside a slow storage node corrupted a WAL database
 - [asynchronous-msync-does-nothing](bugs/asynchronous-msync-does-nothing.md): `MS_ASYNC` publishes no stores. Still open
 - [full-rack-killed-sqlite](bugs/full-rack-killed-sqlite.md): on a full rack, a query of a WAL database kills its program. Still open
 - [write-lease-lost-direct-reads](bugs/write-lease-lost-direct-reads.md): under a write lease, an unlock lost a direct read into a mapping

@@ -1,4 +1,4 @@
-# A database's index can be saved before its log
+# A database's index was saved before its log
 
 **Found by.** An independent test of databases, by a model.
 
@@ -10,6 +10,15 @@ With healthy storage nodes, the log was saved first in each of about 45 kills.
 
 **A fix that made it worse.** [Publishing an index at other files' unlocks](unlock-left-out-an-index.md) made a plain `flock` enough, in 5 runs of 6. That was undone.
 
-**Open.** No fix was tried. An index's patch should wait for the earlier writes to its companions. Saving those before the write-back is not enough, since a transaction can come in between.
+**Fix.** No machine inherits SQLite's index. When it claims one whose header says that it is set up, it punches out the first page before anybody there uses it, and SQLite rebuilds the index from the log.
+Claims on one machine take turns, or the second would erase what the first had begun to use. On a login machine SQLite has read the old header by then, but it compares the header again once it has its lock.
+LMDB's index [is never handed over](lmdb-trusted-a-stale-index.md).
 
-**Test.** `unlock_saves_an_index_before_its_log.py`, with `SYNCFS=1`. CI does not run it, since it must hit a window of some milliseconds.
+**Not chosen.** Having an index's patch wait for the earlier writes to its companions. Each commit would have to know a file's companions, and a log that was then lost would still need the erasure.
+
+**Left.** By the code, a connection with `readonly_shm=1` claims nothing, so after such a death it can trust the old index until a writer comes. It needs a third party that holds the index open, and can change nothing.
+
+**Tests.** `a_database_whose_index_was_saved_before_its_log_is_intact_for_those_who_were_waiting`, which failed before. It cuts the log back, where the real race needs a window of some milliseconds.
+`unlock_saves_an_index_before_its_log.py` runs that race.
+
+**Cost.** The first use of a database on a machine reads the index's header. If the last user left an index behind, it also makes one commit, and SQLite reads the log through.

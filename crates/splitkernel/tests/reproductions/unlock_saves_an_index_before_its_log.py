@@ -4,7 +4,7 @@
 A job commits to a WAL database with `synchronous=normal`, and meanwhile another of its threads unlocks a lock file. One storage
 node is slow for a tenth of a second, and the job's node dies. A job on another node, which was waiting for the database, takes it over.
 Cause: whatever collects the index's stores saves them side by side with the log. If the log is slower, the next node inherits an
-index that tells of frames which the log lacks. An unlock does not collect them, but `syncfs` does: SYNCFS=1 calls that instead.
+index that tells of frames which the log lacks. An unlock collects them, and so does `syncfs`: SYNCFS=1 calls that instead.
 Right: the second job commits a row, and a third finds it. CONTROL=1 leaves the unlock out."""
 
 import os

@@ -100,7 +100,12 @@ impl Databases {
 
     async fn claim_index(&self, index: &Arc<Inode>, patience: Duration) -> Result<()> {
         self.mappings.claim(index, MappingClaim::Alone, patience).await?;
+        // A second claimant would erase an index that the first has begun to use.
+        let _turn = index.taking_over.lock().await;
         if !index.state.lock().mapping.is_own_index() {
+            if self.committer.erase_inherited_index(index).await? {
+                self.revalidator.revalidate(index).await;
+            }
             // They may have been opened while another node had the index.
             self.revalidate_companions(index).await?;
             // Its first user builds it from what was saved.

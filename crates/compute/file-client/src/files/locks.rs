@@ -239,15 +239,18 @@ impl Locks {
     }
 
     async fn collect_stores(&self, inode: &Arc<Inode>, held: &LockOwner) {
-        let has_excluded_others = {
+        let (has_excluded_others, has_stores_for_others) = {
             let state = inode.state.lock();
-            held.was_exclusive
-                && state.handles.may_be_mapped()
-                && (held.is_stored || state.mapping.is_claimed())
+            let is_shown = held.is_stored || state.mapping.is_claimed();
+            (
+                held.was_exclusive && state.handles.may_be_mapped() && is_shown,
+                // A database unlocks its index after every query, and no other node can map that.
+                state.may_have_stores() && !state.mapping.is_own_index(),
+            )
         };
         if has_excluded_others {
             self.kernel_cache.collect_stores(inode).await;
-        } else if inode.state.lock().may_have_stores() {
+        } else if has_stores_for_others {
             // Unlike a drop, this leaves a reader its pages.
             self.kernel_cache.write_back(inode).await;
         }

@@ -142,9 +142,9 @@ impl State {
         is_unmapped
     }
 
-    /// Whether the kernel may have stores that others could want. Nobody wants a database's index while it is in use.
+    /// Whether the kernel may have stores that others could want.
     pub fn may_have_stores(&self) -> bool {
-        self.handles.may_be_mapped() && self.mapping.is_claimed() && !self.mapping.is_own_index()
+        self.handles.may_be_mapped() && self.mapping.is_claimed()
     }
 
     pub fn note_own_index(&mut self) {

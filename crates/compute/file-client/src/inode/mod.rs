@@ -108,6 +108,8 @@ pub struct Inode {
     /// Held while our own `setattr` brings the kernel up to date.
     pub touching: Arc<tokio::sync::Mutex<()>>,
     pub mapping_claim: tokio::sync::Mutex<MappingClaim>,
+    /// Held while a [database's](crate::files::databases) index is made ready for its first user on this machine.
+    pub taking_over: tokio::sync::Mutex<()>,
     /// Whether other nodes tell us before they truncate the file.
     pub is_guarded: tokio::sync::Mutex<bool>,
     /// Held by the truncation that has this node's [turn](crate::coherence::truncations::turns).
@@ -137,6 +139,7 @@ impl Inode {
             revalidating: Default::default(),
             touching: Default::default(),
             mapping_claim: Default::default(),
+            taking_over: Default::default(),
             is_guarded: Default::default(),
             truncating: Default::default(),
             is_extending: Default::default(),

@@ -4,9 +4,9 @@ use sk_testkit::Rack;
 
 use super::Puppet;
 
-/// Leaves a child of the puppet that repeats `work` until the job ends.
+/// Leaves a child of the puppet that repeats `work` until the puppet ends.
 pub fn keep_doing(puppet: &mut Puppet, work: &str) {
-    puppet.run(&format!("parent = getpid(); exec('if fork() == 0:\\n while getppid() == parent: ' + {work:?} + '\\n _exit(0)')"));
+    puppet.run(&format!("puppet_pid = getpid(); exec('if fork() == 0:\\n while getppid() == puppet_pid: ' + {work:?} + '\\n _exit(0)')"));
 }
 
 #[test]

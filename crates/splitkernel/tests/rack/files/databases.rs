@@ -65,6 +65,46 @@ fn a_database_that_is_opened_only_for_reading_gives_another_nodes_last_rows_or_a
     assert_eq!(reader.ask(ROWS), "[(3,)]");
 }
 
+/// Several processes do this at once, so that each claims the index.
+const COMMIT_A_ROW: &str = "
+import sqlite3
+while True:
+    db = sqlite3.connect('db', isolation_level=None)
+    try: db.execute('insert into t values (1)'); break
+    except sqlite3.OperationalError: pass
+    finally: db.close()";
+
+/// A node can die when its index is saved and its log is not. Here the log is cut back afterwards, which leaves the same files.
+#[test]
+fn a_database_whose_index_was_saved_before_its_log_is_intact_for_those_who_were_waiting() {
+    let rack = Rack::up("--compute 2");
+    for place in ["job", "login"] {
+        let [mut writer, mut job] = ["compute-0", "compute-1"].map(|node| Puppet::on(&rack, node));
+        let mut login = user_in(rack.files());
+        for user in [&mut writer, &mut job, &mut login] {
+            user.run(&format!("makedirs('{place}', exist_ok=True); chdir('{place}')"));
+            prepare(user);
+        }
+        create(&mut writer);
+        writer.run("db.execute('create table blobs as select randomblob(90000) as b'); saved = stat('db-wal').st_size");
+        // While anybody has this lock, SQLite takes the index for one that is in use, and does not set it up anew.
+        job.run("lockf(open('db-shm', O_RDWR), LOCK_SH, 1, 128)");
+        writer
+            .run("db.execute('update blobs set b = randomblob(190000)'); sync(); truncate('db-wal', saved)");
+        writer.begin("_exit(0)");
+        writer.0.finish().succeeded();
+
+        let heir = if place == "job" { &mut job } else { &mut login };
+        heir.run(&format!(
+            "users = [subprocess.Popen([sys.executable, '-c', {COMMIT_A_ROW:?}]) for _ in range(8)]"
+        ));
+        assert_eq!(heir.ask("{user.wait() for user in users}"), "{0}", "{place}");
+        let check =
+            "select count(*), (select length(b) from blobs), (select * from pragma_integrity_check) from t";
+        assert_eq!(heir.ask(&format!("db = connect('db'); ask('{check}')")), "[(9, 90000, 'ok')]", "{place}");
+    }
+}
+
 /// These are the calls with which LMDB opens its lock file. One that only writes takes no lock on it afterwards.
 #[test]
 fn a_login_machine_cannot_join_an_index_that_was_locked_mapped_and_then_shared_elsewhere() {
@@ -206,23 +246,22 @@ async fn only_the_writers_own_sync_clears_an_index_of_lost_writes_to_its_log() {
     }
 }
 
+#[test]
+fn a_lock_files_unlock_publishes_the_stores_to_a_file_that_passes_for_an_index() {
+    let (_rack, mut job, mut reader) = Puppet::pair();
+    job.run(
+        "f, lock = (open(name, O_CREAT | O_RDWR) for name in ('file', 'lock')); write(f, b'0'); fsync(f)",
+    );
+    job.run("lockf(f, LOCK_SH, 1); lockf(f, LOCK_UN, 1); m = mmap.mmap(f, 0)");
+    // Anybody's `sync` can publish one of them.
+    for digit in 1..=9 {
+        job.run(&format!("flock(lock, LOCK_EX); m[:] = b'{digit}'; flock(lock, LOCK_UN)"));
+        assert_eq!(reader.ask("int(Path('file').read_text())"), digit.to_string());
+    }
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    fn a_lock_files_unlock_publishes_the_stores_to_a_file_that_passes_for_an_index() {
-        let (_rack, mut job, mut reader) = Puppet::pair();
-        job.run(
-            "f, lock = (open(name, O_CREAT | O_RDWR) for name in ('file', 'lock')); write(f, b'0'); fsync(f)",
-        );
-        job.run("lockf(f, LOCK_SH, 1); lockf(f, LOCK_UN, 1); m = mmap.mmap(f, 0)");
-        // Anybody's `sync` can publish one of them.
-        let are_published = (1..=9).all(|digit| {
-            job.run(&format!("flock(lock, LOCK_EX); m[:] = b'{digit}'; flock(lock, LOCK_UN)"));
-            reader.ask("int(Path('file').read_text())") == digit.to_string()
-        });
-        sk_testkit::must_fail_with("an old byte", || assert!(are_published, "an old byte was read"));
-    }
 
     /// The first query after a change stores to the index.
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
