@@ -8,6 +8,8 @@
 
 **Fix.** A mount with `--write-behind` refuses to, and says what to do. Every call there fails until somebody has unmounted it.
 
-**Test.** `a_mount_with_write_behind_that_goes_silent_loses_no_closed_file_and_confirms_nothing_once_given_up`. Its new step was not run without the fix, where that command never ends.
+**Test.** It went with the option.
 
 **Cost.** One `umount` after each such failure. A mount without the option still replaces the dead one.
+
+The option, and with it this refusal, has [since been deleted](write-behind-lost-closed-files.md).

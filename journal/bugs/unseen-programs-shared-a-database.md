@@ -8,10 +8,12 @@
 
 **Fix.** Such a thread counts as mapping a file that it locks like an index, if the kernel has any page of the file (`files/databases.rs`). A database looks at its index as soon as it has mapped it.
 
-**Test.** `a_mount_that_cannot_see_its_programs_lets_none_share_an_index_with_another_machine`, which failed before. It makes the calls of LMDB and SQLite, and runs neither.
+**Test.** It made the calls of LMDB and SQLite, and failed before.
 
 **Cost.** On such a mount, a file that is locked like an index and only read is taken for one too, so a second machine can get `EBUSY`.
 
 **Left.** The mount cannot see such programs' system calls either. So by the code, their truncations take no turn, and their `stat` collects no stores. It also [missed their `RWF_APPEND`](unseen-programs-lost-appends.md).
 
 **Not chosen.** Refusing to mount in a pid namespace, which would stop `splitkernel up` in every container.
+
+**Replaced.** Such programs [can now only read](unseen-programs-lost-appends.md), so this guess and its test are gone.

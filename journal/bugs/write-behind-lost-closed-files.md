@@ -10,6 +10,8 @@
 
 **Not chosen.** A longer wait makes the loss rarer, and stalls jobs. Replaying the changes in a new session could undo what others have done since.
 
-**Test.** `a_mount_with_write_behind_that_goes_silent_loses_no_closed_file_and_confirms_nothing_once_given_up`
+**Test.** `a_mount_that_is_given_up_during_a_copy_loses_no_closed_file_and_confirms_no_open_one`
 
 **Cost.** `cp -a` of 1,000 small files took 1.4 s with delegations and 11 s without, in one run on a busy host. A job that unpacks an archive is as fast as before.
+
+**Later** the option was deleted, since it delayed no write. A copier hears of a mount's end from its open files' `write` or `close`.

@@ -1,17 +1,16 @@
 //! `splitkernel doctor`
 
 use anyhow::{Result, ensure};
-use sk_protocol::ids::Role;
 
-use crate::host::{self, Finding};
+use crate::host::{self, Finding, Machine};
 use crate::output;
 use crate::rack::Rack;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The role that this machine is meant for; a compute node asks the most
+    /// What this machine is meant for: compute, memory, storage, manager, or login to mount the files
     #[arg(default_value = "compute")]
-    role: Role,
+    role: Machine,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -31,8 +30,8 @@ pub fn execute(rack: &Rack, Arguments { role, json }: Arguments) -> Result<()> {
     } else {
         output::print_table(["CHECK", "RESULT", "WHAT TO CHANGE"], findings.into_iter().map(row))?;
     }
-    ensure!(is_fit, "this machine cannot be a {role} node until the failures above are put right");
-    if json { Ok(()) } else { output::print(format_args!("\nThis machine can be a {role} node.")) }
+    ensure!(is_fit, "this machine cannot be a {role} until the failures above are put right");
+    if json { Ok(()) } else { output::print(format_args!("\nThis machine can be a {role}.")) }
 }
 
 fn row(finding: Finding) -> [String; 3] {

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use sd_notify::NotifyState;
-use sk_file_client::{FileClient, detach_dead_mounts};
+use sk_file_client::{Access, FileClient, detach_dead_mounts};
 use sk_membership::{ManagerClient, ManagerError};
 use sk_protocol::ids::Role;
 use sk_protocol::storage::{Disk, FileError, SessionHolder};
 use sk_storage_client::StorageClient;
 
+use crate::host::{self, Machine};
 use crate::interruptions::Interruptions;
 use crate::rack::Rack;
 
@@ -27,13 +28,12 @@ const LOSS: &str = "this mount has lost the rack, so its last changes may not ha
 pub struct Arguments {
     /// Where the files appear, until this command is interrupted or the directory is unmounted
     directory: PathBuf,
-    /// For one long copy: if the rack gives this machine up, the mount fails and does not come back, so that a final
-    /// `sync -f DIRECTORY` vouches for every file. Despite the name, each file is saved as it is closed
+    /// Refuse every change. Such a mount needs neither Linux 6.18 nor a loop device
     #[arg(long)]
-    write_behind: bool,
+    read_only: bool,
 }
 
-pub fn execute(rack: &Rack, Arguments { directory, write_behind }: Arguments) -> Result<()> {
+pub fn execute(rack: &Rack, Arguments { directory, read_only }: Arguments) -> Result<()> {
     // Only `/proc` shows whether a program's write appends, and FUSE numbers its threads as our namespace does.
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     ensure!(
@@ -41,24 +41,23 @@ pub fn execute(rack: &Rack, Arguments { directory, write_behind }: Arguments) ->
         "/proc is missing or belongs to another pid namespace, so appends could be misplaced; mount this namespace's own"
     );
     sk_fuse::free_killed_servers();
-    // Otherwise a restart would let the `sync` at the end of a copy succeed.
-    ensure!(
-        !write_behind || !sk_fuse::is_dead_mount(&directory),
-        "the last mount on {0} has failed, so its last changes may not have been saved; run `umount -l {0}`, mount again, and repeat the copy",
-        directory.display()
-    );
     crate::trust::make_mount_point(&directory).with_context(|| {
         format!("cannot mount on {}; it takes root and a folder of root's", directory.display())
     })?;
+    let access = if read_only { Access::ReadOnly } else { Access::ReadWrite };
+    if !read_only {
+        host::require_fitness_for(Machine::Login)
+            .map_err(|error| anyhow!("{error}, or mount with --read-only"))?;
+    }
     crate::logging::start();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKERS).enable_all().build()?;
-    let outcome = runtime.block_on(serve(rack, &directory, write_behind));
+    let outcome = runtime.block_on(serve(rack, &directory, access));
     runtime.shutdown_background();
     // After a failure the dead mount stays until the next start, so that nothing is written to the disk below.
     outcome.inspect(|()| detach_dead_mounts(&directory))
 }
 
-async fn serve(rack: &Rack, directory: &Path, write_behind: bool) -> Result<()> {
+async fn serve(rack: &Rack, directory: &Path, access: Access) -> Result<()> {
     let (mut config, endpoint) = rack.connect()?;
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let holder = SessionHolder::Visitor { description: format!("{host}:{}", directory.display()) };
@@ -77,7 +76,7 @@ async fn serve(rack: &Rack, directory: &Path, write_behind: bool) -> Result<()> 
             Err(refusal @ ManagerError::Refused(_)) = manager.view() => return Err(refusal.into()),
             _ = interruptions.next() => return Ok(()),
         };
-        let mut mount = client.mount_files(directory).with_context(|| {
+        let mut mount = client.mount_files(directory, access).with_context(|| {
             format!("cannot mount on {}; it takes root and /dev/fuse", directory.display())
         })?;
         mount.restore_binds();
@@ -91,7 +90,6 @@ async fn serve(rack: &Rack, directory: &Path, write_behind: bool) -> Result<()> 
         tokio::select! {
             () = client.fenced() => {
                 _ = tokio::time::timeout(LEAVING_TIMEOUT, client.drop_cached_pages()).await;
-                ensure!(!write_behind, LOSS);
                 tracing::warn!("the rack gave this mount up for dead, so its open files fail; mounting again");
                 continue;
             }

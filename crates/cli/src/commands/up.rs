@@ -38,6 +38,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 pub async fn bring_up(rack: &Rack, shape: &Shape) -> Result<RackConfig> {
     shape.check()?;
     host::require_fitness_for(Role::Compute)?;
+    host::require_fitness_for(host::Machine::Login)?;
     let mut interruptions = Interruptions::catch()?;
     let host = Host::lock(rack)?;
     let is_new = !rack.config_path().exists();

@@ -1,7 +1,9 @@
-//! Whether this machine can be a node.
+//! Whether this machine can be a node or a login machine.
 
+use std::fmt;
 use std::fs::{self, File};
 use std::path::Path;
+use std::str::FromStr;
 
 use anyhow::{Result, bail};
 use rustix::process::{Resource, getrlimit};
@@ -33,8 +35,45 @@ impl Finding {
     }
 }
 
-/// Only compute nodes ask anything special of their machine.
-pub fn examine(role: Role) -> Vec<Finding> {
+/// What a machine is meant to be.
+#[derive(Clone, Copy)]
+pub enum Machine {
+    Node(Role),
+    /// It mounts the rack's files for writing.
+    Login,
+}
+
+impl From<Role> for Machine {
+    fn from(role: Role) -> Self {
+        Self::Node(role)
+    }
+}
+
+impl FromStr for Machine {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "login" => Ok(Self::Login),
+            role => role.parse().map(Self::Node).or(Err("choose compute, memory, storage, manager or login")),
+        }
+    }
+}
+
+impl fmt::Display for Machine {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(role) => write!(formatter, "{role} node"),
+            Self::Login => write!(formatter, "login machine"),
+        }
+    }
+}
+
+/// Only compute nodes and login machines ask anything special.
+pub fn examine(machine: Machine) -> Vec<Finding> {
+    let Machine::Node(role) = machine else {
+        return vec![Finding::required("FUSE", fuse_device()), Finding::required("sync", sync_of_mounts())];
+    };
     let mut findings = Vec::new();
     if role == Role::Compute {
         findings.extend([
@@ -47,6 +86,8 @@ pub fn examine(role: Role) -> Vec<Finding> {
             Finding::advised("job cgroups", job_cgroups()),
             Finding::advised("job sockets", job_sockets()),
             Finding::advised("priority", priority()),
+            // `up` makes its host a login machine too.
+            Finding::advised("`up` and `mount`", sync_of_mounts()),
         ]);
     }
     if matches!(role, Role::Compute | Role::Memory) {
@@ -57,8 +98,12 @@ pub fn examine(role: Role) -> Vec<Finding> {
     findings
 }
 
-pub fn require_fitness_for(role: Role) -> Result<()> {
-    match examine(role).into_iter().filter(|finding| finding.required).find_map(|finding| finding.problem) {
+pub fn require_fitness_for(machine: impl Into<Machine>) -> Result<()> {
+    match examine(machine.into())
+        .into_iter()
+        .filter(|finding| finding.required)
+        .find_map(|finding| finding.problem)
+    {
         Some(problem) => bail!(problem),
         None => Ok(()),
     }
@@ -138,16 +183,39 @@ fn priority() -> Outcome {
     )
 }
 
-fn fuse() -> Outcome {
+fn kernel_is_at_least(wanted: [u32; 2]) -> bool {
+    setting("/proc/sys/kernel/osrelease")
+        .split(['.', '-'])
+        .map_while(|part| part.parse::<u32>().ok())
+        .ge(wanted)
+}
+
+/// Linux passes `sync` on only to a FUSE mount of a block device. Any other would let it succeed with nothing saved.
+fn sync_of_mounts() -> Outcome {
+    demand(
+        kernel_is_at_least([6, 18]),
+        "this kernel would not pass `sync` on to a mount of the rack's files; use Linux 6.18 or later",
+    )?;
+    sk_fuse::EmptyLoopDevice::new("splitkernel").map(drop).map_err(|error| {
+        format!(
+            "cannot get a loop device ({error}), without which `sync` would not reach a mount of the rack's files; \
+             run as root, after `modprobe loop` or with /dev passed into the container"
+        )
+    })
+}
+
+fn fuse_device() -> Outcome {
     use std::os::unix::fs::FileTypeExt;
     let device = File::options().read(true).write(true).open("/dev/fuse").and_then(|file| file.metadata());
     let is_usable = device.is_ok_and(|device| device.file_type().is_char_device());
-    demand(is_usable, "cannot use /dev/fuse; run `modprobe fuse`, or pass the device into the container")?;
+    demand(is_usable, "cannot use /dev/fuse; run `modprobe fuse`, or pass the device into the container")
+}
+
+fn fuse() -> Outcome {
+    fuse_device()?;
     // Before then `close` takes a file's lock, which could hang a job, and a write-back can outlive its page and undo a hole.
-    let release = setting("/proc/sys/kernel/osrelease");
-    let version: Vec<u32> = release.split(['.', '-']).map_while(|part| part.parse().ok()).collect();
     demand(
-        version[..] >= [6, 16][..],
+        kernel_is_at_least([6, 16]),
         "this kernel's FUSE cannot keep shared memory right; use Linux 6.16 or later",
     )
 }

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use disk::Disk;
-pub use fitness::{Finding, examine, require_fitness_for, total_memory};
+pub use fitness::{Finding, Machine, examine, require_fitness_for, total_memory};
 pub use ports::cannot_listen;
 pub use process::Process;
 use rustix::process::Signal;

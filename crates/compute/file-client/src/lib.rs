@@ -53,6 +53,12 @@ type Result<T, E = FileError> = std::result::Result<T, E>;
 #[derive(Clone)]
 pub struct FileClient(Arc<Client>);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    ReadWrite,
+    ReadOnly,
+}
+
 /// A compute node's mounts. Dropping them fails every request still waiting.
 pub struct Mounts {
     shared: Mount,
@@ -99,8 +105,8 @@ impl FileClient {
     /// Mounts everything that a compute node needs under `directory`, in the calling thread's namespace.
     pub fn mount(&self, directory: &Path) -> io::Result<Mounts> {
         let mounts = Mounts {
-            shared: Volume::mount(&self.0, InodeId::ROOT, &directory.join("shared"))?,
-            scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"))?,
+            shared: Volume::mount(&self.0, InodeId::ROOT, &directory.join("shared"), Access::ReadWrite)?,
+            scratch: Volume::mount(&self.0, InodeId::SCRATCH, &directory.join("scratch"), Access::ReadWrite)?,
             scratch_prober: Prober::default(),
         };
         mounts.scratch_prober.start(mounts.scratch.whereabouts(), InodeId::SCRATCH)?;
@@ -108,13 +114,14 @@ impl FileClient {
         Ok(mounts)
     }
 
-    /// Mounts the users' files alone, as a login machine does.
-    pub fn mount_files(&self, directory: &Path) -> io::Result<Mount> {
+    /// Mounts the users' files alone, as a login machine does. Writing needs a loop device and Linux 6.18, which the caller must
+    /// check: an older kernel would not pass `sync` on.
+    pub fn mount_files(&self, directory: &Path, access: Access) -> io::Result<Mount> {
         if !sk_sys::file_handle::is_permitted() {
             // Nothing could then take an inode's lock, to keep drops of its pages out of a `write`.
             return Err(io::Error::other("without CAP_DAC_READ_SEARCH, it could show wrong bytes"));
         }
-        Volume::mount(&self.0, InodeId::FILES, directory)
+        Volume::mount(&self.0, InodeId::FILES, directory, access)
     }
 
     /// Takes the requests from this pid namespace as one job's. `on_loss` must end the job: changes that it was

@@ -24,7 +24,7 @@ pub use name_cache::drop_unused_names;
 pub use page_cache::{PageCache, PageCacheLimits};
 pub use probe::{Probe, ProbeState, time_if_runnable, waits_for_a_lock};
 pub use read_ahead::{ReadAheadThread, ReadPattern};
-pub use replace::{is_dead as is_dead_mount, places_of};
+pub use replace::places_of;
 pub use stand_ins::StandIns;
 pub use table::mounts_in;
 pub use watchdog::Connections;

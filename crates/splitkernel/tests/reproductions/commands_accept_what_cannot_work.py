@@ -14,7 +14,7 @@ with Rack(compute=1) as rack, tempfile.TemporaryDirectory(dir="/var/tmp") as poi
     rack.attempt("scancel", "--me", "-u", "nobody")
     holds["--me -u"] = rack.sk("squeue", "-h", "-o", "%i", "-u", "nobody", "--me").strip() == job
 
-    mount = rack.spawn("mount", "--write-behind", point)
+    mount = rack.spawn("mount", point)
     need(within(30, lambda: os.path.ismount(point)), "the mount did not start")
     mount.send_signal(signal.SIGHUP)
     holds["SIGHUP"] = mount.wait(40) == 0

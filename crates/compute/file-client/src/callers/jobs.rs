@@ -255,6 +255,8 @@ pub struct Caller {
     pub effect: Effect,
     /// The name that the request makes among the shared files.
     pub new_name: Option<Place>,
+    /// The request fails with this error, if there is one, before it has done anything.
+    pub permission: Result<(), FileError>,
 }
 
 impl Caller {
@@ -270,7 +272,7 @@ impl Caller {
             Purpose::Change => Effect::Lasting("it has changed the attributes of one of the rack's files"),
             Purpose::Naming => Effect::Lasting("it has made, renamed or removed one of the rack's files"),
         };
-        Self { locked: Vec::new(), thread, job, purpose, effect, new_name: None }
+        Self { locked: Vec::new(), thread, job, purpose, effect, new_name: None, permission: Ok(()) }
     }
 
     /// Nothing that a job does in its scratch folder has an effect.
@@ -315,6 +317,7 @@ impl Caller {
     /// A job that has lost changes is about to be killed. Until then nothing of its own succeeds, which might
     /// build on them.
     pub fn check(&self) -> Result<(), FileError> {
+        self.permission?;
         match (&self.job, self.purpose) {
             (Some(job), Purpose::Change | Purpose::Naming) => job.check_losses(),
             (Some(job), Purpose::Saving) => job.activity.lock().loss.map_or(Ok(()), Err),

@@ -21,7 +21,7 @@ const PLACING_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 const SUBMITTED_MAX: u64 = 1 << 16;
 
 /// Whether a write appends, as far as its call shows. FUSE passes on only whether its descriptor does, which its own flags
-/// can overrule. Gives `None` for io_uring and for an [`UNSEEN`] thread, whose requests we cannot see.
+/// can overrule. Gives `None` for io_uring, whose requests we cannot see.
 pub async fn appends(thread: u32, descriptor_appends: bool) -> Result<Option<bool>> {
     let overrules =
         move |flags: i32| flags & PLACING_FLAGS != 0 && (flags & libc::RWF_APPEND != 0) != descriptor_appends;
@@ -74,7 +74,7 @@ pub(super) fn path_at(thread: u32, address: u64) -> Option<CString> {
     CStr::from_bytes_until_nul(&bytes[..length]).ok().map(CString::from)
 }
 
-/// Gives `None` for io_uring and for an [`UNSEEN`] thread, whose requests we cannot see.
+/// Gives `None` for io_uring, whose requests we cannot see.
 pub async fn is_writing(thread: u32) -> Option<bool> {
     use libc::*;
     let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_io_submit];
@@ -161,11 +161,7 @@ pub fn is_in_this_process(thread: u32) -> bool {
 }
 
 /// Its number and its arguments: proc_pid_syscall(5). The kernel's own threads for io_uring count as in `io_uring_enter`.
-/// So does an [`UNSEEN`] thread, since that call too can stand for any other.
 pub async fn call_of(thread: u32) -> Option<(i64, [u64; 6])> {
-    if thread == UNSEEN {
-        return Some((libc::SYS_io_uring_enter, [0; 6]));
-    }
     let look = move || loop {
         let call = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         let mut fields = call.split_ascii_whitespace();

@@ -16,7 +16,6 @@ use sk_protocol::storage::{FileError, FileKind, InodeId, Lock, LockFamily, LockM
 use sk_storage_client::Session;
 
 use crate::Result;
-use crate::callers::system_calls::UNSEEN;
 use crate::coherence::mappings::{HANDOVER_TIME, Mappings};
 use crate::coherence::revalidator::Revalidator;
 use crate::commit::Committer;
@@ -53,11 +52,6 @@ fn may_be_a_readers(file: &OpenFile, lock: &Lock) -> bool {
     file.access == OpenAccMode::O_RDONLY
         && may_be_a_users(lock)
         && !file.inode.state.lock().mapping.is_own_index()
-}
-
-/// The kernel has a page of it. A database looks at its index as soon as it has mapped it, and a mere lock file is seldom read.
-fn has_been_used(index: &Inode) -> bool {
-    !index.state.lock().twins.is_empty()
 }
 
 fn note_own(index: &Inode) {
@@ -160,7 +154,6 @@ impl Databases {
             return Ok(None);
         }
         let is_mapped = match unsupervised {
-            Some(UNSEEN) => confirms && has_been_used(&file.inode),
             Some(thread) => {
                 self.kernel_cache.prober().mapped_for_writing(thread).await.contains(&file.inode.id)
             }
@@ -183,10 +176,7 @@ impl Databases {
         let joined = self.joined();
         if !joined.is_empty() {
             let mapped = self.kernel_cache.prober().mapped_for_writing(thread).await;
-            let is_mapped = |index: &Inode| {
-                if thread == UNSEEN { has_been_used(index) } else { mapped.contains(&index.id) }
-            };
-            for index in joined.iter().filter(|index| is_mapped(index)) {
+            for index in joined.iter().filter(|index| mapped.contains(&index.id)) {
                 refuse_misled_joiner(index)?;
                 // No other node has had it since the lock, which revalidated. Doing so again could wait for this call.
                 self.mappings.register(index, MappingClaim::Alone, HANDOVER_TIME).await?;

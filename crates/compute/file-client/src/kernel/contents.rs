@@ -182,6 +182,7 @@ impl Volume {
         file.note_user(caller.job());
         let effect = if write.append { Effect::Append(file.inode.id) } else { Effect::Write(file.inode.id) };
         let caller = caller.with_effect(file.unless_log(effect));
+        let caller = if write.source == Source::WriteBack { caller } else { self.if_allowed(caller) };
         let affects_checkpoint = self.client.standbys.next_affected(caller.job(), caller.effect).is_some();
         if write.source == Source::Direct {
             drop(Gate::note_locked(&file.inode));
@@ -193,8 +194,7 @@ impl Volume {
             move |client: &Client| is_a_programs && client.session.awaited_snapshot().is_some();
         // Many programs look at no later call's error, so a write that may well be lost waits to find out.
         let waits = is_a_programs
-            && (self.misses_syncs
-                || is_for_snapshot(&self.client)
+            && (is_for_snapshot(&self.client)
                 || self.client.session.is_short_of_room()
                 || self.client.session.is_near_quota(known.uid));
         write.is_awaited = waits || sync;
@@ -225,7 +225,7 @@ impl Volume {
         let ends_leases = is_a_programs && may_wait && may_be_leased(&self.client, &file.inode);
         let needs_preparing =
             is_new_appender || may_have_own_flags || clears_set_id || affects_checkpoint || ends_leases;
-        if !needs_preparing && !sync && !waits {
+        if caller.permission.is_ok() && !needs_preparing && !sync && !waits {
             // An error is met again below.
             if let Ok(Some(stale)) = self.client.writer.try_write(&file, write, data) {
                 // Drops that have been waiting for this write get their passes here.

@@ -43,6 +43,7 @@ impl Volume {
             ids.map_or(Ok(()), |ids| check_open(file, xattrs, flags, thread, ids))
         };
         let (is_unsupervised, caller) = (self.root.is_unsupervised(), self.asking(request));
+        let caller = if flags.acc_mode() == OpenAccMode::O_RDONLY { caller } else { self.if_allowed(caller) };
         let job = caller.job().cloned();
         let work = async move |client: Arc<Client>| {
             // The kernel opens a file anew to ask about its flags, with the inode's lock held if they are to be set.

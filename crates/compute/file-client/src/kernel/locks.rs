@@ -34,6 +34,9 @@ impl Volume {
         // The wait for another program's lock is not the rack's doing.
         let caller =
             if wait { Caller::begin(request.pid(), None, Purpose::Question) } else { self.asking(request) };
+        // The descriptor may have been passed on to a program whose mappings we cannot see.
+        let may_be_a_databases = file.is_mappable() && lock.mode != LockMode::Unlocked;
+        let caller = if may_be_a_databases { self.if_allowed(caller) } else { caller };
         let unsupervised = self.root.is_unsupervised().then_some(request.pid());
         let request = request.request_id();
         let waiters = self.lock_waiters.clone();

@@ -20,6 +20,7 @@ use std::collections::HashMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use fuser::{
@@ -29,35 +30,33 @@ use fuser::{
 use parking_lot::Mutex;
 use sk_colocation::Colocation;
 use sk_fuse::{EmptyLoopDevice, Mount, MountSettings, ReadAheadThread, StandIns};
-use sk_protocol::storage::{Attributes, Identity, InodeId, Place};
+use sk_protocol::storage::{Attributes, FileError, Identity, InodeId, Place};
 use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
 use tokio::sync::Notify;
 
 use crate::callers::jobs::{Caller, Effect, Purpose};
+use crate::callers::system_calls::UNSEEN;
 use crate::client::Client;
 use crate::inode::handles::OpenFile;
 use crate::inode::lease_state::Lifetimes;
 use crate::inode::{Sharing, directory};
 use crate::names::namespace::SCRATCH_LIFETIME;
+use crate::{Access, Result};
 
 const THREADS: usize = 2;
 const REQUEST_BYTES_MAX: u32 = 1 << 20;
 const BACKGROUND_REQUESTS_MAX: u16 = 32;
 /// From this protocol version on, the kernel drops cached pages after a direct write as well as before it.
 const COHERENT_DIRECT_WRITES: Version = Version(7, 46);
-/// From this one on, it passes `sync` on to a mount of a block device.
-const SYNC_OF_BLOCK_DEVICES: Version = Version(7, 45);
-/// From this one on, which is Linux 6.16's, a page counts as being written back until we have answered.
-const AWAITED_WRITE_BACKS: Version = Version(7, 44);
 const MOUNT_NAME: &str = "splitkernel";
 
 pub struct Volume {
     client: Arc<Client>,
     root: Root,
     direct_writes: bool,
-    has_block_device: bool,
-    /// Nobody will tell us of a `sync`, so each write is saved before it returns.
-    misses_syncs: bool,
+    /// We refuse changes ourselves, since the kernel would refuse our own touches too.
+    is_read_only: bool,
+    has_logged_unseen_caller: AtomicBool,
     colocation: Colocation,
     read_ahead: Option<ReadAheadThread>,
     stand_ins: Arc<StandIns>,
@@ -115,7 +114,7 @@ fn is_by_ordinary_user(request: &Request) -> bool {
 }
 
 impl Volume {
-    pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path) -> io::Result<Mount> {
+    pub fn mount(client: &Arc<Client>, root: InodeId, at: &Path, access: Access) -> io::Result<Mount> {
         let root = Root(root);
         if !root.is_scratch() {
             // The kernel never looks its root up. A directory's attributes are asked for before they are shown.
@@ -123,13 +122,15 @@ impl Volume {
         }
         // Only a compute node's shared mount has one. A login machine's would be busy when its user unmounts it.
         let read_ahead = (root.0 == InodeId::ROOT).then(|| ReadAheadThread::start(at.into())).transpose()?;
-        let block_device = root.is_unsupervised().then(|| EmptyLoopDevice::new(MOUNT_NAME).ok()).flatten();
+        let is_read_only = access == Access::ReadOnly;
+        let needs_block_device = root.is_unsupervised() && !is_read_only;
+        let block_device = needs_block_device.then(|| EmptyLoopDevice::new(MOUNT_NAME)).transpose()?;
         let volume = Self {
             client: client.clone(),
             root,
             direct_writes: false,
-            has_block_device: block_device.is_some(),
-            misses_syncs: false,
+            is_read_only,
+            has_logged_unseen_caller: false.into(),
             colocation: Colocation::default(),
             read_ahead,
             stand_ins: Arc::default(),
@@ -169,17 +170,11 @@ impl Volume {
                 wanted | acls | InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS,
             )
             .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
-        let kernel_tells_of_syncs = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS).is_ok()
-            || (self.has_block_device && config.kernel_abi() >= SYNC_OF_BLOCK_DEVICES);
-        self.misses_syncs = self.root.is_unsupervised() && !kernel_tells_of_syncs;
-        if self.misses_syncs {
-            tracing::warn!(
-                "writes will be slow: to hear of `sync`, a mount needs Linux 6.18 and a loop device"
-            );
-        }
-        if self.root.is_unsupervised() && config.kernel_abi() >= AWAITED_WRITE_BACKS {
+        // Few kernels have it. A supervisor passes a job's `sync` on, and a login mount hears of it through its block device.
+        _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
+        if self.root.is_unsupervised() {
             self.client.kernel_cache.spare_mapped_pages();
-            // Without this, a `getattr` that changes a file's size drops all its pages. Every such kernel has it.
+            // Without this, a `getattr` that changes a file's size drops all its pages.
             _ = config.add_capabilities(InitFlags::FUSE_EXPLICIT_INVAL_DATA);
         }
         // With it, the parts of one append could arrive out of order.
@@ -211,13 +206,13 @@ impl Volume {
         self.caller(request, Purpose::Question)
     }
 
-    /// For a request that may leave steps unsaved, or vouches for earlier ones.
+    /// For a request that may leave steps unsaved.
     fn changing(&self, request: &Request) -> Caller {
-        self.caller(request, Purpose::Change)
+        self.if_allowed(self.caller(request, Purpose::Change))
     }
 
     fn naming(&self, request: &Request) -> Caller {
-        self.caller(request, Purpose::Naming)
+        self.if_allowed(self.caller(request, Purpose::Naming))
     }
 
     fn making(&self, request: &Request, place: Place) -> Caller {
@@ -236,6 +231,28 @@ impl Volume {
     fn caller(&self, request: &Request, purpose: Purpose) -> Caller {
         let purpose = if self.root.is_scratch() { Purpose::Question } else { purpose };
         Caller::begin(request.pid(), self.client.jobs.of_thread(request.pid()), purpose)
+    }
+
+    /// Has the request fail unless its caller may change files.
+    fn if_allowed(&self, mut caller: Caller) -> Caller {
+        caller.permission = self.check_may_change(caller.thread);
+        caller
+    }
+
+    /// For a `syncfs`, or a folder's `fsync`. It vouches for earlier changes, and makes none.
+    fn syncing(&self, request: &Request) -> Caller {
+        self.caller(request, Purpose::Change)
+    }
+
+    /// A login mount must see a writer's calls and mappings in `/proc`, to place its appends and to recognise its databases.
+    fn check_may_change(&self, thread: u32) -> Result<()> {
+        let is_unseen = self.root.is_unsupervised() && thread == UNSEEN;
+        if is_unseen && !self.has_logged_unseen_caller.swap(true, Ordering::Relaxed) {
+            tracing::warn!(
+                "programs outside this mount's pid namespace can only read; mount in theirs, or in one above it"
+            );
+        }
+        if is_unseen || self.is_read_only { Err(FileError::ReadOnly) } else { Ok(()) }
     }
 
     /// Nobody else can change a scratch file, so the kernel's own check is final.

@@ -40,10 +40,6 @@ pub async fn place(
     if let Some(append) = system_calls::appends(write.thread, write.append).await? {
         return Ok(Write { append, ..write });
     }
-    if write.append && write.thread == system_calls::UNSEEN {
-        // The kernel's size can rise after it has chosen an append's offset, and ordinary programs must not be refused for that.
-        return Ok(write);
-    }
     // The kernel sends a long write in several requests, and raises its size only after the last.
     let end = client.kernel_cache.prober().kernel_size(file.inode.id).await;
     let may_append = end.is_none_or(|end| write.offset == end || (write.offset > end && continues));

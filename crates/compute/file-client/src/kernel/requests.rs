@@ -406,11 +406,11 @@ impl Filesystem for Volume {
     }
 
     fn fsyncdir(&self, request: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.serve_sync(self.changing(request).with_effect(Effect::Sync(self.root.inode(ino))), reply);
+        self.serve_sync(self.syncing(request).with_effect(Effect::Sync(self.root.inode(ino))), reply);
     }
 
     fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
-        let caller = self.changing(request).with_effect(Effect::None);
+        let caller = self.syncing(request).with_effect(Effect::None);
         let unsupervised = self.root.is_unsupervised().then_some(request.pid());
         self.serve_empty(caller, reply, async move |client| {
             let saved = client.sync_all().await?;

@@ -141,22 +141,6 @@ fn on_a_login_machine_a_writes_own_flags_say_whether_it_appends() {
 }
 
 #[test]
-fn a_mount_that_cannot_see_its_programs_refuses_a_write_that_could_be_misplaced() {
-    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-    let (_mount, folder) = super::mount_apart(&rack, &["--pid", "--kill-child", "--mount-proc"], "true");
-    let mut job = Puppet::on(&rack, "compute-0");
-    user.run(&format!("chdir({folder:?}); Path('log').write_bytes(b'ab')"));
-    user.run("plain, appending = (open('log', O_WRONLY | flag) for flag in (0, O_APPEND))");
-    user.run("pwritev(plain, [b'c'], 0, RWF_APPEND); write(appending, b'd'); fsync(plain)");
-    job.run("f = open('log', O_WRONLY | O_APPEND); write(f, b'J'); fsync(f)");
-    let outcome = user.ask("pwritev(plain, [b'e'], 0, RWF_APPEND)");
-    user.run("write(appending, b'f'); fsync(plain)");
-    // Somebody's `sync` may have shown the mount the new size.
-    let expected = if outcome == "EINVAL" { "'abcdJf'" } else { "'abcdJef'" };
-    assert_eq!(job.ask("Path('log').read_text()"), expected);
-}
-
-#[test]
 fn a_mount_refuses_to_start_with_the_proc_of_another_pid_namespace() {
     let rack = Rack::up("");
     let mut command = std::process::Command::new("unshare");
@@ -266,21 +250,4 @@ fn on_a_login_machine_long_writes_and_appends_by_io_uring_land_whole() {
         }
     }
     assert_eq!(user.ask("Path('log').read_bytes() == expected"), "True");
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_mount_that_cannot_see_its_programs_appends_no_write_that_says_not_to() {
-        let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-        let (_mount, folder) =
-            super::super::mount_apart(&rack, &["--pid", "--kill-child", "--mount-proc"], "true");
-        user.run(&format!(
-            "chdir({folder:?}); Path('log').write_bytes(b'ab'); f = open('log', O_WRONLY | O_APPEND)"
-        ));
-        user.ask(&format!("pwritev(f, [b'x'], 0, {})", libc::RWF_NOAPPEND));
-        let contents = user.ask("close(f); Path('log').read_text()");
-        sk_testkit::must_fail_with("abx", || assert_ne!(contents, "'abx'"));
-    }
 }

@@ -163,26 +163,6 @@ fn a_reader_on_a_login_machine_is_refused_an_index_that_another_machine_has_mapp
 }
 
 #[test]
-fn a_mount_that_cannot_see_its_programs_lets_none_share_an_index_with_another_machine() {
-    let rack = Rack::up("");
-    let (_mount, folder) = super::mount_apart(&rack, &["--pid", "--kill-child", "--mount-proc"], "true");
-    let (mut job, mut user) = (Puppet::on(&rack, "compute-0"), user_in(folder));
-    let map = "m = mmap.mmap(f, 0); m[0]";
-    let openings = [
-        format!("lockf(f, LOCK_SH, 1); {map}; open('data', O_CREAT | O_RDWR)"),
-        format!("lockf(f, LOCK_SH, 1, 128); {map}; lockf(f, LOCK_SH, 1, 123)"),
-        format!("lockf(f, LOCK_EX, 1); {map}; lockf(f, LOCK_SH, 1)"),
-    ];
-    for (name, opening) in openings.iter().enumerate() {
-        job.run(&format!("f = open('{name}', O_CREAT | O_RDWR); ftruncate(f, 8192); {map}"));
-        assert_eq!(user.ask(&format!("f = open('{name}', O_RDWR); {opening}")), "EBUSY", "{opening}");
-        user.run("m.close(); close(f)");
-    }
-    job.run(&format!("f = open('lock', O_CREAT | O_RDWR); ftruncate(f, 8192); {map}"));
-    user.run("f = open('lock', O_RDWR); lockf(f, LOCK_EX, 1); lockf(f, LOCK_SH, 1); fsync(f)");
-}
-
-#[test]
 fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
     let (rack, job, mut other_node) = Puppet::pair();
     other_node.run("Path('file').write_bytes(bytes(8192)); f = open('file', O_RDWR); m = mmap.mmap(f, 0)");

@@ -85,35 +85,3 @@ fn syncfs_on_a_login_machine_saves_open_and_mapped_files() {
     user.run(&format!("write(f, b'saved'); m[:] = b'saved'; ctypes.CDLL(None).syncfs(f); kill({mount}, 9)"));
     assert_eq!(rack.shell("-D /rack", "cat open mapped"), "savedsaved");
 }
-
-const WITHOUT_LOOP_DEVICES: &str = "mount --bind /dev/null /dev/loop-control";
-
-#[test]
-fn a_login_machine_that_cannot_hear_of_syncs_saves_each_write_at_once() {
-    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-    std::fs::write(rack.files().join("open"), "").unwrap();
-    let (mount, folder) = super::mount_apart(&rack, &[], WITHOUT_LOOP_DEVICES);
-    let folder = folder.display();
-    user.run(&format!("f = open('{folder}/open', O_RDWR | O_CREAT); {WAIT_FOR_NEWS_OF_ROOM}"));
-    user.run(&format!("write(f, b'saved'); kill({}, 9)", mount.pid()));
-    assert_eq!(rack.shell("-D /rack", "cat open"), "saved");
-}
-
-mod known_issues {
-    use super::*;
-
-    /// The mount is stopped, so it cannot have saved anything if the call returns.
-    #[test]
-    fn syncfs_waits_for_the_stores_on_a_login_machine_with_no_loop_device() {
-        let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
-        let (mount, folder) = super::super::mount_apart(&rack, &[], WITHOUT_LOOP_DEVICES);
-        user.run(&format!("f = open({:?}, O_RDWR | O_CREAT); ftruncate(f, 9)", folder.join("file")));
-        user.run("import ctypes, threading; m = mmap.mmap(f, 0); m[0] = 1");
-        user.run(&format!("mount = {}; kill(mount, signal.SIGSTOP)", mount.pid()));
-        user.run(
-            "call = threading.Thread(None, ctypes.CDLL(None).syncfs, None, [f]); call.start(); call.join(20)",
-        );
-        let waits = user.ask("(call.is_alive(), kill(mount, signal.SIGCONT))[0]");
-        sk_testkit::must_fail_with("it has returned", || assert_eq!(waits, "True", "it has returned"));
-    }
-}

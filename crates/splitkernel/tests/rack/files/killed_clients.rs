@@ -133,7 +133,7 @@ fn a_client_that_was_killed_with_its_watchdog_while_it_dropped_pages_can_be_star
 #[test]
 fn a_mount_that_is_killed_with_all_else_in_its_namespace_dies_completely() {
     let rack = Rack::up("--compute 0");
-    let (mount, _) = super::mount_apart(&rack, &[], "true");
+    let (mount, _) = super::mount_apart(&rack, &mut super::command_apart(&rack, &[], "true"));
     kill_with_its_watchdogs(mount.pid());
     wait_until("the client is gone", || !procfs::is_alive(mount.pid()));
 }

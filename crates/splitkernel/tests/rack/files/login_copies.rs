@@ -14,8 +14,8 @@ fn login_in(folder: &std::path::Path) -> Puppet {
     login
 }
 
-fn write_behind(rack: &Rack) -> (SecondMount, Puppet) {
-    let mount = SecondMount::with(rack, "--write-behind");
+fn second_login(rack: &Rack) -> (SecondMount, Puppet) {
+    let mount = SecondMount::of(rack);
     let login = login_in(&mount.folder);
     (mount, login)
 }
@@ -38,7 +38,7 @@ fn a_login_machine_copies_a_tree_out_in_fewer_requests_than_it_has_files() {
 #[test]
 fn a_mapping_of_a_file_that_a_login_machine_has_just_copied_shows_a_jobs_write() {
     let rack = Rack::up("");
-    let ((_mount, mut login), mut job) = (write_behind(&rack), Puppet::on(&rack, "compute-0"));
+    let ((_mount, mut login), mut job) = (second_login(&rack), Puppet::on(&rack, "compute-0"));
     login.run(&format!("{BEGIN_COPY}; f = open('copy/199', O_RDWR); m = mmap.mmap(f, 3); m[0]"));
     for _ in 0..3 {
         job.run("f = open('copy/199', O_WRONLY); write(f, b'x'); close(f)");
@@ -65,12 +65,15 @@ fn a_login_machine_that_goes_silent_during_a_copy_holds_nobody_up_and_keeps_its_
 }
 
 #[test]
-fn a_mount_with_write_behind_that_goes_silent_loses_no_closed_file_and_confirms_nothing_once_given_up() {
+fn a_mount_that_is_given_up_during_a_copy_loses_no_closed_file_and_confirms_no_open_one() {
     let rack = Rack::up("");
     rack.reconfigure(|config| config.grace_seconds = 5);
-    let (mount, mut login) = write_behind(&rack);
+    let (mount, mut login) = second_login(&rack);
     login.run("flock(open('mounted', O_RDONLY), LOCK_EX)");
-    login.run(&format!("{BEGIN_COPY}; kill({}, signal.SIGSTOP)", mount.process.pid()));
+    login.run(&format!(
+        "{BEGIN_COPY}; f = open('open', O_CREAT | O_WRONLY); write(f, b'x'); kill({}, signal.SIGSTOP)",
+        mount.process.pid()
+    ));
     let mut job = Puppet::on(&rack, "compute-0");
     // That waits until the mount has been given up.
     job.run("flock(open('mounted', O_RDONLY), LOCK_EX)");
@@ -78,9 +81,12 @@ fn a_mount_with_write_behind_that_goes_silent_loses_no_closed_file_and_confirms_
 
     mount.signal(Signal::CONT);
     assert_eq!(saved, "200");
-    wait_until("the mount has failed", || !sk_testkit::procfs::is_alive(mount.process.pid()));
-    assert_eq!(login.ask(&format!("fsync(open({:?}, O_RDONLY))", mount.folder)), "ENOTCONN");
-    let restart = sk_testkit::finish(rack.command("mount --write-behind").arg(&mount.folder));
-    assert!(restart.stderr.contains("may not have been saved; run `umount"), "{restart:?}");
-    rustix::mount::unmount(&mount.folder, rustix::mount::UnmountFlags::DETACH).unwrap();
+    let mut newcomer = Puppet::on_login_machine();
+    wait_until("it is back", || {
+        newcomer.ask(&format!("len(listdir({:?}))", mount.folder.join("copy"))) == "200"
+    });
+    for call in ["fsync(f)", "close(f)"] {
+        let outcome = login.ask(call);
+        assert!(["ENOTCONN", "ECONNABORTED"].contains(&outcome.as_str()), "{call}: {outcome}");
+    }
 }

@@ -15,6 +15,7 @@ mod known_issues;
 mod leases;
 mod locks;
 mod login_copies;
+mod login_mounts;
 mod lost_stores;
 mod mapped_turns;
 mod mappings;
@@ -72,12 +73,8 @@ struct SecondMount {
 
 impl SecondMount {
     fn of(rack: &Rack) -> Self {
-        Self::with(rack, "")
-    }
-
-    fn with(rack: &Rack, options: &str) -> Self {
         let folder = rack.dir().join("other");
-        let process = sk_testkit::start(rack.command(&format!("mount {options}")).arg(&folder));
+        let process = sk_testkit::start(rack.command("mount").arg(&folder));
         std::fs::write(rack.files().join("mounted"), "").unwrap();
         sk_testkit::wait_until("it is mounted", || folder.join("mounted").exists());
         Self { folder, process }
@@ -94,12 +91,18 @@ impl Drop for SecondMount {
     }
 }
 
-/// Mounts the files after `setup`, in a mount namespace of their own, and with these further options of `unshare`.
-fn mount_apart(rack: &Rack, options: &[&str], setup: &str) -> (Running, PathBuf) {
-    let script = format!(r#"{setup}; mkdir "$2"; exec "$0" --rack "$1" mount "$2""#);
+/// The command that mounts the files after `setup`, in a mount namespace of their own, and with these further options of `unshare`.
+fn command_apart(rack: &Rack, options: &[&str], setup: &str) -> Command {
+    let script = format!(r#"{setup}; mkdir -p "$2"; exec "$0" --rack "$1" mount "$2" $3"#);
     let mut command = Command::new("unshare");
     command.args(options).args(["--mount", "sh", "-ec", &script]).arg(sk_testkit::binary());
-    let mount = sk_testkit::start(command.arg(rack.dir()).arg(rack.dir().join("other")));
+    command.arg(rack.dir()).arg(rack.dir().join("other"));
+    command
+}
+
+/// Runs such a command, and gives the path by which we reach its files.
+fn mount_apart(rack: &Rack, command: &mut Command) -> (Running, PathBuf) {
+    let mount = sk_testkit::start(command);
     let folder = PathBuf::from(format!("/proc/{}/root{}/other", mount.pid(), rack.dir().display()));
     std::fs::write(rack.files().join("mounted"), "").unwrap();
     sk_testkit::wait_until("it is mounted", || folder.join("mounted").exists());
