@@ -4,14 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sk_protocol::storage::AdminChange;
-use sk_protocol::version::Version;
 use sk_storage_client::StorageClient;
 use sk_transport::Peer;
 
 use crate::job::Queue;
 
-/// The first version with snapshots and quotas.
-pub const SINCE: Version = Version(13);
 /// An election takes far less.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -23,10 +20,6 @@ pub async fn administer(queue: &Queue, change: AdminChange) -> Result<()> {
         "only the rack's administrator may do that, and not in a job"
     );
     let storage = StorageClient::new(queue.endpoint.clone(), &queue.config);
-    let work = async {
-        storage.await_version(SINCE).await?;
-        storage.administer(change).await
-    };
-    let answer = tokio::time::timeout(TIMEOUT, work).await;
+    let answer = tokio::time::timeout(TIMEOUT, storage.administer(change)).await;
     Ok(answer.ok().context("the storage nodes do not answer; `splitkernel status` says why")??)
 }

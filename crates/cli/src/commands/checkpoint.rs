@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use sk_protocol::checkpoints;
 use sk_protocol::compute::{ComputeRpc, Request};
 use sk_protocol::job::{JobInfo, JobState};
 
@@ -16,7 +15,7 @@ use crate::rack::Rack;
 const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect_for(rack, checkpoints::SINCE, "a checkpoint").await?;
+    let queue = Queue::connect_if_up(rack).await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     for job in jobs {
         result = result.and(take(&queue, job).await);

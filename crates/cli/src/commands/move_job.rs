@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, bail};
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::BEING_MOVED;
-use sk_protocol::version::Version;
 
 use crate::job::syntax::JobName;
 use crate::job::{Queue, summary};
@@ -21,7 +20,7 @@ pub struct Arguments {
 }
 
 pub async fn execute(rack: &Rack, Arguments { job: name, to }: Arguments) -> Result<()> {
-    let queue = Queue::connect_for(rack, Version(12), "moving a job").await?;
+    let queue = Queue::connect_if_up(rack).await?;
     let tasks = <[_; 1]>::try_from(queue.find(name).await?).ok();
     let [before] =
         tasks.with_context(|| format!("job {name} is an array; name one of its tasks, as {name}_INDEX"))?;

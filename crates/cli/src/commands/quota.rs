@@ -82,7 +82,7 @@ impl Listing {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect_for(rack, storage::SINCE, "`quota`").await?;
+    let queue = Queue::connect_if_up(rack).await?;
     let Some(Command::Set { user: uid, bytes, files }) = arguments.command else {
         let listings = Listing::of_all(queue.archive()?.inventory().await?.users);
         return match arguments.json {

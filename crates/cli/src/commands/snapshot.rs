@@ -63,7 +63,7 @@ impl Listing {
 }
 
 pub async fn execute(rack: &Rack, Arguments { command }: Arguments) -> Result<()> {
-    let queue = Queue::connect_for(rack, storage::SINCE, "`snapshot`").await?;
+    let queue = Queue::connect_if_up(rack).await?;
     match command {
         Command::Create { name } => create(&queue, name).await,
         Command::List { json } => {

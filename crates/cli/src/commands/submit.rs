@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use sk_protocol::checkpoints::{self, Schedule};
+use sk_protocol::checkpoints::Schedule;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, OpenMode};
@@ -195,10 +195,6 @@ impl Arguments {
         let requeue = self.requeue || (dialect == Dialect::Sbatch && !self.no_requeue);
         if self.private_network {
             anyhow::ensure!(spec.nodes() == 1, "a job on several nodes cannot have a private network");
-            let version = queue.while_rack_is_up(queue.manager.view()).await??.version;
-            version
-                .require(sk_protocol::job::PRIVATE_NETWORKS_SINCE, "--private-network")
-                .map_err(anyhow::Error::msg)?;
         }
         let batch = Batch {
             program,
@@ -212,7 +208,7 @@ impl Arguments {
                 Some(false) => OpenMode::Truncate,
             },
             requeue,
-            checkpoints: self.checkpoints(queue, requeue, spec.nodes()).await?,
+            checkpoints: self.checkpoints(requeue, spec.nodes())?,
             array: self.array.clone(),
             private_network: self.private_network,
             forbids_requeue: self.no_requeue,
@@ -220,7 +216,7 @@ impl Arguments {
         Ok(JobSpec { batch: Some(batch), parent: None, ..spec })
     }
 
-    async fn checkpoints(&self, queue: &Queue, requeue: bool, nodes: u32) -> Result<Schedule> {
+    fn checkpoints(&self, requeue: bool, nodes: u32) -> Result<Schedule> {
         let schedule = match self.checkpoint_every {
             None if !self.no_checkpoint => return Ok(Schedule::Default),
             None | Some(0) => Schedule::Never,
@@ -233,8 +229,6 @@ impl Arguments {
                 Schedule::Every { seconds }
             }
         };
-        let version = queue.while_rack_is_up(queue.manager.view()).await??.version;
-        version.require(checkpoints::SINCE, "an option for checkpoints").map_err(anyhow::Error::msg)?;
         Ok(schedule)
     }
 

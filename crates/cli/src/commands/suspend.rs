@@ -2,7 +2,6 @@
 
 use anyhow::{Result, bail};
 use sk_protocol::job::{BEING_RESUMED, BEING_SUSPENDED, JobInfo, JobState};
-use sk_protocol::version::Version;
 
 use crate::job::syntax::JobName;
 use crate::job::{Queue, is_callers, summary};
@@ -18,7 +17,7 @@ pub struct Arguments {
 
 /// Returns once every job is suspended, or is known to run on. All are suspended at the same time.
 pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect_for(rack, Version(12), "suspending a job").await?;
+    let queue = Queue::connect_if_up(rack).await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     let mut under_way = Vec::new();
     for job in jobs {
@@ -33,7 +32,7 @@ pub async fn suspend(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 /// Does not wait for room.
 pub async fn resume(rack: &Rack, arguments: Arguments) -> Result<()> {
-    let queue = Queue::connect_for(rack, Version(12), "suspending a job").await?;
+    let queue = Queue::connect_if_up(rack).await?;
     let (jobs, mut result) = find_started(&queue, arguments.jobs).await;
     let mut under_way = Vec::new();
     for job in jobs {

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use sk_protocol::compute::{BEING_SAVED, ComputeRpc, LiveJob, LiveStep, Request, Response};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{JobInfo, JobState};
-use sk_protocol::version::Version;
 
 use super::Queue;
 use super::syntax::JobName;
@@ -23,10 +22,6 @@ pub fn is_on_a_node(job: &JobInfo) -> bool {
 }
 
 impl Queue {
-    pub async fn require(&self, since: Version, feature: &str) -> Result<()> {
-        self.manager.view().await?.version.require(since, feature).map_err(|why| anyhow!(why))
-    }
-
     /// The inner error is the node's refusal, after which nothing has been done.
     pub async fn ask_node(
         &self,

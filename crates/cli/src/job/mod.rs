@@ -18,7 +18,6 @@ pub mod syntax;
 pub mod terminal;
 pub mod unsupported;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -27,8 +26,7 @@ pub use options::{JobOptions, TaskOptions};
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobInfo, JobSpec, JobState};
-use sk_protocol::manager::{JobFilter, PROBES, STRICT_QUEUE_SINCE};
-use sk_protocol::version::Version;
+use sk_protocol::manager::{JobFilter, PROBES};
 use sk_transport::{CallError, Endpoint};
 
 use self::syntax::JobName;
@@ -59,11 +57,10 @@ impl Queue {
         Ok(Self { config, endpoint, manager })
     }
 
-    /// For a command that nodes before version `since` would not understand. It gives up in the end.
-    pub async fn connect_for(rack: &Rack, since: Version, feature: &str) -> Result<Self> {
+    /// Fails at once if the rack is down, and in the end if its managers do not answer.
+    pub async fn connect_if_up(rack: &Rack) -> Result<Self> {
         let queue = Self::connect(rack)?.with_timeout();
-        let view = queue.while_rack_is_up(queue.manager.view()).await??;
-        view.version.require(since, feature).map_err(anyhow::Error::msg)?;
+        queue.while_rack_is_up(queue.manager.view()).await??;
         Ok(queue)
     }
 
@@ -130,24 +127,7 @@ impl Queue {
     pub async fn cancel(&self, mut jobs: Vec<JobInfo>, states: &[JobState]) -> Result<()> {
         jobs.sort_by_cached_key(turn_to_be_cancelled);
         let ids: Vec<_> = jobs.iter().map(|job| job.attempt.job).collect();
-        if self.while_rack_is_up(self.manager.view()).await??.version >= STRICT_QUEUE_SINCE {
-            return Ok(self.while_rack_is_up(self.manager.cancel_tasks(&ids, states)).await??);
-        }
-        // Until the rack has been upgraded, a request cancels one job or one whole array.
-        let (mut left, mut arrays, mut result) = (BTreeSet::from_iter(ids), BTreeSet::new(), Ok(()));
-        for job in jobs {
-            if let Some(id) = job.array_task.map(|task| task.array).filter(|&id| arrays.insert(id)) {
-                let tasks = self.find(JobName { id, array_index: None }).await?;
-                if tasks.iter().all(|task| task.state.has_ended() || left.contains(&task.attempt.job)) {
-                    result = result.and(self.manager.cancel(id).await);
-                    tasks.iter().for_each(|task| _ = left.remove(&task.attempt.job));
-                }
-            }
-            if left.remove(&job.attempt.job) {
-                result = result.and(self.manager.cancel_task(job.attempt.job).await);
-            }
-        }
-        Ok(result?)
+        Ok(self.while_rack_is_up(self.manager.cancel_tasks(&ids, states)).await??)
     }
 
     pub async fn until_ended(&self, mut job: JobInfo, mut on_news: impl FnMut(&JobInfo)) -> Result<JobInfo> {

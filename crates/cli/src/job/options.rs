@@ -147,9 +147,6 @@ impl JobOptions {
 
     /// An attached job, named after `program` unless it is given a name.
     pub async fn spec(&self, queue: &Queue, tasks: &TaskOptions, program: &Path) -> Result<JobSpec> {
-        if self.container_image.is_some() {
-            queue.require(Program::IMAGE_SINCE, "--container-image").await?;
-        }
         let name = || program.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let (tasks, resources) = self.resources(queue, tasks).await?;
         let dependency = match &self.dependency {

@@ -9,9 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::page::SpaceId;
 use crate::timestamp::Timestamp;
 use crate::typed_number;
-use crate::version::Version;
-
-pub const SINCE: Version = Version(13);
 
 /// Why a job begins again if its output cannot be cut back. `kept` says which of its `-o` and `-e` files it must then not empty.
 ///

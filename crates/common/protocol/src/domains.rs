@@ -5,10 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::NodeName;
-use crate::version::Version;
 
-/// Builds before this version cannot store domains.
-pub const SINCE: Version = Version(12);
 /// As long as a host name can be.
 pub const NAME_BYTES_MAX: usize = 253;
 

@@ -9,10 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::ids::JobId;
 use crate::size::ByteSize;
 use crate::timestamp::Timestamp;
-use crate::version::Version;
-
-/// Nothing in this module may be sent or stored before the rack has this version.
-pub const SINCE: Version = Version(12);
 
 /// Slurm's quality of service. Jobs start in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,16 +8,15 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// 11. Fields and variants are named, and the handshake has a range. Versions 1 to 10 were positional.
-/// 12. Suspending and moving jobs, shares and priorities, and credit for small files.
-/// 13. Checkpoints that outlive their compute node, snapshots and quotas.
+/// Versions 11 to 13 are no longer spoken, but a stored log's entries are applied by the rules of their own version.
+///
 /// 14. Stricter rules for commits, quotas and the queue.
 /// 15. One sandbox for a job on each of its nodes, and lost ranges and reserved room in files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 /// The range includes the newest version of the release before, so that a rack can run both.
-const SPOKEN: Versions = Versions { oldest: Version(11), newest: Version(15) };
+const SPOKEN: Versions = Versions { oldest: Version(14), newest: Version(15) };
 
 /// Stands before the two versions in the binary. Tests make an older or a newer build by changing those in a copy.
 pub const MARK: [u8; 24] = *b"splitkernel's versions:\0";
@@ -28,7 +27,7 @@ struct Marked([u8; 24], u32, u32);
 static MARKED: Marked = Marked(MARK, SPOKEN.oldest.0, SPOKEN.newest.0);
 
 impl Version {
-    /// The first that can be upgraded from while the rack runs. A new rack has it until all its nodes are up.
+    /// The first with named fields, and a range in the handshake. Every log begins at it.
     pub const FIRST: Self = Self(11);
 
     /// Called on the rack's version, before anything is sent or stored that only builds of version `since` understand.
@@ -93,8 +92,8 @@ mod tests {
 
     #[test]
     fn a_feature_waits_for_the_racks_version() {
-        let refusal = Version(11).require(Version(12), "`suspend`").unwrap_err();
-        assert!(refusal.starts_with("`suspend` needs protocol version 12, and the rack is still at 11"));
-        assert_eq!(Version(12).require(Version(12), "`suspend`"), Ok(()));
+        let refusal = Version(14).require(Version(15), "a feature").unwrap_err();
+        assert!(refusal.starts_with("a feature needs protocol version 15, and the rack is still at 14"));
+        assert_eq!(Version(15).require(Version(15), "a feature"), Ok(()));
     }
 }

@@ -46,7 +46,7 @@ pub struct Monitor {
 impl Monitor {
     /// See [`sk_protocol::manager::Request::NoteProgress`].
     pub async fn note_progress(&self, job: &crate::jobs::Job, report: sk_protocol::job::JobReport) {
-        self.membership.manager().note_progress(&job.node, report, self.membership.view().version).await
+        self.membership.manager().note_progress(&job.node, report).await
     }
 
     /// Tells the manager how an order went, in the background.

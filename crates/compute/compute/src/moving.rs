@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use sk_file_client::FileClient;
-use sk_protocol::checkpoints::{self, Generation, Schedule};
+use sk_protocol::checkpoints::{Generation, Schedule};
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{Orphans, Progress, User};
 use sk_protocol::manager::Request;
@@ -44,21 +44,18 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
     // The checkpoint is named after the stay that is to begin from it.
     let folder = CheckpointFolder::adopt(&monitor.files, job.node.memory_id().at_stay(stay));
     let offer = async {
-        let is_understood = monitor.membership.view().version >= checkpoints::SINCE;
         // Should the original be killed meanwhile, its shim would free its live spaces.
-        let generation = is_understood.then_some(Generation::PINNED);
+        let generation = Some(Generation::PINNED);
         let (orphans, code, output_mark) = save(monitor, job, running, folder.name(), generation).await?;
-        let output_mark = Some(&output_mark).filter(|_| is_understood);
-        let has_standbys = is_understood && job.spec.checkpoint_schedule() != Schedule::Never;
+        let has_standbys = job.spec.checkpoint_schedule() != Schedule::Never;
         let made_names = if has_standbys { running.files.made_names() } else { Default::default() };
         let progress = Progress {
             orphans,
             code,
             made_names,
             generation,
-            ..job.progress(running, &presence, output_mark)
-        }
-        .for_rack(monitor.membership.view().version);
+            ..job.progress(running, &presence, Some(&output_mark))
+        };
         presence.offered_for = Some(stay);
         manager.report(Request::Saved { node, attempt, stay, outcome: Ok(progress.into()) }).await;
         anyhow::Ok(manager.may_thaw(&job.node, stay).await)
@@ -86,9 +83,7 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
     if presence.is_here {
         monitor.files.unseal_scratch(attempt);
         _ = running.shim.order(FreezerOrder::Resume).await;
-        if monitor.membership.view().version >= checkpoints::SINCE {
-            _ = running.shim.order(FreezerOrder::Forget { except: presence.generation() }).await;
-        }
+        _ = running.shim.order(FreezerOrder::Forget { except: presence.generation() }).await;
         presence.is_paused = false;
         job.clock.set_running(true);
     }

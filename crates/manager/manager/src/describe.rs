@@ -5,7 +5,6 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use sk_protocol::archive::{Record, SEGMENT_BYTES_MAX};
-use sk_protocol::checkpoints;
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobSpec, JobState, Order, OutputFiles, VirtualNode};
@@ -224,8 +223,6 @@ impl RackState {
         let address = |node: NodeId| {
             self.members.view.members.get(&node.name).map(|it| it.address.clone()).unwrap_or_default()
         };
-        // This also goes into the archive, which older builds must be able to read until then.
-        let is_upgraded = self.members.view.version >= checkpoints::SINCE;
         Ok(JobInfo {
             attempt: AttemptId { job: id, attempt: job.attempt },
             name: spec.name.clone(),
@@ -272,12 +269,11 @@ impl RackState {
                 .as_ref()
                 .filter(|_| end.is_none())
                 .and_then(|start| start.protection.clone()),
-            why_begun_again: job.why_begun_again().filter(|_| is_upgraded),
-            has_outside_steps: is_upgraded
-                && job.start.iter().any(|start| start.claimed.len() > start.other_nodes.len()),
+            why_begun_again: job.why_begun_again(),
+            has_outside_steps: job.start.iter().any(|start| start.claimed.len() > start.other_nodes.len()),
             was_requeued: false,
-            has_begun: self.queue.is_strict() && job.start.as_ref().is_some_and(|start| start.has_begun),
-            parent: spec.parent.filter(|_| self.queue.is_strict()),
+            has_begun: job.start.as_ref().is_some_and(|start| start.has_begun),
+            parent: spec.parent,
             resumed_at_ms: job.start.as_ref().map_or(0, |start| start.resumed_at_ms),
             suspensions: job.start.as_ref().map(|start| start.suspensions.clone()).unwrap_or_default(),
         })
@@ -320,9 +316,7 @@ impl RackState {
             let fate = stop.or(ending.map(|ending| (ending.outcome.state, ending.requeue)));
             fate == Some((JobState::Cancelled, false)) && self.queue.spec_of(job).batch.is_some()
         };
-        let stopping = jobs
-            .iter()
-            .filter(|id| self.queue.is_strict() && self.queue.jobs.get(id).is_some_and(is_stopping));
+        let stopping = jobs.iter().filter(|id| self.queue.jobs.get(id).is_some_and(is_stopping));
         let records = self.segment_of(stopping.filter_map(|&id| self.job(id, ROOT).ok()));
         records.into_iter().map(|record| Record { may_have_log: false, ..record }).collect()
     }
@@ -364,12 +358,12 @@ impl RackState {
                     ended: Some(ended),
                     suspended,
                     why_begun_again: None,
-                    was_requeued: self.queue.is_strict(),
-                    has_begun: self.queue.is_strict(),
+                    was_requeued: true,
+                    has_begun: true,
                     resumed_at_ms: 0,
                     suspensions: Vec::new(),
                     // That is not recorded, and requeued attempts are few.
-                    has_outside_steps: self.members.view.version >= checkpoints::SINCE,
+                    has_outside_steps: true,
                     ..self.describe(attempt.job, uid, &outlook).ok()?
                 })
             },

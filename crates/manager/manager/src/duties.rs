@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sk_protocol::checkpoints;
 use sk_protocol::ids::{JobId, LogMark, NodeId, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::NodeStatus;
@@ -255,9 +254,7 @@ impl Monitor {
         let (mut listed, mut views) = (None, self.news.view.subscribe());
         loop {
             // A node that has yet to hear of its job's end may still save one, so look now and then in any case.
-            let has_changed = |view: &Arc<RackView>| {
-                view.version >= checkpoints::SINCE && listed.as_ref() != Some(&view.checkpoints)
-            };
+            let has_changed = |view: &Arc<RackView>| listed.as_ref() != Some(&view.checkpoints);
             _ = tokio::time::timeout(CHECKPOINT_SWEEP_INTERVAL, views.wait_for(has_changed)).await;
             let view = views.borrow().clone();
             let sweep = async {
@@ -267,9 +264,7 @@ impl Monitor {
                 self.group.read(|it| found.retain(|id| !is_listed(&it.state, id.job))).await.ok()?;
                 if found.is_empty() { Some(()) } else { self.storage.forget_checkpoints(found).await.ok() }
             };
-            if view.version >= checkpoints::SINCE {
-                listed = sweep.await.map(|()| view.checkpoints.clone());
-            }
+            listed = sweep.await.map(|()| view.checkpoints.clone());
             sleep(MAINTENANCE_INTERVAL).await;
         }
     }

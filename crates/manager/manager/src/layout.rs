@@ -1,6 +1,6 @@
 //! What `status` says about failure domains.
 
-use sk_protocol::domains::{self, Domains};
+use sk_protocol::domains::Domains;
 use sk_protocol::ids::Role;
 use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::storage;
@@ -47,7 +47,7 @@ impl Survey<'_> {
         let disks =
             || of_role(Role::Storage).filter(|node| node.state == NodeState::Up).map(|node| node.name);
         let spread = domains.count(disks());
-        if spread < disks().count().min(storage::COPIES) && view.version >= domains::SINCE {
+        if spread < disks().count().min(storage::COPIES) {
             problems.push(format!(
                 "files need storage nodes in {} failure domains to outlive the loss of one, and those that are up are in {spread}",
                 storage::COPIES

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{DURABLE_COPIES, NamesReply, NamesRequest};
-use sk_protocol::version::Version;
 use sk_protocol::view::{Revocations, new_revocations};
 use sk_transport::{Endpoint, RevocationSource};
 use tokio::time::{sleep, timeout};
@@ -14,7 +13,6 @@ use tokio::time::{sleep, timeout};
 use crate::monitor::Monitor;
 use crate::state::Command;
 
-const COPIED_SINCE: Version = Version(14);
 /// Long enough for an election among the storage nodes.
 const COPYING_TIMEOUT: Duration = Duration::from_millis(3500);
 /// If the storage nodes have no leader by then, the other nodes are asked what they remember.
@@ -22,11 +20,10 @@ const ASK_PEERS_AFTER: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Monitor {
-    /// Gives whether the storage nodes have all our revocations, or cannot keep any yet.
+    /// Gives whether the storage nodes have all our revocations.
     pub async fn copy_revocations(&self) -> bool {
         let view = self.news.view.borrow().clone();
-        view.version < COPIED_SINCE
-            || timeout(COPYING_TIMEOUT, self.merge_with_storage(&view.revoked)).await.is_ok()
+        timeout(COPYING_TIMEOUT, self.merge_with_storage(&view.revoked)).await.is_ok()
     }
 
     /// Any census may take the log back, so after each this replica serves no user until it has compared again.
@@ -64,19 +61,12 @@ impl Monitor {
     }
 
     async fn keep_comparing_revocations(&self, endpoint: &Endpoint) {
-        let (mut views, mut vouched, mut group) =
-            (self.news.view.subscribe(), self.vouched_after.subscribe(), self.group.watch());
+        let (mut views, mut group) = (self.news.view.subscribe(), self.group.watch());
         loop {
-            // A log that the storage nodes have vouched for has the rack's true version.
-            let knows_version = self.is_log_vouched_for();
             let view = views.borrow_and_update().clone();
-            let is_copied = view.version >= COPIED_SINCE;
-            let all =
-                if is_copied { self.merge_with_storage(&view.revoked).await } else { view.revoked.clone() };
+            let all = self.merge_with_storage(&view.revoked).await;
             endpoint.revoke(&all, RevocationSource::Views);
-            if is_copied || knows_version {
-                begin_serving(endpoint);
-            }
+            begin_serving(endpoint);
             let lost = new_revocations(&view.revoked, &all);
             if group.borrow_and_update().is_leader && !lost.is_empty() {
                 for (uid, issued_until) in lost {
@@ -87,7 +77,6 @@ impl Monitor {
             }
             tokio::select! {
                 _ = views.changed() => {}
-                _ = vouched.changed() => {}
                 _ = group.changed() => {}
             }
         }

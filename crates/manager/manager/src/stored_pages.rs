@@ -30,8 +30,6 @@ pub async fn watch(monitor: Arc<Monitor>) {
 }
 
 async fn end_jobs_without_pages(monitor: &Monitor) -> Option<()> {
-    // Older nodes know neither the query nor the command.
-    monitor.read(|state| state.queue.is_strict()).then_some(())?;
     let (stored, view) =
         monitor.read(|RackState { queue, members, .. }| (queue.stored_checkpoints(), members.view.clone()));
     for (job, key) in stored {

@@ -11,11 +11,9 @@ use sk_protocol::job::{
 };
 use sk_protocol::manager::Ticketing::{self, Wanted};
 use sk_protocol::manager::{
-    JOBS_AT_ONCE_MAX, JobFilter, OrderNumber, RackStatus, Request, Rerun, Response, STRICT_QUEUE_SINCE, Seen,
-    Since, Token,
+    JOBS_AT_ONCE_MAX, JobFilter, OrderNumber, RackStatus, Request, Rerun, Response, Seen, Since, Token,
 };
-use sk_protocol::sharing::{self, Holder, JobChange, Queueing, Setting, ShareInfo, TaskUpdate};
-use sk_protocol::version::Version;
+use sk_protocol::sharing::{Holder, JobChange, Setting, ShareInfo, TaskUpdate};
 use sk_protocol::view::RackView;
 use sk_transport::Endpoint;
 
@@ -70,12 +68,6 @@ impl ManagerClient {
 
     /// For an array, gives the task that has the array's id.
     pub async fn submit(&self, spec: JobSpec) -> Result<JobInfo, ManagerError> {
-        if spec.queueing != Queueing::default() {
-            self.require(sharing::SINCE, "a job with --hold, --begin, --nice or --qos").await?;
-        }
-        if spec.dependency.needs_strict_queue() {
-            self.require(STRICT_QUEUE_SINCE, "this form of --dependency").await?;
-        }
         let (token, mut since, spec) = (Token(rand::random()), Since::NotYet, Box::new(spec));
         let began = Instant::now();
         loop {
@@ -136,17 +128,9 @@ impl ManagerClient {
         Ok(())
     }
 
-    /// See [`Request::UpdateTasks`]. Until the rack has been upgraded, the jobs are changed one by one.
+    /// See [`Request::UpdateTasks`].
     pub async fn update_tasks(&self, updates: Vec<TaskUpdate>) -> Result<(), ManagerError> {
-        if self.view().await?.version >= STRICT_QUEUE_SINCE {
-            return ask!(self, Request::UpdateTasks { updates, uid: self.uid, ticket: Wanted }, Response::Done => ());
-        }
-        for TaskUpdate { jobs, changes } in updates {
-            for job in jobs {
-                self.update(job, true, changes.clone()).await?;
-            }
-        }
-        Ok(())
+        ask!(self, Request::UpdateTasks { updates, uid: self.uid, ticket: Wanted }, Response::Done => ())
     }
 
     /// See [`Request::Update`].
@@ -156,23 +140,16 @@ impl ManagerClient {
         task_only: bool,
         changes: Vec<JobChange>,
     ) -> Result<(), ManagerError> {
-        self.require(sharing::SINCE, "changing a job").await?;
         ask!(self, Request::Update { job, task_only, changes, uid: self.uid, ticket: Wanted }, Response::Done => ())
     }
 
     /// See [`Request::Allow`].
     pub async fn allow(&self, holder: Holder, settings: Option<Vec<Setting>>) -> Result<(), ManagerError> {
-        self.require(sharing::SINCE, "setting shares").await?;
         ask!(self, Request::Allow { holder, settings, ticket: Wanted }, Response::Done => ())
     }
 
     pub async fn shares(&self) -> Result<Vec<ShareInfo>, ManagerError> {
-        self.require(sharing::SINCE, "showing shares").await?;
         ask!(self, Request::Shares { uid: self.uid }, Response::Shares(shares) => shares)
-    }
-
-    async fn require(&self, since: Version, feature: &str) -> Result<(), ManagerError> {
-        self.view().await?.version.require(since, feature).map_err(ManagerError::Refused)
     }
 
     pub async fn requeue(&self, attempt: AttemptId, rerun: Option<Rerun>) -> Result<(), ManagerError> {
@@ -285,18 +262,15 @@ impl ManagerClient {
     }
 
     pub async fn forget_node(&self, node: NodeName) -> Result<(), ManagerError> {
-        self.require(Version(13), "forgetting a node").await?;
         ask!(self, Request::ForgetNode { node, ticket: Wanted }, Response::Done => ())
     }
 
     pub async fn revoke(&self, uid: u32, issued_until: Timestamp) -> Result<(), ManagerError> {
-        self.require(Version(13), "revoking a credential").await?;
         ask!(self, Request::Revoke { uid, issued_until }, Response::Done => ())
     }
 
     /// Fails as the submission would, and queues nothing.
     pub async fn test_submission(&self, spec: JobSpec) -> Result<(), ManagerError> {
-        self.require(Version(13), "--test-only").await?;
         ask!(self, Request::TestSubmission { spec: spec.into() }, Response::Done => ())
     }
 
@@ -363,11 +337,9 @@ impl ManagerClient {
     }
 
     /// See [`Request::NoteProgress`]. Tries for as long as it takes.
-    pub async fn note_progress(&self, job: &VirtualNode, report: JobReport, rack_version: Version) {
-        if rack_version >= STRICT_QUEUE_SINCE {
-            let VirtualNode { compute: node, attempt, stay, .. } = *job;
-            self.report(Request::NoteProgress { node, attempt, stay, report: report.into() }).await;
-        }
+    pub async fn note_progress(&self, job: &VirtualNode, report: JobReport) {
+        let VirtualNode { compute: node, attempt, stay, .. } = *job;
+        self.report(Request::NoteProgress { node, attempt, stay, report: report.into() }).await;
     }
 
     /// See [`Request::HoldSignal`].

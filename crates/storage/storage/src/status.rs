@@ -11,7 +11,6 @@ use sk_protocol::manager::NodeStatus;
 use sk_protocol::storage::{
     CHUNK_BYTES_MAX, Disk, DiskReport, NAMES_LOG_IS_BEHIND, NamesReply, Receipt, Room, Standing,
 };
-use sk_protocol::version::Version;
 use sk_protocol::view::RackView;
 use sk_transport::{Endpoint, NodeContext, RevocationSource};
 
@@ -96,11 +95,10 @@ async fn keep_measuring(local: &LocalDisk, replica: &Replica, mut rack_file: Rac
         }
         space.set_names_file_bytes(replica.group.disk_bytes());
         space.measure_neighbours(rack_file.latest());
-        let has_version_14 = replica.view.borrow().as_ref().is_some_and(|view| view.version >= Version(14));
         let group = replica.group.status();
         let room = Room {
             replica_waits: group.shortage.is_some(),
-            is_spare: has_version_14 && !group.voters.contains(&local.disk.name()),
+            is_spare: !group.voters.contains(&local.disk.name()),
             ..local.store.room()
         };
         let is_near = |old: u64, new: u64, used| {

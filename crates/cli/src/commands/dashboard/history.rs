@@ -12,7 +12,7 @@ use sk_protocol::compute::{ComputeRpc, LiveJob, Request, Response};
 use sk_protocol::ids::{JobId, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::{JobFilter, RackStatus};
-use sk_protocol::sharing::{self, ShareInfo};
+use sk_protocol::sharing::ShareInfo;
 use sk_transport::Endpoint;
 
 use super::clients::Clients;
@@ -89,9 +89,7 @@ impl History {
             }
         }
 
-        if status.version >= sharing::SINCE {
-            *self.shares.lock() = manager.shares().await?;
-        }
+        *self.shares.lock() = manager.shares().await?;
         let active = manager.jobs(JobFilter { active_only: true, ..JobFilter::default() }).await?;
         let after = self.jobs.lock().settled_up_to(&active);
         let changed = manager.jobs(JobFilter { after, ..JobFilter::default() }).await?;

@@ -10,7 +10,6 @@ use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::memory::JobKey;
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_protocol::size::ByteSize;
-use sk_protocol::version::Version;
 use sk_transport::Peer;
 
 use self::memory::Memory;
@@ -72,13 +71,6 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         .with_context(|| format!("job {name} is not running on any node"))?;
     let compute = queue.endpoint.client::<ComputeRpc>(owner.name, address);
     if arguments.movable {
-        queue
-            .manager
-            .view()
-            .await?
-            .version
-            .require(Version(12), "moving jobs")
-            .map_err(|why| anyhow!(why))?;
         let described = compute.call(Request::Describe { attempt }, FLUSH_TIMEOUT).await;
         described
             .with_context(|| format!("{} did not describe the job", owner.name))?
@@ -102,7 +94,6 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
 }
 
 async fn dump_core(queue: &Queue, name: JobName, pid: u32) -> Result<()> {
-    queue.require(Version(13), "--core").await?;
     let job = queue.find(name).await?.pop().expect("at least one is found");
     match queue.ask_node(&job, Request::DumpCore { attempt: job.attempt, pid }, CORE_TIMEOUT).await? {
         Ok(Response::CoreFile(file)) => {

@@ -4,7 +4,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use sk_protocol::compute::{LiveStep, Request, STEP_RELAY_NAME};
 use sk_protocol::job::{JobInfo, Recipients};
-use sk_protocol::version::Version;
 
 use super::columns::{Field, field};
 use super::fields::{duration, partition_of};
@@ -60,7 +59,6 @@ pub async fn find(queue: &Queue, mut selection: Selection, ids: &[String]) -> Re
         ensure!(number == "batch" || number.parse::<u32>().is_ok(), "`{id}` is no step");
         selection.jobs.push(job.into());
     }
-    queue.require(Version(13), "asking after steps").await?;
     let (is_wanted, mut jobs) = (
         selection.filter()?,
         Selection { active_only: true, ..Selection::default() }.find(queue).await?.jobs,

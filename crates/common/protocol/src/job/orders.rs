@@ -12,7 +12,6 @@ use crate::checkpoints::Generation;
 use crate::ids::{AttemptId, NodeId, NodeName};
 use crate::memory::JobKey;
 use crate::storage::{CodeFile, MadeNames};
-use crate::version::Version;
 
 /// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,13 +123,6 @@ pub struct Progress {
     /// The `btime` in its `/proc/stat`, from which programs work out when a process began.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub boot_time: Option<u64>,
-}
-
-impl Progress {
-    /// Leaves out what a node of a rack of this version may not know.
-    pub fn for_rack(self, version: Version) -> Self {
-        if version >= Version(14) { self } else { Self { code: Vec::new(), boot_time: None, ..self } }
-    }
 }
 
 /// The files that a job has open or mapped, and that have no name.

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::miss_curve::{MissPoint, TOLERABLE_DELAY};
-use crate::version::Version;
 
 /// What a job's memory cost. These names are the `--report` file's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,9 +46,6 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// No log may hold one before the rack has this version.
-    pub const SINCE: Version = Version(13);
-
     pub fn plus(self, other: Self) -> Self {
         Self {
             user_cpu_seconds: self.user_cpu_seconds + other.user_cpu_seconds,

@@ -12,7 +12,6 @@ use crate::checkpoints::Schedule;
 use crate::ids::{JobId, NodeName};
 use crate::sharing::Queueing;
 use crate::size::ByteSize;
-use crate::version::Version;
 
 /// A timer panics if its deadline is just short of the end of time.
 const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -58,9 +57,6 @@ pub struct Program {
 }
 
 impl Program {
-    /// An older node would ignore the image, and run its own system's program.
-    pub const IMAGE_SINCE: Version = Version(13);
-
     pub fn variable(&self, key: &str) -> Option<&OsStr> {
         self.environment.iter().find(|(other, _)| other == key).map(|(_, value)| &**value)
     }
@@ -192,12 +188,6 @@ impl Dependency {
     pub fn corresponding_arrays(&self) -> impl Iterator<Item = JobId> {
         self.corresponding.iter().chain(&self.also_corresponding).copied()
     }
-
-    pub fn needs_strict_queue(&self) -> bool {
-        self.any_of_every_kind
-            || !self.also_corresponding.is_empty()
-            || self.conditions.iter().any(|condition| condition.delay_minutes > 0)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -281,15 +271,13 @@ pub struct Batch {
     pub array: Option<Array>,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub checkpoints: Schedule,
-    /// It gets a network of its own, with only loopback. See [`PRIVATE_NETWORKS_SINCE`].
+    /// It gets a network of its own, with only loopback.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub private_network: bool,
     /// Not even `scontrol requeue` may run it again.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub forbids_requeue: bool,
 }
-
-pub const PRIVATE_NETWORKS_SINCE: crate::version::Version = crate::version::Version(13);
 
 /// What becomes of the contents that a job's output files have already.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -16,7 +16,6 @@ use crate::job::{
 use crate::rpc::Rpc;
 use crate::sharing::{Holder, JobChange, Setting, ShareInfo, TaskUpdate};
 use crate::typed_number;
-use crate::version::Version;
 use crate::view::RackView;
 
 typed_number! {
@@ -29,8 +28,6 @@ typed_number! {
     OrderNumber(u64)
 }
 
-/// The version that has brought [`Ticket`]s, requests about many jobs, and the queue's present rules.
-pub const STRICT_QUEUE_SINCE: Version = Version(14);
 /// The most jobs that one request may name.
 pub const JOBS_AT_ONCE_MAX: usize = 100_000;
 
@@ -376,7 +373,7 @@ pub enum Ticketing {
     /// From a build before version 14.
     #[default]
     Without,
-    /// This try only asks for a [`Response::Ticket`], for the later ones. A rack before version 14 carries it out instead.
+    /// This try only asks for a [`Response::Ticket`], for the later ones.
     Wanted,
     With(Ticket),
 }

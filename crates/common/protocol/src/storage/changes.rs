@@ -207,15 +207,6 @@ impl Change {
         }
     }
 
-    /// For a log that an older build may have to read.
-    pub fn drop_fields_of_version_14(&mut self) {
-        match self {
-            Self::SetAttributes { changes, .. } => changes.shown_changed = None,
-            Self::RemoveDirectory { victim, .. } | Self::Rename { victim, .. } => *victim = None,
-            _ => {}
-        }
-    }
-
     /// What it takes of its holder's credit, as a step.
     pub fn inline_weight(&self) -> u64 {
         self.new_chunks().iter().filter_map(|chunk| chunk.inline.as_ref()).map(Blocks::inline_weight).sum()

@@ -10,14 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{DataVersion, InodeId, Lock, Place, SessionId};
 use crate::ids::{AttemptId, JobId};
-use crate::version::Version;
 
 /// How many of the rack's files a job may write after a checkpoint, and keep it.
 pub const GUARDS_MAX: usize = 64;
 /// A file of up to this size may say who holds a lock, as a pid file does.
 pub const LOCK_FILE_BYTES_MAX: u64 = 256;
-/// From this version on, a checkpoint can know that the end of an output file is its job's own.
-pub const TAILS_SINCE: Version = Version(14);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointId {
@@ -112,7 +109,7 @@ pub enum CheckpointChange {
     /// Ends the offer, and frees the locks of the node on which the job does not go on. It may be repeated.
     SettleLocks { stay: AttemptId, has_moved: bool },
     /// The job's output file has this length, and what the holder adds from now on is the job's *tail*. Any other session's
-    /// write ends that. This change and the next three need [`TAILS_SINCE`].
+    /// write ends that.
     BeginTail { id: CheckpointId, inode: InodeId, length: u64 },
     /// The tail must stay: it is about to be synced, or another job on the holder's node is about to write to the file.
     KeepTail { id: CheckpointId, inode: InodeId },
@@ -134,6 +131,6 @@ pub enum CheckpointQuery {
     Check(CheckpointId),
     /// Answered with the `Locks` that the session's programs have on the file.
     Locks { session: SessionId, inode: InodeId },
-    /// Answered with the `Tails` that other sessions have in this file, or in all files. It needs [`TAILS_SINCE`].
+    /// Answered with the `Tails` that other sessions have in this file, or in all files.
     Tails { session: SessionId, inode: Option<InodeId> },
 }

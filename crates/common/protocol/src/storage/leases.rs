@@ -87,7 +87,7 @@ pub struct Grants {
     /// What the holder has after this update.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub credit_bytes: u64,
-    /// Every leader now recalls a delegation before it tests a record lock, so holders may grant exclusive ones themselves.
+    /// Always set. A holder of version 14 grants no record lock by itself without it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub allows_local_locks: bool,
 }

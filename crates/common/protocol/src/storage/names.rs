@@ -154,16 +154,6 @@ impl NamesRequest {
         if is_held { LONG_POLL } else { Duration::ZERO }
     }
 
-    pub fn changes_mut(&mut self) -> Vec<&mut Change> {
-        match self {
-            Self::Change(_, change, _) => vec![change],
-            Self::Replay(_, steps) | Self::UpdateLeases(_, LeaseUpdate { steps, .. }) => {
-                steps.iter_mut().map(|step| &mut step.change).collect()
-            }
-            _ => Vec::new(),
-        }
-    }
-
     /// The session that sends it. Only such a request may renew a [term](super::LEASE_TERM).
     pub fn session(&self) -> Option<SessionId> {
         match *self {

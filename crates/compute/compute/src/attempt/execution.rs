@@ -73,7 +73,7 @@ impl Attempt {
             // If the node is fenced, `publish_files` below keeps the outcome from anybody.
             let make_tmp = async {
                 if !resumes {
-                    let entries = sandbox::scratch::entries(monitor.membership.view().version);
+                    let entries = sandbox::scratch::entries();
                     _ = monitor.files.create_scratch_with(node.attempt, &node.user, &entries).await;
                 }
             };

@@ -13,12 +13,11 @@ use std::time::Instant;
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 use sk_file_client::CheckpointPlan;
-use sk_protocol::checkpoints::{self, Generation};
+use sk_protocol::checkpoints::Generation;
 use sk_protocol::codec;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::Progress;
 use sk_protocol::memory::JobKey;
-use sk_protocol::storage::TAILS_SINCE;
 
 use crate::jobs::{Job, Presence, Running};
 use crate::monitor::Monitor;
@@ -46,12 +45,6 @@ fn fresh_folder_name(job: JobId) -> AttemptId {
 
 /// Has the manager list this stay in the view. Gives a spare stay number.
 async fn list(monitor: &Monitor, job: &Job, presence: &mut Presence) -> anyhow::Result<u16> {
-    monitor
-        .membership
-        .view()
-        .version
-        .require(checkpoints::SINCE, "a checkpoint")
-        .map_err(anyhow::Error::msg)?;
     let (epoch, spare_stay) = monitor.membership.manager().list_checkpoints(&job.node).await?;
     presence.listed_since.get_or_insert(epoch);
     Ok(spare_stay)
@@ -88,9 +81,7 @@ async fn save(
         let mut output_mark = output_mark?;
         if purpose == Purpose::Standby {
             output_mark.fingerprint = Some(output::fingerprint(&running.files, &output_mark).await?);
-            if monitor.membership.view().version >= TAILS_SINCE {
-                output_mark.digest = Some(output::digest(&running.files, &output_mark).await?);
-            }
+            output_mark.digest = Some(output::digest(&running.files, &output_mark).await?);
         }
         kept.map(|()| (saved, output_mark))
     };
@@ -104,8 +95,7 @@ async fn save(
         generation: Some(generation),
         code: code.clone(),
         ..job.progress(running, presence, Some(&output_mark))
-    }
-    .for_rack(monitor.membership.view().version);
+    };
     let plan = CheckpointPlan {
         job: attempt.job,
         folders: vec![attempt, folder.name()],

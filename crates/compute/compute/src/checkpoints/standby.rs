@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use sk_protocol::checkpoints::{self, Schedule};
+use sk_protocol::checkpoints::Schedule;
 use sk_protocol::manager::Request;
 use sk_protocol::placement::Pressure;
 use sk_protocol::size::GIB;
@@ -135,15 +135,13 @@ async fn report(monitor: &Monitor, job: &Job, lack: Option<String>) {
     lack.as_ref().inspect(
         |reason| tracing::info!(job = %job.node.attempt.job, reason, "a job has no fresh checkpoint"),
     );
-    if monitor.membership.view().version >= checkpoints::SINCE {
-        let note = Request::NoteCheckpoint {
-            node: job.node.compute,
-            attempt: job.node.attempt,
-            stay: job.node.stay,
-            lack,
-        };
-        _ = tokio::time::timeout(REPORT_TIMEOUT, monitor.membership.manager().report(note)).await;
-    }
+    let note = Request::NoteCheckpoint {
+        node: job.node.compute,
+        attempt: job.node.attempt,
+        stay: job.node.stay,
+        lack,
+    };
+    _ = tokio::time::timeout(REPORT_TIMEOUT, monitor.membership.manager().report(note)).await;
 }
 
 #[cfg(test)]

@@ -107,8 +107,7 @@ impl FileClient {
         plan: CheckpointPlan,
     ) -> anyhow::Result<Checkpoint> {
         let CheckpointPlan { folders, in_rack, in_tmp, outputs, is_only_copy, note, .. } = plan;
-        let Client { session, standbys, .. } = &*self.0;
-        session.check_has_checkpoints().await?;
+        let Client { standbys, .. } = &*self.0;
         let shared = Self::unless_held_up(self.save_shared_files(job, true));
         let scratch = folders.iter().map(async |&folder| {
             self.settle_scratch(mounts, folder).await?;
@@ -144,7 +143,7 @@ impl FileClient {
             made: job.made_names(),
             is_only_copy,
             note: note.into(),
-            watches_lock_files: !is_only_copy && session.can_watch_lock_files().await?,
+            watches_lock_files: !is_only_copy,
         };
         let replaced = standbys.of_job(job.record());
         let watch = |it: &PrintedFile| Output {
@@ -173,7 +172,6 @@ impl FileClient {
 
     /// Gives nothing only if the metadata service has said that there is none.
     pub async fn find_checkpoint(&self, job: JobId) -> Result<Option<FoundCheckpoint>> {
-        self.0.session.check_has_checkpoints().await?;
         let spec = match self.0.session.find_checkpoint(job).await {
             Err(FileError::NotFound) => return Ok(None),
             found => found?,
@@ -227,10 +225,7 @@ impl FileClient {
 
     /// Call it before a job that may have a checkpoint starts from its beginning. It fails only if this node is fenced.
     pub async fn forget_checkpoint(&self, job: JobId) -> Result<()> {
-        match self.0.session.check_has_checkpoints().await {
-            Err(FileError::Unsupported) => Ok(()),
-            _ => self.0.session.change_checkpoint(CheckpointChange::Forget(job)).await,
-        }
+        self.0.session.change_checkpoint(CheckpointChange::Forget(job)).await
     }
 }
 

@@ -30,7 +30,6 @@ impl JobFiles {
     pub async fn offer_locks(&self, stay: AttemptId) -> anyhow::Result<()> {
         let (session, locks) = (&self.client().session, self.described_locks().await?);
         if !locks.is_empty() {
-            session.check_has_checkpoints().await?;
             *self.record().shared_locks.lock() = Some(stay);
             session.change_checkpoint(CheckpointChange::OfferLocks { stay, locks }).await?;
         }

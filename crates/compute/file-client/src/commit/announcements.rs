@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use sk_protocol::storage::{Change, FileError, Lock, LockFamily, LockMode};
-use sk_protocol::version::Version;
 
 use super::Committer;
 use crate::Result;
@@ -25,8 +24,6 @@ pub const SAVED: u64 = 1 << 63;
 /// the lock that those share who wait for it.
 pub const TURN: u64 = u64::MAX;
 pub const NEXT_TURN: u64 = TURN - 1;
-/// Older builds lock the second set and the turn too, but never free them.
-pub const SAVED_SINCE: Version = Version(14);
 const GIVING_WAY_PERIOD: Duration = Duration::from_millis(40);
 
 /// A call that changes a file's size, by what its node's own mapping can do meanwhile.
@@ -135,9 +132,7 @@ impl Committer {
     }
 
     async fn is_mapped_elsewhere(&self, inode: &Inode) -> Result<bool> {
-        Ok(inode.is_shared()
-            && self.is_in_conflict(inode, lock_on(0..=0, LockMode::Exclusive)).await?
-            && self.session.has_version(SAVED_SINCE).await?)
+        Ok(inode.is_shared() && self.is_in_conflict(inode, lock_on(0..=0, LockMode::Exclusive)).await?)
     }
 
     /// Makes a change, and returns once other nodes' mappings have it, and none of their earlier stores can undo it.

@@ -9,7 +9,6 @@ use std::time::Instant;
 use futures::future::try_join_all;
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{CommitMode, Extent, FileError};
-use sk_protocol::version::Version;
 use sk_storage_client::Session;
 
 use super::commit;
@@ -57,8 +56,8 @@ pub async fn commit_patch(session: &Session, inode: &Inode, patch: &Batch) -> Re
     let mut reach = Reach::default();
     while from < patch.end() {
         match merge_and_commit(session, inode, patch, from, reach, &mut raced).await {
-            // Somebody else's change to these bytes has succeeded. Before version 14 it may have been to any others.
-            Err(FileError::ChunkGone) => reach.failures += u32::from(session.has_version(Version(14)).await?),
+            // Somebody else's change to these bytes has succeeded.
+            Err(FileError::ChunkGone) => reach.failures += 1,
             outcome => (from, reach) = (outcome?, reach.after_success()),
         }
     }
@@ -120,8 +119,7 @@ async fn merge_and_commit(
         parts.iter_mut().for_each(Merged::widen);
     }
     let old = parts.iter().flat_map(|part| &part.runs).flat_map(|run| clip(&sources, run)).collect();
-    let mode = session.mode_for_replacing(old, attributes.version).await?;
-    commit_runs(session, inode, mode, &parts).await?;
+    commit_runs(session, inode, CommitMode::Replace { old }, &parts).await?;
     raced.extend(parts.into_iter().flat_map(|part| part.raced));
     Ok(until)
 }

@@ -9,7 +9,6 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use sk_protocol::compute::STEPS_PATH;
 use sk_protocol::storage::FileKind;
-use sk_protocol::version::Version;
 
 use super::in_image;
 use super::mounts::{Access, bind_open};
@@ -18,11 +17,10 @@ use super::mounts::{Access, bind_open};
 const PARTS: [(&str, &str); 2] = [("splitkernel-tmp", "/tmp"), ("splitkernel-var-tmp", "/var/tmp")];
 const STEPS_NAME: &str = "splitkernel-steps";
 
-/// What a new job's folder begins with. It gets nothing that an older node, to which it could be moved, would not mount.
-pub fn entries(rack: Version) -> Vec<(&'static str, FileKind)> {
-    let folders =
-        PARTS.into_iter().filter(|_| rack >= Version(13)).map(|(name, _)| (name, FileKind::Directory));
-    folders.chain((rack >= Version(14)).then_some((STEPS_NAME, FileKind::Regular))).collect()
+/// What a new job's folder begins with.
+pub fn entries() -> Vec<(&'static str, FileKind)> {
+    let folders = PARTS.into_iter().map(|(name, _)| (name, FileKind::Directory));
+    folders.chain([(STEPS_NAME, FileKind::Regular)]).collect()
 }
 
 pub fn contains(path: &Path) -> bool {

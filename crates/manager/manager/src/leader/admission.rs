@@ -1,13 +1,11 @@
 //! What the rack refuses outright, and when it holds all new work back.
 
-use sk_protocol::checkpoints::{self, Schedule};
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::{self, DURABLE_COPIES};
-use sk_protocol::version::Version;
 use sk_protocol::view::{Member, MemberState};
 
 use super::Submit;
@@ -40,24 +38,10 @@ pub fn admit(
 ) -> Result<Admitted, String> {
     let RackState { members, queue, .. } = state;
     check_spec(&spec)?;
-    if spec.batch.as_ref().is_some_and(|batch| batch.checkpoints != Schedule::Default) {
-        members.view.version.require(checkpoints::SINCE, "an option for checkpoints")?;
-    }
-    if spec.batch.as_ref().is_some_and(|batch| batch.program.image.is_some()) {
-        members.view.version.require(sk_protocol::job::Program::IMAGE_SINCE, "--container-image")?;
-    }
     spec.dependency.any_of_every_kind &= spec.dependency.any;
-    if spec.dependency.needs_strict_queue() {
-        members
-            .view
-            .version
-            .require(sk_protocol::manager::STRICT_QUEUE_SINCE, "this form of --dependency")?;
-    }
     if spec.dependency.corresponding_arrays().count() > CORRESPONDING_ARRAYS_MAX {
         return Err(format!("aftercorr takes at most {CORRESPONDING_ARRAYS_MAX} arrays"));
     }
-    // An older replica could not read it.
-    spec.batch.iter_mut().for_each(|batch| batch.forbids_requeue &= queue.is_strict());
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
     }
@@ -162,7 +146,6 @@ pub fn check_application(application: &Application) -> Result<(), String> {
 
 /// With fewer storage nodes listed, the rack would be content with fewer copies.
 pub fn check_can_forget(RackState { members, .. }: &RackState, name: NodeName) -> Result<(), String> {
-    members.view.version.require(Version(13), "forgetting a node")?;
     let others = members.of_role(name.role).filter(|(node, _)| node.name != name).count();
     if name.role == Role::Storage && others < storage::COPIES {
         return Err(format!(

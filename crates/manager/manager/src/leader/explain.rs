@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use sk_protocol::ids::JobId;
 use sk_protocol::job::Hold;
-use sk_protocol::sharing::{self, HeldBy, Holder};
+use sk_protocol::sharing::{HeldBy, Holder};
 
 use super::ledger::{Holding, Ledger};
 use super::resuming::may_resume_on;
@@ -46,7 +46,7 @@ impl<'a> Outlook<'a> {
             return (Some(hold), words);
         }
         let words = self.lack_of(job);
-        let is_behind = words == BEHIND_ANOTHER && self.state.members.view.version >= sharing::SINCE;
+        let is_behind = words == BEHIND_ANOTHER;
         (is_behind.then_some(Hold::Priority), words)
     }
 

@@ -3,9 +3,7 @@
 use std::fmt;
 
 use sk_protocol::job::{Hold, JobSpec};
-use sk_protocol::sharing::{
-    self, Allowance, Association, HeldBy, Holder, JobChange, Limited, Queueing, Setting,
-};
+use sk_protocol::sharing::{Allowance, Association, HeldBy, Holder, JobChange, Limited, Setting};
 use sk_protocol::size::ByteSize;
 
 use super::ledger::Holding;
@@ -103,13 +101,10 @@ impl Allowances {
 
 /// Also gives the job the account that it is charged to, if there is one.
 pub(super) fn check_submission(
-    RackState { members, allowances, queue, .. }: &RackState,
+    RackState { allowances, queue, .. }: &RackState,
     spec: &mut JobSpec,
 ) -> Result<(), String> {
     let (uid, queueing) = (spec.user.uid, spec.queueing);
-    if queueing != Queueing::default() {
-        members.view.version.require(sharing::SINCE, "a job with --hold, --begin, --nice or --qos")?;
-    }
     for change in [JobChange::Qos(queueing.qos), JobChange::Nice(queueing.nice)] {
         allowances.check_right(uid, Terms::default(), &change)?;
     }
@@ -138,7 +133,6 @@ pub(super) fn check_settings(
     holder: &Holder,
     settings: Option<&[Setting]>,
 ) -> Result<(), String> {
-    state.members.view.version.require(sharing::SINCE, "setting shares")?;
     let is_fit = |letter: char| letter.is_alphanumeric() || "-_.".contains(letter);
     if let Holder::Account(name) = holder
         && !((1..=ACCOUNT_NAME_BYTES_MAX).contains(&name.len()) && name.chars().all(is_fit))

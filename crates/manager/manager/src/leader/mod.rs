@@ -31,11 +31,10 @@ mod waiting;
 
 use std::time::Duration;
 
-use sk_protocol::checkpoints;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::{JobReport, JobSpec, JobState, Outcome, Timestamp, Usage, shortened};
-use sk_protocol::manager::{JOBS_AT_ONCE_MAX, STRICT_QUEUE_SINCE, Since, Ticket, Token};
-use sk_protocol::version::Version;
+use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp, shortened};
+use sk_protocol::manager::{JOBS_AT_ONCE_MAX, Since, Ticket, Token};
+use sk_protocol::version::Versions;
 use sk_protocol::view::MemberState;
 
 use self::draft::Draft;
@@ -138,6 +137,11 @@ impl Leader {
     pub fn begin_entry(&mut self, now: Timestamp, era: u64) {
         self.draft.begin(now);
         self.scheduler.advance(now);
+        // No link is made with a build that lacks this version, so a new log or an earlier release's need wait for nobody.
+        let (version, view) = (Versions::of_this_build().oldest, &self.draft.state().members.view);
+        if view.version < version {
+            self.draft.decide(Command::RaiseVersion { version, as_of: view.epoch });
+        }
         if era > self.draft.state().era {
             self.draft.decide(Command::BeginEra(era));
             self.place_pages();
@@ -166,9 +170,7 @@ impl Leader {
     fn handle_once(&mut self, by: Option<AttemptId>, ticket: Ticket, ask: Ask) -> Reply {
         self.draft.state().receipts.earlier_reply(ticket).unwrap_or_else(|| {
             let reply = self.handle(by, ask);
-            if self.draft.state().queue.is_strict() {
-                self.draft.decide(self.draft.state().receipts.command_to_keep(ticket, &reply));
-            }
+            self.draft.decide(self.draft.state().receipts.command_to_keep(ticket, &reply));
             reply
         })
     }
@@ -243,24 +245,13 @@ impl Leader {
     }
 
     fn command(&mut self, by: Option<AttemptId>, mut command: Command) -> Result<Reply, String> {
-        if self.draft.state().members.view.version < Usage::SINCE
-            && let Some(report) = report_in(&mut command)
-        {
-            report.usage = None;
-        }
         if let Command::RequeueEnded { uid, .. } = command {
             admission::check_is_not_revoked(self.draft.state(), uid, by.map(|caller| caller.job))?;
-        }
-        if needs_strict_queue(&command) {
-            self.draft.state().members.view.version.require(STRICT_QUEUE_SINCE, "this request")?;
         }
         match &mut command {
             Command::Join(application) => admission::check_application(application)?,
             Command::Drain { node, draining: true } => self.prepare_drain(*node)?,
             Command::ForgetNode { node } => admission::check_can_forget(self.draft.state(), *node)?,
-            Command::Revoke { .. } => {
-                self.draft.state().members.view.version.require(Version(13), "revoking a credential")?;
-            }
             Command::Update { job, task_only, changes, uid } => {
                 let tasks = self.draft.state().queue.to_update(*job, *task_only, *uid)?;
                 updates::check_update(self.draft.state(), (*job, *task_only), &tasks, changes, *uid)?;
@@ -301,13 +292,6 @@ impl Leader {
             Command::HoldSignal { signal, .. } if !(0..=SIGNAL_MAX).contains(signal) => {
                 return Err(format!("there is no signal {signal}"));
             }
-            Command::ListCheckpoints { .. }
-            | Command::NoteCheckpoint { .. }
-            | Command::Stored { .. }
-            | Command::HoldSignal { .. }
-            | Command::Rehearsed { is_lost: true, .. } => {
-                self.draft.state().members.view.version.require(checkpoints::SINCE, "a checkpoint")?;
-            }
             Command::Requeue { attempt, uid } | Command::RequeueEnded { attempt, uid, .. } => {
                 let queue = &self.draft.state().queue;
                 if queue
@@ -321,10 +305,6 @@ impl Leader {
                 queue.check_may_restart(*attempt, *uid)?;
                 forgetting::check_archive_keeps_up(queue)?
             }
-            Command::Suspend { .. } | Command::Suspended { .. } | Command::Resume { .. } => {
-                self.draft.state().members.view.version.require(Version(12), "suspending a job")?;
-            }
-            Command::Saved { .. } | Command::Rehearsed { .. } => moving::check_version(self.draft.state())?,
             Command::Move { attempt, uid } if self.has_nowhere_to_go(*attempt, *uid) => {
                 return Ok(Reply::Done);
             }
@@ -416,31 +396,5 @@ impl Leader {
             let groups = changed.map(|(id, group)| (id, group.clone())).collect();
             self.draft.decide(Command::Place { epoch, groups });
         }
-    }
-}
-
-fn needs_strict_queue(command: &Command) -> bool {
-    use Command::{
-        CancelTasks, CheckpointLost, DateEnd, NoteProgress, PagesLost, PartOutOfMemory, RequeueEnded,
-        UpdateTasks,
-    };
-    matches!(
-        command,
-        CancelTasks { .. }
-            | UpdateTasks { .. }
-            | NoteProgress { .. }
-            | DateEnd { .. }
-            | CheckpointLost { .. }
-            | PagesLost { .. }
-            | PartOutOfMemory { .. }
-            | RequeueEnded { .. }
-    )
-}
-
-fn report_in(command: &mut Command) -> Option<&mut JobReport> {
-    match command {
-        Command::Ended { outcome, .. } => outcome.report.as_mut(),
-        Command::Saved { outcome: Ok(progress), .. } => Some(&mut progress.report),
-        _ => None,
     }
 }

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{Resources, Timestamp};
-use sk_protocol::version::Version;
 
 use super::capacity::suits;
 use super::draft::Draft;
@@ -30,10 +29,6 @@ pub struct MoveRequest {
 /// The compute nodes whose build is newer than the rack's version. No other node can read what these save.
 pub type Upgraded = BTreeSet<NodeId>;
 
-pub(super) fn check_version(state: &RackState) -> Result<(), String> {
-    state.members.view.version.require(Version(12), "moving a job")
-}
-
 pub(super) fn begin(
     draft: &mut Draft,
     upgraded: &Upgraded,
@@ -41,7 +36,6 @@ pub(super) fn begin(
     request: MoveRequest,
 ) -> Result<Reply, String> {
     let (state, job) = (draft.state(), request.attempt.job);
-    check_version(state)?;
     let start = state.queue.check_movable(job, request.uid)?;
     let has_begun = start.moving.as_ref().map_or(start.stay, |it| it.stay) > request.last_move;
     if state.queue.jobs[&job].attempt != request.attempt.attempt || has_begun {
@@ -69,7 +63,7 @@ pub(crate) fn next_for_a_drain(
     let moves_from =
         |jobs: &&BTreeSet<JobId>| jobs.iter().filter_map(|id| start_of(id).move_under_way()).count();
     let jobs = loads.map(|load| &load.jobs).filter(|jobs| moves_from(jobs) < MOVES_AT_ONCE).flatten();
-    let mut due = jobs.filter(|id| check_version(state).is_ok() && is_due(start_of(id), now));
+    let mut due = jobs.filter(|id| is_due(start_of(id), now));
     due.find_map(|&job| Some((job, find_target(state, upgraded, job, None).ok()?)))
 }
 

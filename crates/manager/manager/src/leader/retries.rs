@@ -6,13 +6,12 @@ use std::time::Duration;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{Timestamp, shortened};
 use sk_protocol::manager::{QueuePosition, Since, Ticket, Token};
-use sk_protocol::version::Version;
 
 use super::Submit;
 use crate::state::stored::Receipts;
 use crate::state::{Command, Queue, RackState, Reply};
 
-/// For builds of version 11: a token this young is taken to be remembered, and replicas' clocks may differ by this much.
+/// For a submission that gives no position: a token this young is taken to be remembered, and replicas' clocks may differ by this much.
 const TOKEN_SLACK: Duration = Duration::from_secs(5);
 
 const RECEIPTS_MAX: usize = 16_384;
@@ -57,7 +56,7 @@ impl Queue {
 
 /// The job that an earlier try with this token made, if there was one.
 pub(super) fn earlier_submission(
-    RackState { members, queue, .. }: &RackState,
+    RackState { queue, .. }: &RackState,
     now: Timestamp,
     &Submit { token, age, since, .. }: &Submit,
 ) -> Result<Option<JobId>, String> {
@@ -67,10 +66,7 @@ pub(super) fn earlier_submission(
     let first_try = now.0.saturating_sub(age.saturating_add(TOKEN_SLACK).as_millis() as u64);
     let is_recent = age <= TOKEN_SLACK || first_try >= queue.history.newest_forgotten.0;
     let is_new = match since {
-        // A leader of version 11 admits even the try that asks for the position.
-        Since::Position(position) => {
-            queue.remembers_all_since(position) && (is_recent || members.view.version >= Version(12))
-        }
+        Since::Position(position) => queue.remembers_all_since(position),
         Since::Unknown | Since::NotYet => is_recent,
     };
     if is_new {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::Timestamp;
-use sk_protocol::sharing::{self, Association};
+use sk_protocol::sharing::Association;
 use sk_protocol::view::MemberState;
 
 use super::backfill::Deadlines;
@@ -136,13 +136,11 @@ impl Scheduler {
     }
 
     fn note_use(&self, draft: &mut Draft, at_once: bool) {
-        let RackState { members, queue, recent_use, .. } = draft.state();
+        let RackState { queue, recent_use, .. } = draft.state();
         let age = draft.now().0.abs_diff(recent_use.as_of.0);
         // No entry may follow for a long time once the last job has ended.
         let is_due = age >= NOTING_INTERVAL_MS || (age > 0 && queue.started_jobs() == 0);
-        if members.view.version >= sharing::SINCE
-            && (at_once || (is_due && !self.ledger.balances().is_empty()))
-        {
+        if at_once || (is_due && !self.ledger.balances().is_empty()) {
             draft.decide(Command::NoteUse(self.ledger.to_stored()));
         }
     }

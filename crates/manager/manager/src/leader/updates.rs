@@ -4,7 +4,7 @@ use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobSpec, JobState};
 use sk_protocol::manager::JOBS_AT_ONCE_MAX;
-use sk_protocol::sharing::{self, JobChange, TaskUpdate};
+use sk_protocol::sharing::{JobChange, TaskUpdate};
 
 use crate::state::RackState;
 
@@ -38,13 +38,12 @@ pub(super) fn check_updates(state: &RackState, updates: &mut [TaskUpdate], uid: 
 
 /// The tasks are those of one submission that the id stands for.
 pub(super) fn check_update(
-    RackState { members, queue, allowances, .. }: &RackState,
+    RackState { queue, allowances, .. }: &RackState,
     (id, task_only): (JobId, bool),
     tasks: &[JobId],
     changes: &[JobChange],
     uid: u32,
 ) -> Result<(), String> {
-    members.view.version.require(sharing::SINCE, "changing a job")?;
     if changes.len() > CHANGES_MAX || encoded_bytes(&changes) > CHANGES_BYTES_MAX {
         return Err("these changes are too many or too long for one request".into());
     }

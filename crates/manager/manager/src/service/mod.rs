@@ -109,7 +109,7 @@ impl Monitor {
                 Ok(Response::View(self.read(|state| (*state.members.view).clone())))
             }
             _ if !status.is_leader => Err(GroupError::NotLeader(status.leader)),
-            _ if ticketing == Ticketing::Wanted && self.read(|state| state.queue.is_strict()) => {
+            _ if ticketing == Ticketing::Wanted => {
                 Ok(Response::Ticket(self.read(|state| state.receipts.new_ticket())))
             }
             Request::View => Err(GroupError::Uncertain),

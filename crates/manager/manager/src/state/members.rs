@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use sk_protocol::domains;
 use sk_protocol::ids::{Epoch, Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::{NodeStatus, Token};
@@ -113,8 +112,7 @@ impl Members {
 
     /// The failure domain that a node has told, if the view should have it and does not.
     pub fn new_domain<'a>(&self, node: NodeName, status: &'a NodeStatus) -> Option<&'a String> {
-        let is_kept =
-            self.view.version >= domains::SINCE && matches!(node.role, Role::Memory | Role::Storage);
+        let is_kept = matches!(node.role, Role::Memory | Role::Storage);
         status.domain.as_ref().filter(|domain| is_kept && !self.view.domains.has(node, domain))
     }
 

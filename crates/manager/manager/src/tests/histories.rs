@@ -240,14 +240,13 @@ impl History {
 
 #[test]
 fn no_series_of_commands_starts_a_job_out_of_turn_or_strands_one() {
-    let empty =
-        [12, 13].map(|version| Rack::new(3, &[12, 12, 12]).at(sk_protocol::version::Version(version)).state);
+    let empty = Rack::new(3, &[12, 12, 12]).state;
     for seed in 0..480 {
         println!("seed {seed}");
         let rack = Rack {
             nodes_are_deaf: true,
             doubts_its_leader: seed % 4 == 0,
-            ..Rack::with_state(empty[usize::from(seed >= 440)].clone())
+            ..Rack::with_state(empty.clone())
         };
         let (submissions, fenced, begun, requeued, ends) = Default::default();
         let mut history =

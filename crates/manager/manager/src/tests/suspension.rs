@@ -3,24 +3,14 @@
 use sk_protocol::job::JobState::{Cancelled, Completed, Completing, NodeFail, Pending, Running, Suspended};
 use sk_protocol::job::Order;
 use sk_protocol::manager::OrderNumber;
-use sk_protocol::version::Version;
 
 use super::attempts::{child_of, on, on_two_nodes, step_of};
 use super::*;
 use crate::state::stored::Cause;
 
 impl Rack {
-    pub(super) fn upgraded(self) -> Self {
-        self.at(Version(13))
-    }
-
-    pub(super) fn at(mut self, version: Version) -> Self {
-        self.apply(Command::RaiseVersion { version, as_of: self.state.members.view.epoch });
-        self
-    }
-
     pub(super) fn doubting(compute: u16) -> Self {
-        Self { doubts_its_leader: true, ..Self::new(compute, &[16, 16, 16]).upgraded() }
+        Self { doubts_its_leader: true, ..Self::new(compute, &[16, 16, 16]) }
     }
 
     fn order_suspension(&mut self, job: JobId) {

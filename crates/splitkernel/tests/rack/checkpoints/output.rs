@@ -1,10 +1,8 @@
 //! A resumed job's output file ends with one whole run, and loses nothing that is another writer's or was synced.
 
 use std::fs;
-use std::process::Command;
 
-use sk_protocol::version::{Version, Versions};
-use sk_testkit::{OtherBuild, Rack, wait_until};
+use sk_testkit::{Rack, wait_until};
 
 use super::{crash_node_of, finish, has_checkpoint};
 use crate::batch::{field, submit};
@@ -214,45 +212,4 @@ fn a_job_that_begins_again_for_a_shared_file_empties_only_the_file_that_is_its_o
     crash_node_of(&rack, &ids[0]);
     ids.iter().for_each(|id| _ = finish(&rack, id));
     assert_eq!(names.map(|it| words(&rack, it)), ["1 2", "1 2", "1 a 2 b 1 2", "1 a 2 b 1 2"]);
-}
-
-fn rack_of_version_13(older: &OtherBuild) -> Rack {
-    let rack = Rack::empty();
-    let mut up = Command::new(older.path());
-    sk_testkit::finish(up.args(["up", "--compute", "1"]).env("SPLITKERNEL_RACK", rack.dir())).succeeded();
-    wait_until("it has the older version", || rack.json("status")["version"] == 13);
-    rack
-}
-
-fn older_build() -> OtherBuild {
-    OtherBuild::speaking(Versions { newest: Version(13), ..Versions::of_this_build() })
-}
-
-#[test]
-fn a_failure_during_an_upgrade_empties_no_shared_output_file() {
-    let older = older_build();
-    let rack = rack_of_version_13(&older);
-    let id = crash_a_job_whose_output_is_shared(&rack, "truncate", "echo 3");
-    let (has_resumed, output) = (finish(&rack, &id).1, words(&rack, "out"));
-    assert!(has_resumed && output.starts_with("1 other 2") && output.ends_with("2 3"), "{output}");
-}
-
-#[test]
-fn a_job_that_appends_to_a_shared_output_file_begins_again_after_a_failure_during_an_upgrade() {
-    let older = older_build();
-    let rack = rack_of_version_13(&older);
-    let id = crash_a_job_whose_output_is_shared(&rack, "append", "echo 3");
-    assert_eq!((finish(&rack, &id).1, &*words(&rack, "out")), (false, "1 other 2 1 2 3"));
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_resume_during_an_upgrade_repeats_no_line_in_a_shared_output_file() {
-        let older = older_build();
-        let rack = rack_of_version_13(&older);
-        finish(&rack, &crash_a_job_whose_output_is_shared(&rack, "truncate", "echo 3"));
-        sk_testkit::must_fail_with("1 other 2 2 3", || assert_eq!(words(&rack, "out"), "1 other 2 3"));
-    }
 }

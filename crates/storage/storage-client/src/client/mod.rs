@@ -69,7 +69,6 @@ impl StorageClient {
         self.ask(NamesRequest::Fence(node)).await.expect("a fence is never refused to a manager");
     }
 
-    /// The rack must be at protocol version 13.
     pub async fn list_checkpoints(&self) -> Result<Vec<CheckpointId>, FileError> {
         let reply = self.ask(NamesRequest::QueryCheckpoints(CheckpointQuery::List)).await?;
         if let NamesReply::Checkpoints(ids) = reply { Ok(ids) } else { Err(FileError::Invalid) }

@@ -26,10 +26,7 @@ impl Session {
     }
 
     async fn administer(&self, change: AdminChange) -> Result<(), FileError> {
-        match self.require_version(Version(14)).await {
-            Err(FileError::Unsupported) => self.ask(NamesRequest::Administer(change)).await.map(drop),
-            _ => self.ask_once_only(|id| NamesRequest::AdministerOnce { id, change }).await.map(drop),
-        }
+        self.ask_once_only(|id| NamesRequest::AdministerOnce { id, change }).await.map(drop)
     }
 
     /// Makes a file and opens it.
@@ -74,12 +71,6 @@ impl Session {
         self.change_then(change, user, hold).await
     }
 
-    /// An older member of the names group could not read these changes.
-    async fn check_supported(&self, change: &Change) -> Result<(), FileError> {
-        let is_new = matches!(change, Change::SetXattr { .. } | Change::CreateUnnamed { .. });
-        if is_new { self.require_version(Version(12)).await } else { Ok(()) }
-    }
-
     /// Calls `finish` while the change still counts as under way.
     async fn change_then<T>(
         &self,
@@ -98,7 +89,6 @@ impl Session {
         if change.new_name() == Some((InodeId::FILES, SNAPSHOTS_NAME.as_bytes())) {
             return Err(FileError::ReadOnly);
         }
-        self.check_supported(&change).await?;
         let may_free_room =
             matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. });
         if may_free_room {

@@ -3,36 +3,14 @@
 use sk_protocol::ids::JobId;
 use sk_protocol::storage::{
     CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, FileError, InodeId, Lock, NamesReply,
-    NamesRequest, TAILS_SINCE,
+    NamesRequest,
 };
-use sk_protocol::version::Version;
 
 use super::{Session, expect_reply};
 
 impl Session {
-    /// Fails with `Unsupported` while a storage node may not know the requests below.
-    pub async fn check_has_checkpoints(&self) -> Result<(), FileError> {
-        self.require_version(Version(13)).await
-    }
-
-    /// Whether every storage node knows [`CheckpointSpec::watches_lock_files`].
-    pub async fn can_watch_lock_files(&self) -> Result<bool, FileError> {
-        match self.require_version(Version(14)).await {
-            Err(FileError::Unsupported) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
-    }
-
     /// It comes after all of this node's earlier changes.
     pub async fn change_checkpoint(&self, change: CheckpointChange) -> Result<(), FileError> {
-        if matches!(
-            change,
-            CheckpointChange::BeginTail { .. }
-                | CheckpointChange::CutTail { .. }
-                | CheckpointChange::RequireCut { .. }
-        ) {
-            self.require_version(TAILS_SINCE).await?;
-        }
         if !matches!(change, CheckpointChange::Void(_)) {
             // A loss is for the jobs that it hits.
             _ = self.flush().await;
@@ -60,17 +38,12 @@ impl Session {
         &self,
         inode: Option<InodeId>,
     ) -> Result<Vec<(CheckpointId, InodeId)>, FileError> {
-        match self.require_version(TAILS_SINCE).await {
-            Err(FileError::Unsupported) => return Ok(Vec::new()),
-            outcome => outcome?,
-        }
         let query = CheckpointQuery::Tails { session: self.id(), inode };
         expect_reply!(self.ask(NamesRequest::QueryCheckpoints(query)).await?, NamesReply::Tails(tails) => tails)
     }
 
     /// The locks that the names group has stored for this session's programs.
     pub async fn own_locks(&self, inode: InodeId) -> Result<Vec<Lock>, FileError> {
-        self.check_has_checkpoints().await?;
         let query = CheckpointQuery::Locks { session: self.id(), inode };
         expect_reply!(self.ask(NamesRequest::QueryCheckpoints(query)).await?, NamesReply::Locks(locks) => locks)
     }

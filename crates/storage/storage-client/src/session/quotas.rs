@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_protocol::storage::{Change, DiskUsage, FileError, Identity, NamesReply, NamesRequest, Query};
-use sk_protocol::version::Version;
 
 use super::{Session, expect_reply};
 
@@ -83,9 +82,8 @@ impl Session {
     /// Says whether the change should be tried again, and waits if so. A silent machine keeps deleted files until its session ends.
     pub(super) async fn wait_for_quota(&self, refused: &mut Refused) -> Result<bool, FileError> {
         let Refused { uid, since, last_orphan, .. } = *refused;
-        if self.require_version(Version(14)).await.is_ok()
-            && let NamesReply::Reclaiming { last_orphan } =
-                self.ask(NamesRequest::WantQuota { uid, last_orphan }).await?
+        if let NamesReply::Reclaiming { last_orphan } =
+            self.ask(NamesRequest::WantQuota { uid, last_orphan }).await?
         {
             (refused.last_orphan, refused.was_reclaiming) = (last_orphan, true);
             tokio::time::sleep(RETRY_AFTER).await;

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sk_protocol::storage::{BLOCK_BYTES, Blocks, ChunkLocation, FileError, NamesReply, Query, blocks_of};
-use sk_protocol::version::Version;
 use tokio::sync::Notify;
 
 use crate::session::expect_reply;
@@ -69,7 +68,6 @@ impl Session {
         loop {
             tokio::time::sleep(LOCATE_PERIOD).await;
             if !chunk.holders.contains(&self.client().likely_leader())
-                && self.require_version(Version(14)).await.is_ok()
                 && let Some(got) = self.client().fetch_through_leader(chunk, blocks.clone()).await
             {
                 return got;

@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use sk_protocol::storage::{
-    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChunkKind, Commit, CommitMode, DataVersion, Extent,
-    FileError, FileTime, INLINE_BYTES_MAX, InodeId,
+    Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChunkKind, Commit, CommitMode, Extent, FileError, FileTime,
+    INLINE_BYTES_MAX, InodeId,
 };
 use sk_protocol::version::Version;
 
@@ -81,7 +81,6 @@ impl Session {
         written_at: FileTime,
         clears_set_id: bool,
     ) -> Result<Attributes, FileError> {
-        let clears_set_id = clears_set_id && self.has_version(Version(14)).await?;
         self.change_naming(chunks, || {
             let chunks = chunks.iter().map(StoredChunk::describe).collect();
             Change::Commit(Commit {
@@ -94,16 +93,6 @@ impl Session {
             })
         })
         .await
-    }
-
-    /// The mode for a commit that must replace just these extents, which the file had at this version or since.
-    pub async fn mode_for_replacing(
-        &self,
-        old: Vec<Extent>,
-        version: DataVersion,
-    ) -> Result<CommitMode, FileError> {
-        let is_known = self.has_version(Version(14)).await?;
-        Ok(if is_known { CommitMode::Replace { old } } else { CommitMode::IfUnchanged(version) })
     }
 
     /// Whether the whole rack speaks this version of the protocol.

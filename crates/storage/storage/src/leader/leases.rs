@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use sk_protocol::storage::{LEASE_TERM, SessionId};
-use sk_protocol::version::Version;
 
 use super::Replica;
 use crate::names::{Command, Names};
@@ -59,10 +58,7 @@ pub async fn run(replica: &Replica, term: u64) {
         for session in replica.group.read_own_term(term, tick).unwrap_or_default() {
             let now = SystemTime::now().into();
             replica.group.read_local(|names| leadership.looks.lock().note_lapse(names, session, now));
-            let is_upgraded = replica.group.read_local(Names::rack_version) >= Version(13);
-            let command =
-                if is_upgraded { Command::FreeLeases { session } } else { Command::EndLeases(session) };
-            _ = replica.group.propose(&command).await;
+            _ = replica.group.propose(&Command::FreeLeases { session }).await;
         }
         _ = tokio::time::timeout(TICK, leadership.session_ended.notified()).await;
     }

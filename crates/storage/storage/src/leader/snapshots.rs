@@ -35,6 +35,5 @@ fn sessions_are_ready(replica: &Replica, names: &Names) -> bool {
     let heard = replica.leadership.heard.lock();
     let is_ready =
         |session| heard.get(&session).is_some_and(|last| last.ready_for_snapshot == names.awaited_snapshot());
-    !names.has_version_14()
-        || names.sessions().all(|(session, holder)| holder.is_storage_node() || is_ready(session))
+    names.sessions().all(|(session, holder)| holder.is_storage_node() || is_ready(session))
 }

@@ -7,7 +7,6 @@ use sk_protocol::storage::{
     Attributes, Contents, FileError, FileTime, Grant, Grants, InodeId, LEASED_XATTR_BYTES_MAX, LeaseMode,
     LeaseScope, LeaseUpdate, Name, SessionId, Step, Want,
 };
-use sk_protocol::version::Version;
 
 use super::credit::InlineRoom;
 use super::{Names, Outcome};
@@ -96,7 +95,7 @@ impl Names {
             has_room: self.takes_steps(),
             users_near_quota: self.users_near_quota(),
             credit_bytes: self.credit_of(session),
-            allows_local_locks: self.rack_version() >= Version(12),
+            allows_local_locks: true,
         }
     }
 

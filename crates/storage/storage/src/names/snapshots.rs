@@ -8,7 +8,6 @@ use sk_protocol::storage::{
     AdminChange, Attributes, DataVersion, FileError, FileKind, FileTime, InodeId, Listing, Name, NamesReply,
     NewInode, Query, SNAPSHOTS_MAX, SNAPSHOTS_NAME, Schedule, SnapshotInfo, is_snapshot_name,
 };
-use sk_protocol::version::Version;
 
 use super::{Names, Outcome};
 
@@ -72,7 +71,7 @@ impl Names {
         ];
         let mut changes = Vec::new();
         for (schedule, count, seconds, pattern) in schedules {
-            if count == 0 || self.rack_version() < Version(13) {
+            if count == 0 {
                 continue;
             }
             let period = now.seconds / seconds;

@@ -8,11 +8,10 @@ use std::time::{Instant, SystemTime};
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    Change, CheckpointQuery, Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall,
+    CheckpointQuery, Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall,
     NamesReply, NamesRequest, NamesResponse, PAGE_ITEMS_MAX, Receipt, Room, SessionHeartbeat, SessionHolder,
     SessionId,
 };
-use sk_protocol::version::Version;
 use sk_protocol::view::new_revocations;
 use sk_transport::Peer;
 use tokio::sync::watch;
@@ -130,12 +129,9 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
     ) {
         replica.leadership.log_entries.fetch_add(1, Ordering::Relaxed);
     }
-    let mut turn = replica.group.read_local(|names| {
-        if !names.has_version_14() {
-            request.changes_mut().into_iter().for_each(Change::drop_fields_of_version_14);
-        }
-        replica.leadership.looks.lock().see(names, &mut request, status.term, now)
-    });
+    let mut turn = replica
+        .group
+        .read_local(|names| replica.leadership.looks.lock().see(names, &mut request, status.term, now));
     turn.wait().await;
     let command = match request {
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
@@ -154,13 +150,6 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
             Command::Revoke { revoked }
         }
         NamesRequest::Fence(node) => Command::Fence(node, now),
-        NamesRequest::Administer(_)
-        | NamesRequest::ChangeCheckpoint(..)
-        | NamesRequest::ForgetCheckpoints(_)
-            if replica.group.read_local(Names::rack_version) < Version(13) =>
-        {
-            return Ok(Err(FileError::Unsupported));
-        }
         NamesRequest::ChangeCheckpoint(id, change) => Command::ChangeCheckpoint(id, change, now),
         NamesRequest::ForgetCheckpoints(ids) => Command::ForgetCheckpoints(ids),
         NamesRequest::Administer(change) => Command::Administer(change, now),
@@ -226,14 +215,6 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::UpdateLeases(id, mut update) => {
             if !update.wants.is_empty() && replica.holder_is_out_of_service(id.session) {
                 update.wants.clear();
-            }
-            if replica.group.read_local(Names::rack_version) < Version(12) {
-                // An older member could not read the entry.
-                update.wants_credit = false;
-                update
-                    .wants
-                    .iter_mut()
-                    .for_each(|want| (want.covers_subdirectories, want.has_entries) = (false, false));
             }
             let wants = update.wants.clone();
             let outcome = replica.group.propose(&Command::UpdateLeases(id, update, now)).await?;
@@ -381,8 +362,7 @@ async fn take_report(replica: &Replica, disk: Disk, report: DiskReport) -> Answe
             return Ok(Ok(NamesReply::Started(id, life)));
         }
         DiskReport::Measured(room) => {
-            let is_spare =
-                group.read_local(Names::has_version_14) && !group.status().voters.contains(&disk.name());
+            let is_spare = !group.status().voters.contains(&disk.name());
             Command::DiskMeasured(disk, Room { is_spare, ..room })
         }
         DiskReport::Failed => Command::DiskFailed(disk),

@@ -18,7 +18,6 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::job::{Exit, JobState, Program, Tasks};
-use sk_protocol::version::Version;
 
 use self::step::{OWN_ERRORS, Step, ThisJob};
 use crate::commands::run;
@@ -155,7 +154,6 @@ fn as_code(exit: Exit) -> Exit {
 /// Runs a step in a job from outside it.
 async fn visit(rack: &Rack, name: JobName, arguments: Arguments) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?.with_timeout();
-    queue.require(Version(13), "--jobid").await?;
     // As under Slurm, an array's id means the task that has it.
     let job = queue.find(name).await?.pop().expect("at least one is found");
     ensure!(

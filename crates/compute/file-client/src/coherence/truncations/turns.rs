@@ -15,7 +15,7 @@ use super::Truncations;
 use crate::Result;
 use crate::callers::system_calls;
 use crate::coherence::resizer::outwait;
-use crate::commit::announcements::{NEXT_TURN, Resize, SAVED_SINCE, TURN, lock_on};
+use crate::commit::announcements::{NEXT_TURN, Resize, TURN, lock_on};
 use crate::inode::Inode;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
@@ -79,16 +79,14 @@ impl Truncations {
     async fn await_other_nodes(&self, turn: &mut Turn, size: u64) -> Result<()> {
         let inode = &turn.inode;
         let present = || inode.state.lock().size();
-        if self.session.has_version(SAVED_SINCE).await? {
-            // Many processes often give a file the same size before they map it, and need not do so one at a time.
-            let mode = if size == present() { LockMode::Shared } else { LockMode::Exclusive };
-            self.lock_turn(inode, mode).await?;
-            turn.mode = mode;
-            if mode == LockMode::Shared && size != present() {
-                self.lock_turn(inode, LockMode::Unlocked).await?;
-                self.lock_turn(inode, LockMode::Exclusive).await?;
-                turn.mode = LockMode::Exclusive;
-            }
+        // Many processes often give a file the same size before they map it, and need not do so one at a time.
+        let mode = if size == present() { LockMode::Shared } else { LockMode::Exclusive };
+        self.lock_turn(inode, mode).await?;
+        turn.mode = mode;
+        if mode == LockMode::Shared && size != present() {
+            self.lock_turn(inode, LockMode::Unlocked).await?;
+            self.lock_turn(inode, LockMode::Exclusive).await?;
+            turn.mode = LockMode::Exclusive;
         }
         Ok(())
     }

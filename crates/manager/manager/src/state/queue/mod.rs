@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
 use sk_protocol::job::{Condition, JobSpec, JobState, Outcome, Timestamp};
-use sk_protocol::manager::{OrderNumber, STRICT_QUEUE_SINCE, Token};
+use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::version::Version;
 
 pub(super) use self::dependencies::Awaited;
@@ -203,7 +203,7 @@ impl Submission {
 impl Queue {
     /// Until then, commands must do what they do on a replica of an older release.
     pub(crate) fn is_strict(&self) -> bool {
-        self.rack_version >= STRICT_QUEUE_SINCE
+        self.rack_version >= Version(14)
     }
 
     pub(super) fn submit(&mut self, now: Timestamp, admitted: Admitted) -> Result<JobId, String> {

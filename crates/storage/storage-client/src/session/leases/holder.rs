@@ -46,7 +46,6 @@ pub struct Holder {
     outdated: Vec<Attributes>,
     should_downgrade: bool,
     has_room: bool,
-    allows_local_locks: bool,
     losses: u64,
 }
 
@@ -194,7 +193,7 @@ impl Holder {
 
     /// Says whether this node may grant any record lock on the file. If so, it must store those that are held before the lease is unused.
     pub fn begin_local_locks(&mut self, inode: InodeId) -> bool {
-        self.allows_local_locks && self.cache.begin_local_locks(inode)
+        self.cache.begin_local_locks(inode)
     }
 
     pub(super) fn note_sent(&mut self, bytes: u64, time: Duration) {
@@ -452,11 +451,11 @@ impl Holder {
         self.wants.drain(..update.wants.len());
         self.wants_served += update.wants.len() as u64;
         self.credit.note_granted(outcome.as_ref().map_or(0, |grants| grants.credit_bytes));
-        let Grants { grants, has_room, allows_local_locks, .. } = match outcome {
+        let Grants { grants, has_room, .. } = match outcome {
             Ok(grants) => grants,
             Err(error) => return Some(self.lose_steps(error)),
         };
-        (self.has_room, self.allows_local_locks) = (has_room, allows_local_locks);
+        self.has_room = has_room;
         self.journal.note_saved(update.steps.len());
         update.steps.iter().for_each(|step| self.cache.note_holders(&step.change));
         update.given_back.iter().for_each(|inode| _ = self.released.remove(inode));

@@ -8,7 +8,6 @@ use sk_protocol::storage::{
     Change, ChunkId, FileError, Grants, INLINE_BYTES_MAX, InodeId, LeaseMode, LeaseUpdate, NamesReply,
     NamesRequest, NewChunk,
 };
-use sk_protocol::version::Version;
 
 use super::credit::SENDING_TIME;
 use super::{Leases, Loss, Result};
@@ -221,11 +220,7 @@ fn chunks_of(update: &mut LeaseUpdate) -> impl Iterator<Item = &mut NewChunk> {
 async fn store_inline_chunks(session: &Session, update: &mut LeaseUpdate) -> HashMap<ChunkId, NewChunk> {
     let client = session.client();
     let chunks = chunks_of(update).filter_map(|chunk| Some((chunk.id, chunk.inline.clone()?))).collect();
-    let copies = if session.require_version(Version(13)).await.is_ok() {
-        client.relay_all(chunks, STORING_TIMEOUT).await
-    } else {
-        client.store_all(chunks, STORING_TIMEOUT).await
-    };
+    let copies = client.relay_all(chunks, STORING_TIMEOUT).await;
     let map = client.map();
     copies
         .iter()
