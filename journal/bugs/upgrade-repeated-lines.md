@@ -12,14 +12,14 @@ A new node voids its checkpoint when the job prints to such a file, so the resum
 **Why it cannot resume.** The checkpoint has one number: the bytes that were counted twice, less those that are not part of the job's one run. A job that was resumed once after 100 bytes, and has the file to itself, gives 100. So does one that was resumed after 120, beside another writer's 20.
 So does one that the old release has resumed a second time, and whose lines it has repeated itself. Copying the output is right only in the first case, and going on without a copy in none.
 
-**Test.** `a_resume_during_an_upgrade_repeats_no_line_in_a_shared_output_file`, which repeats a line on a build without the fix. `upgrade_from_the_last_release.py` demanded a resume after every crash. It now lets that one job begin again, for this reason only, and holds with `HOW=crash SEED=1799514411`.
+**Test.** A test on a rack of version 13, which can no longer run, repeated a line on a build without the fix. `upgrade_from_the_last_release.py` demanded a resume after every crash. It now lets that one job begin again, for this reason only, and holds with `HOW=crash SEED=1799514411`.
 
 **Cost.** Until the rack has version 14, a job that shares its output file, or that an old node has resumed before, can begin again after a crash.
 
 ## The fix erased other tasks' output
 
 An independent test of the fix, by a model, found that a job with `--open-mode=truncate` emptied its shared file as it began again, and with it another task's synced result. Such a job now resumes, as under 547c64a2. The fix above stays for the modes that keep the file.
-`a_failure_during_an_upgrade_empties_no_shared_output_file` guards that. `failure_during_an_upgrade_empties_a_shared_output_file.py` shows it with the last release's binary, and failed before.
+A test on a rack of version 13 guarded that. `failure_during_an_upgrade_empties_a_shared_output_file.py` shows it with the last release's binary, and failed before.
 
 ## What remains
 
