@@ -10,7 +10,8 @@
 
 **Test.** `down_spares_a_suspended_job_though_the_settings_cannot_be_read`, whose script lost the job before.
 
-**What remains.** If the managers do not answer, `down` still goes ahead. `down_spares_a_suspended_job_though_most_managers_are_down` is expected to fail.
-Asking for `--force` there too would break each script that stops a rack without a quorum, and was not tried.
+**Managers that do not answer.** `down` went ahead then too, and also if no manager ran. It now asks the memory nodes, which hold every suspended job's pages, and goes ahead only if each that runs says that it has none.
+Always asking for `--force` would have broken every script that stops an idle rack without a quorum. Asking a lone manager would miss a suspension that it had not heard of.
+The test is `down_spares_a_suspended_job_though_the_managers_do_not_answer`.
 
-**Cost.** Stopping a running rack whose settings are broken takes `--force`.
+**Cost.** Stopping a running rack whose settings are broken takes `--force`. So does stopping one without a quorum while a running job has pages on the memory nodes.

@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use sk_membership::ManagerClient;
+use anyhow::{Result, bail, ensure};
+use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
-use sk_protocol::job::JobState;
+use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::manager::JobFilter;
+use sk_protocol::memory::{Answer, MemoryRpc, Query};
 use sk_storage_client::StorageClient;
+use sk_transport::Endpoint;
 
 use crate::host::Host;
 use crate::rack::{Rack, observer};
 
 /// The storage nodes may have no leader, and the rack must stop all the same.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(2);
+const MEMORY_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -28,9 +31,9 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     }
     let host = Host::lock(rack)?;
     let connection = rack.connect();
-    if !arguments.force && host.runs_any(Role::Memory)? && host.runs_any(Role::Manager)? {
+    if !arguments.force && host.runs_any(Role::Memory)? {
         match &connection {
-            Ok((config, endpoint)) => refuse_if_jobs_are_suspended(&observer(config, endpoint)).await?,
+            Ok((config, endpoint)) => refuse_if_jobs_may_be_lost(&host, config, endpoint).await?,
             Err(error) => bail!(
                 "cannot tell whether jobs are suspended, which would be lost; mend this, or run \
                  `splitkernel down --force`: {error:#}"
@@ -53,10 +56,27 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     host.stop_all()
 }
 
-/// A rack whose managers do not answer must be able to stop too.
-async fn refuse_if_jobs_are_suspended(manager: &ManagerClient) -> Result<()> {
-    let jobs =
-        manager.jobs(JobFilter { active_only: true, ..JobFilter::default() }).await.unwrap_or_default();
+/// A rack whose managers do not answer must be able to stop too, so then its memory nodes are asked.
+async fn refuse_if_jobs_may_be_lost(host: &Host<'_>, config: &RackConfig, endpoint: &Endpoint) -> Result<()> {
+    let active = JobFilter { active_only: true, ..JobFilter::default() };
+    if host.runs_any(Role::Manager)?
+        && let Ok(jobs) = observer(config, endpoint).jobs(active).await
+    {
+        return refuse_if_any_is_suspended(&jobs);
+    }
+    for (name, node) in config.nodes_of(Role::Memory).filter(|(name, _)| host.is_running(&name.to_string())) {
+        let answer =
+            endpoint.client::<MemoryRpc>(name, &node.address).call(Query::FindAny, MEMORY_NODE_TIMEOUT).await;
+        ensure!(
+            matches!(answer, Ok(Ok(Answer::IsKept(false)))) || !host.is_running(&name.to_string()),
+            "the managers do not answer, and {name} may hold a suspended job, which would be lost; start them with \
+             `splitkernel up`, or run `splitkernel down --force`"
+        );
+    }
+    Ok(())
+}
+
+fn refuse_if_any_is_suspended(jobs: &[JobInfo]) -> Result<()> {
     let mut suspended = jobs.iter().filter(|job| job.state == JobState::Suspended && job.step_of.is_none());
     let Some(first) = suspended.next() else { return Ok(()) };
     let others = match suspended.count() {

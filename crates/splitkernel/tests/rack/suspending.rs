@@ -124,6 +124,27 @@ fn a_suspended_job_leaves_nothing_on_its_node_and_resumes_on_any() {
 }
 
 #[test]
+fn down_spares_a_suspended_job_though_the_managers_do_not_answer() {
+    let rack = Rack::up("--compute 1");
+    // The first stays on its node for its lock, and the second leaves it.
+    for lock in ["exec 9>/rack/lock; flock 9;", ""] {
+        let id = submit(&rack, "", &format!("{lock} echo ready; sleep 1000"));
+        wait_until("it has begun", || log(&rack, &id) == "ready\n");
+        rack.cli(&format!("suspend {id}")).succeeded();
+        for managers in [&["manager-0", "manager-1"][..], &["manager-2"]] {
+            managers.iter().for_each(|node| rack.kill(node));
+            assert!(rack.cli("down").refusal().contains("may hold a suspended job"));
+        }
+        rack.cli("up").succeeded();
+        assert_eq!(field(&rack, &id, "state"), "SUSPENDED");
+        rack.cli(&format!("cancel {id}")).succeeded();
+        wait_until("it has ended", || field(&rack, &id, "state") == "CANCELLED");
+    }
+    ["manager-0", "manager-1"].iter().for_each(|node| rack.kill(node));
+    wait_until("the rack stops once its memory is freed", || rack.cli("down").status.success());
+}
+
+#[test]
 fn a_suspended_job_fails_with_the_reason_after_the_whole_rack_has_restarted() {
     let rack = Rack::up("--compute 1");
     let id = start_holder(&rack, "");
@@ -194,18 +215,6 @@ fn a_pipeline_that_is_suspended_again_and_again_gives_its_native_output() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    fn down_spares_a_suspended_job_though_most_managers_are_down() {
-        let rack = Rack::up("--compute 1");
-        let id = start_holder(&rack, "");
-        rack.cli(&format!("suspend {id}")).succeeded();
-        let leader = rack.json("status")["leader"].as_str().unwrap().to_owned();
-        let other = if leader == "manager-0" { "manager-1" } else { "manager-0" };
-        [&*leader, other].iter().for_each(|node| rack.kill(node));
-        let has_stopped = rack.cli("down").status.success();
-        sk_testkit::must_fail_with("the rack has stopped", || assert!(!has_stopped, "the rack has stopped"));
-    }
 
     #[test]
     fn a_resumed_job_never_gets_the_folder_that_has_replaced_a_removed_mount() {

@@ -31,6 +31,8 @@ pub enum Query {
     Peek { job: JobKey, space: SpaceId, region: u64 },
     /// From a manager: whether this group has a part of a suspended job's checkpoint. Answered with `IsKept`.
     FindPinned { job: JobKey, group: GroupId },
+    /// From the administrator: whether the node has anything of any job. Answered with `IsKept`.
+    FindAny,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Answers other memory nodes that repair, compute nodes that got a bad page, and `inspect`.
+//! Answers other memory nodes that repair, compute nodes that got a bad page, `inspect` and `down`.
 
 use std::sync::Arc;
 
@@ -36,6 +36,9 @@ fn answer(monitor: &Monitor, peer: &Peer, query: Query) -> Result<Answer, String
         (Peer::Node(name), Query::FindPinned { job, group }) if name.role == Role::Manager => {
             check_holds(monitor, group)?;
             Ok(Answer::IsKept(monitor.store.shards(group).contains_key(&job)))
+        }
+        (Peer::Admin, Query::FindAny) => {
+            Ok(Answer::IsKept(monitor.store.groups().any(|group| !monitor.store.shards(group).is_empty())))
         }
         _ => Err(format!("{peer} may not ask that of a memory node")),
     }
