@@ -269,7 +269,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [lock-folder-was-set-aside](bugs/lock-folder-was-set-aside.md): a resumed job shared a lock that another had taken over
 - [renamed-file-looks-deleted](bugs/renamed-file-looks-deleted.md): `/proc` calls an open file deleted once another machine has renamed it (open)
 - [wait-kept-an-earlier-code](bugs/wait-kept-an-earlier-code.md): `sbatch --wait` failed for a task that had since succeeded
-- [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): open: `-w a,b`, `--exclusive` and a hold of a stopped `srun`.
+- [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): `-w a,b`, `--exclusive` and `-N 2-4` were settled at submission, and a stopped `srun` used its owner's hold.
+- [slurms-defaults-were-guessed](bugs/slurms-defaults-were-guessed.md): variables, `sacct`'s fields, the wait before `SIGKILL` and contradicting options differed from Slurm's.
+- [advised-cache-was-refused](bugs/advised-cache-was-refused.md): a job was advised more cache than any node has.
 - [each-step-is-a-job](bugs/each-step-is-a-job.md): open: on another node, steps share no `/tmp`, memory or cache.
 - [move-switched-an-images-folder](bugs/move-switched-an-images-folder.md): after a move, a job saw a new `/app` of its image, and could write to the old one
 - [move-switched-a-mounted-folder](bugs/move-switched-a-mounted-folder.md): after a move, a job saw the folder that had replaced one of `[mounts]`
@@ -277,7 +279,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old-node-made-a-listener-ipv6-only](bugs/old-node-made-a-listener-ipv6-only.md): during an upgrade, a resumed job refused IPv4 connections
 - [step-got-a-replaced-image](bugs/step-got-a-replaced-image.md): a step ran in two container images.
 - [suspension-closed-an-output-fifo](bugs/suspension-closed-an-output-fifo.md): a suspension closed the FIFO that a job printed to
-- [down-passes-over-unreadable-settings](bugs/down-passes-over-unreadable-settings.md): `down` lost suspended jobs if `rack.toml` had a typo
+- [down-passes-over-unreadable-settings](bugs/down-passes-over-unreadable-settings.md): `down` lost suspended jobs if `rack.toml` had a typo, or the managers did not answer
 - [upgrade-repeated-lines](bugs/upgrade-repeated-lines.md): a job that crashed twice during an upgrade completed with two lines repeated.
 - [dashboard-missed-a-requeued-task](bugs/dashboard-missed-a-requeued-task.md): a task that was requeued and completed within a second stayed `FAILED` on the page.
 - [other-nodes-lost-the-scripts-home](bugs/other-nodes-lost-the-scripts-home.md): tasks on other nodes got another `HOME` and no `TMPDIR`.

@@ -6,6 +6,7 @@ use sk_protocol::compute::LiveJob;
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Timestamp};
 use sk_protocol::manager::JobFilter;
+use sk_protocol::view::RackView;
 
 use crate::job::Queue;
 use crate::job::summary::{self, Advice};
@@ -60,7 +61,7 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub fn of(job: &JobInfo) -> Self {
+    pub fn of(job: &JobInfo, rack: &RackView) -> Self {
         let (exit_code, signal) = match job.exit_of_process() {
             Some(Exit::Code(code)) => (Some(code), None),
             Some(Exit::Signal(signal)) => (None, Some(signal)),
@@ -88,7 +89,7 @@ impl Listing {
             started: job.started,
             ended: job.ended,
             report: job.report.clone(),
-            advice: Advice::of(job),
+            advice: Advice::of(job, rack),
             live: None,
         }
     }
@@ -110,17 +111,19 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         let filter = JobFilter { active_only: arguments.active, ..JobFilter::default() };
         jobs = queue.while_rack_is_up(queue.manager.jobs(filter)).await??;
     }
+    let view = queue.while_rack_is_up(queue.manager.view()).await??;
     let live = if arguments.jobs.is_empty() { Default::default() } else { queue.live_figures(&jobs).await };
     if arguments.json {
-        let listing = |job: &JobInfo| Listing { live: live.get(&job.attempt).cloned(), ..Listing::of(job) };
+        let listing =
+            |job: &JobInfo| Listing { live: live.get(&job.attempt).cloned(), ..Listing::of(job, &view) };
         output::print_json(&jobs.iter().map(listing).collect::<Vec<_>>())
     } else if arguments.jobs.is_empty() {
         let header = ["JOBID", "NAME", "UID", "STATE", "TIME", "CPUS", "MEM", "NODE", "REASON"];
         output::print_table(header, jobs.iter().map(row))
     } else {
         let describe = |job: &JobInfo| match live.get(&job.attempt) {
-            Some(live) => summary::describe_live(job, live),
-            None => summary::describe(job),
+            Some(live) => summary::describe_live(job, &view, live),
+            None => summary::describe(job, &view),
         };
         output::print_lines(jobs.iter().map(describe))
     }

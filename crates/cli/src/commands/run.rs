@@ -139,18 +139,31 @@ async fn cancel_and_die(queue: &Queue, job: JobId, signal: i32) -> ! {
 
 /// The manager cancels a queued job whose command is silent, unless it is held.
 async fn hold_during(queue: &Queue, job: &JobInfo, stop: impl FnOnce()) {
-    if job.queueing.held_by.is_some() {
-        return stop();
-    }
-    let hold = |by| queue.manager.update(job.attempt.job, true, vec![JobChange::Hold(by)]);
-    let mut held = std::pin::pin!(hold(Some(HeldBy::Owner)));
-    let is_answered = tokio::time::timeout(EXIT_TIMEOUT, &mut held).await.is_ok();
+    let hold = async |is_held: bool, has_own_hold: bool| {
+        let change = match has_own_hold {
+            true => JobChange::CommandStopped(is_held),
+            // Until the rack has been upgraded, the owner's hold has to serve, unless it is in use.
+            false if job.queueing.held_by.is_none() => JobChange::Hold(is_held.then_some(HeldBy::Owner)),
+            false => return,
+        };
+        _ = queue.manager.update(job.attempt.job, true, vec![change]).await;
+    };
+    let held = async {
+        let has_own_hold = queue.manager.view().await.ok()?.version >= JobChange::COMMAND_STOPPED_SINCE;
+        hold(true, has_own_hold).await;
+        Some(has_own_hold)
+    };
+    let mut held = std::pin::pin!(held);
+    let answer = tokio::time::timeout(EXIT_TIMEOUT, &mut held).await;
     stop();
     // The release must not overtake the hold.
-    if !is_answered {
-        _ = queue.while_rack_is_up(held).await;
+    let answer = match answer {
+        Ok(answer) => answer,
+        Err(_) => queue.while_rack_is_up(held).await.ok().flatten(),
+    };
+    if let Some(has_own_hold) = answer {
+        _ = queue.while_rack_is_up(hold(false, has_own_hold)).await;
     }
-    _ = queue.while_rack_is_up(hold(None)).await;
 }
 
 async fn wait_for_node(queue: &Queue, mut job: JobInfo, signals: &mut Signals) -> Result<JobInfo> {

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use sk_protocol::checkpoints::Schedule;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, OpenMode};
+use sk_protocol::job::{Array, Batch, Exit, JobInfo, JobSpec, OpenMode, OptionalVariable};
 
 use super::wait;
 use crate::job::environment::{self, StreamOptions};
@@ -180,6 +180,10 @@ impl Arguments {
         // A batch job outlives its caller, whose `nohup` or `&` means nothing to it.
         program.ignored_signals = 0;
         self.streams.export(&mut program);
+        program.omitted = environment::omitted_variables(&self.options);
+        if self.tasks.ntasks.or(self.tasks.ntasks_per_node).is_none() {
+            program.omitted.push(OptionalVariable::Ntasks);
+        }
         if script.is_some() {
             environment::describe_submission(&mut program, paths, &self.options, &self.tasks, &self.streams);
         }
@@ -193,6 +197,10 @@ impl Arguments {
         // In `/tmp` instead, these would vanish.
         program.directory_is_required |= output.iter().chain(&error).any(|path| path.is_relative());
         let requeue = self.requeue || (dialect == Dialect::Sbatch && !self.no_requeue);
+        if self.private_network || self.checkpoint_every.is_some_and(|seconds| seconds > 0) {
+            // Both need the job to stay on one node.
+            spec.sizing.more_nodes.clear();
+        }
         if self.private_network {
             anyhow::ensure!(spec.nodes() == 1, "a job on several nodes cannot have a private network");
         }
@@ -246,7 +254,7 @@ impl Arguments {
 
 /// Reads the command line again, with the script's options and the environment's before its own.
 fn with_directives(script: &Script) -> Result<Arguments> {
-    let mut words = script.directives()?;
+    let words = script.directives()?;
     let has_directives = !words.is_empty();
     let own: Arguments = option_variables::parse(words.clone()).context("in the script's #SBATCH lines")?;
     if let Some(word) = own.command.first().or(own.wrap.as_ref()) {
@@ -257,8 +265,8 @@ fn with_directives(script: &Script) -> Result<Arguments> {
             "warning: `{line}` is ignored, as it is indented or comes after the script's first command"
         ));
     }
-    words.extend(option_variables::SBATCH.words());
-    let arguments: Arguments = option_variables::parse_command_line_after(words)?;
+    let arguments: Arguments =
+        option_variables::parse_command_line_after(&words, option_variables::SBATCH.words())?;
     if let Some(line) = script.foreign_directive().filter(|_| !arguments.ignore_pbs) {
         // A script that is written for several systems says the same in its #SBATCH lines.
         ensure!(
@@ -273,9 +281,10 @@ fn with_directives(script: &Script) -> Result<Arguments> {
 async fn wait_for(queue: &Queue, id: JobId, report: Option<&Path>, dialect: Dialect) -> Result<ExitCode> {
     // A task that is requeued after its end is told of again.
     let mut codes = HashMap::new();
+    let view = queue.while_rack_is_up(queue.manager.view()).await??;
     let tell = |job: &JobInfo| {
         if dialect == Dialect::Submit {
-            eprintln!("{}", summary::describe(job));
+            eprintln!("{}", summary::describe(job, &view));
         } else {
             codes.insert(job.attempt.job, if let Some(Exit::Code(code)) = job.exit { code as u8 } else { 0 });
         }

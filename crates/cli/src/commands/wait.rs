@@ -27,18 +27,19 @@ pub struct Arguments {
 }
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
+    let queue = Queue::connect(rack)?;
+    let view = queue.while_rack_is_up(queue.manager.view()).await??;
     let mut listings = Vec::new();
     let tell = |job: &JobInfo| {
         if !arguments.json {
-            return output::print(summary::describe(job));
+            return output::print(summary::describe(job, &view));
         }
         if job.attempt.attempt > 0 {
             listings.retain(|&(id, _)| id != job.attempt.job);
         }
-        listings.push((job.attempt.job, Listing::of(job)));
+        listings.push((job.attempt.job, Listing::of(job, &view)));
         Ok(())
     };
-    let queue = Queue::connect(rack)?;
     let code = for_jobs(&queue, &arguments.jobs, arguments.report.as_deref(), tell).await?;
     if arguments.json {
         output::print_json(&Vec::from_iter(listings.iter().map(|(_, listing)| listing)))?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
-use sk_protocol::job::Program;
+use sk_protocol::job::{OptionalVariable, Program};
 
 use super::paths::{FILES_VARIABLE, Paths};
 use super::{JobOptions, TaskOptions};
@@ -97,6 +97,12 @@ fn split_outside_quotes(list: &str) -> Vec<&str> {
             QUOTES.iter().find_map(|&quote| item.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(item);
     }
     items
+}
+
+/// Those that Slurm would give neither a script nor a task.
+pub fn omitted_variables(options: &JobOptions) -> Vec<OptionalVariable> {
+    let cpus = options.cpus.is_none().then_some(OptionalVariable::CpusPerTask);
+    cpus.into_iter().chain(options.mem_per_cpu.map(|_| OptionalVariable::MemPerNode)).collect()
 }
 
 /// The compute node sets the variables that describe the job itself.

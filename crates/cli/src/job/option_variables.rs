@@ -7,7 +7,8 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
-use clap::Parser;
+use clap::error::ErrorKind;
+use clap::{Arg, CommandFactory, FromArgMatches, Parser};
 
 /// Pairs such as `VARIABLE:option=`, parted by spaces. An option with no `=` takes no value, and later pairs win.
 /// Variables whose options would only be ignored are left out.
@@ -22,7 +23,7 @@ pub const SBATCH: OptionVariables = OptionVariables(
      SBATCH_MEM_PER_GPU:mem-per-gpu= SBATCH_MEM_PER_NODE:mem= SBATCH_OPEN_MODE:open-mode= SBATCH_OUTPUT:output= \
      SBATCH_OVERCOMMIT:overcommit SBATCH_PARTITION:partition= SBATCH_REQUEUE:requeue SBATCH_NO_REQUEUE:no-requeue \
      SBATCH_RUNTIME:runtime= SBATCH_SIGNAL:signal= SBATCH_THREADS_PER_CORE:threads-per-core= SBATCH_TIMELIMIT:time= \
-     SBATCH_TRES_PER_TASK:tres-per-task= SBATCH_QOS:qos= SBATCH_WAIT:wait SBATCH_BURST_BUFFER:bb= \
+     SBATCH_TRES_PER_TASK:tres-per-task= SBATCH_QOS:qos= SBATCH_USE_MIN_NODES:use-min-nodes SBATCH_WAIT:wait SBATCH_BURST_BUFFER:bb= \
      SBATCH_CONTAINER_ID:container-id= SBATCH_GPU_BIND:gpu-bind= SBATCH_GPU_FREQ:gpu-freq= SBATCH_GRES_FLAGS:gres-flags= \
      SBATCH_NETWORK:network= SBATCH_THREAD_SPEC:thread-spec= SBATCH_TRES_BIND:tres-bind=",
 );
@@ -30,8 +31,8 @@ pub const SBATCH: OptionVariables = OptionVariables(
 /// For every `srun`, inside a job or not.
 pub const SRUN: OptionVariables = OptionVariables(
     "SLURM_CPU_BIND:cpu-bind= SLURM_EPILOG:epilog= SLURM_EXACT:exact SLURM_EXPORT_ENV:export= \
-     SRUN_EXPORT_ENV:export= SLURM_KILL_BAD_EXIT:kill-on-bad-exit SLURM_LABELIO:label SLURM_OVERCOMMIT:overlap \
-     SLURM_OVERLAP:overlap SLURM_PROLOG:prolog= SLURM_REMOTE_CWD:chdir= SLURM_TASK_EPILOG:task-epilog= \
+     SRUN_EXPORT_ENV:export= SLURM_KILL_BAD_EXIT:kill-on-bad-exit SLURM_LABELIO:label SLURM_OVERCOMMIT:overcommit \
+     SLURM_OVERLAP:overcommit SLURM_PROLOG:prolog= SLURM_REMOTE_CWD:chdir= SLURM_TASK_EPILOG:task-epilog= \
      SLURM_TASK_PROLOG:task-prolog= SLURM_TIMELIMIT:time= SLURM_UNBUFFEREDIO:unbuffered SLURM_WAIT:wait= \
      SRUN_CONTAINER:container= SRUN_CPUS_PER_TASK:cpus-per-task= SRUN_ERROR:error= SRUN_INPUT:input= \
      SRUN_OUTPUT:output= SLURM_OPEN_MODE:open-mode= SLURM_MPI_TYPE:mpi= SLURM_DISTRIBUTION:distribution= \
@@ -49,7 +50,7 @@ pub const SRUN_FOR_A_NEW_JOB: OptionVariables = OptionVariables(
      SLURM_QOS:qos= SLURM_SIGNAL:signal= SLURM_BURST_BUFFER:bb= SLURM_CORE_SPEC:core-spec= \
      SLURM_CPUS_PER_GPU:cpus-per-gpu= SLURM_GPU_BIND:gpu-bind= SLURM_GPU_FREQ:gpu-freq= SLURM_GRES_FLAGS:gres-flags= \
      SLURM_MEM_PER_GPU:mem-per-gpu= SLURM_NTASKS_PER_GPU:ntasks-per-gpu= SLURM_THREAD_SPEC:thread-spec= \
-     SLURM_TRES_BIND:tres-bind= SLURM_TRES_PER_TASK:tres-per-task=",
+     SLURM_TRES_BIND:tres-bind= SLURM_TRES_PER_TASK:tres-per-task= SLURM_USE_MIN_NODES:use-min-nodes",
 );
 
 pub const SCANCEL: OptionVariables = OptionVariables(
@@ -89,6 +90,13 @@ fn turns_on(value: &str) -> bool {
 
 /// Parses `words` as the options of one of Slurm's commands.
 pub fn parse<A: clap::Args>(words: impl IntoIterator<Item = OsString>) -> Result<A> {
+    try_parse(words, |option| option).map_err(complaint)
+}
+
+fn try_parse<A: clap::Args>(
+    words: impl IntoIterator<Item = OsString>,
+    adapt: fn(Arg) -> Arg,
+) -> Result<A, clap::Error> {
     #[derive(Parser)]
     #[command(no_binary_name = true, mut_args = super::syntax::with_slurms_sizes)]
     struct Alone<A: clap::Args> {
@@ -97,12 +105,16 @@ pub fn parse<A: clap::Args>(words: impl IntoIterator<Item = OsString>) -> Result
         #[arg(long)]
         rack: Option<PathBuf>,
     }
-    let parsed = Alone::<A>::try_parse_from(words);
-    parsed.map(|alone| alone.arguments).map_err(|error| anyhow!(crate::complaint_of(&error)))
+    let matches = Alone::<A>::command().mut_args(adapt).try_get_matches_from(words)?;
+    Alone::<A>::from_arg_matches(&matches).map(|alone| alone.arguments)
 }
 
-/// Parses the running command's own words again, after `defaults`, which they override.
-pub fn parse_command_line_after<A: clap::Args>(defaults: Vec<OsString>) -> Result<A> {
+fn complaint(error: clap::Error) -> anyhow::Error {
+    anyhow!(crate::complaint_of(&error))
+}
+
+/// Parses the running command's own words again, after those of its script and its variables, which they override.
+pub fn parse_command_line_after<A: clap::Args>(script: &[OsString], variables: Vec<OsString>) -> Result<A> {
     let mut given = crate::command_line().into_iter().skip(1);
     // Only `--rack DIR` and `--rack=DIR` can precede the command's name.
     while let Some(word) = given.next().filter(|word| word.as_encoded_bytes().starts_with(b"-")) {
@@ -110,7 +122,29 @@ pub fn parse_command_line_after<A: clap::Args>(defaults: Vec<OsString>) -> Resul
             given.next();
         }
     }
-    parse(defaults.into_iter().chain(given))
+    parse_layers(script, variables, &Vec::from_iter(given))
+}
+
+/// Options that contradict each other are refused. But as under Slurm, a variable yields to an option that is written out.
+fn parse_layers<A: clap::Args>(
+    script: &[OsString],
+    mut variables: Vec<OsString>,
+    given: &[OsString],
+) -> Result<A> {
+    let contradiction = |first: &[OsString], second: &[OsString]| {
+        let parsed = try_parse::<A>([first, second].concat(), |option| option);
+        parsed.err().filter(|error| error.kind() == ErrorKind::ArgumentConflict)
+    };
+    variables.retain(|word| {
+        let word = std::slice::from_ref(word);
+        contradiction(script, word).or_else(|| contradiction(word, given)).is_none()
+    });
+    if let Some(error) = contradiction(&variables, &[]) {
+        return Err(complaint(error));
+    }
+    // The command line may give a job's memory in another way than its script does.
+    let replacing_memory = |it: Arg| if it.get_id() == "mem" { it.overrides_with("mem_per_cpu") } else { it };
+    try_parse([script, &variables, given].concat(), replacing_memory).map_err(complaint)
 }
 
 #[cfg(test)]

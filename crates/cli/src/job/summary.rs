@@ -7,8 +7,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use sk_protocol::compute::LiveJob;
+use sk_protocol::ids::Role;
 use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources, Timestamp};
 use sk_protocol::size::{ByteSize, MIB};
+use sk_protocol::view::RackView;
 
 use super::syntax::JobName;
 use crate::output::harmless;
@@ -19,11 +21,18 @@ const SMALLEST_ADVICE_BYTES: u64 = 32 * MIB;
 pub struct Advice {
     pub mem: ByteSize,
     pub cache: ByteSize,
+    /// What it should have, if no compute node that it may use has so much.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub needed_cache: Option<ByteSize>,
 }
 
 impl Advice {
-    pub fn of(job: &JobInfo) -> Option<Self> {
-        Some(Self::after(job.state, &job.resources, job.report.as_ref()?))
+    pub fn of(job: &JobInfo, rack: &RackView) -> Option<Self> {
+        let advice = Self::after(job.state, &job.resources, job.report.as_ref()?);
+        Some(match largest_cache_for(&job.resources, rack).filter(|&most| most < advice.cache) {
+            Some(cache) => Self { cache, needed_cache: Some(advice.cache), ..advice },
+            None => advice,
+        })
     }
 
     fn after(state: JobState, asked: &Resources, report: &JobReport) -> Self {
@@ -34,8 +43,16 @@ impl Advice {
             report.peak_memory_bytes * 5 / 4
         };
         let cache = report.needed_cache_bytes().max(SMALLEST_ADVICE_BYTES);
-        Self { mem: round_up(needed), cache: ByteSize(cache.next_multiple_of(MIB)) }
+        Self { mem: round_up(needed), cache: ByteSize(cache.next_multiple_of(MIB)), needed_cache: None }
     }
+}
+
+/// The largest `--cache` with which such a job would be accepted, in whole megabytes.
+fn largest_cache_for(job: &Resources, rack: &RackView) -> Option<ByteSize> {
+    let nodes =
+        rack.members.iter().filter(|(name, _)| name.role == Role::Compute && job.may_begin_on(**name));
+    let caches = nodes.filter(|(_, node)| node.cpus >= job.cpus).map(|(_, node)| node.capacity_bytes);
+    caches.max().map(|bytes| ByteSize(bytes / MIB * MIB))
 }
 
 /// To a size that prints exactly, and is at most a quarter larger.
@@ -76,12 +93,23 @@ pub fn explanation(job: &JobInfo) -> Option<String> {
     })
 }
 
-pub fn describe(job: &JobInfo) -> String {
+pub fn describe(job: &JobInfo, rack: &RackView) -> String {
     let headline = format!("job {} ({}) {}", JobName::of(job), harmless(&job.name), verdict(job));
-    let Some((report, advice)) = job.report.as_ref().zip(Advice::of(job)) else { return headline };
-    let why = match report.had_enough_cache() {
-        true => "with which it waited little for pages; a run with less would show whether less is enough",
-        false => "the least with which paging should cost it under 20%",
+    let Some((report, advice)) = job.report.as_ref().zip(Advice::of(job, rack)) else { return headline };
+    let why = match (advice.needed_cache, report.had_enough_cache()) {
+        (Some(needed), false) => {
+            let at_most = report.miss_curve.iter().rfind(|point| point.cache_bytes <= advice.cache.0);
+            &format!(
+                "the most that a compute node has; paging would delay it by about {:.1} s, and cost under 20% only with {}M",
+                at_most.map_or(report.delay_seconds, |point| point.delay_seconds),
+                needed.0 / MIB
+            )
+        }
+        (Some(_), true) => "the most that a compute node has",
+        (None, true) => {
+            "with which it waited little for pages; a run with less would show whether less is enough"
+        }
+        (None, false) => "the least with which paging should cost it under 20%",
     };
     format!(
         "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  \
@@ -100,12 +128,16 @@ pub fn describe(job: &JobInfo) -> String {
 }
 
 /// For a job that runs, with what its node has just told.
-pub fn describe_live(job: &JobInfo, LiveJob { used_bytes, cached_bytes, report, .. }: &LiveJob) -> String {
+pub fn describe_live(
+    job: &JobInfo,
+    rack: &RackView,
+    LiveJob { used_bytes, cached_bytes, report, .. }: &LiveJob,
+) -> String {
     format!(
         "{}\n  has run for {:.1} s, and its threads together have stalled on faults for {:.1} s\n  \
          paging has delayed it by {:.1} s, and it has waited for files for {:.1} s\n  \
          memory {} of {} (peak {}), cache {}{}",
-        describe(job),
+        describe(job, rack),
         report.wall_seconds,
         report.stall_seconds,
         report.delay_seconds,
@@ -168,7 +200,7 @@ mod tests {
             miss_curve: (0..=12).map(point).collect(),
             ..JobReport::default()
         };
-        let Advice { mem, cache } = Advice::after(state, &asked, &report);
+        let Advice { mem, cache, .. } = Advice::after(state, &asked, &report);
         format!("{mem} {cache}")
     }
 

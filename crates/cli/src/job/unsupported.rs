@@ -42,7 +42,7 @@ const OF_BOTH_COMMANDS: Table = &[
     (
         Warn("the rack chooses where tasks run"),
         "hint= threads-per-core= ntasks-per-core= ntasks-per-socket= cores-per-socket= sockets-per-node= \
-         distribution/m= mem-bind= prefer= contiguous spread-job use-min-nodes segment= spread-segments \
+         distribution/m= mem-bind= prefer= contiguous spread-job segment= spread-segments \
          consolidate-segments",
     ),
     (Warn("the rack keeps no such accounts"), "wckey= profile= acctg-freq= extra= kv="),

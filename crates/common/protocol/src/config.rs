@@ -27,7 +27,7 @@ pub struct RackConfig {
     pub silence_ms: u64,
     /// How long a job waits for copies that are out of reach but may be alive.
     pub grace_seconds: u64,
-    /// How long a job that was cancelled or ran out of time has between `SIGTERM` and `SIGKILL`.
+    /// How long a job that was cancelled or ran out of time has between `SIGTERM` and `SIGKILL`, as Slurm's `KillWait`.
     pub kill_wait_seconds: u64,
     /// The most that a memory node copies from others each second, to repair or rebalance.
     pub repair_rate: ByteSize,
@@ -69,7 +69,7 @@ impl Default for RackConfig {
             trusted_network: false,
             silence_ms: 1000,
             grace_seconds: 30,
-            kill_wait_seconds: 10,
+            kill_wait_seconds: 30,
             repair_rate: ByteSize(768 * MIB),
             spill: None,
             compress: true,

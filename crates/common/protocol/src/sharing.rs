@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::JobId;
 use crate::size::ByteSize;
 use crate::timestamp::Timestamp;
+use crate::version::Version;
 
 /// Slurm's quality of service. Jobs start in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,6 +77,8 @@ pub enum JobChange {
     /// Puts the job before the others of its user's.
     Top,
     TimeLimitSeconds(Option<u64>),
+    /// Whether the `run` or `srun` that waits for the job is stopped, as by Ctrl-Z. This holds the job apart from `Hold`.
+    CommandStopped(bool),
     // The rest are the same for all the tasks of an array.
     ArrayLimit(Option<u32>),
     Name(String),
@@ -83,6 +86,8 @@ pub enum JobChange {
 }
 
 impl JobChange {
+    pub const COMMAND_STOPPED_SINCE: Version = Version(15);
+
     pub fn is_for_whole_array(&self) -> bool {
         matches!(self, Self::ArrayLimit(_) | Self::Name(_) | Self::Comment(_))
     }

@@ -8,7 +8,8 @@ use rustix::fs::Mode;
 use rustix::process::Resource;
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{
-    ArrayTask, CLUSTER_NAME, DEFAULT_PARTITION, JobSpec, Limit, Program, Tasks, Timestamp, VirtualNode,
+    ArrayTask, CLUSTER_NAME, DEFAULT_PARTITION, JobSpec, Limit, OptionalVariable, Program, Tasks, Timestamp,
+    VirtualNode,
 };
 
 pub const LIMITS: [(Limit, Resource); 5] = [
@@ -41,7 +42,13 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     let (id, name, cpus) = (node.attempt.job, node.compute.name, node.resources.cpus);
     let tasks = spec.tasks.unwrap_or(Tasks::one(cpus));
     let nodes: Vec<_> = [&name].into_iter().chain(&node.other_nodes).map(NodeName::to_string).collect();
-    let (nodes, cpus_per_node) = (nodes.join(","), repeated(cpus.into(), nodes.len() as u32));
+    let cpus_by_node: Vec<_> = node.resources.cpus_by_node(nodes.len() as u32).collect();
+    // With no number of tasks, Slurm counts those that would fit, and `mpirun` starts so many.
+    let tasks_by_node = match program.omitted.contains(&OptionalVariable::Ntasks) {
+        true => cpus_by_node.iter().map(|cpus| cpus / tasks.cpus_each.max(1)).collect(),
+        false => tasks_by_node(tasks, nodes.len() as u32),
+    };
+    let nodes = nodes.join(",");
     let indexes = spec.batch.as_ref().and_then(|batch| batch.array.as_ref()).map(|array| &array.indexes);
     let step = |indexes: &Vec<u32>| indexes.get(1).map_or(1, |second| second.abs_diff(indexes[0]));
     // An attached job may have been moved, but has never run before.
@@ -69,8 +76,8 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         ("SLURMD_NODENAME", text(&name)),
         ("SLURM_NNODES", text(&tasks.nodes)),
         ("SLURM_NPROCS", text(&tasks.count)),
-        ("SLURM_TASKS_PER_NODE", Some(tasks_per_node(tasks))),
-        ("SLURM_JOB_CPUS_PER_NODE", Some(cpus_per_node)),
+        ("SLURM_TASKS_PER_NODE", Some(in_short_form(&tasks_by_node))),
+        ("SLURM_JOB_CPUS_PER_NODE", Some(in_short_form(&cpus_by_node))),
         ("SLURM_JOB_UID", text(&node.user.uid)),
         ("SLURM_JOB_GID", text(&node.user.gid)),
         ("SLURM_JOB_QOS", text(&spec.queueing.qos)),
@@ -96,20 +103,24 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
     for (key, value) in only_slurms {
         program.set_variable(key, value.map(|value| value.replace('\0', "")));
     }
+    for name in program.omitted.clone().into_iter().flat_map(OptionalVariable::names) {
+        program.set_variable(name, None::<&str>);
+    }
     program.set_variable("SPLITKERNEL_CONTAINER_IMAGE", program.image.clone());
     // The caller's own temporary folder is not in the job's `/tmp`, and anywhere else is read-only.
     program.environment.retain(|(key, value)| key != "TMPDIR" || !is_below_host_tmp(Path::new(value)));
 }
 
-/// In Slurm's short form, such as `3(x2),2`. The first nodes take what is left over.
-fn tasks_per_node(Tasks { count, nodes, .. }: Tasks) -> String {
-    let (each, left_over) = (u64::from(count / nodes.max(1)), count % nodes.max(1));
-    let runs = [(each + 1, left_over), (each, nodes - left_over)].into_iter().filter(|&(_, nodes)| nodes > 0);
-    runs.map(|(tasks, nodes)| repeated(tasks, nodes)).collect::<Vec<_>>().join(",")
+/// The first nodes take what is left over.
+fn tasks_by_node(Tasks { count, .. }: Tasks, nodes: u32) -> Vec<u32> {
+    (0..nodes).map(|node| count / nodes + u32::from(node < count % nodes)).collect()
 }
 
-fn repeated(number: u64, nodes: u32) -> String {
-    if nodes == 1 { format!("{number}") } else { format!("{number}(x{nodes})") }
+/// As Slurm writes a number for each node, such as `3(x2),2`.
+fn in_short_form(numbers: &[u32]) -> String {
+    let run =
+        |run: &[u32]| if run.len() == 1 { run[0].to_string() } else { format!("{}(x{})", run[0], run.len()) };
+    numbers.chunk_by(u32::eq).map(run).collect::<Vec<_>>().join(",")
 }
 
 fn is_below_host_tmp(path: &Path) -> bool {

@@ -181,8 +181,7 @@ impl Queue {
 
     pub fn queued_attached_jobs(&self) -> impl Iterator<Item = JobId> {
         // A command that is stopped by Ctrl-Z holds its job first.
-        let may_be_silent =
-            |job| self.has_frozen_parent(job) || self.terms_of(job).queueing.held_by.is_some();
+        let may_be_silent = |job| self.has_frozen_parent(job) || self.terms_of(job).is_held();
         self.runnable_attached.iter().copied().filter(move |id| !may_be_silent(&self.jobs[id]))
     }
 }
@@ -201,7 +200,7 @@ impl RackState {
     ) -> Result<JobInfo, String> {
         let job = self.queue.find(id, uid)?;
         let submission = &self.queue.submissions[&job.submission];
-        let spec = &submission.spec;
+        let spec = self.queue.sized_spec_of(job);
         let end = job.end.as_deref().filter(|_| job.state.has_ended());
         let why_waiting = || outlook.get_or_init(|| Outlook::of(self)).why_waiting(id, job);
         let (hold, waits_for) = (job.state == JobState::Pending).then(why_waiting).unzip();
@@ -343,10 +342,15 @@ impl RackState {
         let outlook = OnceCell::new();
         self.queue.unarchived().earlier.range((from, Bound::Unbounded)).filter_map(
             move |(&attempt, earlier)| {
-                let EarlierAttempt { started, node, other_nodes, ended, outcome, suspended } =
+                let EarlierAttempt { started, node, other_nodes, ended, outcome, suspended, layout } =
                     earlier.clone();
+                let asked = self.queue.spec_of(self.queue.jobs.get(&attempt.job)?);
                 Some(JobInfo {
                     attempt,
+                    resources: layout
+                        .as_ref()
+                        .map_or_else(|| asked.resources.clone(), |it| it.applied_to(&asked.resources)),
+                    tasks: layout.map(|it| it.tasks).or(asked.tasks),
                     state: outcome.state,
                     reason: outcome.reason,
                     hold: None,

@@ -437,6 +437,21 @@ fn a_move_repeats_no_listing_in_shared_memory() {
 }
 
 #[test]
+fn a_job_keeps_to_its_listed_nodes_when_one_is_added() {
+    assert_holds("listed_nodes_are_ignored_once_a_node_is_added");
+}
+
+#[test]
+fn an_exclusive_job_has_all_of_its_larger_node() {
+    assert_holds("exclusive_job_shares_its_larger_node");
+}
+
+#[test]
+fn a_hold_outlasts_the_continuation_of_a_stopped_srun() {
+    assert_holds("resumed_srun_releases_a_hold");
+}
+
+#[test]
 fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
     assert_holds("sigwait_gets_a_sigchld_that_linux_drops");
 }
@@ -488,27 +503,6 @@ mod known_issues {
     fn a_step_on_its_jobs_own_nodes_needs_no_manager() {
         sk_testkit::must_fail_with("the job is TIMEOUT", || {
             super::assert_holds("step_on_its_jobs_own_nodes_waits_for_the_managers")
-        });
-    }
-
-    #[test]
-    fn a_job_keeps_to_its_listed_nodes_when_one_is_added() {
-        sk_testkit::must_fail_with("and runs on compute-[0,2]", || {
-            super::assert_holds("listed_nodes_are_ignored_once_a_node_is_added")
-        });
-    }
-
-    #[test]
-    fn an_exclusive_job_has_all_of_its_larger_node() {
-        sk_testkit::must_fail_with("larger node: True", || {
-            super::assert_holds("exclusive_job_shares_its_larger_node")
-        });
-    }
-
-    #[test]
-    fn a_hold_outlasts_the_continuation_of_a_stopped_srun() {
-        sk_testkit::must_fail_with("the held job has run: True", || {
-            super::assert_holds("resumed_srun_releases_a_hold")
         });
     }
 }

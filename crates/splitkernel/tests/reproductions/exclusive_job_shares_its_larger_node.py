@@ -3,12 +3,11 @@
 
 One compute node has fewer CPUs than the other. An exclusive job names both, the smaller first. Another job then
 starts beside it on the larger.
-Cause: job/options.rs, `resources` turns `--exclusive` into the first node's number of CPUs, for every node.
 Right: the other job waits. With CONTROL=1 the larger node is named first."""
 
 import os
 
-from rack import Rack, need, verdict, within
+from rack import Rack, need, verdict
 
 CPUS = sorted(os.sched_getaffinity(0))
 need(len(CPUS) > 1, "this needs two CPUs")
@@ -26,7 +25,8 @@ with Rack(compute=2) as rack:
             "sleep 300",
             cwd=rack.files,
         ).strip()
-        return within(30, lambda: rack.sk("squeue", "-h", "-t", "R", "-j", job))
+        # A job that fits is given its nodes by the entry that queues it.
+        return bool(rack.sk("squeue", "-h", "-t", "R", "-j", job))
 
     rack.down()
     config = rack.dir / "rack.toml"

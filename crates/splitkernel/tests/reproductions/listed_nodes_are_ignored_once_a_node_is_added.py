@@ -2,7 +2,6 @@
 """docs/slurm.md: `sbatch -w` names nodes that the job must have, as under Slurm. Q2.
 
 A job that names two nodes waits for the second. The operator adds a compute node, and the job starts on that instead.
-Cause: job/options.rs, `resources` tells the manager only the first node, and excludes the others that exist by then.
 Right: it waits for the nodes that it named. With CONTROL=1 the node is added before the job is submitted."""
 
 import os
@@ -25,7 +24,8 @@ with Rack(compute=2) as rack:
     need(within(30, lambda: nodes_of(first)), "the first job did not start")
     job = sbatch("-w", "compute-[0-1]", "--wrap", "sleep 300")
     rack.sk("up", "--compute", 3)
-    within(30, lambda: nodes_of(job))
+    # Jobs are served in turn, so once a later one has run on the new node, this one has had its chance there.
+    sbatch("-w", "compute-2", "--wait", "--wrap", "true")
     rack.sk("scancel", first)
     need(within(30, lambda: nodes_of(job)), "the job did not start")
     verdict(

@@ -3,7 +3,6 @@
 
 A queued `srun` is stopped by Ctrl-Z, and its user then runs `scontrol hold` on its job. After `bg`, the job starts
 though nobody has released it.
-Cause: commands/run.rs, `hold_during` holds the job for the stop, and afterwards lifts whatever hold it has.
 Right: it stays held. With CONTROL=1 `srun` is not stopped."""
 
 import os
@@ -36,5 +35,6 @@ with Rack(compute=1) as rack:
     rack.sk("scontrol", "hold", waiting())
     srun.send_signal(signal.SIGCONT)
     rack.sk("scancel", first)
-    has_run = within(30, (rack.files / "ran").exists)
+    need(within(30, lambda: "stopped command" not in rack.sk("jobs")), "srun did not go on")
+    has_run = within(3, (rack.files / "ran").exists) or not waiting()
     verdict(not has_run, f"the held job has run: {has_run}")

@@ -96,10 +96,14 @@ pub const FIELDS: &[Field<Row>] = &[
     }),
     field('n', &["ReqNodes"], "REQ_NODES", |row| match row.is_for_accounting {
         true => row.tasks().nodes.to_string(),
-        false => NodeList(row.job.resources.node.into_iter().collect()).to_string(),
+        false => match &row.job.resources.listed[..] {
+            [] => NodeList(row.job.resources.node.into_iter().collect()).to_string(),
+            listed => NodeList(listed.into()).to_string(),
+        },
     }),
     field(' ', &["NTasks", "NumTasks"], "TASKS", |row| row.tasks().count.to_string()),
-    field('C', &["NCPUS", "NumCPUs", "AllocCPUS", "ReqCPUS"], "CPUS", |row| row.cpus().to_string()),
+    field('C', &["NumCPUs", "ReqCPUS"], "CPUS", |row| row.cpus().to_string()),
+    field(' ', &["NCPUS", "AllocCPUS"], "CPUS", |row| row.job.started.map_or(0, |_| row.cpus()).to_string()),
     field('c', &["MinCpus", "cpus-per-task"], "MIN_CPUS", |row| row.tasks().cpus_each.to_string()),
     field('m', &["MinMemory"], "MIN_MEMORY", |row| row.requested(row.job.resources.memory)),
     field(' ', &["ReqMem"], "REQ_MEM", |row| row.requested(row.memory())),
@@ -141,13 +145,11 @@ pub const FIELDS: &[Field<Row>] = &[
         row.duration(row.job.time_limit_seconds.map(|limit| limit.saturating_sub(row.elapsed())))
     }),
     field('V', &["Submit", "SubmitTime"], "SUBMIT_TIME", |row| row.moment(Some(row.job.submitted))),
-    field('S', &["Start", "StartTime"], "START_TIME", |row| {
-        row.moment(row.job.started.or(row.job.queueing.begin.filter(|_| !row.is_for_accounting)))
+    field('S', &["Start", "StartTime"], "START_TIME", |row| match row.job.started {
+        None if row.is_for_accounting && row.job.ended.is_some() => "None".into(),
+        started => row.moment(started.or(row.job.queueing.begin.filter(|_| !row.is_for_accounting))),
     }),
-    field(' ', &["Eligible", "EligibleTime"], "ELIGIBLE_TIME", |row| {
-        let Queueing { begin, held_by, .. } = row.job.queueing;
-        row.moment(begin.max(Some(row.job.submitted)).filter(|_| held_by.is_none()))
-    }),
+    field(' ', &["Eligible", "EligibleTime"], "ELIGIBLE_TIME", |row| row.moment(row.eligible())),
     field('e', &["End", "EndTime"], "END_TIME", |row| {
         let limit = row.job.started.zip(row.job.time_limit_seconds).filter(|_| !row.is_for_accounting);
         let deadline = limit.map(|(start, limit)| {
@@ -169,8 +171,7 @@ pub const FIELDS: &[Field<Row>] = &[
         row.seconds_waited_since(row.job.submitted).to_string()
     }),
     field(' ', &["Planned", "Reserved"], "PLANNED", |row| {
-        let eligible = row.job.submitted.max(row.job.queueing.begin.unwrap_or_default());
-        row.duration(Some(row.seconds_waited_since(eligible)))
+        row.duration(Some(row.eligible().map_or(0, |since| row.seconds_waited_since(since))))
     }),
     field(' ', &["TimelimitRaw"], "TIME_LIMIT", |row| {
         row.job.time_limit_seconds.map_or("UNLIMITED".into(), |seconds| seconds.div_ceil(60).to_string())
@@ -272,9 +273,9 @@ impl Row {
         self.job.tasks.unwrap_or(Tasks::one(self.job.resources.cpus))
     }
 
-    /// A job holds as many on each of its nodes.
+    /// On all its nodes.
     fn cpus(&self) -> u64 {
-        u64::from(self.job.resources.cpus) * u64::from(self.tasks().nodes)
+        self.job.resources.total_cpus(self.tasks().nodes)
     }
 
     /// With the run up to the checkpoint that it has gone on from, as its time limit and its CPU time count.
@@ -290,6 +291,13 @@ impl Row {
         seconds.map_or("UNLIMITED".into(), |seconds| duration(seconds, self.is_for_accounting))
     }
 
+    /// Since when it may start. That is unknown while it is held, or waits for another job.
+    fn eligible(&self) -> Option<Timestamp> {
+        let Queueing { begin, held_by, .. } = self.job.queueing;
+        let is_kept_back = held_by.is_some() || self.job.hold == Some(Hold::Dependency);
+        begin.max(Some(self.job.submitted)).filter(|_| self.job.started.is_some() || !is_kept_back)
+    }
+
     fn seconds_waited_since(&self, since: Timestamp) -> u64 {
         self.job.started.or(self.job.ended).unwrap_or_else(Timestamp::now).0.saturating_sub(since.0) / 1000
     }
@@ -300,10 +308,9 @@ impl Row {
 
     /// Under an hour, Slurm gives milliseconds in place of the hours.
     fn cpu_time(&self, seconds_of: fn(Usage) -> f64) -> String {
-        match self.usage().map(|usage| (seconds_of(usage) * 1000.0).round() as u64) {
-            None => String::new(),
-            Some(ms @ 1..3_600_000) => format!("{:02}:{:02}.{:03}", ms / 60_000, ms / 1000 % 60, ms % 1000),
-            Some(ms) => duration(ms / 1000, true),
+        match self.usage().map_or(0, |usage| (seconds_of(usage) * 1000.0).round() as u64) {
+            ms @ 1..3_600_000 => format!("{:02}:{:02}.{:03}", ms / 60_000, ms / 1000 % 60, ms % 1000),
+            ms => duration(ms / 1000, true),
         }
     }
 

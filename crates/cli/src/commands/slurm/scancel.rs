@@ -70,8 +70,8 @@ pub struct Arguments {
 pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
     let defaults = option_variables::SCANCEL.words();
     if !defaults.is_empty() {
-        arguments =
-            option_variables::parse_command_line_after(defaults).context("with the SCANCEL_ variables")?;
+        arguments = option_variables::parse_command_line_after(&[], defaults)
+            .context("with the SCANCEL_ variables")?;
     }
     let Arguments { user, name, state, partition, account, nodelist: nodes, .. } = arguments;
     let [users, names, states, partitions, accounts] =

@@ -12,6 +12,7 @@ use crate::checkpoints::Schedule;
 use crate::ids::{JobId, NodeName};
 use crate::sharing::Queueing;
 use crate::size::ByteSize;
+use crate::version::Version;
 
 /// A timer panics if its deadline is just short of the end of time.
 const TIME_LIMIT_MAX: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -30,8 +31,40 @@ pub struct Resources {
     pub memory: ByteSize,
     /// Pins the most that the compute node holds. Without it the node decides.
     pub cache: Option<ByteSize>,
+    /// The node that must run its program.
     pub node: Option<NodeName>,
     pub excluded: Vec<NodeName>,
+    /// What `-w` has named, if that is several nodes. The job gets as many of these as it can use, and others only once it
+    /// has them all.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub listed: Vec<NodeName>,
+    /// It takes all the CPUs of its nodes, which have `cpus` at least.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_exclusive: bool,
+    /// What an exclusive job has been given on its second and later nodes. Other jobs have `cpus` on each.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub other_cpus: Vec<u32>,
+}
+
+impl Resources {
+    /// Whether the job's program may run on this node.
+    pub fn may_begin_on(&self, name: NodeName) -> bool {
+        let is_listed = || self.listed.is_empty() || self.listed.contains(&name);
+        self.node.map_or_else(is_listed, |wanted| wanted == name) && !self.excluded.contains(&name)
+    }
+
+    /// For each of the job's nodes in turn.
+    pub fn cpus_by_node(&self, nodes: u32) -> impl Iterator<Item = u32> {
+        let known = [self.cpus].into_iter().chain(self.other_cpus.iter().copied());
+        known.chain(std::iter::repeat(self.cpus)).take(nodes as usize)
+    }
+
+    pub fn total_cpus(&self, nodes: u32) -> u64 {
+        match self.other_cpus[..] {
+            [] => u64::from(self.cpus) * u64::from(nodes),
+            _ => self.other_cpus.iter().chain([&self.cpus]).copied().map(u64::from).sum(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +87,30 @@ pub struct Program {
     /// A folder among the rack's files that takes the place of the node's system image.
     #[serde(with = "crate::path_bytes::optional", default, skip_serializing_if = "crate::codec::is_default")]
     pub image: Option<PathBuf>,
+    /// The variables that the job does not get, since Slurm would not set them for its options.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub omitted: Vec<OptionalVariable>,
+}
+
+/// The variables that Slurm sets only for some options. Scripts take a missing one to mean that the option was not given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OptionalVariable {
+    CpusPerTask,
+    Ntasks,
+    MemPerNode,
+}
+
+impl OptionalVariable {
+    /// An older manager could not read a job that omits any.
+    pub const SINCE: Version = Version(15);
+
+    pub fn names(self) -> &'static [&'static str] {
+        match self {
+            Self::CpusPerTask => &["SLURM_CPUS_PER_TASK"],
+            Self::Ntasks => &["SLURM_NTASKS", "SLURM_NPROCS"],
+            Self::MemPerNode => &["SLURM_MEM_PER_NODE"],
+        }
+    }
 }
 
 impl Program {
@@ -100,6 +157,8 @@ pub struct JobSpec {
     pub batch: Option<Batch>,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub queueing: Queueing,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub sizing: Sizing,
 }
 
 impl JobSpec {
@@ -120,6 +179,7 @@ impl JobSpec {
             is_step,
             batch,
             queueing: Queueing::default(),
+            sizing: Sizing::default(),
         }
     }
 
@@ -237,6 +297,41 @@ pub struct Tasks {
 impl Tasks {
     pub fn one(cpus_each: u32) -> Self {
         Self { count: 1, nodes: 1, cpus_each }
+    }
+
+    pub fn most_on_a_node(self) -> u32 {
+        self.count.div_ceil(self.nodes.max(1))
+    }
+}
+
+/// How a job grows beyond the least that it asks for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sizing {
+    /// The larger numbers of nodes that it would rather have, in rising order.
+    pub more_nodes: Vec<u32>,
+    /// Without this, it has the same number of tasks on any number of nodes.
+    pub tasks_per_node: Option<u32>,
+    pub memory: MemoryRule,
+}
+
+/// What a job's memory on each of its nodes follows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum MemoryRule {
+    /// It is the spec's, whatever the layout.
+    #[default]
+    Fixed,
+    PerCpu(ByteSize),
+    PerTask(ByteSize),
+}
+
+impl MemoryRule {
+    /// For a node with so many CPUs and tasks. `None` if the size is fixed.
+    pub fn size(self, cpus: u32, tasks: u32) -> Option<ByteSize> {
+        match self {
+            Self::Fixed => None,
+            Self::PerCpu(each) => Some(ByteSize(each.0.saturating_mul(cpus.into()))),
+            Self::PerTask(each) => Some(ByteSize(each.0.saturating_mul(tasks.into()))),
+        }
     }
 }
 

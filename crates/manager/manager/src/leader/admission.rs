@@ -2,14 +2,14 @@
 
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, Resources};
+use sk_protocol::job::{JobSpec, LAYOUTS_SINCE, OptionalVariable, Resources, Sizing};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::{self, DURABLE_COPIES};
 use sk_protocol::view::{Member, MemberState};
 
 use super::Submit;
-use super::capacity::{reservable_bytes, suits, suits_steps};
+use super::capacity::{are_enough, reservable_bytes, suits, suits_steps};
 use crate::state::queue::{Priority, Queue, Usage};
 use crate::state::sizes::{charged_bytes, environment_bytes, summary};
 use crate::state::stored::Kind;
@@ -41,6 +41,12 @@ pub fn admit(
     spec.dependency.any_of_every_kind &= spec.dependency.any;
     if spec.dependency.corresponding_arrays().count() > CORRESPONDING_ARRAYS_MAX {
         return Err(format!("aftercorr takes at most {CORRESPONDING_ARRAYS_MAX} arrays"));
+    }
+    if members.view.version < OptionalVariable::SINCE {
+        spec.batch.iter_mut().for_each(|batch| batch.program.omitted.clear());
+    }
+    if spec.resources.is_exclusive || !spec.resources.listed.is_empty() || spec.sizing != Sizing::default() {
+        members.view.version.require(LAYOUTS_SINCE, "this choice of nodes")?;
     }
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
@@ -181,6 +187,8 @@ pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
         "a job needs at least one CPU; raise -c".into()
     } else if spec.resources.memory.0 == 0 {
         "a job needs some memory; raise --mem".into()
+    } else if !has_sound_sizing(spec) {
+        "the job's tasks do not suit its numbers of nodes".into()
     } else if spec.name.len() > NAME_BYTES_MAX {
         format!("a job's name may have {NAME_BYTES_MAX} bytes at most")
     } else if encoded_bytes(spec) > SPEC_BYTES_MAX {
@@ -197,6 +205,17 @@ pub fn check_spec(spec: &JobSpec) -> Result<(), String> {
     Err(problem)
 }
 
+/// Whether every layout that the job allows has tasks, CPUs and memory on each of its nodes.
+fn has_sound_sizing(spec: &JobSpec) -> bool {
+    let is_sound = |&nodes: &u32| {
+        let layout = spec.spread_over(nodes);
+        nodes > spec.nodes() && layout.tasks.count >= nodes && layout.cpus > 0
+    };
+    spec.resources.other_cpus.is_empty()
+        && spec.sizing.memory.size(1, spec.tasks.map_or(1, |tasks| tasks.count)) != Some(ByteSize(0))
+        && spec.sizing.more_nodes.iter().all(is_sound)
+}
+
 /// Counts the nodes that are down too, since they may come back.
 fn check_could_ever_fit(spec: &JobSpec, members: &Members) -> Result<(), String> {
     check_fits_memory_nodes(spec, members)?;
@@ -208,7 +227,17 @@ fn check_could_ever_fit(spec: &JobSpec, members: &Members) -> Result<(), String>
 fn check_fits_its_other_nodes(spec: &JobSpec, members: &Members) -> Result<(), String> {
     let allowed =
         || members.of_role(Role::Compute).filter(|(node, _)| !spec.resources.excluded.contains(&node.name));
-    let large_enough = allowed().filter(|(node, member)| suits_steps(spec, node.name, member)).count();
+    let suitable = allowed().filter(|(node, member)| suits_steps(spec, node.name, member));
+    let suitable: Vec<_> = suitable.map(|(node, _)| node.name).collect();
+    let (large_enough, listed) = (suitable.len(), &spec.resources.listed);
+    if spec.nodes() > 1
+        && !are_enough(spec, suitable.iter().copied())
+        && let Some(name) = listed.iter().find(|name| !suitable.contains(name))
+    {
+        return Err(format!(
+            "{name} is no compute node that has the CPUs for a node's tasks; `splitkernel nodes` lists the nodes"
+        ));
+    }
     if (large_enough + 1..=allowed().count()).contains(&(spec.nodes() as usize)) {
         return Err(format!(
             "{} nodes can never fit: only {large_enough} compute nodes have the CPUs for a node's tasks; ask for fewer tasks on each",
@@ -239,18 +268,14 @@ fn check_fits_memory_nodes(spec: &JobSpec, members: &Members) -> Result<(), Stri
 }
 
 fn check_fits_a_compute_node(resources: &Resources, members: &Members) -> Result<(), String> {
-    let nodes = || {
-        members
-            .of_role(Role::Compute)
-            .filter(|(node, _)| resources.node.is_none_or(|wanted| wanted == node.name))
-            .filter(|(node, _)| !resources.excluded.contains(&node.name))
-    };
+    let nodes = || members.of_role(Role::Compute).filter(|(node, _)| resources.may_begin_on(node.name));
     if nodes().any(|(node, member)| suits(resources, node.name, member)) {
         return Ok(());
     }
     let which = resources.node.map_or("the largest compute node".into(), |name| name.to_string());
     let Some(cpus) = nodes().map(|(_, node)| node.cpus).max() else {
-        let name = resources.node.map(|name| format!(" called {name}")).unwrap_or_default();
+        let name = resources.node.or(resources.listed.first().copied());
+        let name = name.map(|name| format!(" called {name}")).unwrap_or_default();
         let unless = if resources.excluded.is_empty() { "" } else { " that is not excluded" };
         return Err(format!(
             "the rack has no compute node{name}{unless}; `splitkernel nodes` lists the nodes"

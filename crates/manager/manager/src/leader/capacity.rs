@@ -55,8 +55,9 @@ impl Share {
     pub fn needed(resources: &Resources, node: &Member) -> Self {
         // A small cache must not keep the node's CPUs idle.
         let floor = CACHE_FLOOR_BYTES.min(node.capacity_bytes / u64::from(node.cpus.max(4)));
+        let cpus = if resources.is_exclusive { resources.cpus.max(node.cpus) } else { resources.cpus };
         // Children need no free CPU, so only this bounds their number.
-        Self { cpus: resources.cpus, cache_bytes: resources.cache.map_or(floor, |cache| cache.0.max(floor)) }
+        Self { cpus, cache_bytes: resources.cache.map_or(floor, |cache| cache.0.max(floor)) }
     }
 
     pub fn at_most(self, other: Self) -> Self {
@@ -70,16 +71,23 @@ impl Share {
 
 /// Whether the job could run on this node, were it empty.
 pub fn suits(resources: &Resources, name: NodeName, node: &Member) -> bool {
-    resources.node.is_none_or(|wanted| wanted == name)
-        && !resources.excluded.contains(&name)
-        && Share::whole(node).covers(Share::needed(resources, node))
+    resources.may_begin_on(name) && Share::whole(node).covers(Share::needed(resources, node))
 }
 
 /// Whether this could be one of the nodes of a job that asks for several, were it empty.
 pub fn suits_steps(spec: &JobSpec, name: NodeName, node: &Member) -> bool {
     let fewest_cpus =
         spec.tasks.map_or(0, |tasks| (tasks.count / spec.nodes()).saturating_mul(tasks.cpus_each));
-    !spec.resources.excluded.contains(&name) && node.cpus >= fewest_cpus.min(spec.resources.cpus)
+    let Resources { listed, excluded, cpus, .. } = &spec.resources;
+    let is_wanted = listed.len() < spec.nodes() as usize || listed.contains(&name);
+    is_wanted && !excluded.contains(&name) && node.cpus >= fewest_cpus.min(*cpus)
+}
+
+/// Whether a job on several nodes could be made up of these.
+pub fn are_enough(spec: &JobSpec, nodes: impl Iterator<Item = NodeName> + Clone) -> bool {
+    let (listed, wanted) = (&spec.resources.listed, spec.nodes() as usize);
+    nodes.clone().count() >= wanted
+        && nodes.filter(|name| listed.contains(name)).count() >= wanted.min(listed.len())
 }
 
 #[cfg(test)]

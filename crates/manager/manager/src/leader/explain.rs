@@ -6,11 +6,13 @@ use sk_protocol::ids::JobId;
 use sk_protocol::job::Hold;
 use sk_protocol::sharing::{HeldBy, Holder};
 
+use super::capacity::are_enough;
 use super::ledger::{Holding, Ledger};
 use super::resuming::may_resume_on;
 use super::rooms::{Room, has_enough_nodes};
 use crate::state::RackState;
 use crate::state::queue::{Job, Priority};
+use crate::state::stored::Share;
 
 const MAY_HAVE_RUN: &str = "; it may have run before `recover`, and its record have expired";
 const BEHIND_ANOTHER: &str =
@@ -59,6 +61,12 @@ impl<'a> Outlook<'a> {
     fn hold_of(&self, id: JobId, job: &Job) -> Option<(Hold, String)> {
         let RackState { queue, allowances, recent_use, .. } = self.state;
         let (submission, queueing) = (&queue.submissions[&job.submission], queue.terms_of(job).queueing);
+        if queue.terms_of(job).is_command_stopped {
+            return Some((
+                Hold::Held(HeldBy::Owner),
+                "it is held until its stopped command is continued".into(),
+            ));
+        }
         if let Some(by) = queueing.held_by {
             let who = if by == HeldBy::Root { "root" } else { "its owner" };
             let doubt = if queue.may_have_run_unrecorded(job) { MAY_HAVE_RUN } else { "" };
@@ -86,26 +94,25 @@ impl<'a> Outlook<'a> {
     fn lack_of(&self, job: &Job) -> String {
         let RackState { members, queue, .. } = self.state;
         let submission = &queue.submissions[&job.submission];
-        let resources = &submission.spec.resources;
+        let spec = &*queue.sized_spec_of(job);
+        let resources = &spec.resources;
         if let Some(hold) = self.hold {
             return hold.into();
         }
         if let Some(node) = queue.awaited_fence(job, members) {
             return format!("it waits until what came before it must have stopped on {node}");
         }
-        let (priority, memory) = (submission.priority(), submission.spec.reservation());
+        let (priority, memory) = (submission.priority(), spec.reservation());
         let needs_memory = memory.0 > queue.borrowable_bytes(job);
         let rooms = &self.rooms;
-        if !has_enough_nodes(rooms, &submission.spec) {
-            return format!(
-                "it waits for {} compute nodes to be up and taking jobs",
-                submission.spec.nodes()
-            );
+        if !has_enough_nodes(rooms, spec) {
+            return format!("it waits for {} compute nodes to be up and taking jobs", spec.nodes());
         }
-        let has_its_cpus =
-            rooms.iter().filter(|room| room.has_room_for_steps(&submission.spec, priority)).count()
-                >= submission.spec.nodes() as usize;
-        let rooms: Vec<_> = rooms.iter().filter(|room| queue.suits(room, &submission.spec)).collect();
+        let has_its_cpus = are_enough(
+            spec,
+            rooms.iter().filter(|room| room.has_room_for_steps(spec, priority)).map(|room| room.node.name),
+        );
+        let rooms: Vec<_> = rooms.iter().filter(|room| queue.suits(room, spec)).collect();
         let (reservable, expected) = (self.reservable_bytes, queue.expectation(job));
         let fitting = || rooms.iter().filter(|room| room.fits(resources, priority));
         let place = resources.node.map(|node| format!(" on {node}")).unwrap_or_default();
@@ -118,10 +125,10 @@ impl<'a> Outlook<'a> {
             format!("it waits for other jobs to free {memory} of memory")
         } else if priority != Priority::Child && expected.memory_bytes > self.free_dram {
             "it waits for other jobs to free DRAM, so that its memory need not be on disk".into()
-        } else if submission.spec.nodes() > 1 && !has_its_cpus {
+        } else if spec.nodes() > 1 && !has_its_cpus {
             format!(
                 "it waits for other jobs to free enough CPUs on {} nodes, with some cache on each",
-                submission.spec.nodes()
+                spec.nodes()
             )
         } else if fitting().any(|room| room.has_cache_for(resources, expected, priority)) {
             BEHIND_ANOTHER.into()
@@ -129,7 +136,9 @@ impl<'a> Outlook<'a> {
             format!(
                 "it waits{place} for as much cache as its earlier runs needed; --cache starts it with less"
             )
-        } else if priority == Priority::Child || rooms.iter().any(|room| room.free.cpus >= resources.cpus) {
+        } else if priority == Priority::Child
+            || rooms.iter().any(|room| room.free.cpus >= Share::needed(resources, room.member).cpus)
+        {
             format!("it waits for other jobs to free enough cache{place}")
         } else {
             format!("it waits for other jobs to free enough CPUs{place}")

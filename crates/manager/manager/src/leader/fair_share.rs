@@ -75,6 +75,10 @@ impl<'a> Standings<'a> {
             .is_some()
     }
 
+    pub fn has_limits_for(&self, association: &Association, wanted: Holding) -> bool {
+        self.allowances.excess(association, |holder| self.counted_for_limits(holder).plus(wanted)).is_none()
+    }
+
     /// If it is not, the job counts against that limit from here on, so that smaller ones cannot keep it out for ever.
     pub fn is_within_limits(&mut self, association: &Association, wanted: Holding) -> bool {
         let held = |holder: &Holder| self.counted_for_limits(holder).plus(wanted);

@@ -27,7 +27,7 @@ pub(crate) struct Holding {
 
 impl Holding {
     pub fn wanted(spec: &JobSpec) -> Self {
-        let cpus = u64::from(spec.resources.cpus) * u64::from(spec.nodes());
+        let cpus = spec.resources.total_cpus(spec.nodes());
         Self {
             cpus,
             running_cpus: cpus,
@@ -147,7 +147,7 @@ impl Ledger {
 
 fn charge_for(RackState { queue, allowances, .. }: &RackState, id: JobId) -> Option<(Association, Holding)> {
     let job = queue.jobs.get(&id).filter(|job| !job.state.has_ended())?;
-    let (start, spec) = (job.start.as_ref()?, queue.spec_of(job));
+    let (start, spec) = (job.start.as_ref()?, &queue.sized_spec_of(job));
     let cpus = start.shares().map(|(_, share)| u64::from(share.cpus)).sum();
     let charge = Holding {
         cpus,

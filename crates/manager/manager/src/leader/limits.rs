@@ -118,8 +118,10 @@ pub(super) fn check_submission(
         spec.labels.account = Some(account.to_string());
     }
     // A limit that is lowered must not end a running job, so a child may always be as large as its parent.
-    let (wanted, parent) =
-        (Holding::wanted(spec), spec.parent.map(|id| Holding::wanted(queue.spec_of(&queue.jobs[&id]))));
+    let (wanted, parent) = (
+        Holding::wanted(spec),
+        spec.parent.map(|id| Holding::wanted(&queue.sized_spec_of(&queue.jobs[&id]))),
+    );
     let fits_parent =
         parent.is_some_and(|held| wanted.cpus <= held.cpus && wanted.memory_bytes <= held.memory_bytes);
     match allowances.excess(&association, |_| wanted) {

@@ -344,7 +344,7 @@ impl Leader {
             return Ok(());
         }
         let needs_it = |&(own, id): &(NodeName, JobId)| {
-            let (job, spec) = (&queue.jobs[&id], queue.spec_of(&queue.jobs[&id]));
+            let (job, spec) = (&queue.jobs[&id], queue.sized_spec_of(&queue.jobs[&id]));
             let may_use = |name| name != own && !spec.resources.excluded.contains(&name);
             let is_kept = |name| job.start.iter().any(|start| start.claimed.contains(&name));
             let others = members.serving(Role::Compute).filter(|(other, member)| {

@@ -99,7 +99,7 @@ fn find_target(
 ) -> Result<Target, String> {
     let RackState { members, queue, .. } = state;
     let (start, job) = (queue.check_movable(id, ROOT)?, &queue.jobs[&id]);
-    let (asked, expected) = (&queue.spec_of(job).resources, queue.expectation(job));
+    let (asked, expected) = (&queue.sized_spec_of(job).resources, queue.expectation(job));
     let resources = Resources { node: wanted.or(asked.node), ..asked.clone() };
     let refusal = |why: &str| format!("job {id} cannot be moved: {why}");
     if resources.node == Some(start.node.name) {

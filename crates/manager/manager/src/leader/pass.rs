@@ -5,9 +5,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeName};
-use sk_protocol::job::{JobSpec, Timestamp};
+use sk_protocol::job::{JobSpec, Layout, Timestamp};
 
 use super::backfill::{Deadlines, deadline};
+use super::capacity::are_enough;
+use super::ledger::Holding;
 use super::preemption::{Refusals, Victims};
 use super::rooms::{Room, has_enough_nodes};
 use super::waiting::{Class, Obstacle, Shape};
@@ -46,6 +48,17 @@ pub(super) enum Verdict {
         victims: Vec<JobId>,
         gathers: bool,
     },
+}
+
+/// A job that has no obstacle.
+#[derive(Clone, Copy)]
+pub(super) struct Candidate<'a> {
+    pub id: JobId,
+    /// Its user's limits have room for what this asks.
+    pub spec: &'a JobSpec,
+    pub class: Class,
+    /// Whether they have room for it at a larger size.
+    pub may_hold: &'a dyn Fn(Holding) -> bool,
 }
 
 /// What a job may do if it cannot start.
@@ -88,7 +101,7 @@ impl<'a> Pass<'a> {
     }
 
     pub fn has_nodes_for(&self, job: &Job) -> bool {
-        let (queue, spec) = (&self.state.queue, self.state.queue.spec_of(job));
+        let (queue, spec) = (&self.state.queue, &self.state.queue.sized_spec_of(job));
         self.rooms.iter().any(|room| queue.suits(room, spec)) && has_enough_nodes(&self.rooms, spec)
     }
 
@@ -103,7 +116,7 @@ impl<'a> Pass<'a> {
     /// A job that needs nodes which are down claims nothing: no amount of waiting by others would help it.
     pub fn obstacle(&self, job: &Job) -> Option<Obstacle> {
         let RackState { members, queue, .. } = self.state;
-        let spec = queue.spec_of(job);
+        let spec = &*queue.sized_spec_of(job);
         let lacks_memory = spec.reservation().0 > self.reservable_bytes.max(queue.borrowable_bytes(job));
         if queue.awaited_fence(job, members).is_some() {
             Some(Obstacle::Fence)
@@ -119,12 +132,50 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// For a job that has no obstacle. If it starts or claims, what it needs is no longer free for later ones.
-    pub fn consider(&mut self, id: JobId, class: Class, patience: Patience) -> Verdict {
+    /// If the job starts or claims, what it needs is no longer free for later ones.
+    ///
+    /// As under Slurm, one with a range of nodes gets the most on which it can start at once. It waits only for the least.
+    pub fn consider(&mut self, candidate: Candidate, patience: Patience) -> Verdict {
+        let (Candidate { id, spec, .. }, queue) = (candidate, &self.state.queue);
+        // A job goes on from its checkpoint on one node, as it had.
+        let is_settled = || queue.jobs[&id].layout.is_some() || queue.checkpoints.contains_key(&id);
+        if !spec.sizing.more_nodes.is_empty() && !is_settled() {
+            let with_free_cpus = self.rooms.iter().filter(|room| room.free.cpus > 0).count();
+            for &nodes in
+                spec.sizing.more_nodes.iter().rev().filter(|&&nodes| nodes as usize <= with_free_cpus)
+            {
+                let layout = spec.spread_over(nodes);
+                let wider = Candidate { spec: &spec.with_layout(&layout), ..candidate };
+                if self.may_grow_to(candidate, &layout)
+                    && let Verdict::Starts(mut grant) = self.place(wider, Patience::NONE)
+                {
+                    grant.layout.get_or_insert_with(|| layout.into());
+                    return Verdict::Starts(grant);
+                }
+            }
+        }
+        self.place(candidate, patience)
+    }
+
+    /// Whether its user's limits, and the rack's memory once that is free, would allow the job this size.
+    fn may_grow_to(&self, Candidate { spec, may_hold, .. }: Candidate, layout: &Layout) -> bool {
+        let holding = Holding::wanted(&spec.with_layout(layout));
+        holding.memory_bytes <= self.reservable_bytes && may_hold(holding)
+    }
+
+    /// Finds as many nodes as the candidate's spec says.
+    fn place(&mut self, candidate: Candidate, patience: Patience) -> Verdict {
+        let Candidate { id, spec, class, .. } = candidate;
         let queue = &self.state.queue;
         let job = &queue.jobs[&id];
-        let (spec, expected) = (queue.spec_of(job), queue.expectation(job));
-        let (resources, reservation, priority) = (&spec.resources, spec.reservation().0, Priority::of(spec));
+        let (resources, expected, priority) = (&spec.resources, queue.expectation(job), Priority::of(spec));
+        let takes_nodes_size = resources.is_exclusive && job.layout.is_none();
+        // Such a job passes over the nodes that would make it too large, unless it must have them.
+        let is_affordable = |room: &Room| {
+            !takes_nodes_size
+                || (resources.node.is_some() && resources.listed.contains(&room.node.name))
+                || self.may_grow_to(candidate, &spec.on_whole_nodes(room.member.cpus, Vec::new()))
+        };
         // A job on several nodes borrows no CPUs, since those that it would find on one might be gone before it had the rest.
         let end = deadline(self.now, queue.terms_of(job).time_limit_seconds).filter(|_| spec.nodes() == 1);
         let fits = |room: &Room| {
@@ -132,7 +183,9 @@ impl<'a> Pass<'a> {
                 || self.may_borrow_cache(job, room)
                 || room.free_until(end).covers(Share::needed(resources, room.member))
         };
-        let suitable = || self.rooms.iter().enumerate().filter(|(_, room)| queue.suits(room, spec));
+        let suitable = || {
+            self.rooms.iter().enumerate().filter(|(_, room)| queue.suits(room, spec) && is_affordable(room))
+        };
         let is_in_reach = |room: &Room| !job.out_of_reach.contains(&room.node.name);
         let any_is_in_reach = job.out_of_reach.is_empty() || suitable().any(|(_, room)| is_in_reach(room));
         let suitable = || suitable().filter(|(_, room)| is_in_reach(room) || !any_is_in_reach);
@@ -151,7 +204,16 @@ impl<'a> Pass<'a> {
             })
         };
         let Some((first, room)) = fitting.or_else(awaited) else { return Verdict::PASSED_OVER };
-        let others = self.other_rooms(first, spec, class);
+        let Some(others) = self.other_rooms(first, spec, class, is_affordable) else {
+            return Verdict::PASSED_OVER;
+        };
+        let other_cpus = others.iter().map(|&other| self.rooms[other].member.cpus);
+        let layout = takes_nodes_size.then(|| spec.on_whole_nodes(room.member.cpus, other_cpus.collect()));
+        if layout.as_ref().is_some_and(|layout| !self.may_grow_to(candidate, layout)) {
+            return Verdict::PASSED_OVER;
+        }
+        let reservation =
+            layout.as_ref().map_or(spec.reservation(), |it| spec.with_layout(it).reservation()).0;
         let lent = self.lent.get(&spec.parent).copied().unwrap_or(0);
         let is_borrowed = reservation <= queue.borrowable_bytes(job).saturating_sub(lent);
         let memory = if is_borrowed { 0 } else { reservation };
@@ -190,6 +252,7 @@ impl<'a> Pass<'a> {
             other_nodes: others.iter().map(held).collect(),
             expected: room.share_of(expected),
             is_borrowed,
+            layout: layout.map(Box::new),
         };
         let held = grant.other_nodes.iter().map(|other| other.share);
         let shares: Vec<_> = others.into_iter().zip(held).chain([(first, share)]).collect();
@@ -261,23 +324,38 @@ impl<'a> Pass<'a> {
         (plan.map(Reverse), free_at.flatten().map(Reverse))
     }
 
-    /// The places in `rooms` of the other nodes for a job that asks for several.
-    fn other_rooms(&self, first: usize, spec: &JobSpec, class: Class) -> Vec<usize> {
+    /// The places in `rooms` of the other nodes for a job that asks for several. `None` if too few would do.
+    fn other_rooms(
+        &self,
+        first: usize,
+        spec: &JobSpec,
+        class: Class,
+        is_affordable: impl Fn(&Room) -> bool,
+    ) -> Option<Vec<usize>> {
         let wanted = spec.nodes() as usize - 1;
         if wanted == 0 {
-            return Vec::new();
+            return Some(Vec::new());
         }
-        let suits = |&place: &usize| place != first && self.rooms[place].suits_steps(spec);
+        let suits = |&place: &usize| {
+            place != first && self.rooms[place].suits_steps(spec) && is_affordable(&self.rooms[place])
+        };
         let mut places: Vec<_> = (0..self.rooms.len()).filter(suits).collect();
         places.sort_by_cached_key(|&place| {
             let room = &self.rooms[place];
             let need = room.share_for_steps(spec);
-            (Reverse((self.prospect(room, need, class), room.free.cpus)), room.jobs)
+            let (is_listed, has_room) =
+                (spec.resources.listed.contains(&room.node.name), room.free.covers(need));
+            (Reverse((is_listed, has_room, self.prospect(room, need, class), room.free.cpus)), room.jobs)
         });
         places.truncate(wanted);
         places.sort_unstable();
-        places
+        are_enough(spec, places.iter().chain([&first]).map(|&place| self.rooms[place].node.name))
+            .then_some(places)
     }
+}
+
+impl Patience {
+    const NONE: Self = Self { may_defer: false, may_claim: false };
 }
 
 impl Verdict {

@@ -19,7 +19,7 @@ pub(super) fn decide(rooms: &mut [Room], queue: &Queue, id: JobId, now: Timestam
     if !start.is_stored {
         return claim_room(rooms, queue, id).then_some(Command::Wake(id));
     }
-    let spec = queue.spec_of(job);
+    let spec = queue.sized_spec_of(job);
     let suits = |room: &Room| is_due(start, now) && may_resume_on(queue, job, room);
     let to =
         best_target(rooms.iter().filter(|room| suits(room)), start, &spec.resources, queue.expectation(job));
@@ -31,12 +31,12 @@ pub(super) fn decide(rooms: &mut [Room], queue: &Queue, id: JobId, now: Timestam
 
 /// A job may go back to the node that it has left, to which `move --to` may have sent it in spite of its `-w`.
 pub(super) fn may_resume_on(queue: &Queue, job: &Job, room: &Room) -> bool {
-    let (spec, name) = (queue.spec_of(job), room.node.name);
+    let (spec, name) = (&queue.sized_spec_of(job), room.node.name);
     let has_left_it = job.start.as_ref().is_some_and(|start| start.node.name == name);
     queue.suits(room, spec)
         || (has_left_it
             && room.is_up()
-            && suits(&Resources { node: None, ..spec.resources.clone() }, name, room.member))
+            && suits(&Resources { node: Some(name), ..spec.resources.clone() }, name, room.member))
 }
 
 /// Whether a stored job that no node could rebuild should be tried again.

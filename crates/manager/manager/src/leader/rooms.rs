@@ -4,7 +4,7 @@ use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources, Timestamp};
 use sk_protocol::view::{Member, MemberState};
 
-use super::capacity::{suits, suits_steps};
+use super::capacity::{are_enough, suits, suits_steps};
 use crate::state::Members;
 use crate::state::queue::{Job, Priority, Queue};
 use crate::state::stored::{Expectation, Share, Start};
@@ -102,7 +102,8 @@ impl Room<'_> {
 
     /// What a job holds here if this is one of its other nodes.
     pub fn share_for_steps(&self, spec: &JobSpec) -> Share {
-        let step = Resources { cpus: spec.resources.cpus.min(self.member.cpus), ..Resources::default() };
+        let Resources { cpus, is_exclusive, .. } = spec.resources;
+        let step = Resources { cpus: cpus.min(self.member.cpus), is_exclusive, ..Resources::default() };
         Share::needed(&step, self.member)
     }
 
@@ -114,7 +115,8 @@ impl Room<'_> {
 
 /// Whether enough nodes are up for a job that asks for several.
 pub(super) fn has_enough_nodes(rooms: &[Room], spec: &JobSpec) -> bool {
-    spec.nodes() == 1 || rooms.iter().filter(|room| room.suits_steps(spec)).count() >= spec.nodes() as usize
+    spec.nodes() == 1
+        || are_enough(spec, rooms.iter().filter(|room| room.suits_steps(spec)).map(|room| room.node.name))
 }
 
 impl Members {

@@ -16,7 +16,7 @@ use super::draft::Draft;
 use super::fair_share::{FairOrder, Standings};
 use super::ledger::{Holding, Ledger};
 use super::lending::{self, Lenders};
-use super::pass::{Pass, Patience, Verdict};
+use super::pass::{Candidate, Pass, Patience, Verdict};
 use super::preemption::Refusals;
 use super::waiting::{Class, Line, Obstacle, Waiting};
 use super::{resuming, stuck};
@@ -179,11 +179,11 @@ impl Scheduler {
 
     fn enter(&mut self, state @ RackState { queue, allowances, .. }: &RackState, id: JobId) {
         let job = &queue.jobs[&id];
-        let (spec, queueing) = (queue.spec_of(job), queue.terms_of(job).queueing);
+        let (spec, terms) = (&queue.sized_spec_of(job), queue.terms_of(job));
         let excess = allowances.excess(&allowances.association_of(spec), |_| Holding::wanted(spec));
-        if queueing.held_by.is_some() || (excess.is_some() && spec.parent.is_none()) {
+        if terms.is_held() || (excess.is_some() && spec.parent.is_none()) {
             self.waiting.park(id, Obstacle::Rule);
-        } else if let Some(at) = queueing.begin {
+        } else if let Some(at) = terms.queueing.begin {
             self.waiting.park(id, Obstacle::Begin(at));
         } else {
             self.waiting.enter(state, id);
@@ -352,8 +352,8 @@ impl Walk<'_> {
             blocked.push((id, obstacle));
             return Served::GoOn;
         }
-        let spec = queue.spec_of(job);
-        let wanted = Holding::wanted(spec);
+        let spec = &*queue.sized_spec_of(job);
+        let mut wanted = Holding::wanted(spec);
         // A parent would never end if its child had to wait for it to.
         if class != Class::Child && !self.standings.is_within_limits(association, wanted) {
             limited.push((id, spec.resources.node));
@@ -369,12 +369,14 @@ impl Walk<'_> {
             may_claim: !must_start_now
                 && (self.waits < CLAIMS_MAX || spec.resources.node.is_some() || !needs_free_cpus(class)),
         };
-        let served = match self.pass.consider(id, class, patience) {
+        let may_hold = |holding| class == Class::Child || self.standings.has_limits_for(association, holding);
+        let served = match self.pass.consider(Candidate { id, spec, class, may_hold: &may_hold }, patience) {
             Verdict::Deferred => {
                 deferred.push((id, decisions.len()));
                 return Served::GoOn;
             }
             Verdict::Starts(grant) => {
+                wanted = grant.layout.as_ref().map_or(wanted, |it| Holding::wanted(&spec.with_layout(it)));
                 decisions.push(Command::Start(grant));
                 Served::GoOn
             }

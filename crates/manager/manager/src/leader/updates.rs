@@ -38,7 +38,7 @@ pub(super) fn check_updates(state: &RackState, updates: &mut [TaskUpdate], uid: 
 
 /// The tasks are those of one submission that the id stands for.
 pub(super) fn check_update(
-    RackState { queue, allowances, .. }: &RackState,
+    RackState { members, queue, allowances, .. }: &RackState,
     (id, task_only): (JobId, bool),
     tasks: &[JobId],
     changes: &[JobChange],
@@ -49,10 +49,17 @@ pub(super) fn check_update(
     }
     let tasks: Vec<_> = tasks.iter().map(|task| &queue.jobs[task]).collect();
     let (array, mut spec) = (tasks[0].submission, JobSpec::clone(queue.spec_of(tasks[0])));
+    let is_batch = spec.batch.is_some();
     for change in changes {
         tasks.iter().try_for_each(|task| allowances.check_right(uid, queue.terms_of(task), change))?;
         let indexes = spec.batch.as_mut().and_then(|batch| batch.array.as_mut());
         match change {
+            JobChange::CommandStopped(_) => {
+                members.view.version.require(JobChange::COMMAND_STOPPED_SINCE, "a stopped command's hold")?;
+                if is_batch {
+                    return Err(format!("no command waits for job {id}"));
+                }
+            }
             JobChange::Name(_) | JobChange::Comment(_) if indexes.is_some() && (task_only || id != array) => {
                 return Err(format!(
                     "the tasks of an array have one name and one comment; change those of array {array}"

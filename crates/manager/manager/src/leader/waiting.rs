@@ -6,7 +6,7 @@ use std::iter::Peekable;
 use std::sync::Arc;
 
 use sk_protocol::ids::{JobId, NodeName};
-use sk_protocol::job::{JobSpec, Timestamp};
+use sk_protocol::job::{JobSpec, Resources, Timestamp};
 use sk_protocol::sharing::{Association, Qos};
 
 use crate::state::RackState;
@@ -38,19 +38,23 @@ struct Turn {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Lane {
     pub node: Option<NodeName>,
-    /// Empty if the jobs name their node.
+    /// Both are empty if the jobs name their node.
+    pub listed: Vec<NodeName>,
     pub excluded: Vec<NodeName>,
 }
 
 impl Lane {
     fn of(spec: &JobSpec) -> Self {
-        let node = spec.resources.node;
-        let excluded = if node.is_some() { Vec::new() } else { spec.resources.excluded.clone() };
-        Self { node, excluded }
+        let Resources { node, listed, excluded, .. } = &spec.resources;
+        let [listed, excluded] =
+            [listed, excluded].map(|it| if node.is_some() { Vec::new() } else { it.clone() });
+        Self { node: *node, listed, excluded }
     }
 
     pub fn includes(&self, node: NodeName) -> bool {
-        self.node.is_none_or(|own| own == node) && !self.excluded.contains(&node)
+        self.node.is_none_or(|own| own == node)
+            && (self.listed.is_empty() || self.listed.contains(&node))
+            && !self.excluded.contains(&node)
     }
 }
 
@@ -79,6 +83,7 @@ pub(super) enum Obstacle {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Shape {
     node: Option<NodeName>,
+    listed: Vec<NodeName>,
     excluded: Vec<NodeName>,
     cpus: u32,
     cache_bytes: Option<u64>,
@@ -89,6 +94,7 @@ impl Shape {
     pub fn of(spec: &JobSpec) -> Self {
         Self {
             node: spec.resources.node,
+            listed: spec.resources.listed.clone(),
             excluded: spec.resources.excluded.clone(),
             cpus: spec.resources.cpus,
             cache_bytes: spec.resources.cache.map(|cache| cache.0),

@@ -273,9 +273,13 @@ impl Queue {
         let last_stay = self.jobs[&id].start.as_ref().map_or(0, |start| start.last_move());
         let listing = self.checkpoints.get(&id).map(|&listing| Listing { last_stay, ..listing });
         let lack = self.jobs[&id].start.as_ref().and_then(|start| start.protection.clone()?.err());
+        let layout = self.jobs[&id].layout.clone().filter(|_| listing.is_some());
         self.program_ended(now, node, attempt, outcome);
         if !self.jobs[&id].state.has_ended() {
             self.set_listing(id, listing);
+            if layout.is_some() {
+                self.job_mut(id).layout = layout;
+            }
             // Only a rack of version 13 has listings, so no older replica meets this.
             self.job_mut(id).recovery =
                 listing.map(|_| Recovery { attempt: attempt.attempt + 1, lack, refusal: None }.into());

@@ -161,8 +161,11 @@ impl Queue {
     }
 
     pub(super) fn return_to_queue(&mut self, id: JobId) {
+        // The processes in a checkpoint have sized themselves by the CPUs and memory that they had.
+        let has_checkpoint = self.checkpoints.contains_key(&id);
         let job = self.job_mut(id);
         (job.state, job.start) = (JobState::Pending, None);
+        job.layout.take_if(|_| !has_checkpoint);
         let array = job.submission;
         let submission = self.submissions.get_mut(&array).expect("it has not ended");
         submission.told[0] = false;

@@ -104,6 +104,7 @@ impl Queue {
             lost_on: job.lost_on.clone(),
             out_of_reach: job.out_of_reach.clone(),
             recovery: job.recovery.clone(),
+            layout: job.layout.clone(),
             terms: job.terms.clone(),
         };
         stored::Submission {
@@ -183,6 +184,7 @@ impl Queue {
                 lost_on: job.lost_on,
                 out_of_reach: job.out_of_reach,
                 recovery: job.recovery,
+                layout: job.layout,
                 terms: job.terms,
             };
             ensure!(self.jobs.insert(task, job).is_none(), "job {task} is stored twice");

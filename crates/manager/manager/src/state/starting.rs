@@ -1,8 +1,10 @@
 //! Records the leader's decision to start a job, and keeps account of what running jobs hold.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{JobState, Timestamp};
+use sk_protocol::job::{JobState, Layout, Timestamp};
 
 use super::Members;
 use super::queue::{Load, Queue};
@@ -17,6 +19,9 @@ pub struct Grant {
     pub other_nodes: Vec<OtherNode>,
     pub expected: Expectation,
     pub is_borrowed: bool,
+    /// Without this, the job has the size that it has had so far.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub layout: Option<Box<Layout>>,
 }
 
 impl Queue {
@@ -29,6 +34,7 @@ impl Queue {
             other_nodes,
             expected,
             is_borrowed,
+            layout,
         } = grant;
         // An earlier build, which swapped no places, may have logged the start of a task that has lost its place here.
         let has_lost_its_place = self.jobs.get(&id).is_some_and(|job| {
@@ -42,10 +48,13 @@ impl Queue {
         if !is_member || members.view.is_fenced(node) {
             return Err(format!("{} is not in the rack", node.name));
         }
-        let spec = self.spec_of(job).clone();
-        let reservation = spec.reservation().0;
+        let spec = layout
+            .as_ref()
+            .map_or_else(|| self.sized_spec_of(job), |it| Cow::Owned(self.spec_of(job).with_layout(it)));
+        let (reservation, parent) = (spec.reservation().0, spec.parent);
+        let spare_bytes = reservation - spec.resources.memory.0;
         if is_borrowed {
-            let lender = spec.parent.filter(|_| reservation <= self.borrowable_bytes(job));
+            let lender = parent.filter(|_| reservation <= self.borrowable_bytes(job));
             *self.spare_bytes_of(lender.ok_or("the job's parent cannot lend it that much memory")?) -=
                 reservation;
         }
@@ -65,13 +74,14 @@ impl Queue {
             other_nodes,
             expected,
             is_borrowed,
-            spare_bytes: reservation - spec.resources.memory.0,
+            spare_bytes,
             stay: stay.unwrap_or(0),
             resumes,
             ..Start::new(at, node)
         };
         let job = self.job_mut(id);
         (job.state, job.start, job.lost_on) = (JobState::Running, Some(start.into()), Default::default());
+        job.layout = layout.or(job.layout.take());
         self.occupy(id);
         self.touched.jobs.push(id);
         self.touched.nodes.push(node.name);
@@ -86,7 +96,7 @@ impl Queue {
         self.yet_to_begin.extend((!self.has_begun(id)).then_some(id));
         let job = &self.jobs[&id];
         if !job.start.as_ref().expect("it was started").is_borrowed {
-            self.reserved_bytes = self.reserved_bytes.saturating_add(self.spec_of(job).reservation().0);
+            self.reserved_bytes = self.reserved_bytes.saturating_add(self.sized_spec_of(job).reservation().0);
         }
     }
 
@@ -136,13 +146,14 @@ impl Queue {
         self.yet_to_begin.remove(&id);
         self.excuse_from_suspension(id);
         let job = &self.jobs[&id];
-        let (start, spec) = (job.start.as_ref().expect("it was started"), self.spec_of(job).clone());
-        match spec.parent.filter(|_| start.is_borrowed) {
+        let (start, reservation) =
+            (job.start.as_ref().expect("it was started"), self.sized_spec_of(job).reservation().0);
+        match self.spec_of(job).parent.filter(|_| start.is_borrowed) {
             Some(parent) => {
-                *self.spare_bytes_of(parent) += spec.reservation().0;
+                *self.spare_bytes_of(parent) += reservation;
                 self.touched.parents.push(parent);
             }
-            None => self.reserved_bytes = self.reserved_bytes.saturating_sub(spec.reservation().0),
+            None => self.reserved_bytes = self.reserved_bytes.saturating_sub(reservation),
         }
     }
 

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::checkpoints::Protection;
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::{
-    Condition, Exit, JobReport, JobSpec, JobState, Outcome, Progress, Recipients, TimeSuspended, Timestamp,
+    Condition, Exit, JobReport, JobSpec, JobState, Layout, Outcome, Progress, Recipients, TimeSuspended,
+    Timestamp,
 };
 use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::memory::JobKey;
@@ -122,6 +123,9 @@ pub struct Terms {
     pub time_limit_order: OrderNumber,
     /// Of one user's jobs, the one with the highest number here starts first.
     pub topped: u64,
+    /// Its `run` command is stopped, so it may neither start nor be taken for abandoned.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub is_command_stopped: bool,
 }
 
 /// What is known of the numbers that were given out before this log began.
@@ -205,6 +209,9 @@ pub struct Job {
     pub terms: Option<Box<Terms>>,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub recovery: Option<Box<Recovery>>,
+    /// The size that its latest start gave it, if its spec leaves that open. A requeued job keeps it only for its checkpoint.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub layout: Option<Box<Layout>>,
 }
 
 /// What stands against the checkpoint that a job's latest failed node may have left.
@@ -434,4 +441,6 @@ pub struct EarlierAttempt {
     pub outcome: Outcome,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub suspended: TimeSuspended,
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub layout: Option<Box<Layout>>,
 }

@@ -59,6 +59,7 @@ impl Queue {
             other_nodes: start.other_nodes.iter().map(|other| other.name).collect(),
             ended: start.ended_at.unwrap_or(now),
             outcome: outcome.clone(),
+            layout: job.layout.clone(),
         };
         self.unarchived.earlier.insert(AttemptId { job: id, attempt: job.attempt }, earlier);
     }

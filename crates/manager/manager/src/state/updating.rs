@@ -11,6 +11,13 @@ use super::queue::{Job, Queue, Submission};
 use super::sizes::charged_bytes;
 use super::stored::Terms;
 
+impl Terms {
+    /// Whether the job may not start, however much room there is.
+    pub(crate) fn is_held(self) -> bool {
+        self.queueing.held_by.is_some() || self.is_command_stopped
+    }
+}
+
 impl Queue {
     pub(crate) fn terms_of(&self, job: &Job) -> Terms {
         job.terms.as_deref().copied().unwrap_or_else(|| {
@@ -23,6 +30,9 @@ impl Queue {
     pub(crate) fn whole_spec_of(&self, job: &Job) -> Arc<JobSpec> {
         let Submission { spec, environment, .. } = &self.submissions[&job.submission];
         let mut spec = environments::put_back(spec, environment.as_deref());
+        if let Some(layout) = &job.layout {
+            spec = spec.with_layout(layout).into();
+        }
         if let Some(terms) = &job.terms {
             let spec = Arc::make_mut(&mut spec);
             (spec.queueing, spec.time_limit_seconds) = (terms.queueing, terms.time_limit_seconds);
@@ -70,6 +80,7 @@ impl Queue {
             for change in changes {
                 match *change {
                     JobChange::Hold(held_by) => terms.queueing.held_by = held_by,
+                    JobChange::CommandStopped(is_stopped) => terms.is_command_stopped = is_stopped,
                     JobChange::Begin(begin) => terms.queueing.begin = begin,
                     JobChange::Qos(qos) => terms.queueing.qos = qos,
                     JobChange::Nice(nice) => terms.queueing.nice = nice,

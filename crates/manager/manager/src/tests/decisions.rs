@@ -26,6 +26,7 @@ impl Rack {
             node: self.id(node),
             share: Share { cpus: 1, cache_bytes: 0 },
             other_nodes: Vec::new(),
+            layout: None,
             expected: Default::default(),
             is_borrowed: false,
         }

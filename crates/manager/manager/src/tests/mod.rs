@@ -10,6 +10,7 @@ mod dependencies;
 mod expectations;
 mod failures;
 mod histories;
+mod layouts;
 mod long_queues;
 mod making_way;
 mod moving;

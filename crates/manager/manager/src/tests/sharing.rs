@@ -28,7 +28,7 @@ impl Rack {
         assert_eq!(self.apply(Command::Allow { holder, settings: Some(vec![setting]) }), Reply::Done);
     }
 
-    fn update(&mut self, job: JobId, uid: u32, change: JobChange) -> Reply {
+    pub fn update(&mut self, job: JobId, uid: u32, change: JobChange) -> Reply {
         self.apply(Command::Update { job, task_only: false, changes: vec![change], uid })
     }
 

@@ -41,7 +41,7 @@ fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
     );
     assert_eq!(
         login.shell("sacct -XP -j 5_1,6 -s CA -S now-1hour -o jobid,JobIDRaw,Start"),
-        "JobID|JobIDRaw|Start\n5_1|2|Unknown"
+        "JobID|JobIDRaw|Start\n5_1|2|None"
     );
     assert_eq!(login.shell("sacct -n -j 999; sacct -n -E 2020-01-01 -S 2019-01-01"), "");
     for wrong in

@@ -7,7 +7,7 @@ fn the_sbatch_lines_of_a_script_are_honoured_and_the_command_line_overrides_them
     let login = Login::up("");
     login.script(
         "#SBATCH --array=1-3 -c 2 # three tasks\n#SBATCH --mem-per-cpu=100 -J 'my fit'\n#SBATCH -o out-%a\n\
-         echo $SLURM_ARRAY_TASK_ID/$SLURM_ARRAY_TASK_MAX $(nproc) $SLURM_MEM_PER_NODE $SLURM_JOB_NAME $SLURM_SUBMIT_DIR $@",
+         echo $SLURM_ARRAY_TASK_ID/$SLURM_ARRAY_TASK_MAX $(nproc) $SPLITKERNEL_MEM_PER_NODE $SLURM_JOB_NAME $SLURM_SUBMIT_DIR $@",
     );
     login.shell("splitkernel submit --wait job.sh a -c -- b");
     for index in 1..=3 {
@@ -104,7 +104,7 @@ fn a_script_gets_the_variables_and_streams_that_it_asks_for() {
     login.script("echo $A-$B-$C $SLURM_JOB_USER $SLURMD_NODENAME $SLURM_NTASKS; cat");
     login.shell(
         "echo in >input; echo old >root-compute-0; export A=1 B=2
-        sbatch -W --export=B,C=3 -i input -o %u-%N --open-mode=append job.sh",
+        sbatch -W -n1 --export=B,C=3 -i input -o %u-%N --open-mode=append job.sh",
     );
     assert_eq!(login.read("root-compute-0"), "old\n-2-3 root compute-0 1\nin\n");
     assert_eq!(login.try_shell("sbatch -W --wrap 'exit 7'").status.code(), Some(7));

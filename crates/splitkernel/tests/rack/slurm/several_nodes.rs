@@ -69,6 +69,19 @@ fn a_step_of_a_job_that_has_moved_runs_where_the_job_is_now() {
 }
 
 #[test]
+fn a_range_of_nodes_gets_the_most_that_are_free() {
+    let login = Login::up("--compute 3");
+    let script = "echo $SLURM_NNODES $SLURM_TASKS_PER_NODE $(srun hostname | sort -u | wc -l)";
+    assert_eq!(login.output_of("--mem 64M -N 2-4", script), "3 1(x3) 3\n");
+    assert_eq!(login.output_of("--mem 64M -N 2-4 --use-min-nodes", script), "2 1(x2) 2\n");
+    login.sbatch("--mem 64M --exclusive", "sleep 1000");
+    let job = login.sbatch("--mem 64M -N 1-3 --ntasks-per-node=1", "echo $SLURM_NTASKS");
+    assert_eq!(login.end_of(&job), "COMPLETED");
+    assert_eq!(login.read(&format!("slurm-{job}.out")), "2\n");
+    assert_eq!(login.shell(&format!("sacct -nP -j {job} -o NNodes,AllocCPUS,ReqMem")), "2|2|128M");
+}
+
+#[test]
 fn a_range_or_a_part_of_the_nodes_may_be_named_and_steps_take_turns_on_each() {
     let login = Login::up("--compute 3");
     for (options, nodes) in

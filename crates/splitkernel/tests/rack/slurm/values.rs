@@ -91,3 +91,80 @@ fn slurms_commands_give_slurms_version() {
         login.shell("for name in sbatch srun squeue scancel sacct sinfo scontrol; do $name -V; done | uniq");
     assert_eq!(versions, "slurm 24.05.0");
 }
+
+#[test]
+fn a_variable_for_an_option_is_set_only_if_slurm_would_set_it() {
+    let login = Login::up("--compute 1");
+    let echo =
+        "echo ${SLURM_CPUS_PER_TASK-no} ${SLURM_NTASKS-no} ${SLURM_NPROCS-no} ${SLURM_MEM_PER_NODE-no}";
+    let script = format!("{echo}; srun sh -c '{echo}'; srun -c1 sh -c '{echo}'");
+    for (options, expected) in [
+        ("--mem=64M", "no no no 64\nno 1 1 64\n1 1 1 64\n"),
+        ("--mem-per-cpu=64M -c2 -n1", "2 1 1 no\n2 1 1 no\n1 1 1 no\n"),
+        ("--mem=64M --ntasks-per-node=1", "no 1 1 64\nno 1 1 64\n1 1 1 64\n"),
+    ] {
+        assert_eq!(login.output_of(options, &script), expected, "{options}");
+    }
+    assert_eq!(login.shell(&format!("srun --mem=64M sh -c '{echo}'")), "no 1 1 64");
+    assert_eq!(login.shell(&format!("srun --mem-per-cpu=64M -c1 sh -c '{echo}'")), "1 1 1 no");
+    let threads =
+        "test ${SLURM_CPUS_PER_TASK:-$SLURM_CPUS_ON_NODE} = $(nproc) -a $SLURM_TASKS_PER_NODE = $(nproc)";
+    login.output_of("--mem=64M --exclusive", threads);
+}
+
+#[test]
+fn options_that_contradict_each_other_are_refused_and_a_variable_yields() {
+    let login = Login::up("--compute 1");
+    login.script("#SBATCH --mem=64M\n#SBATCH --mem-per-cpu=80M\ntrue");
+    for (line, cause) in [
+        ("sbatch job.sh", "--mem-per-cpu"),
+        ("sbatch --mem-per-cpu=80M --mem=64M --wrap true", "--mem-per-cpu"),
+        ("SLURM_MEM_PER_CPU=80 SLURM_MEM_PER_NODE=64 srun true", "--mem-per-cpu"),
+        ("sbatch --exclusive --oversubscribe --wrap true", "--oversubscribe"),
+        ("srun --exclusive --overlap true", "--overlap"),
+        ("sbatch -w compute-0 -x compute-0 --wrap true", "is excluded"),
+    ] {
+        let refusal = login.try_shell(line).refusal().to_owned();
+        assert!(refusal.contains(cause), "{line}: {refusal}");
+    }
+    login.script("#SBATCH --mem=64M -o out\necho $SLURM_MEM_PER_NODE");
+    login.shell("SBATCH_MEM_PER_CPU=80 sbatch --wait job.sh");
+    assert_eq!(login.read("out"), "64\n");
+    let line =
+        "SLURM_OVERLAP=1 SLURM_MEM_PER_CPU=80 srun --exclusive -O --mem=64M printenv SLURM_MEM_PER_NODE";
+    assert_eq!(login.shell(line), "64");
+}
+
+#[test]
+fn sacct_gives_slurms_forms_for_a_job_that_has_not_run() {
+    let login = Login::up("--compute 1");
+    let fields = |job: &str, names: &str| login.shell(&format!("sacct -nPX -j {job} -o {names}"));
+    let job = login.sbatch("--mem=64M -o missing/out", "true");
+    assert_eq!(login.end_of(&job), "FAILED");
+    assert_eq!(fields(&job, "TotalCPU,UserCPU,SystemCPU"), "00:00:00|00:00:00|00:00:00");
+    let job = login.sbatch("--mem=64M --hold", "true");
+    let names = "Start,TotalCPU,AllocCPUS,ReqCPUS,Planned";
+    assert_eq!(fields(&job, names), "Unknown|00:00:00|0|1|00:00:00");
+    login.shell(&format!("scancel {job}"));
+    assert_eq!(fields(&job, names), "None|00:00:00|0|1|00:00:00");
+}
+
+#[test]
+fn a_job_has_30_seconds_between_sigterm_and_sigkill_unless_the_operator_says_otherwise() {
+    let config = Login::up("--compute 1").shell("scontrol show config");
+    assert!(
+        config.lines().any(|line| line.starts_with("KillWait") && line.ends_with("= 30 sec")),
+        "{config}"
+    );
+}
+
+#[test]
+fn the_cache_that_a_job_is_advised_is_one_that_a_node_has() {
+    let login = Login::up("--compute 1 --node-cache 64M");
+    let work = "a = bytearray(b\"x\") * 128 * 2**20; [a.count(b\"y\") for _ in range(8)]";
+    let job = login.sbatch("--wait --mem=300M", &format!("/usr/bin/python3 -c '{work}'"));
+    let summary = login.shell(&format!("splitkernel jobs {job}"));
+    let (_, advice) = summary.split_once("ask for ").unwrap();
+    let (options, _) = advice.split_once(',').unwrap();
+    login.shell(&format!("sbatch --test-only {options} --wrap true"));
+}

@@ -14,7 +14,7 @@ pub fn from_environment(given: Arguments, is_in_job: bool) -> Result<Arguments> 
     if words.is_empty() {
         return Ok(given);
     }
-    option_variables::parse_command_line_after(words).context("with the SLURM_ and SRUN_ variables")
+    option_variables::parse_command_line_after(&[], words).context("with the SLURM_ and SRUN_ variables")
 }
 
 /// A step is like its job unless the script has changed Slurm's variables, which then differ from our copies.

@@ -60,8 +60,11 @@ pub struct Arguments {
     #[arg(short = '1', hide = true, requires = "kill_on_bad_exit", overrides_with = "spares_others")]
     kills_others: bool,
     /// Share CPUs with the job's other steps, instead of waiting for them
-    #[arg(long, short_alias = 'O', alias = "overcommit")]
+    #[arg(long, conflicts_with = "exclusive")]
     overlap: bool,
+    /// This does the same, and may go with `--exclusive`.
+    #[arg(short = 'O', long, hide = true)]
+    overcommit: bool,
     /// Run a step in this job of yours, as to look into it. Add --overlap if its steps use all its CPUs
     #[arg(long, value_name = "ID", conflicts_with_all = ["test_only", "report", "container_image"])]
     jobid: Option<JobName>,
@@ -84,6 +87,7 @@ pub struct Arguments {
 pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> {
     if arguments.planned_step.is_none() {
         arguments = defaults::from_environment(arguments, rack.is_seen_from_a_job())?;
+        arguments.overlap |= arguments.overcommit;
         arguments.unsupported.check(&arguments.tasks)?;
         ensure!(
             !arguments.command.iter().any(|word| word == ":"),
@@ -114,6 +118,9 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
     }
     let mut program = Program { arguments: arguments.command.clone(), ..sk_compute::inherit_from_caller() };
     arguments.streams.export(&mut program);
+    if let Some(cpus) = arguments.options.cpus {
+        program.set_variable("SLURM_CPUS_PER_TASK", Some(cpus.to_string()));
+    }
     let job = own.context("the job's SPLITKERNEL_ variables are gone")?;
     // If an `srun` outside the job has started us, our end is recorded as the job's.
     let stands_for_its_tasks = arguments.planned_step.as_ref().is_some_and(|step| step.part.is_none());
@@ -189,6 +196,7 @@ impl Arguments {
     fn program(&self, paths: &Paths, mut step: Step) -> Result<Program> {
         let mut program = self.options.program(paths, self.command.clone());
         self.streams.export(&mut program);
+        program.omitted = environment::omitted_variables(&self.options);
         environment::describe_submission(&mut program, paths, &self.options, &self.tasks, &self.streams);
         if self.pty {
             return self.check_pty(step.tasks).map(|()| program);
@@ -233,7 +241,7 @@ impl Arguments {
             ntasks,
             nodes: nodes.map(|count| NodeCounts(vec![count])),
             ntasks_per_node,
-            exclusive: None,
+            ..TaskOptions::default()
         };
         let mut step = self.step(options.lay_out(cpus_each, listed, job.cpus / cpus_each))?;
         options.check_per_node(step.tasks)?;

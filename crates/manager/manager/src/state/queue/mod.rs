@@ -3,13 +3,14 @@
 mod delays;
 mod dependencies;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{Condition, JobSpec, JobState, Outcome, Timestamp};
+use sk_protocol::job::{Condition, JobSpec, JobState, Layout, Outcome, Timestamp};
 use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::version::Version;
 
@@ -155,6 +156,7 @@ pub(crate) struct Job {
     /// Read these with [`Queue::terms_of`].
     pub terms: Option<Box<Terms>>,
     pub recovery: Option<Box<Recovery>>,
+    pub layout: Option<Box<Layout>>,
 }
 
 /// What runs on one compute node. `taken` includes the CPUs that other nodes' jobs hold here.
@@ -267,6 +269,7 @@ impl Queue {
             lost_on: LostOn::default(),
             out_of_reach: BTreeSet::new(),
             recovery: None,
+            layout: None,
             terms: None,
         };
         self.last_job.0 += 1;
@@ -392,6 +395,12 @@ impl Queue {
 
     pub(crate) fn spec_of(&self, job: &Job) -> &Arc<JobSpec> {
         &self.submissions[&job.submission].spec
+    }
+
+    /// With the size that the job has been given, if that is more than the least that it asked for.
+    pub(crate) fn sized_spec_of(&self, job: &Job) -> Cow<'_, JobSpec> {
+        let spec = self.spec_of(job);
+        job.layout.as_ref().map_or(Cow::Borrowed(spec), |layout| Cow::Owned(spec.with_layout(layout)))
     }
 
     /// The job itself, or all the tasks of the array that it names.

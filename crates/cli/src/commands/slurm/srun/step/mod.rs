@@ -233,7 +233,9 @@ impl Step {
         set(&["STEP_ID", "STEPID"], &number);
         set(&["NTASKS", "NPROCS", "STEP_NUM_TASKS"], &count);
         set(&["NNODES", "STEP_NUM_NODES"], &nodes.len());
-        set(&["CPUS_PER_TASK"], &cpus_each);
+        if cpus_each > 1 || program.variable("SLURM_CPUS_PER_TASK").is_some() {
+            set(&["CPUS_PER_TASK"], &cpus_each);
+        }
         set(&["STEP_NODELIST"], &list);
         let counts: Vec<_> =
             (0..self.tasks.nodes).map(|number| ranks_on(self.tasks, number).len().to_string()).collect();

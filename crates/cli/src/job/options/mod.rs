@@ -1,25 +1,24 @@
 //! The options that say what a job needs. `run`, `submit`, `sbatch` and `srun` share them.
 
+mod size;
+
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::value_parser;
 use sk_protocol::ids::{NodeName, Role};
-use sk_protocol::job::{
-    DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Resources, Tasks, Timestamp, Warning,
-};
-use sk_protocol::manager::{NodeInfo, NodeState};
+use sk_protocol::job::{DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Tasks, Timestamp, Warning};
+use sk_protocol::manager::NodeInfo;
 use sk_protocol::sharing::{HeldBy, Qos, Queueing};
-use sk_protocol::size::{ByteSize, GIB};
+use sk_protocol::size::ByteSize;
 
+use self::size::Size;
 use super::dependency::Dependencies;
 use super::paths::{FILES_VARIABLE, Paths};
 use super::syntax::{self, NodeCounts, NodeList};
 use super::{Queue, moments};
 use crate::output;
-
-const DEFAULT_TASK_MEMORY: u64 = GIB;
 
 #[derive(clap::Args)]
 pub struct JobOptions {
@@ -28,7 +27,7 @@ pub struct JobOptions {
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub cpus: Option<u32>,
     /// The job's reservation, and the RAM that it sees; it is killed if it outgrows this [default: 1G]
-    #[arg(long, value_name = "SIZE", value_parser = syntax::size, overrides_with = "mem_per_cpu")]
+    #[arg(long, value_name = "SIZE", value_parser = syntax::size, conflicts_with = "mem_per_cpu")]
     pub mem: Option<ByteSize>,
     /// The same, for each of its CPUs
     #[arg(long, value_name = "SIZE", value_parser = syntax::size)]
@@ -42,8 +41,8 @@ pub struct JobOptions {
     /// Run it with this unpacked image, a folder among the rack's files, as its read-only root
     #[arg(long, value_name = "DIR")]
     pub container_image: Option<PathBuf>,
-    /// Run on this compute node
-    #[arg(short = 'w', long, value_name = "NODE")]
+    /// Run on this compute node, or on as many of these as the job can use
+    #[arg(short = 'w', long, value_name = "NODES")]
     pub nodelist: Option<NodeList>,
     /// Keep off these compute nodes, such as compute-[0-3,7]
     #[arg(short = 'x', long, value_name = "NODES")]
@@ -91,13 +90,17 @@ pub struct TaskOptions {
     /// The number of tasks that srun starts
     #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub ntasks: Option<u32>,
-    /// Spread them over this many compute nodes [default: as few as hold them]
+    /// Spread them over this many compute nodes, or the most of MIN-MAX that are free [default: as few as hold them]
     #[arg(short = 'N', long, value_name = "N", value_parser = syntax::node_counts)]
     pub nodes: Option<NodeCounts>,
+    /// Of a range of nodes, take the fewest that hold the tasks
+    #[arg(long)]
+    pub use_min_nodes: bool,
     /// Put this many on each
     #[arg(long, alias = "tasks-per-node", value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub ntasks_per_node: Option<u32>,
-    /// Take all the CPUs of a compute node
+    /// Take all the CPUs of each of the job's compute nodes
+    #[arg(conflicts_with = "oversubscribe")]
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "node", value_name = "HOW")]
     pub exclusive: Option<String>,
 }
@@ -148,7 +151,7 @@ impl JobOptions {
     /// An attached job, named after `program` unless it is given a name.
     pub async fn spec(&self, queue: &Queue, tasks: &TaskOptions, program: &Path) -> Result<JobSpec> {
         let name = || program.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let (tasks, resources) = self.resources(queue, tasks).await?;
+        let Size { tasks, resources, sizing } = Size::asked_for(self, tasks, queue).await?;
         let dependency = match &self.dependency {
             Some(written) => written.resolve(queue).await?,
             None => Dependency::default(),
@@ -167,6 +170,7 @@ impl JobOptions {
             warning: self.signal,
             dependency,
             tasks: Some(tasks),
+            sizing,
             labels: Labels { partition, account, comment },
             queueing: Queueing {
                 qos: self.qos(),
@@ -178,58 +182,6 @@ impl JobOptions {
         })
     }
 
-    /// The resources are those of the job's first node.
-    async fn resources(&self, queue: &Queue, options: &TaskOptions) -> Result<(Tasks, Resources)> {
-        let (cpus_each, listed) = (self.cpus.unwrap_or(1), self.listed_nodes());
-        let mut excluded = self.exclude.clone().map(|list| list.0).unwrap_or_default();
-        let lay_out = |fit| options.lay_out(cpus_each, Some(listed.len() as u32).filter(|&n| n > 0), fit);
-        let mut tasks = lay_out(1);
-        let mut whole_node = 0;
-        // Most jobs are one task, and need not ask what the rack is like.
-        if tasks.count > 1 || options.exclusive.is_some() {
-            let mut nodes = queue.compute_nodes().await?;
-            nodes.retain(|node| !excluded.contains(&node.name));
-            let may_be_first = |node: &&NodeInfo| listed.first().is_none_or(|first| *first == node.name);
-            let largest = nodes.iter().filter(may_be_first).map(|node| node.cpus).max();
-            ensure!(
-                largest != Some(0),
-                "no compute node that the job may use has joined the rack yet; try again later"
-            );
-            let largest = largest.unwrap_or(0);
-            tasks = lay_out(largest / cpus_each);
-            options.check_per_node(tasks)?;
-            // The manager can be told of only one node that a job must have. So all are excluded but those that are listed,
-            // and as many of the emptiest others as the job lacks.
-            if listed.len() > 1 {
-                let mut others: Vec<_> = nodes.iter().filter(|node| !listed.contains(&node.name)).collect();
-                others.sort_by_key(|node| {
-                    (node.state != NodeState::Up, i64::from(node.allocated_cpus) - i64::from(node.cpus))
-                });
-                excluded.extend(
-                    others
-                        .iter()
-                        .skip((tasks.nodes as usize).saturating_sub(listed.len()))
-                        .map(|node| node.name),
-                );
-                nodes.retain(|node| !excluded.contains(&node.name));
-            }
-            ensure!(
-                tasks.nodes as usize <= nodes.len().max(1),
-                "{} tasks on {} nodes can never fit: the job may use {} compute nodes; ask for fewer",
-                tasks.count,
-                tasks.nodes,
-                nodes.len()
-            );
-            whole_node = if options.exclusive.is_some() { largest } else { 0 };
-        }
-        let on_first_node = tasks.count.div_ceil(tasks.nodes);
-        let cpus = on_first_node.checked_mul(cpus_each).context("that is too many CPUs")?.max(whole_node);
-        let memory =
-            self.memory_for(cpus).unwrap_or(ByteSize(DEFAULT_TASK_MEMORY * u64::from(on_first_node)));
-        Ok((tasks, Resources { cpus, memory, cache: self.cache, node: listed.first().copied(), excluded }))
-    }
-
-    /// Warns if the job cannot start where its caller is.
     /// As jobs see it.
     pub fn image(&self, paths: &Paths) -> Option<PathBuf> {
         self.container_image.as_deref().map(|image| paths.starting_directory(Some(image)))
