@@ -37,14 +37,15 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     let pool =
         Pool::start(budget).with_context(|| format!("cannot reserve addresses for {capacity} of frames"))?;
     let (changes, reads) = (context.listener.accept(CHANGES), reads::Offered::on(&context.listener));
+    let (joined, answering) = tokio::sync::watch::channel(None);
+    context.listener.serve::<MemoryRpc, _>(move |peer, query| queries::serve(answering.clone(), peer, query));
     let membership = Membership::join(&context, capacity.0, 0).await?;
     let sharers = |role| neighbours(&context, role).filter(|node| node.cpus == context.node().cpus).count();
     let pollers = Pollers::new(sharers(Role::Memory).max(1), sharers(Role::Compute) > 0)?;
     let monitor = Monitor::new(&context, membership, Hardware { pool, disk }, pollers.bulk.clone());
     tiering::review_room(&monitor);
 
-    let answering = monitor.clone();
-    context.listener.serve::<MemoryRpc, _>(move |peer, query| queries::serve(answering.clone(), peer, query));
+    joined.send_replace(Some(monitor.clone()));
     tokio::spawn(changes::accept(monitor.clone(), pollers.bulk.clone(), changes));
     let ports = reads.serve(&monitor, [&pollers.demand, &pollers.bulk]).context("cannot serve reads")?;
     pollers.start(ports)?;

@@ -8,11 +8,23 @@ use sk_protocol::page::{PAGE_BYTES, PageVersion, REGION_PAGES, SpaceId};
 use sk_protocol::placement::GroupId;
 use sk_protocol::rpc::Payload;
 use sk_transport::Peer;
+use tokio::sync::watch;
 
 use crate::monitor::Monitor;
 
 /// Pages may be on disk, and pass through the heap. So only a few are answered at once, on threads of their own.
-pub async fn serve(monitor: Arc<Monitor>, peer: Peer, query: Query) -> Result<Answer, String> {
+///
+/// There is a monitor once the node has joined the rack. Until then it holds nothing, and other queries wait.
+pub async fn serve(
+    mut joined: watch::Receiver<Option<Arc<Monitor>>>,
+    peer: Peer,
+    query: Query,
+) -> Result<Answer, String> {
+    if matches!((&peer, &query), (Peer::Admin, Query::FindAny)) && joined.borrow().is_none() {
+        return Ok(Answer::IsKept(false));
+    }
+    let monitor = joined.wait_for(Option::is_some).await.ok().and_then(|monitor| monitor.clone());
+    let monitor = monitor.ok_or("the node could not join the rack")?;
     let _turn = monitor.queries.acquire().await;
     let answering = monitor.clone();
     let answer = tokio::task::spawn_blocking(move || answer(&answering, &peer, query));
