@@ -160,6 +160,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [old-managers-lost-jobs-in-silence](bugs/old-managers-lost-jobs-in-silence.md): nothing told the operator which jobs old disks had lost.
 - [changes-that-missed-mappings](bugs/changes-that-missed-mappings.md): unlocks, truncations, holes and synced appends did not reach other nodes' mappings
 - [truncate-of-dev-stdout](bugs/truncate-of-dev-stdout.md): `truncate(2)` of `/dev/stdout`, and some paths through `/proc`, emptied a job's output
+- [resume-read-two-editions](bugs/resume-read-two-editions.md): a resumed job read on in an input that had been overwritten
 - [resume-cut-synced-output](bugs/resume-cut-synced-output.md): a resume cut off output that another machine had synced
 - [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
 - [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment

@@ -191,6 +191,8 @@ pub struct Status {
 pub struct Saved {
     pub in_rack: Vec<u64>,
     pub in_tmp: Vec<u64>,
+    /// Those of `in_rack` that it can read through a descriptor or a mapping.
+    pub inputs: Vec<u64>,
     /// Why this checkpoint must not be kept once the job runs on, if there is a reason.
     pub standby_obstacle: Option<String>,
     /// Why the job must not leave this node while it is suspended, if there is a reason.

@@ -41,6 +41,17 @@ pub fn code_files(manifest: &Manifest) -> Vec<CodeFile> {
     is_program.into_iter().filter_map(describe).collect()
 }
 
+/// The inodes of the rack's files that the job can read through a descriptor or a mapping.
+pub fn input_files(manifest: &Manifest) -> Vec<u64> {
+    let input = |index: usize| match manifest.inodes[inode_of(manifest, FileIndex(index))?.0] {
+        Inode::Stored { volume: Volume::Rack, number, is_folder: false, .. } => {
+            (manifest.files[index].flags & libc::O_ACCMODE != libc::O_WRONLY).then_some(number)
+        }
+        _ => None,
+    };
+    (0..manifest.files.len()).filter_map(input).collect()
+}
+
 /// Says why the job must stay on this node while it is suspended. A trial on the same node cannot show these reasons.
 pub fn tie_to_node(manifest: &Manifest) -> Option<String> {
     let local_path = |inode: &Inode| match inode {

@@ -90,7 +90,8 @@ pub fn write(
     let standby_obstacle =
         description.manifest.has_datagram_socket().then(|| "it has a datagram socket".into());
     let code = holdings::code_files(&description.manifest);
-    Ok(Saved { in_rack, in_tmp, code, standby_obstacle, tie_to_node })
+    let inputs = holdings::input_files(&description.manifest);
+    Ok(Saved { in_rack, in_tmp, inputs, code, standby_obstacle, tie_to_node })
 }
 
 /// Asks the memory nodes for the pages of a saved job.

@@ -10,11 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{DataVersion, InodeId, Lock, Place, SessionId};
 use crate::ids::{AttemptId, JobId};
+use crate::version::Version;
 
 /// How many of the rack's files a job may write after a checkpoint, and keep it.
 pub const GUARDS_MAX: usize = 64;
 /// A file of up to this size may say who holds a lock, as a pid file does.
 pub const LOCK_FILE_BYTES_MAX: u64 = 256;
+/// See [`CheckpointSpec::inputs`].
+pub const INPUTS_SINCE: Version = Version(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointId {
@@ -47,6 +50,10 @@ pub struct CheckpointSpec {
     /// a small file among them. Since version 14.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub watches_lock_files: bool,
+    /// Those of `in_rack` that the job can read. A resumed job would read on in a new edition, so whoever overwrites or
+    /// shortens one voids the checkpoint. A suspended job's lists none. It needs [`INPUTS_SINCE`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub inputs: BTreeSet<InodeId>,
 }
 
 /// A program or a library among the shared files, whose code a job has mapped.

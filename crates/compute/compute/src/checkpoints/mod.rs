@@ -101,6 +101,7 @@ async fn save(
         folders: vec![attempt, folder.name()],
         in_rack: saved.in_rack,
         in_tmp: saved.in_tmp,
+        inputs: saved.inputs,
         // A suspended job has spare copies of the code that its note lists.
         code: if purpose == Purpose::Standby || progress.code.is_empty() { code } else { Vec::new() },
         outputs: if purpose == Purpose::Standby {

@@ -8,15 +8,16 @@ use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{
-    CheckpointChange, CheckpointId, CheckpointSpec, CodeFile, FileError, FileKind, InodeId, scratch_name,
+    CheckpointChange, CheckpointId, CheckpointSpec, CodeFile, FileError, FileKind, INPUTS_SINCE, InodeId,
+    scratch_name,
 };
 
 use crate::callers::standbys::{Output, Printing, Standby};
 use crate::client::Client;
 use crate::{FileClient, JobFiles, Mounts, Result};
 
-pub const VOIDED_ELSEWHERE: &str =
-    "somebody else has used a file or lock that it has changed, or the storage nodes needed the room";
+pub const VOIDED_ELSEWHERE: &str = "somebody else has used a file or lock that it has changed or has overwritten a file that it was \
+     reading, or the storage nodes needed the room";
 const CHECKED_BYTES: u32 = 4 << 20;
 /// Earlier output is copied only if that takes no more than this, and this share of the rack's free room.
 const COPIED_BYTES_MAX: u64 = 64 << 20;
@@ -33,6 +34,8 @@ pub struct CheckpointPlan {
     pub in_rack: Vec<u64>,
     /// The same in its `/tmp`.
     pub in_tmp: Vec<u64>,
+    /// See [`CheckpointSpec::inputs`].
+    pub inputs: Vec<u64>,
     pub code: Vec<CodeFile>,
     pub outputs: Vec<PrintedFile>,
     /// See [`CheckpointSpec::is_only_copy`].
@@ -107,7 +110,7 @@ impl FileClient {
         plan: CheckpointPlan,
     ) -> anyhow::Result<Checkpoint> {
         let CheckpointPlan { folders, in_rack, in_tmp, outputs, is_only_copy, note, .. } = plan;
-        let Client { standbys, .. } = &*self.0;
+        let Client { session, standbys, .. } = &*self.0;
         let shared = Self::unless_held_up(self.save_shared_files(job, true));
         let scratch = folders.iter().map(async |&folder| {
             self.settle_scratch(mounts, folder).await?;
@@ -133,7 +136,16 @@ impl FileClient {
             !is_only_copy || !in_rack.iter().any(is_snapshots_file),
             "it has a snapshot's file open"
         );
+        // Output files are compared when the job resumes, which cuts them back itself.
+        let is_input = |inode: &u64| outputs.iter().all(|output| output.inode != *inode);
+        let watches_inputs = !is_only_copy && session.has_version(INPUTS_SINCE).await?;
         let spec = CheckpointSpec {
+            inputs: plan
+                .inputs
+                .into_iter()
+                .filter(|it| watches_inputs && is_input(it))
+                .map(InodeId)
+                .collect(),
             id: CheckpointId { job: plan.job, token: rand::random() },
             folders: folders.clone(),
             programs: plan.code.iter().map(|file| (file.inode, file.version)).collect(),

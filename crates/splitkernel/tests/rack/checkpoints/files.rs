@@ -5,7 +5,7 @@ use std::fs;
 use sk_protocol::ids::JobId;
 use sk_testkit::{Rack, wait_until};
 
-use super::{crash_node_of, finish};
+use super::{AWAIT_GO, crash_node_of, finish};
 use crate::batch::submit;
 use crate::storage_sessions::visitor;
 use crate::suspending::log;
@@ -61,6 +61,19 @@ enum Other {
     LoginMachine(&'static str),
 }
 
+impl Other {
+    fn act(&self, rack: &Rack) {
+        match self {
+            Self::Nobody => {}
+            Self::Neighbour(script) => _ = rack.shell("-D /rack", script),
+            Self::LoginMachine(script) => {
+                let mut shell = std::process::Command::new("sh");
+                sk_testkit::finish(shell.args(["-c", script]).current_dir(rack.files())).succeeded();
+            }
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_checkpoint_is_void_by_the_time_that_anybody_could_contradict_it() {
     use Other::*;
@@ -107,14 +120,7 @@ assert [call(206, 1, ctypes.byref(context)), call(209, context, 1, ctypes.byref(
         job.run("m = None; closerange(lock + 1, 99); lockf(lock, LOCK_SH)");
         job.checkpoint();
         job.run(&format!("{OBSTACLE}; {line}"));
-        match other {
-            Nobody => {}
-            Neighbour(script) => _ = rack.shell("-D /rack", script),
-            LoginMachine(script) => {
-                let mut shell = std::process::Command::new("sh");
-                sk_testkit::finish(shell.args(["-c", script]).current_dir(rack.files())).succeeded();
-            }
-        }
+        other.act(&rack);
         let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
         assert_eq!(found.is_ok(), is_kept, "line {}: {line}", job.lines);
     }
@@ -149,6 +155,76 @@ async fn taking_over_a_jobs_lock_file_voids_its_checkpoint() {
         let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
         assert_eq!(found.is_ok(), is_kept, "{script}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn overwriting_a_file_that_a_job_was_reading_voids_its_checkpoint() {
+    use Other::*;
+    const READ: &str = "f = open('data', O_RDONLY)";
+    // Unlike Python's own mappings, these keep no descriptor. The flags are `MAP_SHARED` and `MAP_PRIVATE`.
+    let map = |protection: u8, flags: u8| {
+        format!("{READ}; ctypes.CDLL(None).mmap(None, 4 << 20, {protection}, {flags}, f, 0); close(f)")
+    };
+    let rack = Rack::up("--compute 1");
+    let (mut job, session) = (Job::start(&rack), visitor(&rack).await);
+    for (line, afterwards, other, is_kept) in [
+        (READ, "pass", LoginMachine("echo more >> data; echo new > other"), true),
+        (READ, "pass", LoginMachine("echo new > new; mv new data"), true),
+        (READ, "pass", LoginMachine("echo new > data"), false),
+        (READ, "pass", LoginMachine("echo n 1<> data"), false),
+        (READ, "pass", Neighbour("echo new > data"), false),
+        (READ, "pass", Neighbour("truncate -s 1 data"), false),
+        ("f = open('data', O_RDWR)", "write(f, b'own')", Nobody, true),
+        ("f = open('data', O_WRONLY)", "pass", LoginMachine("echo new > data"), true),
+        (&map(1, 1), "pass", LoginMachine("echo n 1<> data"), false),
+        (
+            &format!("truncate('other', 4 << 20); rename('other', 'data'); {}", map(3, 2)),
+            "pass",
+            LoginMachine("echo n 1<> data"),
+            false,
+        ),
+    ] {
+        job.run(&format!("closerange(3, 99); {line}"));
+        job.checkpoint();
+        job.run(&format!("{afterwards}; closerange(3, 99); {OBSTACLE}"));
+        other.act(&rack);
+        if !matches!(other, Nobody) {
+            // This recalls any change that has been made under a lease.
+            rack.shell("-D /rack", "sync; cat data > /dev/null");
+        }
+        let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
+        assert_eq!(found.is_ok(), is_kept, "line {}: {line}", job.lines);
+    }
+}
+
+#[test]
+fn a_job_never_runs_parts_of_two_editions_of_a_script() {
+    let rack = Rack::up("--compute 1");
+    let (script, files) = (rack.files().join("script"), rack.files());
+    let edition = |name| format!("echo {name}; until [ -e /rack/act ]; do sleep 0.05; done\necho {name}\n");
+    fs::write(&script, edition("old")).unwrap();
+    let id = submit(&rack, "--requeue", &format!("bash /rack/script; {AWAIT_GO}"));
+    wait_until("it has begun", || log(&rack, &id) == "old\n");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    fs::write(files.join("act"), "").unwrap();
+    wait_until("it has run the script", || log(&rack, &id) == "old\nold\n");
+    fs::write(&script, edition("new")).unwrap();
+    crash_node_of(&rack, &id);
+    // On a slow machine, a later checkpoint may have replaced the void one.
+    let (output, has_resumed) = finish(&rack, &id);
+    assert_eq!(output, if has_resumed { "old\nold\ndone\n" } else { "new\nnew\ndone\n" });
+}
+
+#[test]
+fn a_suspended_job_goes_on_though_its_input_has_been_overwritten() {
+    let rack = Rack::up("--compute 1");
+    let mut job = Job::start(&rack);
+    job.run("f = open('data', O_RDONLY)");
+    rack.cli(&format!("suspend {}", job.id)).succeeded();
+    wait_until("it has left its node", || rack.json(&format!("jobs {}", job.id))[0]["node"].is_null());
+    rack.shell("", "echo new > /rack/data; sync");
+    rack.cli(&format!("resume {}", job.id)).succeeded();
+    job.run("assert read(f, 9) == b'new\\n'");
 }
 
 #[test]

@@ -437,7 +437,7 @@ impl Names {
     }
 
     fn change_within(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome {
-        let contradicted = self.losing_a_lock_file_by(session, &step.change);
+        let contradicted = self.contradicted_by(session, &step.change);
         let counted = self.counted_by(&step);
         let places = self.foreign_links.places_in(&step.change);
         let outcome = self.counting(counted.as_slice(), |names| {

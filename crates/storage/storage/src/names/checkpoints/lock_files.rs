@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use sk_protocol::storage::{
-    Change, CheckpointId, CheckpointSpec, CommitMode, FileError, FileKind, InodeId, LOCK_FILE_BYTES_MAX,
-    Name, SessionId,
+    Change, CheckpointId, CheckpointSpec, FileError, FileKind, InodeId, LOCK_FILE_BYTES_MAX, Name, SessionId,
 };
 
 use super::INODES_MAX;
@@ -37,20 +36,15 @@ impl Names {
         Ok(found.into_iter().collect())
     }
 
-    /// Those of the checkpoint's lock inodes that a node other than its holder may have changed without telling us yet.
-    pub(super) fn lock_inodes_to_check(&self, saved: &SavedFiles, holder: Option<SessionId>) -> Vec<InodeId> {
-        // The holder's own leases lapse by themselves, and a recall could void the checkpoint.
-        let is_holders = |id| holder.is_some_and(|holder| self.leases.mode_of(id, holder).is_some());
-        let matters = |id| self.is_small_file(id) || self.tree.inode(id).is_ok_and(|it| it.is_directory());
-        saved.lock_inodes.iter().copied().filter(|&id| matters(id) && !is_holders(id)).collect()
+    /// Those of the checkpoint's lock inodes whose changes can void it.
+    pub(super) fn watched_lock_inodes(&self, saved: &SavedFiles) -> impl Iterator<Item = InodeId> {
+        let matters =
+            |&id: &_| self.is_small_file(id) || self.tree.inode(id).is_ok_and(|it| it.is_directory());
+        saved.lock_inodes.iter().copied().filter(matters)
     }
 
     /// The checkpoints whose jobs may have had a lock file that the change would take from them.
-    pub(in crate::names) fn losing_a_lock_file_by(
-        &self,
-        session: SessionId,
-        change: &Change,
-    ) -> Vec<CheckpointId> {
+    pub(super) fn losing_a_lock_file_by(&self, session: SessionId, change: &Change) -> Vec<CheckpointId> {
         let places = match change {
             Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name, .. } => {
                 vec![(*parent, name)]
@@ -85,19 +79,6 @@ impl Names {
         self.tree.inode(id).is_ok_and(|it| {
             it.attributes.kind == FileKind::Regular && it.attributes.size <= LOCK_FILE_BYTES_MAX
         })
-    }
-
-    /// Whether the change replaces or removes bytes of its file. One that only adds some leaves a lock's owner as it was.
-    fn overwrites(&self, change: &Change) -> bool {
-        let size = self.tree.inode(change.subject()).map_or(0, |it| it.attributes.size);
-        match change {
-            Change::SetAttributes { changes, .. } => changes.size.is_some_and(|new| new < size),
-            Change::Commit(commit) => {
-                !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart)
-                    && commit.extents.iter().any(|extent| extent.offset < size)
-            }
-            _ => matches!(change, Change::Punch { .. }),
-        }
     }
 
     /// The checkpoints whose jobs may have made a name that the change would remove or replace.

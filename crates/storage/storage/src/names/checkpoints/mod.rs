@@ -2,6 +2,7 @@
 //!
 //! A checkpoint's holder answers for all the jobs on its own node. The rules here are about every other session.
 
+mod inputs;
 mod lock_files;
 mod lock_offers;
 mod table;
@@ -12,8 +13,8 @@ use std::sync::Arc;
 use sk_file_tree::{Inode, SavedInodes};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{
-    Change, CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, FileError, FileTime, GUARDS_MAX,
-    InodeId, LeaseMode, Lock, LockMode, NamesReply, Query, SessionId,
+    Change, CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, CommitMode, FileError, FileTime,
+    GUARDS_MAX, InodeId, LeaseMode, Lock, LockMode, NamesReply, Query, SessionId,
 };
 
 pub use self::table::Checkpoints;
@@ -92,7 +93,7 @@ impl Names {
 
     /// Whether a checkpoint needs this file, even if it has no name.
     pub fn is_held_by_a_checkpoint(&self, inode: InodeId) -> bool {
-        self.checkpoints.holds(inode)
+        self.checkpoints.holding(inode).next().is_some()
     }
 
     /// The checkpoints that give way when the disks are full.
@@ -190,6 +191,32 @@ impl Names {
         watched.find(|&id| self.is_hidden_from(session, id)).map_or(Ok(()), |id| Err(FileError::Leased(id)))
     }
 
+    /// The checkpoint's lock inodes and inputs, which a node other than its holder may have changed without telling us yet.
+    fn inodes_to_check(&self, saved: &SavedFiles, holder: Option<SessionId>) -> Vec<InodeId> {
+        // The holder's own leases lapse by themselves, and a recall could void the checkpoint.
+        let is_holders = |id| holder.is_some_and(|holder| self.leases.mode_of(id, holder).is_some());
+        let watched = self.watched_lock_inodes(saved).chain(saved.spec.inputs.iter().copied());
+        watched.filter(|&id| !is_holders(id)).collect()
+    }
+
+    /// The checkpoints that are void once this change has been made.
+    pub(super) fn contradicted_by(&self, session: SessionId, change: &Change) -> Vec<CheckpointId> {
+        [self.losing_a_lock_file_by(session, change), self.losing_an_input_by(change)].concat()
+    }
+
+    /// Whether the change replaces or removes bytes of its file. One that only adds some does not.
+    fn overwrites(&self, change: &Change) -> bool {
+        let size = self.tree.inode(change.subject()).map_or(0, |it| it.attributes.size);
+        match change {
+            Change::SetAttributes { changes, .. } => changes.size.is_some_and(|new| new < size),
+            Change::Commit(commit) => {
+                !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart)
+                    && commit.extents.iter().any(|extent| extent.offset < size)
+            }
+            _ => matches!(change, Change::Punch { .. }),
+        }
+    }
+
     /// Whether another node may have changed the inode without telling us yet.
     fn is_hidden_from(&self, session: SessionId, inode: InodeId) -> bool {
         self.leases.is_delegated(inode) && self.leases.mode_of(inode, session).is_none()
@@ -262,7 +289,7 @@ impl Names {
             || names.iter().any(|&name| self.scratch_folder(name).is_ok());
         let remains =
             self.tree.orphans_among(&saved.inodes).ok().filter(|_| !is_in_use).ok_or(FileError::Locked)?;
-        self.check_watched_are_current(session, &saved.spec, &self.lock_inodes_to_check(&saved, holder))?;
+        self.check_watched_are_current(session, &saved.spec, &self.inodes_to_check(&saved, holder))?;
         if guards.ids().any(|inode| self.leases.is_leased(inode)) {
             // Only the last holder can have these, and they lapse by themselves. A recall would void the checkpoint.
             return Err(FileError::Locked);

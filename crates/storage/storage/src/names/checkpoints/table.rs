@@ -109,8 +109,9 @@ impl Checkpoints {
         self.with_tails.0.extend(tail.map(|_| (inode, job)));
     }
 
-    pub fn holds(&self, inode: InodeId) -> bool {
-        self.held.jobs(inode).next().is_some()
+    /// Those whose jobs had the file open or mapped.
+    pub fn holding(&self, inode: InodeId) -> impl Iterator<Item = &Checkpoint> {
+        self.held.jobs(inode).map(|job| &self.by_job[&job])
     }
 
     /// At most what they take in memory, since much is shared with the tree.

@@ -50,6 +50,7 @@ impl Scene {
             is_only_copy,
             note,
             watches_lock_files: true,
+            inputs: BTreeSet::new(),
         };
         edit(&mut spec);
         self.ask(self.holder, CheckpointChange::Save(spec.into())).unwrap();
@@ -381,4 +382,33 @@ fn in_a_folder_with_very_many_of_a_jobs_names_only_a_removal_voids_its_checkpoin
     assert!(scene.is_valid());
     scene.rack.change(scene.other, Change::Unlink { parent: InodeId::FILES, name: "notes".into() }).unwrap();
     assert!(!scene.is_valid());
+}
+
+#[test]
+fn overwriting_an_input_voids_a_checkpoint_unless_a_resume_undoes_that_or_it_is_the_jobs_only_copy() {
+    for (offset, is_guarded, is_only_copy, is_kept) in
+        [(9, false, false, false), (10, false, false, true), (0, true, false, true), (0, false, true, true)]
+    {
+        let mut scene = Scene::new();
+        let input = scene.shared;
+        scene.save_with(|spec| {
+            (spec.in_rack, spec.inputs, spec.is_only_copy) = (vec![input], [input].into(), is_only_copy)
+        });
+        scene.restart_from_snapshot();
+        if is_guarded {
+            scene.guard().unwrap();
+        }
+        scene.write(input, offset);
+        assert_eq!(scene.is_valid(), is_kept, "{offset} {is_guarded} {is_only_copy}");
+    }
+}
+
+#[test]
+fn a_checkpoint_is_not_claimed_while_another_node_may_have_overwritten_an_input_unheard() {
+    let mut scene = Scene::new();
+    let (input, third) = (scene.shared, scene.rack.open(compute(2, 1)).unwrap());
+    scene.save_with(|spec| (spec.in_rack, spec.inputs) = (vec![input], [input].into()));
+    scene.crash();
+    scene.rack.lease(third, input, LeaseMode::Exclusive).unwrap();
+    assert_eq!(scene.claim(), Err(FileError::Leased(input)));
 }
