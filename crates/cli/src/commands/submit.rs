@@ -211,7 +211,7 @@ impl Arguments {
             error,
             input: self.streams.input.as_deref().map(|path| paths.as_jobs_see_it(&with_user_name(path))),
             open_mode: match self.streams.appends() {
-                None => OpenMode::TruncateOnce,
+                None => OpenMode::TruncateOwn,
                 Some(true) => OpenMode::Append,
                 Some(false) => OpenMode::Truncate,
             },

@@ -25,7 +25,7 @@ pub struct StreamOptions {
     /// Read the input from this file
     #[arg(short, long, value_name = "FILE", value_parser = PathBufValueParser::new().map(or_null))]
     pub input: Option<PathBuf>,
-    /// Whether to keep what those files hold: append or truncate
+    /// Whether to keep what those files hold: append or truncate [default: truncate, but a requeued job keeps a file that others have written]
     #[arg(long, value_name = "MODE", value_parser = open_mode)]
     open_mode: Option<char>,
     /// The variables to pass on: ALL, NONE, or a list such as ALL,A=1 or A=1,B [default: ALL]

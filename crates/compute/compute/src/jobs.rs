@@ -437,6 +437,7 @@ pub mod tests {
             is_need_known: false,
             stay: 0,
             resumes: None,
+            submitted: None,
         }
     }
 

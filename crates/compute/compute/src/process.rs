@@ -49,9 +49,18 @@ impl InitProcess {
 
     /// Call it between the claim of a checkpoint and the job's release. After a failure the job cannot go on from there.
     pub async fn replay_output(&mut self) -> anyhow::Result<()> {
-        _ = self.control.write_all(&control::encode(&ToInit::Replay)).await;
+        self.prepare_output(ToInit::Replay).await
+    }
+
+    /// See [`ToInit::BeginAgain`].
+    pub async fn begin_again(&mut self, may_empty: bool) -> anyhow::Result<()> {
+        self.prepare_output(ToInit::BeginAgain { may_empty }).await
+    }
+
+    async fn prepare_output(&mut self, order: ToInit) -> anyhow::Result<()> {
+        _ = self.control.write_all(&control::encode(&order)).await;
         match control::receive_async(&mut self.control).await.context("its pid 1 died")? {
-            FromInit::Replayed => Ok(()),
+            FromInit::OutputReady => Ok(()),
             FromInit::Failed(reason) => bail!(reason),
             _ => bail!("it ended before it went on"),
         }
@@ -101,7 +110,7 @@ impl InitProcess {
                 }
                 Ok(FromInit::Ended(exit)) => return Ok(exit),
                 Ok(FromInit::Failed(reason)) => bail!(reason),
-                Ok(FromInit::Forked(_) | FromInit::Replayed) | Err(_) => {
+                Ok(FromInit::Forked(_) | FromInit::OutputReady) | Err(_) => {
                     bail!("its pid 1 was killed on the compute node")
                 }
             }

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::codec;
 use sk_protocol::compute::WindowSize;
 use sk_protocol::ids::{AttemptId, NodeName};
-use sk_protocol::job::{Exit, Program, Recipients, User};
+use sk_protocol::job::{Exit, Program, Recipients, Timestamp, User};
 use sk_protocol::size::ByteSize;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -70,6 +70,7 @@ pub struct Launch {
     /// It may get checkpoints that are kept while it runs on, so the supervisor must watch its peers.
     pub has_standbys: bool,
     pub has_private_network: bool,
+    pub submitted: Option<Timestamp>,
 }
 
 /// What the monitor sends to a `job-visit`, after the three standard streams. The answer is the visitor's pid in the job.
@@ -97,6 +98,9 @@ pub struct BatchOutput {
     /// Keep what is in the output files, such as what earlier attempts wrote.
     /// For the output file, and for the error file.
     pub append: [bool; 2],
+    /// For a later attempt of a job with the default open mode: the line that comes before its output in a file that also
+    /// keeps an earlier attempt's.
+    pub notice: Option<String>,
 }
 
 /// Where all that a job had printed at a checkpoint is to be found. It is stored with the checkpoint.
@@ -160,8 +164,13 @@ pub enum ToInit {
         /// By inode, how much the job has written to its output files on this node.
         printed_bytes: BTreeMap<u64, u64>,
     },
-    /// If the job's checkpoint is from an earlier attempt, print again what it had printed then. Answer `Replayed`.
+    /// If the job's checkpoint is from an earlier attempt, print again what it had printed then. Answer `OutputReady`.
     Replay,
+    /// The job starts from its beginning in a later attempt. Add the notice to each output file that cannot be emptied, and
+    /// answer `OutputReady`. With `may_empty`, the file client refuses to empty one that others have written.
+    BeginAgain {
+        may_empty: bool,
+    },
     /// Send every process `SIGTERM`, and wait for all of them. The reason is as for `Kill`.
     Terminate(String),
     /// Kill every process, and give a batch job's standard error the reason.
@@ -173,7 +182,7 @@ pub enum FromInit {
     /// With the inodes of the job's output files in `/rack`.
     Forked(Vec<u64>),
     Drained(OutputMark),
-    Replayed,
+    OutputReady,
     /// The first process has ended by itself, and the others are about to be killed.
     Exiting,
     /// The first process was killed, perhaps by the shim. The answer is `Kill` if there is a reason, or else `Go`.

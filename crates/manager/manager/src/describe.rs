@@ -146,6 +146,7 @@ impl Queue {
             is_need_known,
             stay,
             resumes: start.resumes,
+            submitted: Some(self.submissions[&job.submission].submitted),
         };
         (virtual_node, spec)
     }

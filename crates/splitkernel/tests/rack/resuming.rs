@@ -97,10 +97,10 @@ fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
         until [ -e /rack/more ]; do sleep 0.05; done
         sh -c 'ulimit -v 50000; echo three; until [ -e /rack/go ]; do sleep 0.05; done'; echo four";
     let cases = [
-        ("kept", "", "one two three one two three four "),
+        ("kept", "--open-mode append", "one two three one two three four "),
         ("emptied", "--open-mode truncate", "one two three four "),
-        ("shared", "", "one other two three one two three four "),
-        ("rewritten", "", "somebody else's lines one two three four "),
+        ("shared", "", "one other two three | one two three four "),
+        ("rewritten", "", "somebody else's lines | one two three four "),
     ];
     let ids =
         cases.map(|(name, mode, _)| submit(&rack, &format!("--requeue -o /rack/{name} {mode}"), script));
@@ -125,7 +125,8 @@ fn a_resumed_jobs_output_files_end_with_one_whole_run_and_repeat_nobody_else() {
     touch(&rack, "go");
     for (id, (name, _, expected)) in ids.iter().zip(cases) {
         assert_eq!(ends_as_resumed(&rack, id), ["kept", "emptied"].contains(&name), "{name}");
-        assert_eq!(output(name), expected);
+        let notice = format!("splitkernel: job {id} was requeued, and its output begins again here");
+        assert_eq!(output(name).replace(&notice, "|"), expected);
     }
 }
 

@@ -49,7 +49,13 @@ async fn store(session: &Session) -> StoredChunk {
 async fn commit(session: &Session, file: InodeId, chunk: StoredChunk) -> Result<Attributes, FileError> {
     let extent = Extent { offset: 0, length: CHUNK_BYTES, chunk: chunk.id(), chunk_offset: 0 };
     session
-        .commit(file, CommitMode::Append, vec![extent], &[chunk], std::time::SystemTime::now().into(), false)
+        .commit(
+            file,
+            CommitMode::Append,
+            vec![extent],
+            &[chunk],
+            sk_storage_client::Authorship::at(std::time::SystemTime::now()),
+        )
         .await
 }
 

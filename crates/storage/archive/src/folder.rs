@@ -113,7 +113,13 @@ impl Folder {
         let inode = self.create(&unfinished, FileKind::Regular).await?;
         let extents = vec![Extent { offset: 0, length, chunk: chunk.id(), chunk_offset: 0 }];
         self.session
-            .commit(inode, CommitMode::Overwrite, extents, &[chunk], SystemTime::now().into(), false)
+            .commit(
+                inode,
+                CommitMode::Overwrite,
+                extents,
+                &[chunk],
+                sk_storage_client::Authorship::at(SystemTime::now()),
+            )
             .await?;
         self.rename(&unfinished, name).await
     }

@@ -12,6 +12,7 @@ use crate::checkpoints::Generation;
 use crate::ids::{AttemptId, NodeId, NodeName};
 use crate::memory::JobKey;
 use crate::storage::{CodeFile, MadeNames};
+use crate::timestamp::Timestamp;
 
 /// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +84,9 @@ pub struct VirtualNode {
     /// If the attempt goes on from a checkpoint: the earlier one that started the program, and so has placed its pages.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub resumes: Option<AttemptId>,
+    /// When the job was submitted. A manager of version 14 does not say.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub submitted: Option<Timestamp>,
 }
 
 impl VirtualNode {

@@ -377,16 +377,19 @@ pub struct Batch {
 /// What becomes of the contents that a job's output files have already.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum OpenMode {
-    /// Only the first attempt empties them, so that the output of all attempts is kept.
+    /// The first attempt empties them. A later one removes the earlier attempts' output from a file that only this job has
+    /// written. To any other file it appends, after a line that says so.
     #[default]
-    TruncateOnce,
+    #[serde(rename = "TruncateOnce")]
+    TruncateOwn,
     Append,
     Truncate,
 }
 
 impl OpenMode {
+    /// Whether an attempt opens the files without emptying them.
     pub fn keeps_contents(self, is_first_attempt: bool) -> bool {
-        self == Self::Append || (self == Self::TruncateOnce && !is_first_attempt)
+        self == Self::Append || (self == Self::TruncateOwn && !is_first_attempt)
     }
 }
 

@@ -5,9 +5,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::ids::AttemptId;
+use crate::ids::{AttemptId, JobId};
 
 pub const COMMIT_EXTENTS_MAX: usize = 1 << 16;
+/// From this version on, the metadata service knows which output files only one job has written.
+pub const PRINTERS_SINCE: crate::version::Version = crate::version::Version(15);
 
 /// Makes a change safe to send again: a repeat gets the first answer, whichever node leads by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -234,6 +236,7 @@ impl Change {
     pub fn can_be_delegated(&self) -> bool {
         match self {
             Self::Commit(commit) => matches!(commit.mode, CommitMode::Overwrite | CommitMode::Append),
+            Self::SetAttributes { changes, .. } => changes.if_printed_by.is_none(),
             Self::Rewrite { .. }
             | Self::SetLock { .. }
             | Self::CreateUnnamed { .. }
@@ -278,6 +281,9 @@ pub struct Commit {
     /// The writer is an ordinary user, so the file loses whatever set-id bits it has by now. Since version 14.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub clears_set_id: bool,
+    /// The file is one of this job's output files, and the job has written all these bytes. It needs [`PRINTERS_SINCE`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub printed_by: Option<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

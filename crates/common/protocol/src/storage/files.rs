@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 
 use super::{ChunkId, ChunkLocation};
-use crate::ids::AttemptId;
+use crate::ids::{AttemptId, JobId};
 use crate::typed_number;
 use crate::version::Version;
 
@@ -175,6 +175,9 @@ pub struct AttributeChanges {
     /// See [`Attributes::shown_changed`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub shown_changed: Option<FileTime>,
+    /// The change fails with `Exists` if the file has bytes that this job has not [printed](super::Commit::printed_by).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub if_printed_by: Option<JobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use sk_file_client::JobFiles;
 use sk_protocol::checkpoints::Schedule;
-use sk_protocol::job::{Exit, JobState, Outcome, Program};
+use sk_protocol::job::{Exit, JobState, OpenMode, Outcome, Program};
 use sk_protocol::storage::FileError;
+use sk_protocol::storage::PRINTERS_SINCE;
 
 use super::{Attempt, Wiring};
 use crate::bounds::Bounds;
@@ -102,6 +103,7 @@ impl Attempt {
                 output_mark,
                 output_paths: shown.iter().map(|(&inode, it)| (inode, it.path(&monitor.mounts))).collect(),
                 has_standbys,
+                submitted: node.submitted,
             };
             self.launch(launch.into(), streams, init_socket, &shim).await
         };
@@ -176,6 +178,14 @@ impl Attempt {
         let pid_namespace = shim.trace().await?;
         let files = self.admit_to_files(pid_namespace);
         files.set_outputs(&outputs);
+        let is_printer = self.monitor.membership.view().version >= PRINTERS_SINCE
+            && self.spec.batch.as_ref().is_some_and(|batch| batch.open_mode == OpenMode::TruncateOwn);
+        if is_printer {
+            files.print_as(launch.attempt.job);
+        }
+        if !launch.resumes && launch.batch.as_ref().is_some_and(|batch| batch.notice.is_some()) {
+            files.sparing_others_lines(init.begin_again(is_printer)).await?;
+        }
         _ = self.job.running.set(Running {
             shim: shim.clone(),
             since,

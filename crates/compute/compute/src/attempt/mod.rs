@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use sk_protocol::archive::log_path;
 use sk_protocol::compute::{Attach, WindowSize};
-use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, Outcome, Program};
+use sk_protocol::job::{ArrayTask, Batch, Exit, JobSpec, JobState, OpenMode, Outcome, Program};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -261,6 +261,9 @@ impl Attempt {
             input: batch.input.as_ref().map(expand),
             append: [self.keeps_output, self.keeps_errors]
                 .map(|is_kept| is_kept || batch.open_mode.keeps_contents(attempt.attempt == 0)),
+            notice: (batch.open_mode == OpenMode::TruncateOwn && attempt.attempt > 0).then(|| {
+                format!("splitkernel: job {} was requeued, and its output begins again here\n", attempt.job)
+            }),
         }
     }
 

@@ -15,6 +15,7 @@ fn known(id: u64, loss: f64) -> Job {
     let node = VirtualNode {
         stay: 0,
         resumes: None,
+        submitted: None,
         attempt: AttemptId { job: JobId(id), attempt: 0 },
         compute: NodeId { name: "compute-0".parse().unwrap(), incarnation: Incarnation(1) },
         user: User { uid: 1, gid: 1, groups: Vec::new() },

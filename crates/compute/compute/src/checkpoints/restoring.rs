@@ -9,7 +9,7 @@ use sk_file_client::Printing;
 use sk_protocol::checkpoints::{Generation, mingled_output_reason};
 use sk_protocol::codec;
 use sk_protocol::ids::AttemptId;
-use sk_protocol::job::{JobState, Orphans, Progress};
+use sk_protocol::job::{JobState, OpenMode, Orphans, Progress};
 use sk_protocol::memory::JobKey;
 use sk_protocol::storage::FileError;
 use sk_sandbox::checkpoint_files::{inheritance_path, of_rack_file};
@@ -74,8 +74,8 @@ pub async fn claim(
     {
         let (mut is_mingled, mut own_files) = (false, Vec::new());
         for file in output::printed_files(job, &mark) {
-            // If it can, an output file keeps all that earlier attempts have printed, as after any requeue.
-            let is_to_be_cut = !batch.open_mode.keeps_contents(false)
+            // If it can, a job that asked to append keeps all that its earlier attempts have printed.
+            let is_to_be_cut = batch.open_mode != OpenMode::Append
                 || !checkpoint.has_room_to_copy(file, job.node.user.uid).await;
             if is_to_be_cut {
                 match checkpoint.cut_tail(file).await {

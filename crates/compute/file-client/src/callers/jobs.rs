@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hasher;
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_fuse::Owner;
-use sk_protocol::ids::AttemptId;
+use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{FileError, Identity, InodeId, MadeNames, Place};
 use twox_hash::XxHash3_64;
 
@@ -39,6 +39,10 @@ pub struct JobRecord {
     pub mappable_files: Mutex<BTreeSet<InodeId>>,
     /// For each of its output files, by inode, how much it has appended through any descriptor, and the hash of that.
     pub printed: Mutex<BTreeMap<u64, (u64, XxHash3_64)>>,
+    /// Its id, if the metadata service is to be told which bytes of those files are its own.
+    pub printer: OnceLock<JobId>,
+    /// Set while its pid 1 empties those files for a new attempt, which must spare any that others have written.
+    pub is_beginning_again: AtomicBool,
     pub made_names: Mutex<MadeNames>,
     /// Set while it is being moved here, and its original still holds its locks.
     pub rehearsed_stay: Mutex<Option<AttemptId>>,
@@ -71,6 +75,11 @@ impl JobRecord {
             *bytes += data.len() as u64;
             hash.write(data);
         }
+    }
+
+    /// Its id, if the file is one of its output files and the metadata service is to know what it prints there.
+    pub fn as_printer_to(&self, file: InodeId) -> Option<JobId> {
+        self.printer.get().copied().filter(|_| self.printed.lock().contains_key(&file.0))
     }
 
     pub fn add_unheard_loss(&self, error: FileError) {
@@ -143,6 +152,8 @@ impl Jobs {
             read_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
             printed: Mutex::default(),
+            printer: OnceLock::new(),
+            is_beginning_again: false.into(),
             made_names: Mutex::default(),
             rehearsed_stay: Mutex::default(),
             shared_locks: Mutex::default(),

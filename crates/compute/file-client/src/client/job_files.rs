@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use sk_protocol::ids::JobId;
 use sk_protocol::storage::{FileError, InodeId, MadeNames};
 use twox_hash::XxHash3_64;
 
@@ -77,6 +78,20 @@ impl JobFiles {
     /// Call it before the job runs, with the inodes of its `-o` and `-e` files.
     pub fn set_outputs(&self, inodes: &[u64]) {
         *self.record.printed.lock() = inodes.iter().map(|&inode| (inode, Default::default())).collect();
+    }
+
+    /// Has the metadata service told which bytes of those files the job prints. Call it before the job runs, and only once the
+    /// rack has [`PRINTERS_SINCE`](sk_protocol::storage::PRINTERS_SINCE).
+    pub fn print_as(&self, job: JobId) {
+        _ = self.record.printer.set(job);
+    }
+
+    /// During `work`, the job's truncation of an output file fails with `EEXIST` unless it has [printed](Self::print_as) all of that.
+    pub async fn sparing_others_lines<T>(&self, work: impl Future<Output = T>) -> T {
+        self.record.is_beginning_again.store(true, Ordering::SeqCst);
+        let outcome = work.await;
+        self.record.is_beginning_again.store(false, Ordering::SeqCst);
+        outcome
     }
 
     /// By inode, how much it has written to its output files.

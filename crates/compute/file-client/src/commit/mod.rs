@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use sk_protocol::storage::{CommitMode, Extent, FileError, FileTime};
-use sk_storage_client::{Session, StoredChunk};
+use sk_storage_client::{Authorship, Session, StoredChunk};
 use tokio::runtime::Handle;
 
 use self::appends::{await_turn, end_turn};
@@ -81,7 +81,8 @@ impl Committer {
         // A copy of its exact size, since the batch's buffer is needed for other writes.
         let (chunk, asked_at) = (self.session.keep(Bytes::copy_from_slice(&batch.data)), Instant::now());
         let (extents, may_join) = (batch.extents(chunk.id(), 0), state.handles.readers() == 0);
-        let Ok(attributes) = self.session.commit_later(inode.id, mode, &extents, chunk, written_at, may_join)
+        let authorship = authorship([batch], written_at);
+        let Ok(attributes) = self.session.commit_later(inode.id, mode, &extents, chunk, authorship, may_join)
         else {
             return false;
         };
@@ -220,7 +221,7 @@ impl Committer {
                 mode.clone(),
                 &extents,
                 chunks.remove(0),
-                written_at,
+                authorship([&oldest], written_at),
                 false,
             ) {
                 Ok(attributes) => {
@@ -250,6 +251,16 @@ impl Committer {
     }
 }
 
+/// That of one commit of all these batches.
+fn authorship<'a>(batches: impl IntoIterator<Item = &'a Batch>, written_at: FileTime) -> Authorship {
+    let mut all = Authorship::at(written_at);
+    for (index, batch) in batches.into_iter().enumerate() {
+        all.clears_set_id |= batch.clears_set_id;
+        all.printed_by = batch.printed_by.filter(|&job| index == 0 || all.printed_by == Some(job));
+    }
+    all
+}
+
 async fn commit(
     session: &Session,
     inode: &Inode,
@@ -259,9 +270,11 @@ async fn commit(
     written_at: FileTime,
 ) -> Result<()> {
     let asked_at = Instant::now();
-    let clears_set_id =
-        inode.state.lock().pending.sealed().iter().take(chunks.len()).any(|it| it.batch.clears_set_id);
-    let attributes = session.commit(inode.id, mode, extents, chunks, written_at, clears_set_id).await?;
+    let authorship = authorship(
+        inode.state.lock().pending.sealed().iter().take(chunks.len()).map(|it| &it.batch),
+        written_at,
+    );
+    let attributes = session.commit(inode.id, mode, extents, chunks, authorship).await?;
     inode.state.lock().learn_own_commit(attributes, asked_at);
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sk_protocol::ids::JobId;
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{Change, FILE_BYTES_MAX, FileError};
 
@@ -46,6 +47,8 @@ pub struct Write {
     pub is_awaited: bool,
     /// It is an ordinary user's. Its kernel has cleared only the set-id bits that it knows of.
     pub clears_set_id: bool,
+    /// The file is one of this job's output files.
+    pub printed_by: Option<JobId>,
     /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
     pub sequence: u64,
     pub thread: u32,
@@ -314,7 +317,12 @@ impl Writer {
             self.inodes.mark_unsettled(inode);
         }
         let unchecked = segment.before.map(|_| state.twins.unchecked(&segment.range()));
-        state.pending.push(segment, unchecked.unwrap_or_default(), write.clears_set_id && inode.is_shared());
+        state.pending.push(
+            segment,
+            unchecked.unwrap_or_default(),
+            write.clears_set_id && inode.is_shared(),
+            write.printed_by,
+        );
         if kind == BatchKind::Append && inode.is_shared() {
             state.pending.note_appender(write.thread);
         }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use sk_protocol::ids::JobId;
 use sk_protocol::storage::{ChunkId, CommitMode, Extent};
 
 use crate::inode::buffers::{Buffer, LARGE_BYTES, Room};
@@ -56,6 +57,8 @@ pub struct Batch<Data = Bytes> {
     pub unchecked: Vec<Range<u64>>,
     /// An ordinary user has made one of its writes.
     pub clears_set_id: bool,
+    /// The file is one of this job's output files, and the job has made all its writes.
+    pub printed_by: Option<JobId>,
 }
 
 /// Part of a write. With `before`, only the bytes that differ from it count.
@@ -113,7 +116,15 @@ impl<Data: AsRef<[u8]>> Batch<Data> {
 
 impl Batch<Buffer> {
     pub fn new(kind: BatchKind, data: Buffer) -> Self {
-        Self { kind, pieces: Vec::new(), end: 0, data, unchecked: Vec::new(), clears_set_id: false }
+        Self {
+            kind,
+            pieces: Vec::new(),
+            end: 0,
+            data,
+            unchecked: Vec::new(),
+            clears_set_id: false,
+            printed_by: None,
+        }
     }
 
     /// Whether a write could join, given a large enough buffer. It is never split, so appends stay whole.
@@ -150,6 +161,7 @@ impl Batch<Buffer> {
                 data,
                 unchecked: self.unchecked,
                 clears_set_id: self.clears_set_id,
+                printed_by: self.printed_by,
             },
             room,
         )
@@ -165,6 +177,7 @@ impl Batch {
             data: Bytes::new(),
             unchecked: Vec::new(),
             clears_set_id: false,
+            printed_by: None,
         }
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use sk_protocol::ids::JobId;
 use sk_protocol::storage::FileTime;
 use sk_storage_client::StoredChunk;
 use tokio::task::JoinHandle;
@@ -88,8 +89,15 @@ impl Pending {
     }
 
     /// `unchecked` is for a patch: see [`Batch::unchecked`].
-    pub fn push(&mut self, segment: Segment<&[u8]>, unchecked: Vec<Range<u64>>, clears_set_id: bool) {
+    pub fn push(
+        &mut self,
+        segment: Segment<&[u8]>,
+        unchecked: Vec<Range<u64>>,
+        clears_set_id: bool,
+        printed_by: Option<JobId>,
+    ) {
         let (batch, _) = self.open.as_mut().expect("it has been given a buffer");
+        batch.printed_by = printed_by.filter(|&job| batch.len() == 0 || batch.printed_by == Some(job));
         batch.push(segment);
         batch.unchecked.extend(unchecked);
         batch.clears_set_id |= clears_set_id;

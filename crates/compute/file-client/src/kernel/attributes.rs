@@ -1,6 +1,7 @@
 //! Requests that read and change an inode's attributes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use fuser::{FileHandle, OpenAccMode, ReplyAttr, Request};
 use sk_protocol::storage::{AttributeChanges, FileError, FileKind, InodeId, LOCK_FILE_BYTES_MAX, Place};
@@ -108,6 +109,11 @@ impl Volume {
             caller = caller.with_effect(Effect::Write(inode));
         }
         let job = caller.job().cloned();
+        let beginning_again = job.as_ref().filter(|it| it.is_beginning_again.load(Ordering::SeqCst));
+        let changes = AttributeChanges {
+            if_printed_by: beginning_again.and_then(|it| it.as_printer_to(inode)),
+            ..changes
+        };
         if changes.size == Some(0) && job.as_ref().is_some_and(|it| !it.printed.lock().contains_key(&inode.0))
         {
             caller.new_name = self.name_if_lock_file(inode);

@@ -63,6 +63,7 @@ impl IncomingWrite {
                 is_committed: false,
                 is_awaited: false,
                 clears_set_id: source != Source::WriteBack && is_by_ordinary_user(request),
+                printed_by: None,
                 sequence: request.request_id().0,
                 thread: request.pid(),
             },
@@ -180,6 +181,7 @@ impl Volume {
     ) {
         let IncomingWrite { mut write, sync, clears_set_id } = incoming;
         file.note_user(caller.job());
+        write.printed_by = caller.job().and_then(|job| job.as_printer_to(file.inode.id));
         let effect = if write.append { Effect::Append(file.inode.id) } else { Effect::Write(file.inode.id) };
         let caller = caller.with_effect(file.unless_log(effect));
         let caller = if write.source == Source::WriteBack { caller } else { self.if_allowed(caller) };

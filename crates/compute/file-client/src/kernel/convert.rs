@@ -73,6 +73,7 @@ pub fn attribute_changes(changes: SetAttr) -> AttributeChanges {
         accessed: changes.atime.map(time),
         modified: changes.mtime.map(time),
         shown_changed: changes.ctime.map(Into::into),
+        if_printed_by: None,
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
 use sk_protocol::storage::{CommitMode, Extent, FileError};
+use sk_storage_client::Authorship;
 
 use crate::Result;
 use crate::callers::system_calls;
@@ -88,10 +89,8 @@ async fn commit_at_end(client: &Client, file: &OpenFile, write: Write, data: &[u
     for _ in 0..ATTEMPTS_MAX {
         if attributes.size == offset {
             let (mode, asked_at) = (CommitMode::IfUnchanged(attributes.version), Instant::now());
-            match session
-                .commit(inode.id, mode, vec![extent], &chunks, SystemTime::now().into(), clears_set_id)
-                .await
-            {
+            let authorship = Authorship { clears_set_id, ..Authorship::at(SystemTime::now()) };
+            match session.commit(inode.id, mode, vec![extent], &chunks, authorship).await {
                 Err(FileError::ChunkGone) => {}
                 outcome => return outcome.map(|it| inode.state.lock().learn_own_commit(it, asked_at)),
             }

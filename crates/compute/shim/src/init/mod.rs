@@ -9,6 +9,7 @@ mod container;
 mod home;
 mod host;
 mod log;
+mod notice;
 mod output;
 mod parent;
 mod pids;
@@ -120,7 +121,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         program::link_files_alias(&launch.program);
         warnings.extend(program::enter_directory(&launch.program)?);
         if let Some(batch) = &launch.batch {
-            let (streams, outputs) = Outputs::open(batch, &launch.user, earlier)?;
+            let (streams, outputs) = Outputs::open(batch, &launch, earlier)?;
             return Ok((streams, outputs, None));
         }
         let streams = attached_streams.context("no streams were sent")?;
@@ -217,7 +218,11 @@ impl Init {
                     }
                     ToInit::Replay => {
                         self.replay.take().map(|replay| replay.make(&mut self.outputs)).transpose()?;
-                        control::send(monitor, &FromInit::Replayed)?;
+                        control::send(monitor, &FromInit::OutputReady)?;
+                    }
+                    ToInit::BeginAgain { may_empty } => {
+                        self.outputs.begin_again(may_empty)?;
+                        control::send(monitor, &FromInit::OutputReady)?;
                     }
                     ToInit::Terminate(reason) => {
                         kill_reason = Some(reason);

@@ -1,7 +1,7 @@
 //! Prints again what a job had printed at its checkpoint, when it goes on from there in a new attempt.
 //!
-//! Its log and its output files then end as after any requeue: with the whole output of one run. A file that ends
-//! where it did at the checkpoint needs nothing, and the monitor may have cut it back to there.
+//! Its log and its output files then end with the whole output of one run. A file that ends where it did at the checkpoint
+//! needs nothing, and the monitor has cut it back to there if it could, unless the job asked to append.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -11,6 +11,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use anyhow::{Context, ensure};
 use rustix::fs::{Mode, OFlags};
 
+use super::notice;
 use super::output::Outputs;
 use crate::control::{Launch, OutputMark, OutputSpan};
 
@@ -23,6 +24,8 @@ pub struct Replay {
     readers: Vec<Option<File>>,
     /// As in [`BatchOutput`](crate::control::BatchOutput): whether the job would keep each file if it began again.
     append: [bool; 2],
+    /// Also as in that.
+    notice: Option<String>,
     earlier_log: io::Result<File>,
 }
 
@@ -47,6 +50,7 @@ impl Replay {
             mark,
             readers,
             append: batch.append,
+            notice: batch.notice.clone(),
             earlier_log: Err(io::ErrorKind::NotFound.into()),
         }))
     }
@@ -78,8 +82,12 @@ impl Replay {
                 "it may have printed to a file that others have written too"
             );
             if length > span.end && !span.is_shared() {
+                if let Some(notice) = &self.notice {
+                    span.start += notice::length_at(&from, span.start, notice);
+                    notice::append(file, length, notice)?;
+                }
                 copy(&from, span, |piece| file.write_all(piece))?;
-                // The file client counts the copy among what the job has printed on this node.
+                // The file client counts the notice and the copy among what the job has printed on this node.
                 (span.start, span.own_bytes) = (length, 0);
             }
         }

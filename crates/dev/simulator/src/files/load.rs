@@ -95,6 +95,7 @@ impl Known {
                         .then(|| Blocks::seal(chunk, vec![0; length as usize].into())),
                 }],
                 written_at: Default::default(),
+                printed_by: None,
                 clears_set_id: false,
             }),
             _ => new(FileKind::Regular),

@@ -20,6 +20,15 @@ fn touch(rack: &Rack, name: &str) {
 
 #[test]
 fn an_output_file_ends_with_one_run_after_two_resumes_by_whatever_name_it_is_reached() {
+    resume_twice("--open-mode append", "1 2 1 2 3 1 2 3 4");
+}
+
+#[test]
+fn by_default_a_resumed_jobs_own_output_file_has_each_line_once() {
+    resume_twice("", "1 2 3 4");
+}
+
+fn resume_twice(mode: &str, expected: &str) {
     let rack = Rack::up("--compute 1");
     fs::create_dir(rack.files().join("old")).unwrap();
     let cases = [
@@ -30,7 +39,7 @@ fn an_output_file_ends_with_one_run_after_two_resumes_by_whatever_name_it_is_rea
     ];
     let ids = cases.map(|(_, files, first)| {
         let script = format!("{AT}; {first}; at 2; echo 2; at 3; echo 3; at go; echo 4");
-        submit(&rack, &format!("--requeue {files}"), &script)
+        submit(&rack, &format!("--requeue {mode} {files}"), &script)
     });
     let all_print = |word: &str| {
         wait_until("all have printed", || cases.iter().all(|it| words(&rack, it.0).ends_with(word)))
@@ -47,8 +56,67 @@ fn an_output_file_ends_with_one_run_after_two_resumes_by_whatever_name_it_is_rea
         all_print(word);
     }
     for (id, (name, ..)) in ids.iter().zip(cases) {
-        assert_eq!((finish(&rack, id).1, &*words(&rack, name)), (true, "1 2 1 2 3 1 2 3 4"), "{name}");
+        assert_eq!((finish(&rack, id).1, &*words(&rack, name)), (true, expected), "{name}");
     }
+}
+
+/// Puts a bar in place of each line that says where this job's output begins again.
+fn words_with_bars(rack: &Rack, name: &str, id: &str) -> String {
+    let notice = format!("\nsplitkernel: job {id} was requeued, and its output begins again here\n");
+    fs::read_to_string(rack.files().join(name)).unwrap().replace(&notice, " | ").trim().replace('\n', " ")
+}
+
+#[test]
+fn by_default_a_job_that_begins_again_empties_its_own_files_and_marks_those_that_others_have_written() {
+    let rack = Rack::up("--compute 2");
+    let cases =
+        [("neighbours", "1 other | 1 2"), ("moved", "1 2"), ("remote", "1 other | 1 2"), ("older", "1 2")];
+    let ids = cases.map(|(name, _)| {
+        let script = format!("{AT}; echo 1; echo error >> /rack/{name}.err; at go; echo 2");
+        let id =
+            submit(&rack, &format!("--requeue --no-checkpoint -o /rack/{name} -e /rack/{name}.err"), &script);
+        wait_until("it has begun", || words(&rack, &format!("{name}.err")) == "error");
+        match name {
+            "neighbours" => {
+                _ = rack
+                    .shell(&format!("-w {}", field(&rack, &id, "node")), "printf other >> /rack/neighbours")
+            }
+            "moved" => _ = rack.cli(&format!("move {id}")).succeeded(),
+            _ => {}
+        }
+        id
+    });
+    let by_a_login_machine = "echo other >> remote; echo stale > older; touch -d yesterday older";
+    sk_testkit::finish(
+        std::process::Command::new("sh").args(["-ec", by_a_login_machine]).current_dir(rack.files()),
+    )
+    .succeeded();
+    ["compute-0", "compute-1"].iter().for_each(|node| rack.kill(node));
+    ["compute-0", "compute-1"].iter().for_each(|node| rack.start(node));
+    for (id, (name, expected)) in ids.iter().zip(cases) {
+        assert_eq!((finish(&rack, id).1, &*words_with_bars(&rack, name, id)), (false, expected), "{name}");
+        assert_eq!(words(&rack, &format!("{name}.err")), "error", "{name}");
+    }
+}
+
+#[test]
+fn by_default_a_line_marks_where_a_resumed_job_prints_again_after_others_lines() {
+    let rack = Rack::up("--compute 1");
+    let id =
+        submit(&rack, "--requeue -o /rack/out", &format!("{AT}; echo 1; at 2; echo 2; at 3; echo 3; at go"));
+    wait_until("it has begun", || words(&rack, "out") == "1");
+    for (attempt, word) in [(1, "2"), (2, "3")] {
+        rack.cli(&format!("checkpoint {id}")).succeeded();
+        touch(&rack, word);
+        wait_until("it has printed", || words(&rack, "out").ends_with(word));
+        rack.shell("", "echo other >> /rack/out");
+        crash_node_of(&rack, &id);
+        wait_until("it has resumed", || {
+            has_checkpoint(&rack, &id, attempt) && words(&rack, "out").ends_with(word)
+        });
+    }
+    assert!(finish(&rack, &id).1);
+    assert_eq!(words_with_bars(&rack, "out", &id), "1 2 other | 1 2 3 other | 1 2 3");
 }
 
 #[test]

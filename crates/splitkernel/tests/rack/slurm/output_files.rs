@@ -64,11 +64,13 @@ fn a_task_on_another_node_does_not_write_its_output_to_a_tmp_that_ends_with_it()
 }
 
 #[test]
-fn a_job_that_asks_for_truncation_gets_it_at_every_attempt() {
+fn a_requeued_job_empties_its_output_file_unless_it_asks_to_append() {
     let login = Login::up("");
     let script = "echo attempt${SLURM_RESTART_COUNT:-0}
         [ -n \"$SLURM_RESTART_COUNT\" ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }";
     assert_eq!(login.output_of("--open-mode=truncate", script), "attempt1\n");
+    assert_eq!(login.output_of("", script), "attempt1\n");
+    assert!(login.output_of("--open-mode=append", script).starts_with("attempt0\n"));
 }
 
 #[test]

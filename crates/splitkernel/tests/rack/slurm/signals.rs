@@ -80,6 +80,6 @@ fn a_job_that_is_warned_of_its_time_limit_can_requeue_itself() {
     let script = "#SBATCH -t 1 --signal=B:USR1@57
         trap 'echo warned; scontrol requeue $SLURM_JOB_ID; wait' USR1
         echo attempt ${SLURM_RESTART_COUNT:-0}; [ $SLURM_RESTART_COUNT ] || { sleep 1000 & wait; }";
-    let output = login.output_of("", script);
+    let output = login.output_of("--open-mode=append", script);
     assert!(output.starts_with("attempt 0\nwarned\n") && output.ends_with("attempt 1\n"), "{output}");
 }

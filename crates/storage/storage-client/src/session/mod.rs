@@ -29,6 +29,7 @@ use self::drafts::Drafts;
 pub use self::leases::{Attempt, Holder, LeaseUser, Leasing, Loss, Route, Term};
 use self::leases::{Leases, boot_time};
 use self::prefetch::Prefetched;
+pub use self::write::Authorship;
 use crate::ledger::Ledger;
 use crate::{Hold, StorageClient};
 

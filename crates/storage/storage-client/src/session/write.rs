@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use sk_protocol::ids::JobId;
 use sk_protocol::storage::{
     Attributes, Blocks, CHUNK_BYTES_MAX, Change, ChunkKind, Commit, CommitMode, Extent, FileError, FileTime,
     INLINE_BYTES_MAX, InodeId,
@@ -13,6 +14,20 @@ use super::Session;
 use crate::StoredChunk;
 use crate::client::{COMPACTION_PAUSE, RECLAIMING_TAKES};
 use crate::ledger::Uncommitted;
+
+/// Who has written a commit's bytes, and when. [`Commit`] explains the fields.
+#[derive(Clone, Copy)]
+pub struct Authorship {
+    pub written_at: FileTime,
+    pub clears_set_id: bool,
+    pub printed_by: Option<JobId>,
+}
+
+impl Authorship {
+    pub fn at(written_at: impl Into<FileTime>) -> Self {
+        Self { written_at: written_at.into(), clears_set_id: false, printed_by: None }
+    }
+}
 
 impl Session {
     /// Fails unless the rack has this many bytes free. Deleted files count for a while, so it waits as long as the free space grows.
@@ -78,8 +93,7 @@ impl Session {
         mode: CommitMode,
         extents: Vec<Extent>,
         chunks: &[StoredChunk],
-        written_at: FileTime,
-        clears_set_id: bool,
+        Authorship { written_at, clears_set_id, printed_by }: Authorship,
     ) -> Result<Attributes, FileError> {
         self.change_naming(chunks, || {
             let chunks = chunks.iter().map(StoredChunk::describe).collect();
@@ -90,6 +104,7 @@ impl Session {
                 chunks,
                 written_at,
                 clears_set_id,
+                printed_by,
             })
         })
         .await

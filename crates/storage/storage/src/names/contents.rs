@@ -25,7 +25,7 @@ impl Names {
         room: InlineRoom,
         now: FileTime,
     ) -> Outcome<InodeId> {
-        let Commit { inode: id, mode, mut extents, chunks, written_at, clears_set_id } = commit;
+        let Commit { inode: id, mode, mut extents, chunks, written_at, clears_set_id, printed_by } = commit;
         let inode = self.tree.inode(id)?;
         let file = inode.file()?;
         let is_overtaken = match &mode {
@@ -55,6 +55,7 @@ impl Names {
             self.locks.note_append(id, session, mode == CommitMode::AppendPart);
         }
         let inode = self.tree.inode_mut(id)?;
+        self.printers.note_commit(&inode.attributes, printed_by);
         inode.attributes.size = size;
         inode.mark_written(written_at, clears_set_id, now);
         Ok(id)
@@ -100,6 +101,7 @@ impl Names {
     pub(super) fn destroy_orphan(&mut self, number: u64) {
         let Some(id) = self.tree.orphan(number) else { return };
         self.locks.forget_inode(id);
+        self.printers.forget(id);
         self.counting(&[id], |names| {
             names.edit_extents(id, |extents| extents.cut(0..u64::MAX));
             names.tree.remove_orphan(number);
@@ -122,6 +124,7 @@ impl Names {
             // Somebody has removed it.
             return;
         }
+        self.printers.forget(id);
         let changed = self.has_revised_rules().then_some(before.attributes.changed);
         let inode = self.tree.inode_mut(id).expect("it was just changed");
         let changed = changed.unwrap_or(inode.attributes.changed);

@@ -12,6 +12,7 @@ mod inline;
 mod lease_updates;
 mod leases;
 mod locks;
+mod printers;
 mod queries;
 mod quotas;
 mod relocation;
@@ -74,6 +75,7 @@ pub struct Names {
     /// See [`Command::ReviseRules`].
     has_revised_rules: bool,
     checkpoints: Checkpoints,
+    printers: printers::Printers,
     /// By the stay that is being rehearsed.
     lock_offers: BTreeMap<AttemptId, stored::LockOffer>,
     snapshots: stored::Snapshots,
@@ -303,6 +305,7 @@ impl From<Names> for stored::Snapshot {
             quotas: names.quotas,
             excused_extent_bytes: names.excused_extent_bytes,
             foreign_links: names.foreign_links.iter().collect(),
+            printers: names.printers.0.into_iter().collect(),
             checkpoints: names.checkpoints.iter().cloned().collect(),
             lock_offers: names.lock_offers.into_iter().collect(),
         }
@@ -331,6 +334,7 @@ impl From<stored::Snapshot> for Names {
             usage: Usage::default(),
             foreign_links: Default::default(),
             checkpoints: Checkpoints::default(),
+            printers: printers::Printers(stored.printers.into_iter().collect()),
             lock_offers: stored.lock_offers.into_iter().collect(),
             feed: Feed::default(),
         };
@@ -466,6 +470,9 @@ impl Names {
             | Change::RemoveDirectory { .. }
             | Change::Rename { .. } => self.tree.change(change, number, now)?,
             Change::SetAttributes { inode, changes } => {
+                if let Some(job) = changes.if_printed_by {
+                    self.printers.check_is_only_by(&self.tree.inode(inode)?.attributes, job)?;
+                }
                 changes.size.map_or(Ok(()), |size| self.resize(inode, size, now))?;
                 self.tree.change(change, None, now)?
             }

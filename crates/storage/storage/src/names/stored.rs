@@ -34,6 +34,9 @@ pub struct Snapshot {
     pub credits: BTreeMap<SessionId, u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub checkpoints: Vec<Checkpoint>,
+    /// The output files that only one job has written.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub printers: Vec<(InodeId, JobId)>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lock_offers: Vec<(AttemptId, LockOffer)>,
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]

@@ -130,6 +130,7 @@ fn commit(inode: InodeId, mode: CommitMode, offset: u64, chunk: &NewChunk) -> Ch
         chunks: vec![chunk.clone()],
         written_at: FileTime::default(),
         clears_set_id: false,
+        printed_by: None,
     })
 }
 

@@ -162,6 +162,9 @@ impl Holder {
         let (last, Change::Commit(commit)) = (self.journal.last()?, &step.change) else { return None };
         let before =
             self.before_append.filter(|it| it.inode == commit.inode && self.cache.is_delegated(it.inode))?;
+        if !matches!(&last.change, Change::Commit(earlier) if earlier.printed_by == commit.printed_by) {
+            return None;
+        }
         let (old, new) = (appended_bytes(last)?, appended_bytes(step)?);
         let (id, length) = (commit.chunks[0].id, old.len() + new.len());
         let is_covered = self.journal.inline_weight() + new.len() as u64 <= self.credit.limit()

@@ -133,6 +133,7 @@ mod tests {
             chunks,
             written_at: Default::default(),
             clears_set_id: false,
+            printed_by: None,
         };
         let link = Change::Link { inode, parent: InodeId::FILES, name: "name".into() };
         for (change, most) in [(Change::Commit(commit), 128), (link, 8192)] {

@@ -22,8 +22,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Change, Changed, ChunkId, ChunkKind, ChunkLocation, Commit, CommitMode, Extent, FileError,
-    FileTime, Identity, InodeId, LeaseMode, LeaseScope, Lock, NamesReply, NamesRequest, Place, Query, Step,
-    Want,
+    Identity, InodeId, LeaseMode, LeaseScope, Lock, NamesReply, NamesRequest, Place, Query, Step, Want,
 };
 use tokio::sync::{Notify, watch};
 
@@ -31,6 +30,7 @@ use self::demand::Demand;
 pub use self::holder::{Attempt, Holder, Loss, Route};
 pub use self::term::Term;
 pub(crate) use self::term::boot_time;
+use crate::Authorship;
 use crate::{Session, StoredChunk};
 
 /// A change may learn that it needs a directory, and only from that, which of its entries.
@@ -243,7 +243,7 @@ impl Session {
         mode: CommitMode,
         extents: &[Extent],
         chunk: StoredChunk,
-        written_at: FileTime,
+        Authorship { written_at, printed_by, .. }: Authorship,
         may_join: bool,
     ) -> std::result::Result<Attributes, Box<StoredChunk>> {
         let Some(leases) = self.leases() else { return Err(chunk.into()) };
@@ -254,6 +254,7 @@ impl Session {
             chunks: vec![chunk.describe()],
             written_at,
             clears_set_id: false,
+            printed_by,
         };
         let step =
             Step { change: Change::Commit(commit), number: None, at: sk_sys::clock::file_time().into() };

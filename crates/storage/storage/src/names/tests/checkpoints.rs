@@ -412,3 +412,28 @@ fn a_checkpoint_is_not_claimed_while_another_node_may_have_overwritten_an_input_
     scene.rack.lease(third, input, LeaseMode::Exclusive).unwrap();
     assert_eq!(scene.claim(), Err(FileError::Leased(input)));
 }
+
+#[test]
+fn a_job_can_empty_an_output_file_only_if_it_has_printed_all_that_is_there() {
+    let (own, other) = (Some(JobId(1)), Some(JobId(2)));
+    for (writers, is_emptied) in [
+        (&[][..], true),
+        (&[own, own], true),
+        (&[other], false),
+        (&[None, own], false),
+        (&[own, None], false),
+        (&[own, other, own], false),
+    ] {
+        let Scene { mut rack, holder, other, .. } = Scene::new();
+        let inode = rack.create(holder, InodeId::FILES, "output", FileKind::Regular);
+        for &printed_by in writers {
+            let chunk = rack.store(holder, 10, &[0, 1]);
+            let Change::Commit(append) = commit(inode, CommitMode::Append, 0, &chunk) else { unreachable!() };
+            rack.change(holder, Change::Commit(Commit { printed_by, ..append })).unwrap();
+            rack.names.restore(&rack.names.snapshot()).unwrap();
+        }
+        let changes = AttributeChanges { size: Some(0), if_printed_by: own, ..Default::default() };
+        let outcome = rack.change(other, Change::SetAttributes { inode, changes }).map(|it| it.size);
+        assert_eq!(outcome, if is_emptied { Ok(0) } else { Err(FileError::Exists) }, "{writers:?}");
+    }
+}
