@@ -162,6 +162,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [truncate-of-dev-stdout](bugs/truncate-of-dev-stdout.md): `truncate(2)` of `/dev/stdout`, and some paths through `/proc`, emptied a job's output
 - [resume-read-two-editions](bugs/resume-read-two-editions.md): a resumed job read on in an input that had been overwritten
 - [rows-twice-by-default](bugs/rows-twice-by-default.md): after its node had failed, a completed job had rows twice in its output file
+- [pwrite-to-dev-stdout](bugs/pwrite-to-dev-stdout.md): DuckDB could not copy to `/dev/stdout` in a job with an output file
 - [resume-cut-synced-output](bugs/resume-cut-synced-output.md): a resume cut off output that another machine had synced
 - [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
 - [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment

@@ -16,6 +16,9 @@ pub const LOCATE_FOLDER: u32 = 0x4008_5377;
 /// This one is made on a file. Its answer has up to [`LOCKS_MAX`] locks.
 pub const LOCKS: u32 = 0x8000_537f | (size_of::<[LockWords; LOCKS_MAX]>() as u32) << 16;
 pub const LOCKS_MAX: usize = 512;
+/// These two are made on a file that has been opened with [`SEQUENTIAL_OUTPUT_FLAGS`].
+pub const NEXT_OFFSET: u32 = 0x8008_53a0;
+pub const SET_NEXT_OFFSET: u32 = 0x4008_53a1;
 
 /// A job's output files are opened with these. `O_ASYNC` does nothing to a regular file, and `fcntl` cannot take it away
 /// from one, so it marks the descriptor for the supervisor, wherever that is passed.
@@ -23,6 +26,9 @@ pub const OUTPUT_FILE_FLAGS: i32 = libc::O_APPEND | libc::O_ASYNC;
 /// An output file that a program has opened again, by a name such as `/dev/stdout`, has these. Like a pipe, it cannot be
 /// emptied or sought in. `O_NONBLOCK` does nothing to a regular file either.
 pub const REOPENED_OUTPUT_FLAGS: i32 = OUTPUT_FILE_FLAGS | libc::O_NONBLOCK;
+/// It has these instead if the program has asked neither to empty it nor to append, and so may place its writes with `pwrite`.
+/// The file client appends each write that begins where the descriptor's last one ended, and refuses any other.
+pub const SEQUENTIAL_OUTPUT_FLAGS: i32 = REOPENED_OUTPUT_FLAGS & !libc::O_APPEND;
 /// The file client gives this error for such an open that lacks those flags. The supervisor then repeats it with them.
 pub const MUST_APPEND: i32 = libc::ESPIPE;
 
@@ -65,6 +71,20 @@ pub fn save_stores(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
 /// Has the kernel look up the folder with this inode number where it is now. It gives `ENOENT` if that has been removed.
 pub fn locate_folder(directory: BorrowedFd<'_>, inode: u64) -> io::Result<()> {
     request(directory, LOCATE_FOLDER, &[inode])
+}
+
+/// Where the next write must begin, if the file has been opened with [`SEQUENTIAL_OUTPUT_FLAGS`].
+pub fn next_offset(file: BorrowedFd<'_>) -> io::Result<Option<u64>> {
+    let mut offset = 0u64;
+    // SAFETY: the command's number bounds the answer to one word.
+    match unsafe { libc::ioctl(file.as_raw_fd(), NEXT_OFFSET.into(), &raw mut offset) } {
+        ..0 => Err(io::Error::last_os_error()),
+        words => Ok((words > 0).then_some(offset)),
+    }
+}
+
+pub fn set_next_offset(file: BorrowedFd<'_>, offset: u64) -> io::Result<()> {
+    request(file, SET_NEXT_OFFSET, &[offset])
 }
 
 /// A lock that was taken through an open file description.

@@ -179,6 +179,7 @@ pub mod tests {
                 flags: 1,
                 flock_of_mapping: None,
                 identity: None,
+                next_offset: None,
                 kind: FileKind::Inode { inode: InodeIndex(0), offset: 0 },
             }],
             ..Manifest::default()

@@ -91,6 +91,9 @@ pub struct OpenFile {
     /// The `st_dev` and `st_ino` that the job has seen, for a pipe or a socket.
     #[serde(default)]
     pub identity: Option<[u64; 2]>,
+    /// For an output file that takes writes only in order: where the next must begin. Since version 15.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub next_offset: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

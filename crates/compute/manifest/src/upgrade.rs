@@ -10,6 +10,11 @@ const IPV6_V6ONLY: (i32, i32) = (41, 26);
 impl Manifest {
     /// Leaves out the fields that a rack of this `version` may not know, or refuses if the job cannot do without one.
     pub fn reduce_for_rack(&mut self, version: Version) -> Result<(), Refusal> {
+        if self.files.iter().any(|file| file.next_offset.is_some()) {
+            version
+                .require(Version(15), "saving a job that has opened /dev/stdout")
+                .map_err(Refusal::Lasting)?;
+        }
         if self.live_processes().flat_map(|live| &live.descriptors).any(|it| it.killed_group.is_some()) {
             version.require(Version(14), "saving a step of `srun`").map_err(Refusal::Lasting)?;
         }

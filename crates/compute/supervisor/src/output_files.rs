@@ -3,11 +3,14 @@
 //! Linux opens the file behind such a name anew, at its start, and truncates it if asked. Scripts that were written for
 //! a terminal or a pipe would so lose all their earlier output. We make such an open append instead. The program has
 //! not asked for that, so the file client refuses it any seek, after which it would write to the wrong place.
+//!
+//! To refuse seeks is to refuse `pwrite` too, which some programs use for any regular file. They open it without `O_TRUNC`
+//! or `O_APPEND`. So such an open may seek, and the file client refuses only the writes that are out of order.
 
 use std::ffi::CStr;
 
 use sk_sys::ptrace::{Registers, Tracee};
-use sk_sys::rack_files::{MUST_APPEND, OUTPUT_FILE_FLAGS, REOPENED_OUTPUT_FLAGS};
+use sk_sys::rack_files::{MUST_APPEND, OUTPUT_FILE_FLAGS, REOPENED_OUTPUT_FLAGS, SEQUENTIAL_OUTPUT_FLAGS};
 
 use crate::addresses::PAGE;
 use crate::procfs;
@@ -36,7 +39,9 @@ pub fn appending_instead(
     }
     let is_output = refused == Some(arguments(entry))
         || read_descriptor(thread, path).is_some_and(|(holder, it)| has_flags(holder, it, OUTPUT_FILE_FLAGS));
-    let flags = (flags & !(libc::O_TRUNC | libc::O_DIRECT) | REOPENED_OUTPUT_FLAGS) as u64;
+    let places_writes = flags & (libc::O_ACCMODE | libc::O_TRUNC | libc::O_APPEND) == libc::O_WRONLY;
+    let marks = if places_writes { SEQUENTIAL_OUTPUT_FLAGS } else { REOPENED_OUTPUT_FLAGS };
+    let flags = (flags & !(libc::O_TRUNC | libc::O_DIRECT) | marks) as u64;
     is_output.then(|| match number {
         libc::SYS_open => replaced(entry, number, &[path, flags, mode]),
         _ => replaced(entry, number, &[a, path, flags, mode]),
@@ -51,7 +56,8 @@ pub fn must_be_repeated(entry: &Registers, result: u64) -> bool {
 /// The result of an `ftruncate` that is not to be made. Some programs, such as `sort`, empty their output in this way.
 pub fn answer_to_truncation(tracee: Tracee, descriptor: i32, length: u64) -> Option<i64> {
     let result = if length == 0 { 0 } else { failure(libc::EINVAL) };
-    has_flags(tracee, descriptor, REOPENED_OUTPUT_FLAGS).then_some(result)
+    // Both kinds of reopened output files have these.
+    has_flags(tracee, descriptor, SEQUENTIAL_OUTPUT_FLAGS).then_some(result)
 }
 
 fn has_flags(holder: Tracee, descriptor: i32, flags: i32) -> bool {

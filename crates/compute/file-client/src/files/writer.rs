@@ -253,6 +253,9 @@ impl Writer {
         {
             return Ok(Err(needs));
         }
+        if let Some(next) = &mut *file.next_offset.lock() {
+            *next = write.offset + data.len() as u64;
+        }
         let batch = state.pending.newest_batch();
         job.inspect(|job| state.losses.note_write(job, batch));
         if write.is_awaited {

@@ -32,6 +32,8 @@ pub struct OpenFile {
     pub are_locks_described: AtomicBool,
     /// It is the standard output or error of a job, or of a step's task.
     pub is_output: AtomicBool,
+    /// For an output file that has been opened with `SEQUENTIAL_OUTPUT_FLAGS`: where its next write must begin.
+    pub next_offset: Mutex<Option<u64>>,
     /// One of this process's threads has opened it, and will tell nobody what it reads.
     pub is_ours: AtomicBool,
     pub reads: watch::Sender<Reads>,
@@ -74,6 +76,7 @@ impl OpenFile {
             is_output,
             reads,
             is_ours: false.into(),
+            next_offset: Mutex::default(),
             opening_thread: OnceLock::new(),
             _hold: hold,
         }

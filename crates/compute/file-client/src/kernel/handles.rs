@@ -10,7 +10,7 @@ use fuser::{
 };
 use sk_protocol::storage::{FileError, NewInode};
 use sk_sys::ptrace::Tracee;
-use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS};
+use sk_sys::rack_files::{self, OUTPUT_FILE_FLAGS, REOPENED_OUTPUT_FLAGS, SEQUENTIAL_OUTPUT_FLAGS};
 
 use super::{Volume, convert};
 use crate::Result;
@@ -57,8 +57,12 @@ impl Volume {
                     .inspect(|file| file.is_ours.store(true, Ordering::Relaxed))
                     .map(Some);
             }
+            let is_sequential = flags.acc_mode() == OpenAccMode::O_WRONLY
+                && flags.0 & REOPENED_OUTPUT_FLAGS == SEQUENTIAL_OUTPUT_FLAGS
+                && client.is_open_as_output(inode);
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 if job.is_some()
+                    && !is_sequential
                     && flags.0 & OUTPUT_FILE_FLAGS != OUTPUT_FILE_FLAGS
                     && client.is_open_as_output(inode)
                     && reopening::is_by_a_descriptors_name(thread, flags.0 & libc::O_APPEND != 0).await
@@ -68,6 +72,7 @@ impl Volume {
                 client.databases.claim_joined(thread).await?;
             }
             let file = client.files.open(inode, flags, check).await?;
+            *file.next_offset.lock() = is_sequential.then_some(0);
             note_opener(&client, &file, flags, thread, job.as_ref()).await?;
             if is_unsupervised {
                 client.files.claim_or_release(&file).await?;
@@ -227,6 +232,14 @@ impl Volume {
             }
             (rack_files::LOCKS, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
                 self.serve_list_locks(caller, self.file(handle), reply)
+            }
+            (rack_files::NEXT_OFFSET, _) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
+                let next = *self.file(handle).next_offset.lock();
+                reply.ioctl(next.is_some().into(), &next.unwrap_or(0).to_ne_bytes())
+            }
+            (rack_files::SET_NEXT_OFFSET, &[next]) if !flags.contains(IoctlFlags::FUSE_IOCTL_DIR) => {
+                *self.file(handle).next_offset.lock() = Some(next);
+                done(reply, ())
             }
             (rack_files::SAVE_ALL, &[thread]) => {
                 let job = job_of(thread);

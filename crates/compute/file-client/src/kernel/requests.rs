@@ -285,8 +285,14 @@ impl Filesystem for Volume {
         owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let incoming = IncomingWrite::new(request, offset, write_flags, flags, owner);
         let (caller, file) = (self.saving(request), self.file(handle));
+        let next_offset = file.next_offset.lock().filter(|_| flags.0 & libc::O_APPEND == 0);
+        let flags = match next_offset {
+            Some(next) if offset != next => return reply.error(Errno::ESPIPE),
+            Some(_) => OpenFlags(flags.0 | libc::O_APPEND),
+            None => flags,
+        };
+        let incoming = IncomingWrite::new(request, offset, write_flags, flags, owner);
         if let Some(job) = caller.job().filter(|_| flags.0 & libc::O_APPEND != 0) {
             job.note_printed(file.inode.id, data);
         }

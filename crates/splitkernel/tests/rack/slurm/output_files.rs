@@ -177,6 +177,29 @@ fn a_program_that_opens_a_standard_stream_by_name_cannot_seek_in_it() {
 }
 
 #[test]
+fn a_program_may_place_its_writes_to_a_standard_stream_if_they_come_in_order_also_after_a_move() {
+    const WRITE: &str = "import os, time
+def refusal(offset):
+    try: os.pwrite(file, b'misplaced', offset)
+    except OSError as error: return error.strerror
+file = os.open('/dev/stdout', os.O_WRONLY | os.O_CREAT)
+os.set_blocking(file, True)
+os.pwrite(file, b'two\\n', 0); os.write(2, b'three\\n'); os.pwrite(file, b'-' * (3 << 20) + b'\\n', 4)
+open('ready', 'w').close()
+while not os.path.exists('go'): time.sleep(0.05)
+print(refusal(0), refusal(4 << 20), flush=True)
+os.pwrite(file, b'five\\n', 5 + (3 << 20))
+assert open('out').read().endswith('seek\\nfive\\n')";
+    let login = Login::up("--compute 2");
+    let id = login.sbatch("-o out", &format!("echo one; /usr/bin/python3 - <<'END'\n{WRITE}\nEND"));
+    let ready = "until [ -e ready ] || grep -qs Error out; do sleep 0.05; done";
+    login.shell(&format!("{ready}; splitkernel move {id}; touch go"));
+    assert_eq!(login.end_of(&id), "COMPLETED");
+    let output = login.read("out").replace(&"-".repeat(3 << 20), "four");
+    assert_eq!(output, "one\ntwo\nthree\nfour\nIllegal seek Illegal seek\nfive\n");
+}
+
+#[test]
 fn a_sparse_copy_to_a_standard_stream_fails_aloud_and_costs_no_earlier_output() {
     let script = "echo earlier; truncate -s 1M /tmp/sparse; echo tail >> /tmp/sparse
         cp --sparse=always /tmp/sparse /dev/stdout 2> /dev/null || echo refused
@@ -211,4 +234,17 @@ fn a_step_appends_to_its_file_if_and_only_if_it_is_asked_to() {
     assert_eq!([login.read("kept"), login.read("plain")], ["old\nnew\nnew\n", "new\n"]);
     login.shell("SLURM_OPEN_MODE=append sbatch --wait --wrap 'srun -o plain echo more'");
     assert_eq!(login.read("plain"), "new\nmore\n");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_standard_stream_that_is_opened_by_name_has_the_size_of_what_was_written_to_it() {
+        let script = r#"echo earlier; /usr/bin/python3 -c "import os
+file = os.open('/dev/stdout', os.O_WRONLY); os.ftruncate(file, 0); os.pwrite(file, b'row ', 0)
+print(os.fstat(file).st_size)""#;
+        let output = Login::up("").output_of("", script);
+        sk_testkit::must_fail_with("row 12", || assert_eq!(output, "earlier\nrow 4\n"));
+    }
 }

@@ -85,6 +85,7 @@ impl<'a> Files<'a> {
                         let kind = self.kind_of(process, number, flags, &details)?;
                         let file = self.add(flags & !O_CLOEXEC, kind);
                         self.all[file.0].identity = self.identity_of(file, process, number)?;
+                        self.all[file.0].next_offset = self.next_offset_of(file, process, number)?;
                         self.holders.insert(place, Holder { process, number, file });
                         self.note_if_mappable(self.holders[place]);
                         file
@@ -180,7 +181,7 @@ impl<'a> Files<'a> {
     }
 
     fn add(&mut self, flags: i32, kind: FileKind) -> FileIndex {
-        self.all.push(OpenFile { flags, kind, flock_of_mapping: None, identity: None });
+        self.all.push(OpenFile { flags, kind, flock_of_mapping: None, identity: None, next_offset: None });
         FileIndex(self.all.len() - 1)
     }
 
@@ -195,6 +196,18 @@ impl<'a> Files<'a> {
         // A FIFO that has been removed becomes a plain pipe.
         let is_fifo = std::fs::read_link(procfs::descriptor_path(process.0, number))?.is_absolute();
         Ok((!is_fifo).then(|| self.job.resumed.borrow().shown_identity([found.device, found.number])))
+    }
+
+    /// It does not go by `O_NONBLOCK`, which the program may have cleared.
+    fn next_offset_of(&self, file: FileIndex, process: Tracee, number: i32) -> io::Result<Option<u64>> {
+        match self.inode_of(file).map(|inode| &self.inodes.all[inode.0]) {
+            Some(Inode::Stored { volume: Volume::Rack, is_folder: false, .. })
+                if self.all[file.0].flags & (O_ASYNC | libc::O_APPEND) == O_ASYNC =>
+            {
+                sk_sys::rack_files::next_offset(std::os::fd::AsFd::as_fd(&process.descriptor(number)?))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn inode_of(&self, file: FileIndex) -> Option<InodeIndex> {

@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 use std::ffi::{CStr, CString};
 use std::io;
+use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, ensure};
 use libc::*;
 use rustix::fs::OFlags;
 use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile};
-use sk_sys::rack_files::REOPENED_OUTPUT_FLAGS;
+use sk_sys::rack_files::{self, REOPENED_OUTPUT_FLAGS, SEQUENTIAL_OUTPUT_FLAGS};
 
 use super::names::Names;
 use super::spares;
@@ -75,8 +76,13 @@ pub fn open_all(
             FileKind::Socket(_) => continue,
             FileKind::Inode { inode, offset } => {
                 let saved = &manifest.inodes[inode.0];
-                open(job, seed, saved, stash.inode(inode), file.flags)
+                let marks = if file.next_offset.is_some() { SEQUENTIAL_OUTPUT_FLAGS } else { 0 };
+                open(job, seed, saved, stash.inode(inode), file.flags | marks)
                     .with_context(|| format!("cannot open {}", name_of(saved)))?;
+                if let Some(next) = file.next_offset {
+                    rack_files::set_next_offset(seed.tracee.descriptor(FIRST_NEW as i32)?.as_fd(), next)?;
+                    batch.call(SYS_fcntl, &[FIRST_NEW, F_SETFL as u64, file.flags as u64]);
+                }
                 if let Some(operation) = file.flock_of_mapping {
                     batch.call(SYS_flock, &[FIRST_NEW, (operation | LOCK_NB) as u64]);
                 }
