@@ -21,9 +21,10 @@ So does one that the old release has resumed a second time, and whose lines it h
 An independent test of the fix, by a model, found that a job with `--open-mode=truncate` emptied its shared file as it began again, and with it another task's synced result. Such a job now resumes, as under 547c64a2. The fix above stays for the modes that keep the file.
 A test on a rack of version 13 guarded that. `failure_during_an_upgrade_empties_a_shared_output_file.py` shows it with the last release's binary, and failed before.
 
-## What remains
+## Such a job now fails
 
-With `--open-mode=truncate` and a checkpoint from before version 14, a resume repeats lines. The test above is now expected to fail, and `upgrade_from_the_last_release.py` can report such lines with `HOW=crash`.
-A file that is the job's own is not cut back either (`resume_during_an_upgrade_doubles_a_truncated_output.py`).
+With `--open-mode=truncate` and a checkpoint from before version 14, a resume still repeated lines, and did not cut back a file that was the job's own either.
+Storage nodes before version 14 did not record who had written since the checkpoint, so cutting or emptying the file could erase another job's lines.
 
-Storage nodes before version 14 do not record who has written since the checkpoint. Cutting or emptying the file could therefore erase another job's lines, and repeated lines are the smaller harm.
+If the file has grown, the job now fails and says why, and the file stays as it is. Its node first takes the job over, since the manager would answer a refusal by starting the job from its beginning.
+No rack runs at version 13 any more, so the test is of the rule alone, on a stored mark: `a_truncating_job_fails_if_its_output_has_grown_since_a_checkpoint_from_before_version_14`.

@@ -78,11 +78,15 @@ pub async fn take_over(
             bail!(reason);
         }
     }
-    if output::is_rewritten(job_files, job).await? {
+    // Only a job that runs here can fail. After a refusal it would begin again, and empty its output file.
+    let must_fail = output::cannot_be_cut(job_files, job).await?;
+    if !must_fail && output::is_rewritten(job_files, job).await? {
         return Err(restoring::give_up(job, "its output file has been rewritten since its checkpoint"));
     }
     // A failure after the manager's answer would cost the job an attempt.
-    init.replay_output().await?;
+    if !must_fail {
+        init.replay_output().await?;
+    }
     if let Some((checkpoint, _)) = &claimed {
         checkpoint.check().await.map_err(|reason| restoring::give_up(job, &reason))?;
     }
@@ -95,6 +99,10 @@ pub async fn take_over(
         None => job_files.settle_locks(true).await?,
     }
     monitor.files.unseal_scratch(job.node.attempt);
+    if must_fail {
+        job.stop(JobState::Failed, output::CANNOT_BE_CUT.into());
+        bail!(output::CANNOT_BE_CUT);
+    }
     if let Arrival::Restore { signals, .. } = &job.arrival {
         signals.iter().for_each(|&(recipients, signal)| job.tell_init(ToInit::SignalTo(recipients, signal)));
     }

@@ -130,6 +130,11 @@ pub struct OutputSpan {
 }
 
 impl OutputMark {
+    /// Whether it is of a standby checkpoint from before version 14. Nothing has recorded who has written to the files since.
+    pub fn predates_tails(&self) -> bool {
+        self.fingerprint.is_some() && self.digest.is_none()
+    }
+
     /// The spans of the output files that still existed.
     pub fn files(&self) -> impl Iterator<Item = OutputSpan> {
         self.spans.iter().flatten().copied().filter(|span| span.inode != 0)

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use sk_file_client::{JobFiles, PrintedFile, Printing, ShownOrphan};
 use sk_protocol::codec;
+use sk_protocol::job::OpenMode;
 use sk_protocol::storage::FileError;
 
 use crate::control::{OutputMark, OutputSpan};
@@ -80,4 +81,55 @@ pub async fn is_rewritten(files: &JobFiles, job: &Job) -> anyhow::Result<bool> {
     let Some(earlier) = mark.fingerprint else { return Ok(false) };
     Ok(fingerprint(files, &mark).await? != earlier
         || mark.digest.is_some() && Some(digest(files, &mark).await?) != mark.digest)
+}
+
+pub const CANNOT_BE_CUT: &str = "its node failed, and its output file has grown since a checkpoint that is from before \
+    protocol version 14; going on would repeat lines, and emptying the file could erase other jobs', so submit it again";
+
+/// Whether the job can neither go on nor begin again. Call it once pid 1 has opened the files again.
+pub async fn cannot_be_cut(files: &JobFiles, job: &Job) -> anyhow::Result<bool> {
+    let Some((mark, batch)) = earlier_mark(job)?.zip(job.spec.batch.as_ref()) else { return Ok(false) };
+    let has_byte_at =
+        |inode, at| async move { Ok(!files.read_committed(inode, at..at + 1).await?.is_empty()) };
+    has_tail_of_unknown_writers(mark, batch.open_mode, has_byte_at).await
+}
+
+/// The other open modes keep the file, and add one whole run to it.
+async fn has_tail_of_unknown_writers<F: Future<Output = anyhow::Result<bool>>>(
+    mark: OutputMark,
+    mode: OpenMode,
+    has_byte_at: impl Fn(u64, u64) -> F,
+) -> anyhow::Result<bool> {
+    if mode == OpenMode::Truncate && mark.predates_tails() {
+        for span in Vec::from_iter(mark.files()) {
+            if has_byte_at(span.inode, span.end).await? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_truncating_job_fails_if_its_output_has_grown_since_a_checkpoint_from_before_version_14() {
+        for (fingerprint, digest, mode, length, fails) in [
+            (Some(1), None, OpenMode::Truncate, 11, true),
+            (Some(1), None, OpenMode::Truncate, 10, false),
+            (Some(1), None, OpenMode::Append, 11, false),
+            (Some(1), None, OpenMode::TruncateOwn, 11, false),
+            (Some(1), Some(1), OpenMode::Truncate, 11, false),
+            // A suspended job's mark has neither.
+            (None, None, OpenMode::Truncate, 11, false),
+        ] {
+            let spans = vec![Some(OutputSpan { inode: 7, start: 0, end: 10, own_bytes: 10 })];
+            let stored = codec::encode(&OutputMark { spans, fingerprint, digest, ..Default::default() });
+            let has_byte_at = |_, at| async move { Ok(at < length) };
+            let found = has_tail_of_unknown_writers(codec::decode(&stored).unwrap(), mode, has_byte_at).await;
+            assert_eq!(found.unwrap(), fails, "{fingerprint:?} {digest:?} {mode:?} {length}");
+        }
+    }
 }

@@ -22,9 +22,7 @@ pub struct Replay {
     mark: OutputMark,
     /// For each sink, a way to read its file, if the job writes to that itself.
     readers: Vec<Option<File>>,
-    /// As in [`BatchOutput`](crate::control::BatchOutput): whether the job would keep each file if it began again.
-    append: [bool; 2],
-    /// Also as in that.
+    /// As in [`BatchOutput`](crate::control::BatchOutput).
     notice: Option<String>,
     earlier_log: io::Result<File>,
 }
@@ -49,7 +47,6 @@ impl Replay {
         Ok(Some(Self {
             mark,
             readers,
-            append: batch.append,
             notice: batch.notice.clone(),
             earlier_log: Err(io::ErrorKind::NotFound.into()),
         }))
@@ -70,15 +67,14 @@ impl Replay {
                 .and_then(|from| copy(&from, earlier, |piece| log.append(piece)))
                 .context(LOST)?;
         }
-        for ((file, reader), is_kept) in outputs.files().zip(self.readers).zip(self.append) {
+        for (file, reader) in outputs.files().zip(self.readers) {
             let Some(((mut file, span), from)) = file.zip(reader) else { continue };
             let length = file.metadata()?.len();
             ensure!(length >= span.end, LOST);
             // The job has added nothing to a shared span, since that would have voided its checkpoint. But a node from
-            // before version 14 does not void it. Repeated lines are still better than beginning again by emptying the file.
-            let may_have_added = self.mark.fingerprint.is_some() && self.mark.digest.is_none();
+            // before version 14 does not void it.
             ensure!(
-                !(is_kept && may_have_added && length > span.end && span.is_shared()),
+                !(self.mark.predates_tails() && length > span.end && span.is_shared()),
                 "it may have printed to a file that others have written too"
             );
             if length > span.end && !span.is_shared() {
