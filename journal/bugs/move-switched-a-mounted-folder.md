@@ -6,12 +6,16 @@
 
 **Cause.** Each node bound these folders by name, as it [once did an image's entries](move-switched-an-images-folder.md).
 
-**Fix.** The checkpoint lists their inodes among those entries, and the next node binds the same folders. One that has been removed is bound by name.
+**Fix.** The checkpoint lists their inodes among those entries, and the next node binds the same folders.
 
-**Test.** `a_move_keeps_a_job_in_the_old_folder_of_a_mount`, which failed before. For a removed folder, `a_resumed_job_never_gets_the_folder_that_has_replaced_a_removed_mount` is expected to fail.
+**The first fix fell back on the name** when it did not find the inode at one look. So a job got the new edition if its folder had been removed, or was renamed just as it arrived: one swap in the first 150 ms of a move switched 9 jobs of 170, and 4 more got `ENOENT`.
+Pid 1 now looks for the inode until it has bound it, or the metadata service says that it has been removed. A removed folder is covered by an empty, closed one, and stays so after later moves. If the folder keeps moving for 5 s, the node declines the job.
+A resume also no longer makes a folder that is missing, which it could do between the two renames of a swap.
 
-**Cost.** A resume looks up each such folder once more. Until the rack's version is 14, and for older checkpoints, they are still bound by name.
+**Checkpoints from before version 14** name no inode. Their folder is bound by name only if no step of its path can have been swapped since the job's submission, which would have set the change times of a folder and of its parent.
+The folder's own time alone would refuse every job once somebody has added a file to `/data`, and would miss a swap of the folder above.
 
-**What remains.** An independent test of that fix, by a model, switched a job by renaming its folder just as it arrived (`move_during_a_rename_switches_a_mounted_folder.py`).
-One swap in the first 150 ms of a move was enough for 9 jobs of 170, and 4 more got `ENOENT` (`swap_during_a_move_switches_a_mounted_folder.py`).
-By reading, the path is looked up once, and a folder that is not found there is taken for removed. No fix was tried.
+**Tests.** `a_move_keeps_a_job_in_the_old_folder_of_a_mount`, `a_resumed_job_never_gets_the_folder_that_has_replaced_a_removed_mount` and `a_job_keeps_the_folder_of_a_mount_that_is_renamed_just_as_it_arrives` each failed before its fix.
+The rule for old checkpoints has only a unit test, `a_checkpoint_that_names_no_inode_trusts_only_a_path_that_cannot_have_been_swapped`, since no rack can make one any more.
+
+**Cost.** A job that moves to a node with a new entry in `[mounts]` finds it closed. A job that was suspended before version 14 stays suspended while both a mounted folder and its parent have changed.

@@ -12,7 +12,22 @@ Then `/app` was the new one, while its working folder was the old one and had be
 **Not chosen.** Taking whatever has the name by then, which is the bug again. Refusing at the time of the checkpoint, which misses changes while the job is suspended.
 Declining the job for a removed entry too, which we tried: a suspended job then waited for ever.
 
-**Tests.** `a_job_keeps_its_images_entries_when_it_resumes_and_stays_where_it_is_if_a_file_is_renamed` and `a_move_keeps_a_job_in_the_old_folder_of_its_image`. Both failed before.
+**Tests.** `a_job_keeps_its_images_entries_when_it_resumes_or_moves` and `a_move_keeps_a_job_in_the_old_folder_of_its_image`. Both failed before.
 
-**Cost.** A resume looks up each entry twice. A job cannot move or resume while a file in its image's top folder, `/etc` or `/var` has another name.
-Until the rack's version is 14, and for older checkpoints, entries are still bound by name.
+**Cost.** A resume looks up each entry twice. For checkpoints from before version 14, entries are still bound by name.
+
+## Files that were replaced or renamed
+
+That fix left files behind. One that was replaced, as by `sed -i`, gave a running job `ESTALE` and a moved one `ENOENT`, since the storage nodes keep a removed file only while it is open, and a mount opens nothing.
+One that had another name kept a job from moving or resuming, since only a folder can be looked up by its number.
+
+Pid 1 now keeps each bound file open, and a checkpoint holds those files as it does the job's open ones. The next node has the file client show the inode under a name that only pid 1 sees, since Linux mounts no file without one.
+So a job keeps the edition that it began with, as with a bind mount of a file on Linux.
+
+| Other ways | Why not |
+|---|---|
+| Links into the image, in place of mounts | The job would see links where its image has files, and `O_NOFOLLOW` would fail |
+| An overlay on the image | Linux leaves it undefined what a change to a lower layer does |
+| Copies in the root's tmpfs | They would take memory and a place in each checkpoint, and an image's program can be large |
+
+`a_job_keeps_the_files_at_the_top_of_its_image_though_they_are_replaced_or_renamed` fails on the last release. Starting a job in an image costs one `open` for each such file, and a replaced one keeps its room until the job ends.

@@ -100,6 +100,8 @@ pub struct Seed {
     pub clocks: Clocks,
     pub container_image: Option<u64>,
     pub image_entries: Vec<(CString, ImageEntry)>,
+    /// It is false for a checkpoint from before version 14, which has no `image_entries`.
+    pub lists_entries: bool,
     pub script_time: Option<Duration>,
 }
 
@@ -137,6 +139,8 @@ impl Manifest {
             clocks: self.clocks,
             container_image: self.container_image,
             image_entries: self.image_entries.clone(),
+            // The two fields came with the same version, and a later checkpoint always has this one.
+            lists_entries: self.ticks.is_some(),
             script_time: self.script_time,
         }
     }
@@ -170,13 +174,17 @@ impl Manifest {
         self.files.iter().any(|file| matches!(file.kind, FileKind::Socket(Socket { kind: SOCK_DGRAM, .. })))
     }
 
-    /// The inodes of `volume` that the job has open or mapped, or works in. Some may have no name left.
+    /// The inodes of `volume` that the job has open or mapped, works in, or has bound into its root. Some may have no name left.
     pub fn held_inodes(&self, volume: Volume) -> impl Iterator<Item = u64> {
         let numbers = self.inodes.iter().filter_map(move |inode| match inode {
             Inode::Stored { volume: its, number, .. } if *its == volume => Some(*number),
             _ => None,
         });
-        BTreeSet::from_iter(numbers).into_iter()
+        let bound = self.image_entries.iter().filter_map(move |(_, entry)| match entry {
+            ImageEntry::File(number) if volume == Volume::Rack => Some(*number),
+            _ => None,
+        });
+        BTreeSet::from_iter(numbers.chain(bound)).into_iter()
     }
 }
 

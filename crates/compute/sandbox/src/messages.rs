@@ -110,8 +110,6 @@ pub struct Admission {
     pub view: Arc<RackView>,
     pub checkpoint: Option<Source>,
     pub has_standbys: bool,
-    /// Where the rack's files are mounted in the sandbox.
-    pub files: PathBuf,
 }
 
 /// What a job is to be rebuilt from.

@@ -1,18 +1,13 @@
 //! Follows a job's container image, its entries and the folders of `[mounts]` by their inode numbers. Users update them by turning a link or swapping folders.
 
-use std::ffi::{CString, OsStr};
-use std::fs::{self, File};
+use std::ffi::CString;
+use std::fs;
 use std::io;
-use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use rustix::fs::{
-    AtFlags, CWD, FileType, ResolveFlags, Statx, StatxAttributes, StatxFlags, fstat, readlinkat, statx,
-};
-use sk_manifest::{ImageEntry, Manifest, Seed};
-use sk_sys::file_handle::locate_fuse_inode;
-use sk_sys::stand_in::{Role, StandIn};
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxAttributes, StatxFlags, readlinkat, statx};
+use sk_manifest::{ImageEntry, Manifest};
 
 use crate::sandbox::{CONTAINER_IMAGE_DIR, IMAGE_DIR, in_image};
 
@@ -31,7 +26,7 @@ fn describe_mounts(manifest: &mut Manifest) -> io::Result<()> {
     let files = look_at(&in_image("/rack"))?;
     for place in sk_fuse::places_of((files.stx_dev_major, files.stx_dev_minor))? {
         if let Ok(inner) = place.directory.strip_prefix(IMAGE_DIR)
-            && place.part != Path::new("/")
+            && inner != Path::new("rack")
         {
             let path = CString::new(Path::new("/").join(inner).as_os_str().as_bytes())?;
             manifest.image_entries.push((path, ImageEntry::Folder(look_at(&place.directory)?.stx_ino)));
@@ -69,32 +64,4 @@ pub fn describe(manifest: &mut Manifest) -> io::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Lets pid 1 open the image and its renamed folders by their numbers. After a failure, it may still find one by its path.
-///
-/// Entries that are gone are taken out of the `seed`. The job could not have used them on its last node either.
-pub fn prepare(files: &Path, seed: &mut Seed) {
-    if seed.container_image.is_none() && seed.image_entries.is_empty() {
-        return;
-    }
-    let Ok(files) = File::open(files) else { return };
-    let Some(number) = seed.container_image else {
-        let is_there = |entry: &ImageEntry| matches!(*entry, ImageEntry::Folder(it) if look_up(&files, it));
-        return seed.image_entries.retain(|(_, entry)| is_there(entry));
-    };
-    look_up(&files, number);
-    let Ok(image) = locate_fuse_inode(files.as_fd(), number) else { return };
-    seed.image_entries.retain(|(path, entry)| {
-        let (ImageEntry::Folder(number) | ImageEntry::File(number)) = *entry else { return true };
-        let rules = ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS;
-        let named = sk_sys::paths::locate(&image, OsStr::from_bytes(path.to_bytes()), rules);
-        named.and_then(fstat).is_ok_and(|it| it.st_ino == number) || look_up(&files, number)
-    });
-}
-
-/// Has the kernel look a folder up at its present place among the rack's `files`. Gives false if the inode has been removed.
-fn look_up(files: &File, number: u64) -> bool {
-    let question = StandIn { folder: number, name: ".".into(), role: Role::File(number) };
-    !question.send(files.as_fd()).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }

@@ -29,7 +29,7 @@ use super::freezer::Freezer;
 use super::holdings;
 use super::inspection::{admit_visitor, answer_later};
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Source, Status, ToShim};
-use super::{container_image, saving, spare_files};
+use super::{saving, spare_files};
 use crate::announcements::Announcements;
 use crate::bounds::process_table;
 use crate::curve::{Curve, Mean};
@@ -193,8 +193,7 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
 
 impl Tenant {
     fn admit(prepared: &Prepared, admission: Admission, outbox: &Outbox) -> anyhow::Result<Self> {
-        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: source, has_standbys, files } =
-            admission;
+        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: source, has_standbys } = admission;
         let open = |path| Checkpoint::open(Reader::new(File::open(path)?)?);
         let mut checkpoint = source.as_ref().map(|it| open(&it.path)).transpose()?;
         rustix::thread::set_name(c"job-shim")?;
@@ -246,7 +245,6 @@ impl Tenant {
                 seed.pids.clear();
             }
             tokio::task::spawn_blocking(move || {
-                container_image::prepare(&files, &mut seed);
                 holdings::await_ports(&ports);
                 control::send(init, &seed)
             });

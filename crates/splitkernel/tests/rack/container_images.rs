@@ -72,7 +72,7 @@ fn a_resumed_job_keeps_its_image_though_another_has_taken_that_name() {
 }
 
 #[test]
-fn a_job_keeps_its_images_entries_when_it_resumes_and_stays_where_it_is_if_a_file_is_renamed() {
+fn a_job_keeps_its_images_entries_when_it_resumes_or_moves() {
     let rack = rack_with_image();
     let change = |script| {
         finish(Command::new("sh").args(["-ec", script]).current_dir(rack.files().join("image"))).succeeded();
@@ -80,7 +80,7 @@ fn a_job_keeps_its_images_entries_when_it_resumes_and_stays_where_it_is_if_a_fil
     change(
         "mkdir app spare gone var/data; echo old | tee replaced app/version spare/version var/data/version",
     );
-    let look = "cat version /app/version /spare/version /var/data/version /link; ! ls /added && ! cat /replaced && ! touch new";
+    let look = "cat version /app/version /spare/version /var/data/version /link /replaced; ! ls /added && ! touch new";
     let script =
         format!("cd /app; {}; {}; ({look}) 2> /dev/null", gate("/rack/all/first"), gate("/rack/all/second"));
     let job = submit(&rack.account(1001), "--container-image /rack/image -o out", &script);
@@ -97,12 +97,54 @@ fn a_job_keeps_its_images_entries_when_it_resumes_and_stays_where_it_is_if_a_fil
     rack.cli(&format!("move {job}")).succeeded();
 
     change("mv etc/marker etc/old; echo new > etc/marker");
-    // The other node may still know the old file by its number.
-    let moved = rack.cli(&format!("move {job}"));
-    assert!(moved.status.success() || moved.refusal().contains("/etc/marker"), "{}", moved.stderr);
+    rack.cli(&format!("move {job}")).succeeded();
     open(&rack, "second");
     rack.cli(&format!("wait {job}")).succeeded();
-    assert_eq!(fs::read_to_string(rack.files().join("all/out")).unwrap(), "old\nold\nold\nold\ninside\n");
+    assert_eq!(
+        fs::read_to_string(rack.files().join("all/out")).unwrap(),
+        "old\nold\nold\nold\ninside\nold\n"
+    );
+}
+
+#[test]
+fn a_job_keeps_the_files_at_the_top_of_its_image_though_they_are_replaced_or_renamed() {
+    let rack = rack_with_image();
+    let change = |script| {
+        finish(Command::new("sh").args(["-ec", script]).current_dir(rack.files().join("image"))).succeeded();
+    };
+    change("echo old | tee top etc/edited etc/renamed etc/linked var/removed; ln etc/linked ../other-name");
+    let look = "cat /top /etc/edited /etc/renamed /etc/linked /var/removed";
+    let gates = ["running", "moved", "resumed", "crashed"];
+    let script = gates.map(|name| format!("{}; {look}", gate(name))).join("; ");
+    let job = submit(&rack.account(1001), "--container-image /rack/image --requeue -o out", &script);
+    let node = || rack.json(&format!("jobs {job}"))[0]["node"].as_str().map(String::from);
+    let order = |order| _ = rack.cli(&format!("{order} {job}")).succeeded();
+    for name in gates {
+        await_gate(&rack, name);
+        match name {
+            "running" => {
+                change("sed -i s/old/new/ top etc/edited etc/linked; mv etc/renamed ..; rm var/removed")
+            }
+            "moved" => order("move"),
+            "resumed" => {
+                order("suspend");
+                wait_until("it has left its node", || node().is_none());
+            }
+            _ => {
+                order("checkpoint");
+                rack.kill(&node().unwrap());
+            }
+        }
+        // The storage nodes destroy a file that nothing holds within this time.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        if name == "resumed" {
+            order("resume");
+        }
+        open(&rack, name);
+    }
+    order("wait");
+    assert_eq!(rack.json(&format!("jobs {job}"))[0]["resumed"], true);
+    assert_eq!(fs::read_to_string(rack.files().join("all/out")).unwrap(), "old\n".repeat(20));
 }
 
 #[test]

@@ -212,26 +212,3 @@ fn a_pipeline_that_is_suspended_again_and_again_gives_its_native_output() {
     assert!(suspensions > 0);
     assert_eq!(log(&rack, &id), native);
 }
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    fn a_resumed_job_never_gets_the_folder_that_has_replaced_a_removed_mount() {
-        let rack = Rack::up("--compute 1");
-        rack.reconfigure(|config| config.mounts.extend([("/data".into(), "data".into())]));
-        rack.shell("", "mkdir /rack/next; echo new > /rack/next/edition");
-        let script = "echo ready; until [ -e /rack/go ]; do sleep 0.05; done; cat /data/edition; true";
-        let id = submit(&rack, "", script);
-        wait_until("it has begun", || log(&rack, &id) == "ready\n");
-        rack.cli(&format!("suspend {id}")).succeeded();
-        let [data, next] = ["data", "next"].map(|name| rack.files().join(name));
-        fs::rename(next, data).unwrap();
-        fs::write(rack.files().join("go"), "").unwrap();
-        rack.cli(&format!("resume {id}")).succeeded();
-        rack.cli(&format!("wait {id}")).succeeded();
-        sk_testkit::must_fail_with("the new edition", || {
-            assert_ne!(log(&rack, &id), "ready\nnew\n", "it has read the new edition")
-        });
-    }
-}

@@ -56,7 +56,6 @@ impl Attempt {
             view: views.borrow_and_update().clone(),
             checkpoint: source,
             has_standbys,
-            files: monitor.mounts.files(),
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());

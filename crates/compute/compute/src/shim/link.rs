@@ -229,7 +229,6 @@ mod tests {
             view: Arc::default(),
             checkpoint: None,
             has_standbys: false,
-            files: Default::default(),
         };
         let (shim, admitted) = Shim::admit(ours, admission, drop);
         let mut news = views.subscribe();

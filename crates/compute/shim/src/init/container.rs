@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ffi::{CString, OsStr};
 use std::fs::{self, File};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
@@ -14,9 +14,9 @@ use anyhow::{Context, ensure};
 use rustix::fs::{CWD, Dir, FileType, Mode, OFlags, ResolveFlags, fstat, openat};
 use rustix::mount::{MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
 use sk_manifest::{ImageEntry, Seed};
-use sk_sys::file_handle::locate_fuse_inode;
 
 use super::privileges;
+use super::saved_inodes::Saved;
 use crate::control::Launch;
 use crate::sandbox::mounts::{Access, bind_open, make_read_only};
 use crate::sandbox::{CONTAINER_IMAGE_DIR, IMAGE_DIR, in_image};
@@ -41,21 +41,28 @@ const ENTRIES_MAX: usize = 1000;
 const PLACE: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 
 /// Call it once the job's usual root is complete. A resumed job's image is the one in its `seed`, wherever its path now leads.
-pub fn replace_root(image: &Path, seed: Option<&Seed>, launch: &Launch) -> anyhow::Result<()> {
+///
+/// Gives the files that it has bound. The job keeps each, even if it is replaced, for as long as this stays open.
+pub fn replace_root(image: &Path, seed: Option<&Seed>, launch: &Launch) -> anyhow::Result<Vec<File>> {
     let usual = File::open(IMAGE_DIR)?;
     let locate = |path: &Path| {
         sk_sys::paths::locate(&usual, path, ResolveFlags::IN_ROOT | ResolveFlags::NO_MAGICLINKS)
     };
     let named = privileges::as_user(&launch.user, || Ok(locate(image)?));
-    let image = match seed.and_then(|it| it.container_image) {
-        None => named?,
-        Some(saved) => find_again(saved, named.ok(), launch).context("it has been removed")?,
+    let bind = |image: OwnedFd| {
+        ensure!(
+            fstat(&image)?.st_dev == fstat(locate("/rack".as_ref())?)?.st_dev,
+            "it is not among the rack's files"
+        );
+        bind_open(image.as_fd(), CONTAINER_IMAGE_DIR.as_ref(), Access::ReadOnly)?;
+        Ok(image)
     };
-    ensure!(
-        fstat(&image)?.st_dev == fstat(locate("/rack".as_ref())?)?.st_dev,
-        "it is not among the rack's files"
-    );
-    bind_open(image.as_fd(), CONTAINER_IMAGE_DIR.as_ref(), Access::ReadOnly)?;
+    let image = match seed.and_then(|it| it.container_image) {
+        None => bind(named?)?,
+        Some(saved) => {
+            Saved::Folder(saved).bind(&launch.files, named.ok(), bind)?.context("it has been removed")?
+        }
+    };
 
     let mut paths: Vec<_> =
         KEPT.map(Path::new).into_iter().chain(launch.mounts.keys().map(PathBuf::as_path)).collect();
@@ -79,28 +86,22 @@ pub fn replace_root(image: &Path, seed: Option<&Seed>, launch: &Launch) -> anyho
     }
     let kept: Vec<_> = kept.into_keys().collect();
     // Older checkpoints list no entries.
-    match seed.map(|it| &it.image_entries).filter(|entries| !entries.is_empty()) {
+    let files = match seed.map(|it| &it.image_entries).filter(|entries| !entries.is_empty()) {
         Some(entries) => restore(&image, entries, &kept, launch)?,
         None => mirror(&image, "/".as_ref(), &kept, launch)?,
-    }
-    Ok(make_read_only(IMAGE_DIR.as_ref())?)
+    };
+    make_read_only(IMAGE_DIR.as_ref())?;
+    Ok(files)
 }
 
-/// Finds a saved inode that still has a name. `named` is what its old path leads to.
-pub(super) fn find_again(number: u64, named: Option<OwnedFd>, launch: &Launch) -> Option<OwnedFd> {
-    named.filter(|it| fstat(it).is_ok_and(|it| it.st_ino == number)).or_else(|| {
-        let found = locate_fuse_inode(File::open(&launch.files).ok()?.as_fd(), number).ok();
-        found.filter(|it| fstat(it).is_ok_and(|it| it.st_nlink > 0))
-    })
-}
-
-/// Binds what the job had of its image on its last node.
+/// Binds what the job had of its image on its last node. An entry that is gone is left out, since the job could not have used it there either.
 fn restore(
     image: &OwnedFd,
     entries: &[(CString, ImageEntry)],
     kept: &[&Path],
     launch: &Launch,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<File>> {
+    let mut files = Vec::new();
     let entries: BTreeMap<_, _> =
         entries.iter().map(|(path, entry)| (Path::new(OsStr::from_bytes(path.to_bytes())), entry)).collect();
     for (&path, &entry) in &entries {
@@ -113,23 +114,27 @@ fn restore(
         let is_plain = inner.components().all(|part| matches!(part, Component::Normal(_)));
         ensure!(is_plain && !is_below_another, "its {} cannot be an entry", path.display());
         fs::create_dir_all(target.parent().expect("it is below the root"))?;
-        match *entry {
-            ImageEntry::Link(ref link) => rustix::fs::symlink(link, target)?,
-            ImageEntry::Folder(number) | ImageEntry::File(number) => {
-                let rules = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
-                let named =
-                    privileges::as_user(&launch.user, || Ok(sk_sys::paths::locate(image, inner, rules)?));
-                let source = find_again(number, named.ok(), launch)
-                    .with_context(|| format!("its {} has been renamed", path.display()))?;
-                add_entry(&source, path, kept, launch)?;
+        let saved = match *entry {
+            ImageEntry::Link(ref link) => {
+                rustix::fs::symlink(link, target)?;
+                continue;
             }
-        }
+            ImageEntry::Folder(number) => Saved::Folder(number),
+            ImageEntry::File(number) => Saved::File(number),
+        };
+        let rules = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
+        let named = privileges::as_user(&launch.user, || Ok(sk_sys::paths::locate(image, inner, rules)?));
+        let bound = saved.bind(&launch.files, named.ok(), |source| add_entry(&source, path, kept, launch));
+        files.extend(
+            bound.with_context(|| format!("cannot find its {}", path.display()))?.into_iter().flatten(),
+        );
     }
-    Ok(())
+    Ok(files)
 }
 
 /// Binds what one of the image's folders holds, entry by entry where something `kept` lies below.
-fn mirror(folder: &OwnedFd, at: &Path, kept: &[&Path], launch: &Launch) -> anyhow::Result<()> {
+fn mirror(folder: &OwnedFd, at: &Path, kept: &[&Path], launch: &Launch) -> anyhow::Result<Vec<File>> {
+    let mut files = Vec::new();
     let listed = privileges::as_user(&launch.user, || {
         Ok(Dir::new(openat(folder, ".", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)?)
     });
@@ -141,24 +146,32 @@ fn mirror(folder: &OwnedFd, at: &Path, kept: &[&Path], launch: &Launch) -> anyho
         if name == "." || name == ".." || kept.contains(&path.as_path()) {
             continue;
         }
-        add_entry(&openat(folder, name, PLACE | OFlags::NOFOLLOW, Mode::empty())?, &path, kept, launch)?;
+        let source = openat(folder, name, PLACE | OFlags::NOFOLLOW, Mode::empty())?;
+        files.extend(add_entry(&source, &path, kept, launch)?);
     }
-    Ok(())
+    Ok(files)
 }
 
-fn add_entry(source: &OwnedFd, path: &Path, kept: &[&Path], launch: &Launch) -> anyhow::Result<()> {
+fn add_entry(source: &OwnedFd, path: &Path, kept: &[&Path], launch: &Launch) -> anyhow::Result<Vec<File>> {
     let (target, leads_to_kept) = (in_image(path), kept.iter().any(|it| it.starts_with(path)));
+    let mut files = Vec::new();
     match FileType::from_raw_mode(fstat(source)?.st_mode) {
-        FileType::Directory if leads_to_kept => mirror(source, path, kept, launch)?,
+        FileType::Directory if leads_to_kept => return mirror(source, path, kept, launch),
         _ if leads_to_kept => anyhow::bail!("its {} is no folder", path.display()),
         FileType::Symlink => rustix::fs::symlink(rustix::fs::readlinkat(source, "", Vec::new())?, target)?,
-        FileType::Directory | FileType::RegularFile => {
+        kind @ (FileType::Directory | FileType::RegularFile) => {
+            if kind == FileType::RegularFile {
+                let link = format!("/proc/self/fd/{}", source.as_raw_fd());
+                files.push(File::open(link).with_context(|| format!("cannot open its {}", path.display()))?);
+            }
             make_mount_point(&target, source)?;
-            bind_open(source.as_fd(), &target, Access::ReadOnly)?;
+            // A resume tries again.
+            bind_open(source.as_fd(), &target, Access::ReadOnly)
+                .inspect_err(|_| _ = fs::remove_dir(&target).or_else(|_| fs::remove_file(&target)))?;
         }
         _ => {}
     }
-    Ok(())
+    Ok(files)
 }
 
 /// It fails if the name is taken, as by a link from a folder that has listed that name twice.

@@ -17,6 +17,7 @@ mod privileges;
 mod program;
 mod replay;
 mod root;
+mod saved_inodes;
 mod signals;
 mod terminal;
 mod visitor;
@@ -76,6 +77,8 @@ struct Init {
     replay: Option<Replay>,
     outputs: Outputs,
     terminal: Option<Terminal>,
+    /// The files of a container image that are bound one by one. Unlike a descriptor, a mount does not keep a replaced file.
+    _image_files: Vec<std::fs::File>,
 }
 
 fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
@@ -107,7 +110,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
     let earlier = launch.output_mark.as_ref().map(|mark| output::reopen(mark, &launch.output_paths));
     let earlier = earlier.transpose().context("cannot open its output file again")?;
     let name = home::EarlyName::for_job(&launch);
-    let mut warnings = root::enter(&launch, seed.as_ref())?;
+    let (mut warnings, _image_files) = root::enter(&launch, seed.as_ref())?;
     match home::find(&launch, name) {
         Ok(home) => launch.program.set_variable("HOME", Some(home)),
         Err(error) => {
@@ -168,6 +171,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         replay,
         outputs,
         terminal,
+        _image_files,
     })
 }
 

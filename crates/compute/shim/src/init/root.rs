@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use nix::sched::CloneFlags;
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
@@ -19,6 +19,7 @@ use sk_protocol::storage::HOMES_NAME;
 
 use super::home::MOUNTED_HOMES;
 use super::host;
+use super::saved_inodes::{Saved, may_have_been_replaced};
 use crate::bounds::limits;
 use crate::control::Launch;
 use crate::sandbox::mounts::{Access, bind, bind_open, make_read_only};
@@ -40,8 +41,8 @@ pub fn prepare() -> anyhow::Result<()> {
         .context("cannot mount /proc")
 }
 
-/// A resumed job has a `seed`. Gives the warnings for the job's user.
-pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<Vec<String>> {
+/// A resumed job has a `seed`. Gives the warnings for the job's user, and the files that must stay open while the job runs.
+pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<(Vec<String>, Vec<File>)> {
     let script_time = seed.and_then(|it| it.script_time);
     limits::limit_ipc(launch.bounds).context("cannot limit the job's semaphores and queues")?;
     limits::limit_processes(launch.bounds).context("cannot limit the job's processes")?;
@@ -51,19 +52,22 @@ pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<Vec<String>
     let mut warnings = Vec::new();
     for (path, folder) in &launch.mounts {
         let failure = format!("cannot put the rack's folder {} at {}", folder.display(), path.display());
-        let named = reach_rack_folder(&launch.files, folder, path);
-        match seed.and_then(|seed| earlier_folder(seed, path, named.as_ref().ok(), launch)).map_or(named, Ok)
-        {
-            // A user may have put a link or a file there, which must not fail everybody's jobs. A resumed job may be using it.
-            Err(Errno::LOOP | Errno::NOTDIR) if seed.is_none() => {
-                let target = in_image(path);
-                cover(&target, || Ok(rustix::fs::chmod(&target, Mode::empty())?)).context(failure.clone())?;
-                warnings.push(format!("warning: {failure}, since a link or a file is in its way"));
-            }
-            found => {
-                let bind = |found: OwnedFd| bind_open(found.as_fd(), &in_image(path), Access::Writable);
-                found.map_err(io::Error::from).and_then(bind).context(failure)?
-            }
+        let target = in_image(path);
+        let is_bound = match seed {
+            Some(seed) => bind_earlier_folder(seed, path, folder, launch),
+            None => match reach_rack_folder(&launch.files, folder, Some(mode_for(folder, path))) {
+                // A user may have put a link or a file there, which must not fail everybody's jobs.
+                Err(Errno::LOOP | Errno::NOTDIR) => {
+                    warnings.push(format!("warning: {failure}, since a link or a file is in its way"));
+                    Ok(false)
+                }
+                found => {
+                    found.map_err(Into::into).and_then(|found| bind_writable(found, &target)).map(|()| true)
+                }
+            },
+        };
+        if !is_bound.context(failure.clone())? {
+            cover(&target, || Ok(rustix::fs::chmod(&target, Mode::empty())?)).context(failure)?;
         }
     }
     launch
@@ -78,8 +82,9 @@ pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<Vec<String>
     for (name, path) in SYS_PATHS.into_iter().filter(|(_, path)| in_image(path).exists()) {
         bind(launch.machine_files.join(name), in_image(path), Access::ReadOnly)?;
     }
+    let mut image_files = Vec::new();
     if let Some(image) = &launch.program.image {
-        super::container::replace_root(image, seed, launch)
+        image_files = super::container::replace_root(image, seed, launch)
             .with_context(|| format!("cannot use the image {}", image.display()))?;
     }
 
@@ -87,7 +92,7 @@ pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<Vec<String>
     // in which a job could mount a local tmpfs (user_namespaces(7)).
     rustix::process::chroot(IMAGE_DIR)?;
     rustix::process::chdir("/")?;
-    Ok(warnings)
+    Ok((warnings, image_files))
 }
 
 /// It is read-only, so that a script which writes beside `$0` fails, and does not lose what it wrote.
@@ -130,27 +135,52 @@ fn cover_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The folder that a resumed job had at `path`, unless that has been removed. Another may have its name by now.
-fn earlier_folder(seed: &Seed, path: &Path, named: Option<&OwnedFd>, launch: &Launch) -> Option<OwnedFd> {
-    let (_, entry) = seed.image_entries.iter().find(|(at, _)| OsStr::from_bytes(at.to_bytes()) == path)?;
-    let ImageEntry::Folder(number) = *entry else { return None };
-    super::container::find_again(number, named.and_then(|it| it.try_clone().ok()), launch)
+fn bind_writable(folder: OwnedFd, target: &Path) -> anyhow::Result<()> {
+    Ok(bind_open(folder.as_fd(), target, Access::Writable)?)
 }
 
-/// Makes the folder if it is missing. Users may own its parents, so no link is followed on the way.
-fn reach_rack_folder(files: &Path, folder: &Path, path: &Path) -> rustix::io::Result<OwnedFd> {
-    let mut reached = rustix::fs::open(files, OFlags::CLOEXEC, Mode::empty())?;
-    // Like `/tmp`, until an operator says otherwise. But among the homes, one user could then take another's name.
+/// Binds the folder that a resumed job had at `path`, and never another that has its name by now.
+///
+/// Gives false if that has been removed, or if the job had none.
+fn bind_earlier_folder(seed: &Seed, path: &Path, folder: &Path, launch: &Launch) -> anyhow::Result<bool> {
+    let bind = |found| bind_writable(found, &in_image(path));
+    let named = reach_rack_folder(&launch.files, folder, None);
+    let is_top = folder.iter().all(|name| name == "/");
+    match seed.image_entries.iter().find(|(at, _)| OsStr::from_bytes(at.to_bytes()) == path) {
+        Some(&(_, ImageEntry::Folder(number))) => {
+            Ok(Saved::Folder(number).bind(&launch.files, named.ok(), bind)?.is_some())
+        }
+        _ if seed.lists_entries && !is_top => Ok(false),
+        _ => {
+            bind(named?)?;
+            ensure!(
+                !may_have_been_replaced(&launch.files, folder, launch.submitted.unwrap_or_default())?,
+                "it may have been replaced since the job began, and a checkpoint from before protocol version 14 \
+                 does not say which folder the job had"
+            );
+            Ok(true)
+        }
+    }
+}
+
+/// Like `/tmp`, until an operator says otherwise. But among the homes, one user could then take another's name.
+fn mode_for(folder: &Path, path: &Path) -> Mode {
     let holds_homes =
         path == Path::new(MOUNTED_HOMES) || folder.iter().find(|&it| it != "/") == Some(HOMES_NAME.as_ref());
-    let mode = Mode::from_bits_truncate(if holds_homes { 0o755 } else { 0o1777 });
+    Mode::from_bits_truncate(if holds_homes { 0o755 } else { 0o1777 })
+}
+
+/// With a `mode`, it makes the folder if that is missing. Users may own its parents, so no link is followed on the way.
+fn reach_rack_folder(files: &Path, folder: &Path, mode: Option<Mode>) -> rustix::io::Result<OwnedFd> {
+    let mut reached = rustix::fs::open(files, OFlags::CLOEXEC, Mode::empty())?;
     for name in folder.strip_prefix("/").unwrap_or(folder) {
         let open = || {
             let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
             let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
             rustix::fs::openat2(&reached, name, flags, Mode::empty(), resolve)
         };
-        let next = open().or_else(|_| {
+        let next = open().or_else(|error| {
+            let mode = mode.ok_or(error)?;
             rustix::process::umask(Mode::empty());
             // Another job may have been quicker.
             _ = rustix::fs::mkdirat(&reached, name, mode);
