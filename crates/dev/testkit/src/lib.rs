@@ -4,6 +4,7 @@
 
 mod account;
 mod arbitrary;
+mod c_programs;
 pub mod examples;
 mod job;
 mod known_issue;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 pub use account::Account;
 pub use arbitrary::Fuzzer;
+pub use c_programs::compile_once;
 pub use job::{Finished, Running, finish, start};
 pub use known_issue::must_fail_with;
 pub use link::CuttableLink;

@@ -30,12 +30,11 @@ const NEEDING_RESPITE: [&str; 4] = [
 pub fn build(file: &str) -> (TempDir, PathBuf) {
     let folder = TempDir::new().unwrap();
     let program = folder.path().join(file);
-    let mut compile = Command::new("cc");
-    compile
-        .current_dir(SOURCES)
-        .args(["-O1", "-pthread", "main.c", &format!("{file}.c"), "-o"])
-        .arg(&program);
-    finish(compile.args((file == "segments").then_some("-static"))).succeeded();
+    let source = format!("{file}.c");
+    let mut arguments = vec!["-O1", "-pthread", "main.c", &source];
+    arguments.extend((file == "segments").then_some("-static"));
+    let compiled = sk_testkit::compile_once(SOURCES.as_ref(), &arguments, env!("CARGO_TARGET_TMPDIR").as_ref());
+    std::fs::copy(compiled, &program).unwrap();
     (folder, program)
 }
 
