@@ -5,6 +5,9 @@
 //! cannot gain a field.
 //!
 //! MessagePack has one `nil`, so `Some(None)` and `Some(())` would be read as `None`. Use an enum for those.
+//!
+//! [`encode_to`] and [`decode`] are `#[inline(never)]`, because a crate then reuses the copy that a dependency has
+//! compiled for the same type. Otherwise each compiles serde's code for every message again. See journal/quick-loop.md.
 
 mod strict;
 
@@ -40,6 +43,7 @@ impl From<DecodeError> for io::Error {
 }
 
 /// Fails if the writer does, or if serde refuses the value, as it does a `PathBuf` that is not UTF-8.
+#[inline(never)]
 pub fn encode_to<T: Serialize + ?Sized>(value: &T, writer: impl Write) -> io::Result<()> {
     // This mode writes a `Vec<u8>` or an `OsString` as bytes, and not as an array of numbers.
     let serializer = rmp_serde::Serializer::new(writer).with_struct_map();
@@ -73,6 +77,7 @@ pub fn encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
 }
 
 /// Decodes a value that takes all of `bytes`. A length in the input is never trusted beyond the bytes that follow it.
+#[inline(never)]
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match decode_first(bytes)? {
         (value, true) => Ok(value),

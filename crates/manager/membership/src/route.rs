@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
@@ -53,7 +54,18 @@ impl Route {
     }
 
     /// The request may be delivered many times.
-    pub async fn ask(&self, request: &Request, waiting: Waiting<'_>) -> Result<Response, ManagerError> {
+    ///
+    /// Nearly every crate calls this. Boxed, it and the codec of the manager's messages are compiled here, once.
+    #[inline(never)]
+    pub fn ask<'a>(
+        &'a self,
+        request: &'a Request,
+        waiting: Waiting<'a>,
+    ) -> BoxFuture<'a, Result<Response, ManagerError>> {
+        Box::pin(self.ask_replicas(request, waiting))
+    }
+
+    async fn ask_replicas(&self, request: &Request, waiting: Waiting<'_>) -> Result<Response, ManagerError> {
         let started = Instant::now();
         let others_at = started + ASK_OTHERS_AFTER + ManagerRpc::held_for(request);
         let first = self.last_answered.load(Ordering::Relaxed);
