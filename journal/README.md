@@ -118,6 +118,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 ## Checking and measuring
 
 - [liars-strangers-and-clocks](liars-strangers-and-clocks.md): a job that lies to its pager, bytes before authentication on every port, and wall clocks that step
+- [quick-loop](quick-loop.md): what made the build and CI slow, and what each remedy gained
 - [auditing](auditing.md): checking the whole rack's promises under faults, and what that found
 - [why-the-audits-missed-so-much](why-the-audits-missed-so-much.md): the blind spots behind a hundred bugs, the failure in CI, and what is still not looked at
 - [auditing-resumed-jobs](auditing-resumed-jobs.md): how a record shows that a moved or resumed job had one history

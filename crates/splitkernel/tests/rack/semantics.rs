@@ -33,7 +33,8 @@ pub fn build(file: &str) -> (TempDir, PathBuf) {
     let source = format!("{file}.c");
     let mut arguments = vec!["-O1", "-pthread", "main.c", &source];
     arguments.extend((file == "segments").then_some("-static"));
-    let compiled = sk_testkit::compile_once(SOURCES.as_ref(), &arguments, env!("CARGO_TARGET_TMPDIR").as_ref());
+    let compiled =
+        sk_testkit::compile_once(SOURCES.as_ref(), &arguments, env!("CARGO_TARGET_TMPDIR").as_ref());
     std::fs::copy(compiled, &program).unwrap();
     (folder, program)
 }
