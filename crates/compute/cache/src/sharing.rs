@@ -17,7 +17,7 @@ use crate::host::SpinLock;
 use crate::process::{Frame, Process};
 use crate::shard::Shard;
 use crate::shards::Barrier;
-use crate::space::{AddressSpace, Space};
+use crate::space::{Space, Spaces};
 use crate::table::{Entry, Extent, Page, REGION, Region, region_pages, regions_of, runs};
 
 /// Any number of threads may take part at once.
@@ -201,16 +201,27 @@ fn shared_frames(
 
 /// Finds how many stored pages are distinct, as the memory nodes hold them.
 pub fn recount(cache: &Cache) {
-    let has_moved = |space: &AddressSpace| space.layout.extents().any(Extent::has_moved);
-    if cache.shards.with(0, |locked| locked.spaces.len() > 1 && locked.spaces.values().any(has_moved)) {
-        cache.shards.with_all(|all| {
-            for (index, moved) in moved_duplicates(all).into_iter().enumerate() {
-                recount_shard(all.shards[index], moved);
-            }
-        });
+    if cache.shards.with(0, |locked| may_share_moved_pages(locked.spaces)) {
+        cache.shards.with_all(recount_all);
     } else {
         cache.shards.for_each(|locked| recount_shard(locked.shard, 0));
     }
+}
+
+/// The same at one instant. Returns how many pages fewer the job has than it seemed to.
+pub(crate) fn recount_all(all: &mut Barrier) -> u64 {
+    let total = |all: &Barrier| all.shards.iter().map(|shard| shard.ledger.counts().total).sum::<u64>();
+    let before = total(all);
+    let moved = match may_share_moved_pages(all.spaces) {
+        true => moved_duplicates(all),
+        false => vec![0; all.shards.len()],
+    };
+    all.shards.iter_mut().zip(moved).for_each(|(shard, moved)| recount_shard(shard, moved));
+    before.saturating_sub(total(all))
+}
+
+fn may_share_moved_pages(spaces: &Spaces) -> bool {
+    spaces.len() > 1 && spaces.values().any(|space| space.layout.extents().any(Extent::has_moved))
 }
 
 /// Relatives' regions are in the same shard, unless one of them has moved its pages.

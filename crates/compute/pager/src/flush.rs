@@ -1,12 +1,11 @@
 //! Gets a job's private memory to the memory nodes, and out of the cache.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sk_cache::reclaim::Flushed;
-use sk_cache::table::PAGE;
+use sk_cache::reclaim::{Flushed, regions_to_flush};
 use sk_memory_client::MemoryLost;
 use sk_protocol::page::SpaceId;
 
@@ -20,7 +19,7 @@ const EVICTION_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A frozen job's CPUs are idle, so its flush takes up to this many of them.
 const THREADS_MAX: usize = 4;
-const STRIPE_PAGES: u64 = 8192;
+const LEAST_BYTES_A_THREAD: u64 = 32 << 20;
 /// Beyond every page of an address space.
 const END: u64 = 1 << 52;
 
@@ -46,8 +45,7 @@ impl JobMemory {
     /// The same for a job that is frozen. After a success, the memory nodes have the latest version of every page.
     pub fn flush_frozen(&self) -> Result<(), FlushError> {
         let cpus = self.job.cpus.get().map_or(1, Vec::len).min(THREADS_MAX);
-        let stripes = self.cached_bytes().div_ceil(STRIPE_PAGES * PAGE);
-        let is_complete = self.write_back_all(cpus.min(stripes as usize / self.job.processes().len().max(1)));
+        let is_complete = self.write_back_all(cpus);
         self.job.pages.flush()?;
         if self.is_killed() || self.job.signals.is_closed() {
             return Err(FlushError::Killed);
@@ -72,45 +70,42 @@ impl JobMemory {
         sk_sys::heap::give_back_free_memory();
     }
 
-    /// Says whether every page could be read. Each thread takes the next stripe of a space.
-    fn write_back_all(&self, threads: usize) -> bool {
-        let mut is_complete = true;
-        for paged in self.job.processes() {
-            let (id, next) = (paged.space.id, AtomicU64::new(0));
-            let work = || {
-                let mut is_complete = true;
-                while let from @ ..END = next.fetch_add(STRIPE_PAGES, Relaxed) {
-                    next.fetch_max(self.write_back(id, from..from + STRIPE_PAGES, &mut is_complete), Relaxed);
-                }
-                is_complete
-            };
-            is_complete &= std::thread::scope(|scope| {
-                let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
-                let helpers: Vec<_> = (1..threads).map_while(spawn).collect();
-                helpers.into_iter().fold(work(), |all, helper| all & helper.join().expect("a panic aborts"))
-            });
-            if threads > 1 {
-                // The thread that sent the layout may not have been the last to write.
-                self.write_back(id, END..END + 1, &mut is_complete);
+    /// Says whether every page could be read. Each thread takes the next region, in all the processes that have it.
+    fn write_back_all(&self, most_threads: usize) -> bool {
+        let Job { reclaimer, cache, .. } = &*self.job;
+        let (regions, next) = (regions_to_flush(cache), AtomicUsize::new(0));
+        let work = || {
+            let mut is_complete = true;
+            while let Some(&region) = regions.get(next.fetch_add(1, Relaxed)) {
+                reclaimer.flush_region(cache, region, |id, pages| is_complete &= self.write_back(id, pages));
             }
-        }
+            is_complete
+        };
+        let threads = most_threads.min((self.cached_bytes() / LEAST_BYTES_A_THREAD) as usize);
+        let is_complete = std::thread::scope(|scope| {
+            let spawn = |_| std::thread::Builder::new().spawn_scoped(scope, work).ok();
+            let helpers: Vec<_> = (1..threads).map_while(spawn).collect();
+            helpers.into_iter().fold(work(), |all, helper| all & helper.join().expect("a panic aborts"))
+        });
+        // This sends the layouts.
+        self.job.processes().iter().for_each(|paged| _ = self.write_back(paged.space.id, END..u64::MAX));
         is_complete
     }
 
-    /// Writes back at least these pages, and gives the first that it has not looked at.
-    fn write_back(&self, id: SpaceId, mut pages: Range<u64>, is_complete: &mut bool) -> u64 {
-        let Job { signals, reclaimer, cache, .. } = &*self.job;
+    /// Says whether all of these pages could be read.
+    fn write_back(&self, id: SpaceId, mut pages: Range<u64>) -> bool {
+        let (Job { signals, reclaimer, cache, .. }, mut is_complete) = (&*self.job, true);
         signals.wait_until(Duration::MAX, || {
             while !pages.is_empty() {
-                match reclaimer.flush(cache, id, pages.start) {
+                match reclaimer.flush(cache, id, pages.clone()) {
                     Flushed::Until(page) => pages.start = page,
-                    Flushed::Skipped(page) => (pages.start, *is_complete) = (page, false),
+                    Flushed::Skipped(page) => (pages.start, is_complete) = (page, false),
                     Flushed::Blocked if !signals.is_closed() => return false,
-                    Flushed::Blocked | Flushed::All => pages = END..END,
+                    Flushed::Blocked | Flushed::All => break,
                 }
             }
             true
         });
-        pages.start
+        is_complete
     }
 }

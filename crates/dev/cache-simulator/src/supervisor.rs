@@ -140,7 +140,7 @@ impl Supervisor<'_> {
         let (world, mut from) = (self.world, 0);
         wait_for("a flush", || {
             loop {
-                match world.reclaimer.flush(self.cache(), self.space.id, from) {
+                match world.reclaimer.flush(self.cache(), self.space.id, from..u64::MAX) {
                     Flushed::Until(page) | Flushed::Skipped(page) => from = page,
                     Flushed::Blocked => return false,
                     Flushed::All => return true,

@@ -5,6 +5,7 @@
 
 mod detach;
 mod evict;
+mod flush;
 mod overdraft;
 mod ranking;
 mod sharers;
@@ -18,13 +19,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use sk_protocol::page::SpaceId;
 
 use self::evict::Eviction;
+pub use self::flush::{Flushed, regions_to_flush};
 use self::overdraft::{Holdings, Overdraft, Verdict};
 use self::sweep::{Aim, Sweep};
 use crate::cache::{Cache, Queue};
 use crate::fill;
 use crate::host::{Fatal, SpinLock};
 use crate::sharing::{self, Census};
-use crate::table::{Page, SHARED_SPACE, Tick};
+use crate::table::{SHARED_SPACE, Tick};
 
 /// In batches of fills. A job that nearly fits misses 3% more for each 1% of its cache that buffers take.
 const IDLE_BUFFERS_LAST: u64 = 2;
@@ -42,23 +44,13 @@ pub struct Reclaimer {
     recounted: AtomicU64,
     overdraft: SpinLock<Overdraft>,
     has_probe: AtomicBool,
+    regions_in_flush: AtomicU64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pace {
     Whole,
     Piecemeal,
-}
-
-/// How far a flush has come.
-pub enum Flushed {
-    /// Call again with this page.
-    Until(Page),
-    /// The same, but some pages before this one could not be read, so the memory nodes may have older versions of them.
-    Skipped(Page),
-    /// Call again with the same, once the cache has progressed.
-    Blocked,
-    All,
 }
 
 impl Reclaimer {
@@ -132,27 +124,6 @@ impl Reclaimer {
             cache.settle();
         }
         budget.discount() == 0 || budget.room() > 0
-    }
-
-    /// Writes back the next pages of a space that have changed, and at the end its layout. It evicts none.
-    pub fn flush(&self, cache: &Cache, id: SpaceId, from: Page) -> Flushed {
-        if cache.host.is_killed() || land_forgotten(cache, Tick(u64::MAX)) {
-            return if cache.host.is_killed() { Flushed::All } else { Flushed::Until(from) };
-        }
-        let Some(buffer) = cache.eviction_buffers.take(cache.budget.geometry().batch, 0) else {
-            return Flushed::Blocked;
-        };
-        match victims::next_to_flush(cache, id, from) {
-            Ok(batch) => {
-                let end = batch.parts[0].protection.pages.end;
-                if evict::run(cache, batch, Some(buffer)) {
-                    Flushed::Until(end)
-                } else {
-                    Flushed::Skipped(end)
-                }
-            }
-            Err(flushed) => flushed.map_or(Flushed::Blocked, |()| Flushed::All),
-        }
     }
 
     /// Has a region evicted early, to see whether its thread comes for it.
@@ -230,7 +201,12 @@ impl Reclaimer {
         // no shard's change is half published.
         let (holdings, is_discarding) = cache.shards.with_all(|all| {
             let counts = budget.counts();
-            let sure = budget.total_pages().saturating_sub(counts.fresh + counts.inherited);
+            let doubted = counts.fresh + counts.inherited + self.pages_in_flush();
+            let mut sure = budget.total_pages().saturating_sub(doubted);
+            // Other threads have gone on writing back since the last recount, and each relative's write counts anew.
+            if sure > budget.reservation() + slack && slack > 0 {
+                sure = sure.saturating_sub(sharing::recount_all(all));
+            }
             let parts = all.shards.iter().filter_map(|shard| shard.parts.get(&SHARED_SPACE));
             let regions = parts.flat_map(|part| part.table.regions.values());
             let shared = regions.map(|region| region.stored() + 1).sum::<u64>().min(sure);

@@ -285,18 +285,22 @@ fn claim(
     Victims { protection: part.begin_protection(span, true), extent, suspects, clean, to_lift }
 }
 
-/// Claims the next cached pages of a space, to be copied. Fails with `Some` when none is left, and `None` if it must wait.
-pub fn next_to_flush(cache: &Cache, id: SpaceId, from: Page) -> Result<Batch, Option<()>> {
+/// Claims the first cached pages `within` a space, to be copied. Fails with `Some` when none is left, and `None` if it must wait.
+pub fn next_to_flush(cache: &Cache, id: SpaceId, within: Range<Page>) -> Result<Batch, Option<()>> {
+    let from = within.start;
     cache.shards.with_all(|all| {
         let space = all.spaces.get(&id).filter(|space| !space.is_closing).ok_or(Some(()))?;
         let first_in = |shard: &Shard| {
-            let mut regions = shard.parts[&id].table.regions.range(from / REGION..);
+            let mut regions = shard.parts[&id].table.regions.range(regions_of(&within));
             regions.find_map(|(index, region)| {
-                region.cached_places().map(|place| index * REGION + place).find(|&page| page >= from)
+                region.cached_places().map(|place| index * REGION + place).find(|page| within.contains(page))
             })
         };
         let next =
             all.shards.iter().enumerate().filter_map(|(index, shard)| Some((first_in(shard)?, index))).min();
+        if next.is_none() && within.end < ALL_PAGES.end {
+            return Err(Some(()));
+        }
         // Only the last step looks at the whole space, or a flush would take quadratic time and wait for every fault.
         let passed = next.map_or(ALL_PAGES, |(first, _)| from..aligned_around(first, REGION).end);
         if !space.may_be_read() || !all.shards.iter().all(|shard| shard.parts[&id].is_quiet(&passed)) {
@@ -312,6 +316,7 @@ pub fn next_to_flush(cache: &Cache, id: SpaceId, from: Page) -> Result<Batch, Op
         let shard = &mut all.shards[index];
         let end = aligned_around(first, REGION)
             .end
+            .min(within.end)
             .min(space.layout.at(first).expect("a cached page is mapped").pages.end);
         let mut pages = shard.parts[&id].table.select(&(first..end), Entry::is_settled);
         pages.truncate(cache.budget.geometry().scattered_batch() as usize);

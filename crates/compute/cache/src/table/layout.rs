@@ -90,8 +90,8 @@ impl Extent {
 #[derive(Clone, Debug, Default)]
 pub struct Layout {
     by_start: BTreeMap<Page, Extent>,
-    /// The start and end of each extent's numbers.
-    numbers: BTreeMap<u64, u64>,
+    /// By each extent's first number, its pages.
+    numbers: BTreeMap<u64, Range<Page>>,
     first_generation: u64,
 }
 
@@ -137,11 +137,20 @@ impl Layout {
             .collect()
     }
 
+    /// Where the pages are that have these numbers, the highest numbers first.
+    pub fn pages_numbered(&self, numbers: &Range<u64>) -> impl Iterator<Item = Range<Page>> + use<'_> {
+        let Range { start, end } = *numbers;
+        self.numbers.range(..end).rev().map_while(move |(&first, pages)| {
+            let found = overlap(&(first..first + (pages.end - pages.start)), &(start..end));
+            (!found.is_empty()).then(|| pages.start + (found.start - first)..pages.start + (found.end - first))
+        })
+    }
+
     /// Adds a mapping where there is none.
     pub fn add(&mut self, pages: Range<Page>, origin: Origin, inheritance: Inheritance) {
         let length = pages.end - pages.start;
         let is_free = |first: &u64| {
-            self.numbers.range(..first + length).next_back().is_none_or(|(_, end)| end <= first)
+            self.pages_numbered(&(*first..first + length)).next().is_none()
         };
         let first = (self.first_generation..GENERATIONS)
             .map(|generation| generation * GENERATION + pages.start)
@@ -215,7 +224,7 @@ impl Layout {
     }
 
     fn put(&mut self, extent: Extent) {
-        self.numbers.insert(extent.first, extent.numbers().end.0);
+        self.numbers.insert(extent.first, extent.pages.clone());
         self.by_start.insert(extent.pages.start, extent);
     }
 
@@ -241,6 +250,7 @@ mod tests {
         layout.add(140..160, Origin::Zero, Inheritance::Copy);
         assert_eq!(layout.at(1010).unwrap().number(1010), number);
         assert_ne!(layout.at(150).unwrap().number(150), number);
+        assert_eq!(Vec::from_iter(layout.pages_numbered(&(130..170))), [160..170, 1000..1020, 130..140]);
     }
 
     #[test]

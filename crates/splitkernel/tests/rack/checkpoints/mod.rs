@@ -3,6 +3,7 @@
 mod files;
 mod mounts;
 mod output;
+mod repeated;
 mod stored;
 mod unharmed;
 
