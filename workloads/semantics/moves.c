@@ -22,6 +22,11 @@
 #include <sys/un.h>
 #include <xmmintrin.h>
 
+// A small process is moved by copying, and a paged one by its page table. This advice has the supervisor page a process.
+__attribute__((constructor)) static void become_paged_if_asked(void) {
+    if (getenv("PAGED")) CHECK(madvise(map(PAGE, MAP_PRIVATE), PAGE, MADV_DOFORK) == 0);
+}
+
 // Each move gives the job's clocks new offsets.
 static void read_offsets(char text[static 128]) {
     int file = open("/proc/self/timens_offsets", O_RDONLY);
@@ -77,6 +82,29 @@ PROMISE(a_move_keeps_private_memory_and_what_was_asked_for_it) {
     CHECK(holds(heap, MIB, 4) && holds(stack, MIB, 5) && sbrk(8 * MIB) == heap + MIB && is_zero(heap + MIB, 8 * MIB));
     CHECK(holds(from_file, MIB, 6) && madvise(from_file, MIB, MADV_DONTNEED) == 0 && holds(from_file, 4 * MIB, 1));
     CHECK(holds(wiped, MIB, 3) && status_of(IN_CHILD(CHECK(is_zero(wiped, MIB)))) == 0 && status_of(child) == 0);
+}
+
+static void use_stack(long bytes) {
+    char stack[bytes];
+    fill(stack, bytes, 1);
+    CHECK(holds(stack, bytes, 1));
+}
+
+PROMISE(a_move_keeps_the_memory_of_a_small_process_and_lets_it_grow) {
+    char *hidden = map(4 * PAGE, MAP_PRIVATE), *only_read = map(64 * PAGE, MAP_PRIVATE), *heap = sbrk(8 * PAGE + 8), stack[PAGE];
+    fill(hidden, 4 * PAGE, 1), fill(heap, 8 * PAGE, 2), fill(stack, PAGE, 3);
+    CHECK(is_zero(only_read, 64 * PAGE) && mprotect(hidden, 4 * PAGE, PROT_NONE) == 0);
+    await_moves();
+
+    CHECK(!on_rack() || getenv("PAGED") || resident_bytes(only_read, 64 * PAGE) == 0);
+    CHECK(mprotect(hidden, 4 * PAGE, PROT_READ) == 0 && holds(hidden, 4 * PAGE, 1) && is_zero(only_read, 64 * PAGE));
+    CHECK(syscall(SYS_brk, 0) == (long)heap + 8 * PAGE + 8 && sbrk(-4 * PAGE) != (void *)-1 && sbrk(64 * PAGE) != (void *)-1);
+    CHECK(holds(heap, 4 * PAGE, 2) && is_zero(heap + 6 * PAGE, 60 * PAGE));
+    use_stack(MIB);
+    evict(heap, 4 * PAGE);
+    await_moves();
+    use_stack(4 * MIB);
+    CHECK(holds(hidden, 4 * PAGE, 1) && holds(heap, 4 * PAGE, 2) && holds(stack, PAGE, 3));
 }
 
 // A rebuilt child begins as a copy of its parent or its last sibling, and must keep none of their stores.
@@ -183,6 +211,17 @@ PROMISE(a_mapping_keeps_the_open_file_that_it_was_made_through_over_a_move) {
 
 static bool locks(int file, short type, long start, long length) {
     return fcntl(file, F_SETLK, &(struct flock){.l_type = type, .l_start = start, .l_len = length}) == 0;
+}
+
+// To find a mapping's open file, a small process is lent the candidates. Closing one of those must cost it no lock.
+PROMISE(a_move_keeps_the_lock_of_a_process_that_has_mapped_a_file_that_another_has_open) {
+    char path[] = "/tmp/moves-XXXXXX";
+    int mapped = mkstemp(path), go[2];
+    CHECK(ftruncate(mapped, 2 * PAGE) == 0 && mmap(NULL, 2 * PAGE, PROT_READ, MAP_SHARED, mapped, 0) != MAP_FAILED && pipe(go) == 0);
+    pid_t child = IN_CHILD(CHECK(close(mapped) == 0 && locks(open(path, O_RDWR), F_WRLCK, 0, 1));
+                           put(go[1], "locked"); await_moves(); put(go[1], "moved"); pause());
+    CHECK(close(go[1]) == 0 && reads(go[0], "locked") && reads(go[0], "moved") && !locks(mapped, F_WRLCK, 0, 1));
+    CHECK(kill(child, SIGKILL) == 0 && status_of(child) == SIGKILL && unlink(path) == 0);
 }
 
 PROMISE(a_move_keeps_locks_on_the_racks_files_with_their_owners) {

@@ -9,6 +9,8 @@ use std::os::unix::fs::FileExt;
 const PAGE: u64 = 4096;
 const IS_PRESENT: u64 = libc::PAGE_IS_PRESENT as u64;
 const IS_SWAPPED: u64 = libc::PAGE_IS_SWAPPED as u64;
+const IS_FILE: u64 = libc::PAGE_IS_FILE as u64;
+const IS_ZERO_PAGE: u64 = libc::PAGE_IS_PFNZERO as u64;
 const IS_HUGE: u64 = libc::PAGE_IS_HUGE as u64;
 
 pub struct Pagemap(File);
@@ -52,20 +54,26 @@ impl Pagemap {
 
     /// The parts of `range` that have pages.
     pub fn populated(&self, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
-        self.scan(range, IS_PRESENT | IS_SWAPPED)
+        self.scan(range, IS_PRESENT | IS_SWAPPED, 0)
+    }
+
+    /// Those of them that are neither a file's nor the kernel's page of zeros, which a read of untouched memory maps.
+    pub fn written(&self, range: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+        self.scan(range, IS_PRESENT | IS_SWAPPED, IS_FILE | IS_ZERO_PAGE)
     }
 
     /// Whether one huge page backs all of `range`.
     pub fn is_huge(&self, range: Range<u64>) -> bool {
-        self.scan(range.clone(), IS_HUGE).is_ok_and(|found| found == [range])
+        self.scan(range.clone(), IS_HUGE, 0).is_ok_and(|found| found == [range])
     }
 
-    fn scan(&self, mut range: Range<u64>, any_of: u64) -> io::Result<Vec<Range<u64>>> {
+    fn scan(&self, mut range: Range<u64>, any_of: u64, none_of: u64) -> io::Result<Vec<Range<u64>>> {
         let mut found = Vec::new();
         let mut runs = [[0u64; 3]; 64];
         while !range.is_empty() {
             let (vector, capacity) = (runs.as_mut_ptr() as u64, runs.len() as u64);
-            let mut argument = [96, 0, range.start, range.end, 0, vector, capacity, 0, 0, 0, any_of, any_of];
+            let mut argument =
+                [96, 0, range.start, range.end, 0, vector, capacity, 0, none_of, none_of, any_of, any_of];
             // SAFETY: the argument is a `pm_scan_arg`, whose vector has room for `capacity` regions.
             let count = unsafe { libc::ioctl(self.0.as_raw_fd(), libc::PAGEMAP_SCAN, argument.as_mut_ptr()) };
             let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;

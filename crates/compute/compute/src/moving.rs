@@ -166,7 +166,7 @@ async fn save(
     files.create_scratch(checkpoint, &ROOT).await?;
     // Pid 1 obeys in order, so after this it has sent all signals, and the checkpoint has them.
     job.drain_output().await;
-    running.shim.flush().await?;
+    running.shim.flush_before_saving().await?;
     let flushed = began.elapsed();
     let freeze = async {
         let held = running.shim.save(checkpoint_path(monitor, checkpoint), false).await??;

@@ -60,7 +60,13 @@ impl Manifest {
         let numbers = [-1].into_iter().chain(live.descriptors.iter().map(|it| it.number));
         require(numbers.is_sorted_by(|a, b| a < b), "descriptors are out of order")?;
 
-        let AddressSpace { mappings, unpaged, paging, .. } = &live.space;
+        let AddressSpace { mappings, unpaged, paging, is_light, .. } = &live.space;
+        // Its paged memory would read as zeros.
+        let is_paged = || mappings.iter().any(|it| it.backing == Backing::Anonymous { is_paged: true });
+        require(
+            !is_light || !is_paged() && *paging == Paging::default(),
+            "a light process has paged memory",
+        )?;
         check_ranges(mappings.iter().map(|mapping| &mapping.range))?;
         check_ranges(unpaged.iter())?;
         check_ranges(paging.parts.iter().map(|part| &part.range))?;
@@ -194,7 +200,7 @@ pub mod tests {
     #[test]
     fn each_kind_of_inconsistency_is_refused_by_name() {
         type Spoil = fn(&mut Manifest);
-        let flaws: [(Spoil, &str); 12] = [
+        let flaws: [(Spoil, &str); 13] = [
             (|it| it.processes.reverse(), "no first process"),
             (|it| it.processes[1].pid = 1, "reserved"),
             (|it| it.processes[1].pid = FIRST, "used twice"),
@@ -204,6 +210,7 @@ pub mod tests {
             (|it| first(it).threads.clear(), "no leader"),
             (|it| first(it).descriptors[0].number = -1, "out of order"),
             (|it| first(it).space.mappings.extend_from_within(..), "overlap"),
+            (|it| (first(it).space.is_light, first(it).space.paging.heap) = (true, [PAGE; 3]), "light"),
             (|it| it.files.clear(), "file is missing"),
             (|it| it.inodes.clear(), "inode is missing"),
             (|it| it.inodes[0] = Inode::Stream(7), "standard stream"),

@@ -5,8 +5,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use sk_protocol::codec::is_default;
 use sk_protocol::page::{DigestKey, SpaceId};
+use sk_protocol::version::Version;
 
 use crate::files::FileIndex;
+
+/// See [`AddressSpace::is_light`].
+pub const LIGHT_PROCESSES_SINCE: Version = Version(15);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AddressSpace {
@@ -20,6 +24,9 @@ pub struct AddressSpace {
     /// The pages that are resident in mappings which lock theirs only as they are touched.
     pub locked: Vec<Range<u64>>,
     pub paging: Paging,
+    /// The pager has none of it. So all its private pages are `unpaged`, it has no [`Table`], and `paging` is empty.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_light: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The checkpoint file: a version, and then values in frames, each with its length and checksum.
 //!
 //! The values are, in order: the `PagerState`, the `Manifest`, the `SharedTree`, the table of the shared objects, and
-//! for each live process the contents of its unpaged ranges and then its table.
+//! for each live process the contents of its unpaged ranges and then, unless it is light, its table.
 
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, Write};
 

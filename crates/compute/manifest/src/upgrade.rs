@@ -10,6 +10,10 @@ const IPV6_V6ONLY: (i32, i32) = (41, 26);
 impl Manifest {
     /// Leaves out the fields that a rack of this `version` may not know, or refuses if the job cannot do without one.
     pub fn reduce_for_rack(&mut self, version: Version) -> Result<(), Refusal> {
+        if self.live_processes().any(|live| live.space.is_light) {
+            let feature = "saving a process that could not be paged";
+            version.require(crate::LIGHT_PROCESSES_SINCE, feature).map_err(Refusal::Lasting)?;
+        }
         if self.files.iter().any(|file| file.next_offset.is_some()) {
             version
                 .require(Version(15), "saving a job that has opened /dev/stdout")

@@ -58,7 +58,10 @@ pub enum Question {
     /// Pid 1 has forked the job's first process.
     Trace,
     Status,
-    Flush,
+    /// A flush that only shortens the pause of a checkpoint leaves out the processes that this will copy.
+    Flush {
+        is_for_saving: bool,
+    },
     /// This process, by its pid in the job, waits to be traced as a visitor.
     Visit(i32),
     Steps,

@@ -9,7 +9,7 @@ use sk_manifest::Refusal;
 use sk_pager::JobMemory;
 use sk_protocol::view::RackView;
 use sk_shared_memory::JobFolder;
-use sk_supervisor::{Hold, Supervisor};
+use sk_supervisor::{Hold, PagingScope, Supervisor};
 use sk_sys::ptrace::Tracee;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -91,20 +91,21 @@ impl State {
             }
             FreezerOrder::Suspend => {
                 // A first process that is frozen before it has installed its filter could never be paged.
-                let early = self.supervisor.clone();
-                _ = tokio::task::spawn_blocking(move || early.page_every_process(ADOPTION_TIMEOUT)).await?;
+                let page = move || supervisor.page_processes(PagingScope::ToFreeTheNode, ADOPTION_TIMEOUT);
+                _ = tokio::task::spawn_blocking(page).await?;
                 let hold = self.freeze().await?;
                 self.write_out().await?;
                 (self.hold, self.is_suspended) = (Some(hold), true);
             }
             FreezerOrder::Resume => (self.hold, self.is_suspended) = (None, false),
             FreezerOrder::Describe => {
-                let is_frozen = self.hold.is_some();
+                let (is_frozen, scope) =
+                    (self.hold.is_some(), saving::paging_scope(self.views.borrow().version));
                 let describe = move || {
                     let description = if is_frozen {
-                        supervisor.describe(saving::DESCRIPTION_TIMEOUT)?
+                        supervisor.describe(scope, saving::DESCRIPTION_TIMEOUT)?
                     } else {
-                        saving::describe(&supervisor, None)?.1
+                        saving::describe(&supervisor, scope, None)?.1
                     };
                     Ok::<_, Refusal>(super::holdings::code_files(&description.manifest))
                 };
@@ -153,10 +154,11 @@ impl State {
         let (is_suspended, sampler) = (self.is_suspended, self.sampler.clone());
         let hold = self.hold.take_if(|_| !is_suspended);
         let version = self.views.borrow().version;
+        let scope = saving::paging_scope(version);
         let work = move || {
             let (hold, description) = match is_suspended {
-                true => (None, supervisor.describe(saving::DESCRIPTION_TIMEOUT)?),
-                false => saving::describe(&supervisor, hold)
+                true => (None, supervisor.describe(scope, saving::DESCRIPTION_TIMEOUT)?),
+                false => saving::describe(&supervisor, scope, hold)
                     .map(|(hold, description)| (Some(hold), description))?,
             };
             if shared_memory.has_xattrs() {
@@ -180,7 +182,9 @@ impl State {
         let (supervisor, was_frozen) = (self.supervisor.clone(), self.hold.is_some());
         let hold = self.freeze().await?;
         let work = move || {
-            supervisor.page_every_process(ADOPTION_TIMEOUT).map_err(anyhow::Error::msg)?;
+            supervisor
+                .page_processes(PagingScope::EveryProcess, ADOPTION_TIMEOUT)
+                .map_err(anyhow::Error::msg)?;
             Ok(supervisor.dump_core(process, CORE_PIECE_TIMEOUT)?)
         };
         let written = self.on_its_cpus(work).await;
@@ -202,7 +206,9 @@ impl State {
         let (supervisor, memory, shared_memory) =
             (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
         let work = move || {
-            supervisor.page_every_process(ADOPTION_TIMEOUT).map_err(anyhow::Error::msg)?;
+            supervisor
+                .page_processes(PagingScope::ToFreeTheNode, ADOPTION_TIMEOUT)
+                .map_err(anyhow::Error::msg)?;
             memory.empty_cache();
             shared_memory.flush();
             Ok(memory.flush_frozen()?)

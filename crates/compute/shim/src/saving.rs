@@ -6,14 +6,14 @@ use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
-use sk_manifest::{Refusal, Volume, Writer};
+use sk_manifest::{LIGHT_PROCESSES_SINCE, Refusal, Volume, Writer};
 use sk_pager::JobMemory;
 use sk_protocol::codec;
 use sk_protocol::compute::SCRIPT_PATH;
 use sk_protocol::version::Version;
 use sk_sandbox::checkpoint_files::inheritance_path;
 use sk_shared_memory::JobFolder;
-use sk_supervisor::{Description, Hold, Supervisor};
+use sk_supervisor::{Description, Hold, PagingScope, Supervisor};
 
 use super::messages::{Saved, Source};
 use super::{holdings, spare_files};
@@ -24,15 +24,24 @@ pub const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a job runs between tries, in all, before we give up on a state that should have passed.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// A node of version 14 cannot rebuild a light process.
+pub fn paging_scope(rack: Version) -> PagingScope {
+    if rack >= LIGHT_PROCESSES_SINCE { PagingScope::ToSave } else { PagingScope::EveryProcess }
+}
+
 /// Freezes the job and describes it. After a refusal it runs on, even if it was frozen by `hold`.
-pub fn describe(supervisor: &Supervisor, mut hold: Option<Hold>) -> Result<(Hold, Description), Refusal> {
+pub fn describe(
+    supervisor: &Supervisor,
+    scope: PagingScope,
+    mut hold: Option<Hold>,
+) -> Result<(Hold, Description), Refusal> {
     let mut waited = Duration::ZERO;
     loop {
         let not_frozen =
             || Refusal::NotNow(format!("one of its threads did not pause within {FREEZE_TIMEOUT:?}"));
         let frozen = hold.take().or_else(|| supervisor.freeze(FREEZE_TIMEOUT)).ok_or_else(not_frozen)?;
         let began = Instant::now();
-        match supervisor.describe(DESCRIPTION_TIMEOUT) {
+        match supervisor.describe(scope, DESCRIPTION_TIMEOUT) {
             Err(Refusal::NotNow(reason)) if waited < PATIENCE => {
                 tracing::debug!(reason, "a job is not described yet")
             }

@@ -18,7 +18,7 @@ use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobReport, JobState};
 use sk_protocol::view::RackView;
 use sk_shared_memory::{JobFolder, SharedMemory};
-use sk_supervisor::{Checkpoint, Machine, ProcFolders, Standby, Supervisor, Void};
+use sk_supervisor::{Checkpoint, Machine, PagingScope, ProcFolders, Standby, Supervisor, Void};
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 use tokio::io::AsyncWriteExt;
@@ -160,10 +160,12 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
                 answer_later(number, outbox.clone(), || Ok(Answer::Steps(process_table::steps())));
                 continue;
             }
-            Question::Flush => match tenant.start_flush(number, outbox.clone()) {
-                Ok(()) => continue,
-                Err(error) => Err(error),
-            },
+            Question::Flush { is_for_saving } => {
+                match tenant.start_flush(number, is_for_saving, outbox.clone()) {
+                    Ok(()) => continue,
+                    Err(error) => Err(error),
+                }
+            }
             Question::Freezer(order) => {
                 match tenant
                     .freezer
@@ -330,11 +332,15 @@ impl Tenant {
         }
     }
 
-    fn start_flush(&self, number: u64, outbox: Outbox) -> anyhow::Result<()> {
+    fn start_flush(&self, number: u64, is_for_saving: bool, outbox: Outbox) -> anyhow::Result<()> {
         let (memory, supervisor) =
             (self.memory.clone(), self.supervisor.clone().context("it has yet to start")?);
+        let scope = match is_for_saving {
+            true => saving::paging_scope(self.views.borrow().version),
+            false => PagingScope::EveryProcess,
+        };
         let flush = move || {
-            let answer = (supervisor.page_every_process(FLUSH_TIMEOUT))
+            let answer = (supervisor.page_processes(scope, FLUSH_TIMEOUT))
                 .and_then(|()| memory.flush().map(|()| Answer::Flushed).map_err(|error| error.to_string()));
             _ = outbox.blocking_send(FromShim::Answer(number, answer));
         };

@@ -21,40 +21,54 @@ use crate::registers::{answered, replaced};
 use crate::stops::{Stops, killed};
 
 const WORKSPACE_BYTES: u64 = 32 << 20;
+/// Enough to describe a light process, whose limits may leave room for no more.
+const SMALL_WORKSPACE_BYTES: u64 = 4 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const ENTRIES_AT_ONCE: usize = 1024;
 const DATA_OFFSET: u64 = PAGE + (ENTRIES_AT_ONCE * size_of::<Entry>()) as u64;
 
 /// A page of code, a table of calls, and their data.
 #[derive(Clone, Copy)]
-pub struct Workspace(u64);
+pub struct Workspace {
+    start: u64,
+    bytes: u64,
+}
 
 impl Workspace {
     /// Finds a place outside all that is `taken`. It never takes the one that agents prefer.
     pub fn outside<'a>(taken: impl Iterator<Item = &'a Range<u64>> + Clone) -> io::Result<Self> {
         let is_free = |area: &&Area| taken.clone().all(|range| overlap(range, &area.range()).is_none());
         let area = Area::CANDIDATES[1..].iter().rfind(is_free);
-        area.map(|area| Self(area.entry()))
+        area.map(|area| Self { start: area.entry(), bytes: WORKSPACE_BYTES })
             .ok_or_else(|| io::Error::other("its address space is too crowded"))
     }
 
+    pub fn small(self) -> Self {
+        Self { bytes: SMALL_WORKSPACE_BYTES, ..self }
+    }
+
     pub fn range(self) -> Range<u64> {
-        self.0..self.0 + WORKSPACE_BYTES
+        self.start..self.start + self.bytes
+    }
+
+    /// Many pages are free from here on, and they touch no other mapping.
+    pub fn free_place(self) -> u64 {
+        self.range().end + PAGE
     }
 
     /// `map` must call `mmap` in the tracee's address space, and give its raw result.
     pub fn install(self, tracee: Tracee, mut map: impl FnMut(&[u64]) -> io::Result<i64>) -> io::Result<()> {
         let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
         let parts =
-            [(self.0, PAGE, libc::PROT_EXEC), (self.table(), WORKSPACE_BYTES - PAGE, libc::PROT_WRITE)];
+            [(self.start, PAGE, libc::PROT_EXEC), (self.table(), self.bytes - PAGE, libc::PROT_WRITE)];
         for (start, bytes, access) in parts {
             checked(map(&[start, bytes, (libc::PROT_READ | access) as u64, flags as u64, u64::MAX, 0])?)?;
         }
-        tracee.patch(self.0, call_table::code())
+        tracee.patch(self.start, call_table::code())
     }
 
     fn table(self) -> u64 {
-        self.0 + PAGE
+        self.start + PAGE
     }
 }
 
@@ -149,19 +163,26 @@ impl Caller<'_> {
     /// The thread makes the calls for that from the `syscall` at `instruction`.
     pub fn install_workspace(&mut self, instruction: u64) -> io::Result<()> {
         let (tracee, workspace) = (self.tracee, self.workspace);
-        workspace.install(tracee, |arguments| {
-            tracee.set_registers(&Registers {
-                rip: instruction,
-                ..answered(&tracee.registers()?, FINAL_CALL)
-            })?;
-            self.run_until(Resume::Freely, Stop::Trapped)?;
-            self.swap_call(libc::SYS_mmap, arguments)?;
-            self.finish_call()
-        })
+        workspace.install(tracee, |arguments| self.call_from(instruction, libc::SYS_mmap, arguments))
+    }
+
+    /// The same holds here.
+    pub fn remove_workspace(&mut self, instruction: u64) -> io::Result<()> {
+        let Workspace { start, bytes } = self.workspace;
+        checked(self.call_from(instruction, libc::SYS_munmap, &[start, bytes])?).map(drop)
+    }
+
+    /// Makes one call without the workspace, and returns its raw result.
+    fn call_from(&mut self, instruction: u64, number: i64, arguments: &[u64]) -> io::Result<i64> {
+        let idle = answered(&self.tracee.registers()?, FINAL_CALL);
+        self.tracee.set_registers(&Registers { rip: instruction, ..idle })?;
+        self.run_until(Resume::Freely, Stop::Trapped)?;
+        self.swap_call(number, arguments)?;
+        self.finish_call()
     }
 
     pub fn batch(&self) -> Batch {
-        let data_address = self.workspace.0 + DATA_OFFSET;
+        let data_address = self.workspace.start + DATA_OFFSET;
         Batch { entries: Vec::new(), may_fail: Vec::new(), data: Vec::new(), data_address }
     }
 
@@ -186,7 +207,7 @@ impl Caller<'_> {
         entries: &mut [Entry],
         meanwhile: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let (tracee, code, table) = (self.tracee, self.workspace.0, self.workspace.table());
+        let (tracee, code, table) = (self.tracee, self.workspace.start, self.workspace.table());
         tracee.write(table, entries.as_bytes())?;
         let idle = answered(&tracee.registers()?, 0);
         tracee.set_registers(&Registers {

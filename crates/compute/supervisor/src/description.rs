@@ -1,6 +1,7 @@
 //! Writes a described job to a checkpoint file, and opens such a file in the shim that is to rebuild the job.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -8,7 +9,6 @@ use std::path::PathBuf;
 use sk_manifest::{AddressSpace, InodeIndex, Manifest, PagerState, Reader, SharedTree, Writer};
 use sk_pager::{JobMemory, Space};
 use sk_shared_memory::SharedFiles;
-use sk_sys::agent::Agent;
 
 use crate::identity;
 
@@ -18,8 +18,8 @@ const PIECE_BYTES: u64 = 1 << 20;
 /// A frozen job's manifest, with the way to the memory that goes with it.
 pub struct Description {
     pub manifest: Manifest,
-    /// One for each live process.
-    spaces: Vec<(Agent, Space)>,
+    /// For each live process, its `/proc/PID/mem`, and its space unless it is light.
+    spaces: Vec<(File, Option<Space>)>,
     /// For each regular file that is not shared memory, a link in `/proc` that leads to it.
     pub links: HashMap<InodeIndex, PathBuf>,
 }
@@ -42,7 +42,7 @@ pub struct Checkpoint {
 impl Description {
     pub(crate) fn new(
         manifest: Manifest,
-        spaces: Vec<(Agent, Space)>,
+        spaces: Vec<(File, Option<Space>)>,
         links: HashMap<InodeIndex, PathBuf>,
     ) -> Self {
         Self { manifest, spaces, links }
@@ -54,14 +54,13 @@ impl Description {
         to.write(&self.manifest)?;
         to.write(shared_tree)?;
         memory.save_shared_table(&mut to)?;
-        for (process, (agent, space)) in self.manifest.live_processes().zip(&self.spaces) {
-            let contents = agent.open_proc("mem")?;
+        for (process, (contents, space)) in self.manifest.live_processes().zip(&self.spaces) {
             for (address, bytes) in unpaged_pieces(&process.space) {
                 let mut piece = vec![0; bytes];
                 contents.read_exact_at(&mut piece, address)?;
                 to.write_bytes(&piece)?;
             }
-            memory.save_table(space, &mut to)?;
+            space.iter().try_for_each(|space| memory.save_table(space, &mut to))?;
         }
         to.finish()
     }

@@ -27,6 +27,7 @@ mod loader;
 mod opens;
 mod output_files;
 mod paged;
+mod paging_scope;
 mod peers;
 mod pids;
 mod procfs;
@@ -67,6 +68,7 @@ use sk_sys::ptrace::Tracee;
 pub use crate::description::{Checkpoint, Description, Spare};
 pub use crate::filter::Extras;
 use crate::job::Job;
+pub use crate::paging_scope::PagingScope;
 use crate::pids::Pids;
 pub use crate::pids::{PidRange, PidRequest};
 pub use crate::requests::Hold;
@@ -87,8 +89,8 @@ pub struct Machine {
     pub most_tasks: u64,
 }
 
-/// It is told when every process is paged, or why that cannot be.
-type PagingRequest = SyncSender<Result<(), String>>;
+/// The sender is told when the processes in that scope are paged, or why that cannot be.
+type PagingRequest = (PagingScope, SyncSender<Result<(), String>>);
 
 /// Puts the calling process, and all that it starts, under the supervisor that is already tracing it.
 pub fn enter(extras: Extras) -> io::Result<()> {
@@ -164,10 +166,10 @@ impl Supervisor {
         self.requests.hold(Purpose::Freeze, timeout)
     }
 
-    /// Pages every process of a frozen job, and describes it. It must stay frozen until the description has been written.
-    pub fn describe(&self, timeout: Duration) -> Result<Description, Refusal> {
+    /// Pages a frozen job's processes in this `scope`, and describes it. It must stay frozen until the description has been written.
+    pub fn describe(&self, scope: PagingScope, timeout: Duration) -> Result<Description, Refusal> {
         let (reply, description) = mpsc::sync_channel(1);
-        self.requests.hold(Purpose::Describe(reply), timeout);
+        self.requests.hold(Purpose::Describe(scope, reply), timeout);
         description
             .try_recv()
             .map_err(|_| Refusal::NotNow("it has ended, or took too long to describe".into()))?
@@ -197,14 +199,17 @@ impl Supervisor {
         })
     }
 
-    /// Hands the job's small processes to the pager too, so that a flush covers all of its memory.
+    /// Hands the light processes in this `scope` to the pager, so that a flush covers their memory.
     ///
     /// Says why if that could harm the job, or was not done within `timeout`. It works on stopped processes.
     /// Those that a running job starts meanwhile are left out.
-    pub fn page_every_process(&self, timeout: Duration) -> Result<(), String> {
+    pub fn page_processes(&self, scope: PagingScope, timeout: Duration) -> Result<(), String> {
         let (report, done) = mpsc::sync_channel(1);
-        let answer =
-            self.paging_requests.try_send(report).ok().and_then(|()| done.recv_timeout(timeout).ok());
+        let answer = self
+            .paging_requests
+            .try_send((scope, report))
+            .ok()
+            .and_then(|()| done.recv_timeout(timeout).ok());
         answer.unwrap_or_else(|| Err("its processes did not hold still to be paged; try again".into()))
     }
 }

@@ -21,7 +21,7 @@ pub enum Purpose {
     Signal(i32),
     Freeze,
     /// The job is frozen already. Its description is sent here before the request is granted.
-    Describe(SyncSender<Result<Description, Refusal>>),
+    Describe(crate::paging_scope::PagingScope, SyncSender<Result<Description, Refusal>>),
     /// This process is to be traced too. The answer is sent before the request is granted.
     Visit(Tracee, SyncSender<std::io::Result<()>>),
     /// The job is frozen already, and a little more of this core file is to be written.

@@ -41,20 +41,32 @@ fn move_until_it_ends(rack: &Rack, id: String, backoff: Duration) -> (String, us
 }
 
 fn holds_across_moves(promise: &str, options: &str) {
+    holds_across_moves_with("", promise, options)
+}
+
+fn holds_across_moves_with(environment: &str, promise: &str, options: &str) {
     let (_folder, program) = build("moves");
     // So that a failure on the rack is not the test's fault.
     finish(Command::new(&program).arg(promise)).succeeded();
     let rack = Rack::up("--compute 2");
-    let script = format!("exec {} {promise}", rack.install(program));
+    let script = format!("{environment} exec {} {promise}", rack.install(program));
     assert!(run_while_moving(&rack, &format!("--cache 32M {options}"), &script, Duration::ZERO).1 >= 2);
 }
 
 macro_rules! promises {
-    ($($promise:ident,)*) => { $(#[test] fn $promise() { holds_across_moves(stringify!($promise), "") })* };
+    ($($promise:ident,)*) => {
+        $(#[test] fn $promise() { holds_across_moves(stringify!($promise), "") })*
+
+        /// Most of these programs are small, and would otherwise be moved only by copying.
+        mod when_paged {
+            $(#[test] fn $promise() { super::holds_across_moves_with("PAGED=1", stringify!($promise), "") })*
+        }
+    };
 }
 
 promises! {
     a_move_keeps_private_memory_and_what_was_asked_for_it,
+    a_move_keeps_the_memory_of_a_small_process_and_lets_it_grow,
     a_move_gives_no_process_the_private_stores_of_its_relatives,
     a_move_keeps_shared_memory_shared,
     a_move_keeps_open_files_with_their_offsets_and_locks,
@@ -64,6 +76,7 @@ promises! {
     a_move_keeps_the_addresses_and_peers_of_local_sockets,
     a_local_connection_names_its_sender_after_a_move,
     a_mapping_keeps_the_open_file_that_it_was_made_through_over_a_move,
+    a_move_keeps_the_lock_of_a_process_that_has_mapped_a_file_that_another_has_open,
     a_move_keeps_start_times_and_sizes_in_proc,
     a_move_keeps_event_files_and_who_watches_them,
     a_move_keeps_signals_and_timers,

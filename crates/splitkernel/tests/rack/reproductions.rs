@@ -6,8 +6,14 @@ use std::process::Command;
 use sk_testkit::{binary, finish};
 
 fn assert_holds(script: &str) {
+    assert_holds_with(script, &[]);
+}
+
+fn assert_holds_with(script: &str, environment: &[(&str, &str)]) {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/reproductions/{script}.py"));
-    let outcome = finish(Command::new("/usr/bin/python3").arg("-B").arg(script).env("SPLITKERNEL", binary()));
+    let mut python = Command::new("/usr/bin/python3");
+    python.arg("-B").arg(script).env("SPLITKERNEL", binary()).envs(environment.iter().copied());
+    let outcome = finish(&mut python);
     assert!(outcome.status.success(), "{outcome:?}");
 }
 
@@ -19,6 +25,20 @@ fn every_documented_dependency_is_accepted() {
 #[test]
 fn down_spares_a_suspended_job_though_the_settings_cannot_be_read() {
     assert_holds("down_destroys_a_suspended_job_after_a_typo");
+}
+
+#[test]
+fn a_script_can_fork_within_its_limit_on_processes_after_a_checkpoint_or_a_move() {
+    for order in ["checkpoint", "move"] {
+        assert_holds_with("checkpoint_makes_a_fork_kill_a_job_within_its_ulimit", &[("ORDER", order)]);
+    }
+}
+
+#[test]
+fn a_script_with_an_unlimited_stack_can_limit_its_addresses_after_a_checkpoint_or_a_move() {
+    for order in ["checkpoint", "move"] {
+        assert_holds_with("checkpoint_makes_an_unlimited_stack_fill_a_later_ulimit", &[("ORDER", order)]);
+    }
 }
 
 #[test]
@@ -465,16 +485,22 @@ mod known_issues {
     }
 
     #[test]
-    fn a_script_can_fork_within_its_limit_on_processes_after_a_checkpoint() {
+    fn a_paged_script_can_fork_within_its_limit_on_processes() {
         sk_testkit::must_fail_with("could not be paged", || {
-            super::assert_holds("checkpoint_makes_a_fork_kill_a_job_within_its_ulimit")
+            super::assert_holds_with(
+                "checkpoint_makes_a_fork_kill_a_job_within_its_ulimit",
+                &[("ORDER", "inspect --flush")],
+            )
         });
     }
 
     #[test]
-    fn a_script_with_an_unlimited_stack_can_limit_its_addresses_after_a_checkpoint() {
+    fn a_paged_script_with_an_unlimited_stack_can_limit_its_addresses() {
         sk_testkit::must_fail_with("could not be paged", || {
-            super::assert_holds("checkpoint_makes_an_unlimited_stack_fill_a_later_ulimit")
+            super::assert_holds_with(
+                "checkpoint_makes_an_unlimited_stack_fill_a_later_ulimit",
+                &[("ORDER", "inspect --flush")],
+            )
         });
     }
 

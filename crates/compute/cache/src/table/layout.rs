@@ -142,16 +142,15 @@ impl Layout {
         let Range { start, end } = *numbers;
         self.numbers.range(..end).rev().map_while(move |(&first, pages)| {
             let found = overlap(&(first..first + (pages.end - pages.start)), &(start..end));
-            (!found.is_empty()).then(|| pages.start + (found.start - first)..pages.start + (found.end - first))
+            (!found.is_empty())
+                .then(|| pages.start + (found.start - first)..pages.start + (found.end - first))
         })
     }
 
     /// Adds a mapping where there is none.
     pub fn add(&mut self, pages: Range<Page>, origin: Origin, inheritance: Inheritance) {
         let length = pages.end - pages.start;
-        let is_free = |first: &u64| {
-            self.pages_numbered(&(*first..first + length)).next().is_none()
-        };
+        let is_free = |first: &u64| self.pages_numbered(&(*first..first + length)).next().is_none();
         let first = (self.first_generation..GENERATIONS)
             .map(|generation| generation * GENERATION + pages.start)
             .find(is_free);

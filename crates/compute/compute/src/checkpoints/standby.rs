@@ -96,7 +96,7 @@ pub async fn take(monitor: Arc<Monitor>, job: Arc<Job>) -> anyhow::Result<()> {
         if presence.checkpoint.is_none() || presence.tries.setbacks > 0 {
             running.shim.order(FreezerOrder::Describe).await?;
         }
-        running.shim.flush().await
+        running.shim.flush_before_saving().await
     };
     let mut outcome = unless_ended(&job, prepare).await;
     if outcome.is_ok() {

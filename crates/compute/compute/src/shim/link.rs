@@ -84,7 +84,11 @@ impl Shim {
     }
 
     pub async fn flush(&self) -> anyhow::Result<()> {
-        self.ask(Question::Flush).await.map(drop)
+        self.ask(Question::Flush { is_for_saving: false }).await.map(drop)
+    }
+
+    pub async fn flush_before_saving(&self) -> anyhow::Result<()> {
+        self.ask(Question::Flush { is_for_saving: true }).await.map(drop)
     }
 
     pub async fn order(&self, order: FreezerOrder) -> anyhow::Result<()> {

@@ -53,7 +53,7 @@ pub fn file_parts(pid: i32, range: &Range<u64>, least_bytes: u64) -> io::Result<
 }
 
 /// The pages of a private file mapping that are no longer the file's.
-pub fn written_pages(pid: i32, range: &Range<u64>) -> io::Result<Vec<u64>> {
+fn written_pages(pid: i32, range: &Range<u64>) -> io::Result<Vec<u64>> {
     let pagemap = Pagemap::open(pid)?;
     let mut written = Vec::new();
     for run in pagemap.populated(range.clone())? {

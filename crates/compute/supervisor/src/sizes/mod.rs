@@ -77,7 +77,7 @@ impl Sizes {
     ) -> io::Result<()> {
         meter.include(SharedMappings { files: files.clone(), process, agent });
         if self.peaks.set_meter(process, meter.clone()) {
-            return self.cover(Subject::whole(process), &Kind::ALL);
+            self.cover_the_rest(Subject::whole(process), &Kind::ALL)?;
         }
         if let Some(covers) = &self.covers {
             let mut covers = covers.lock();
@@ -118,17 +118,14 @@ impl Sizes {
             let is_due = room > 0 && earlier.get(&thread) == Some(&false);
             if is_due {
                 room -= 1;
-                let (subject, mut kinds) =
-                    (Subject { process, thread: Some(thread) }, Kind::OF_THREADS.to_vec());
-                kinds.retain(|&kind| kind != Kind::Stat || !self.counters.was_rebuilt(subject));
-                self.cover(subject, &kinds)?;
+                self.cover_the_rest(Subject { process, thread: Some(thread) }, &Kind::OF_THREADS)?;
             }
             self.threads.insert(thread, is_due || earlier.get(&thread) == Some(&true));
         }
         Ok(())
     }
 
-    /// Has the `stat` of a rebuilt thread or zombie go on from the `saved` figures.
+    /// Has the `stat` and `status` of a rebuilt process or thread go on from the `saved` figures.
     pub fn continue_stat(
         &mut self,
         subject: Subject,
@@ -138,7 +135,7 @@ impl Sizes {
         let Some(saved) = saved else { return Ok(()) };
         self.counters.carry_over(subject, saved, own)?;
         subject.thread.into_iter().for_each(|thread| self.counters.carry_over_switches(thread, own));
-        self.cover(subject, &[Kind::Stat])
+        self.cover(subject, &Kind::OF_THE_REBUILT)
     }
 
     /// The same for the `io` and `schedstat` of a rebuilt process.
@@ -160,6 +157,14 @@ impl Sizes {
             self.counters.credit(subject, times);
             cover.offsets = self.counters.of(subject);
         }
+    }
+
+    /// Leaves out what has been covered since the subject was rebuilt.
+    fn cover_the_rest(&mut self, subject: Subject, kinds: &[Kind]) -> io::Result<()> {
+        let is_covered =
+            |kind: &Kind| Kind::OF_THE_REBUILT.contains(kind) && self.counters.was_rebuilt(subject);
+        let kinds: Vec<_> = kinds.iter().copied().filter(|kind| !is_covered(kind)).collect();
+        self.cover(subject, &kinds)
     }
 
     fn cover(&mut self, subject @ Subject { process, thread }: Subject, kinds: &[Kind]) -> io::Result<()> {

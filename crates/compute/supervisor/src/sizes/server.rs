@@ -50,7 +50,7 @@ pub struct Cover {
     pub process: Tracee,
     /// The thread that it describes, which for a file of the whole process is the first.
     pub thread: Tracee,
-    /// A rebuilt zombie has none.
+    /// A rebuilt process has none while it is light or dead.
     pub meter: Option<Arc<Meter>>,
     pub offsets: Counters,
     pub snapshot: Snapshot,

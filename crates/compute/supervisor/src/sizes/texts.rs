@@ -33,6 +33,8 @@ impl Kind {
         [Self::Statm, Self::Stat, Self::Status, Self::SmapsRollup, Self::Smaps, Self::Pagemap];
     /// Those that programs also read for single threads.
     pub const OF_THREADS: [Self; 3] = [Self::Statm, Self::Stat, Self::Status];
+    /// Those that have both sizes and counts, and so are covered for every rebuilt task, paged or not.
+    pub const OF_THE_REBUILT: [Self; 2] = [Self::Stat, Self::Status];
     /// Those that have only counts, and are covered only for a rebuilt process.
     pub const TALLIES: [Self; 2] = [Self::Io, Self::Schedstat];
 

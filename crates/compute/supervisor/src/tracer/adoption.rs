@@ -21,13 +21,7 @@ use crate::stops::Stops;
 
 /// A killed task can wait for a lock that is held until we go on.
 const STRAYS_TIMEOUT: Duration = Duration::from_millis(100);
-const ADVICE: &str = "its limits on processes, descriptors or address space, or its own seccomp filter";
-/// What the kernel and the shim hold for a small process and its agent. No reservation is charged for that, but a node
-/// kills a job that makes it hold 128 MiB more than its reservation, or 1 GiB more than its cache.
-const AGENT_BYTES: u64 = 256 << 10;
-/// So those that are made only to save a job may take this much, and up to so much more of what it leaves unused.
-const AGENTS_FREE_BYTES: u64 = 96 << 20;
-const AGENTS_MORE_BYTES: u64 = 512 << 20;
+pub const ADVICE: &str = "its limits on processes, descriptors or address space, or its own seccomp filter";
 
 /// Whether a process must be adopted before it makes this call.
 pub fn is_needed(job: &Job, tracees: &mut Tracees, tracee: Tracee, call: &LayoutCall) -> io::Result<bool> {
@@ -64,34 +58,6 @@ fn want_forebears_adopted(tracees: &mut Tracees, tracee: Tracee) {
         }
         process = parent;
     }
-}
-
-/// Says why the job's light processes cannot all be adopted, or why that could harm it. It then cannot be saved.
-pub fn obstacle_to_saving(job: &Job, tracees: &mut Tracees) -> Option<String> {
-    let (mut lights, mut has_failed) = (Vec::new(), false);
-    for (_, space) in tracees.spaces_mut() {
-        if let Memory::Light(light) = &mut space.memory {
-            has_failed |= std::mem::take(&mut light.has_refused_agent) || light.stays_light();
-            lights.extend(space.users.last().copied());
-        }
-    }
-    if has_failed {
-        return Some(format!("one of its processes could not be paged; check {ADVICE}"));
-    }
-    let agents = tracees.spaces().count() as u64;
-    let (tasks, unused_bytes) =
-        (tracees.count() as u64 + agents, job.machine.memory_bytes.saturating_sub(job.memory.used_bytes()));
-    let room = AGENTS_FREE_BYTES + (unused_bytes / 2).min(AGENTS_MORE_BYTES);
-    if !lights.is_empty() && (tasks > job.machine.most_tasks / 4 * 3 || agents * AGENT_BYTES > room) {
-        return Some(format!("its node has no room to page each of its {agents} processes"));
-    }
-    // An error means that the process has just ended.
-    if job.has_added_filters.get() && lights.iter().any(|user| has_own_filter(user.0).unwrap_or(false)) {
-        // The filter might kill the process for a call that makes its agent.
-        return Some("one of its processes has a seccomp filter of its own".into());
-    }
-    let option = lights.into_iter().find_map(|user| Paged::limit_against_agent(user, tasks).ok()?)?;
-    Some(format!("one of its processes has too tight a `ulimit {option}` to be paged"))
 }
 
 /// Whether a space is waiting for one of its threads to pause, so that it can be adopted.

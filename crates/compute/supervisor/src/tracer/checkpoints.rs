@@ -4,14 +4,18 @@ use std::io;
 use std::sync::mpsc::SyncSender;
 
 use sk_manifest::Refusal;
+use sk_sys::ptrace::Tracee;
 
 use super::freeze::Freeze;
-use super::{Tracer, adoption, describe, rebuild};
+use super::tracees::Tracees;
+use super::{Tracer, describe, paging_orders, rebuild};
 use crate::description::{Checkpoint, Description};
+use crate::job::Job;
+use crate::paging_scope::PagingScope;
 
 impl Tracer {
     /// The outer error ends the job, as any of the tracer's does.
-    pub(super) fn describe(&mut self) -> io::Result<Result<Description, Refusal>> {
+    pub(super) fn describe(&mut self, scope: PagingScope) -> io::Result<Result<Description, Refusal>> {
         if !self.freeze.is_complete() || self.job.notification_fd.get().is_none() || !self.has_begun {
             return Ok(Err(Refusal::NotNow("it has yet to start, or is not frozen".into())));
         }
@@ -19,23 +23,52 @@ impl Tracer {
             return Ok(Err(Refusal::NotNow("a program of `srun --jobid` runs in it".into())));
         }
         self.handle_ready_stops()?;
-        if let Some(obstacle) = adoption::obstacle_to_saving(&self.job, &mut self.tracees) {
+        if let Err(obstacle) = self.page_frozen(|job, tracees| paging_orders::choose(scope, job, tracees))? {
             return Ok(Err(Refusal::Lasting(obstacle)));
         }
-        self.tracees.spaces_mut().for_each(|(_, space)| space.want_for_saving());
+        let mut needing_agents = Vec::new();
+        let mut description = self.describe_as_it_is(&mut needing_agents)?;
+        if !needing_agents.is_empty() {
+            let paged = self
+                .page_frozen(|job, tracees| paging_orders::require(job, tracees, needing_agents.clone()))?;
+            description = match paged {
+                Ok(()) => self.describe_as_it_is(&mut needing_agents)?,
+                Err(obstacle) => Err(Refusal::Lasting(obstacle)),
+            };
+        }
+        if description.is_ok() {
+            self.job.standby.note_checkpoint();
+        }
+        Ok(description)
+    }
+
+    fn describe_as_it_is(
+        &mut self,
+        needing_agents: &mut Vec<Tracee>,
+    ) -> io::Result<Result<Description, Refusal>> {
+        let description =
+            describe::describe(&self.job, &mut self.stops, &mut self.tracees, self.first, needing_agents);
+        self.handle_ready_stops().map(|()| description)
+    }
+
+    /// Pages a frozen job's forked children, and the light processes that `choose` gives. That is asked again afterwards, and
+    /// so can refuse for one that has failed.
+    fn page_frozen(
+        &mut self,
+        choose: impl Fn(&Job, &mut Tracees) -> Result<Vec<Tracee>, String>,
+    ) -> io::Result<Result<(), String>> {
+        let mut chosen = match choose(&self.job, &mut self.tracees) {
+            Ok(chosen) => chosen,
+            Err(obstacle) => return Ok(Err(obstacle)),
+        };
+        chosen.extend(self.tracees.forked_users());
+        chosen.into_iter().for_each(|user| self.tracees.space_of_mut(user).want_for_saving());
         self.freeze
             .wanted_for_adoption(&self.tracees)
             .into_iter()
             .try_for_each(|thread| self.unpark(thread))?;
         self.handle_ready_stops()?;
-        let description = match adoption::obstacle_to_saving(&self.job, &mut self.tracees) {
-            Some(failure) => Err(Refusal::Lasting(failure)),
-            None => describe::describe(&self.job, &mut self.stops, &mut self.tracees, self.first),
-        };
-        if description.is_ok() {
-            self.job.standby.note_checkpoint();
-        }
-        self.handle_ready_stops().map(|()| description)
+        Ok(choose(&self.job, &mut self.tracees).map(drop))
     }
 
     /// Afterwards the job stays frozen until it is released.

@@ -36,6 +36,7 @@ mod late_exits;
 mod layout_calls;
 mod lifecycle;
 mod mapping_settings;
+mod paging_orders;
 mod rebuild;
 mod remote_writes;
 mod rewiring;
@@ -192,10 +193,9 @@ impl Tracer {
             let now = Instant::now();
             if now >= self.scan.due() {
                 self.remote_writes.end_piece_of_the_dying();
-                // A frozen job's mappings must stay as they were described.
-                let keeps_mappings = self.remote_writes.is_under_way() || self.freeze.is_complete();
-                self.scan.run(now, &mut self.tracees, &mut self.charges, keeps_mappings)?;
-                if self.scan.is_paging_all() {
+                let (is_frozen, is_writing) = (self.freeze.is_complete(), self.remote_writes.is_under_way());
+                self.scan.run(now, &mut self.tracees, &mut self.charges, is_frozen, is_writing)?;
+                if self.scan.has_paging_request() {
                     self.freeze
                         .wanted_for_adoption(&self.tracees)
                         .into_iter()
@@ -218,8 +218,8 @@ impl Tracer {
                     describe::note_pending_signals(&self.job, &self.tracees);
                     self.freeze = Freeze::Freezing(claim, granted);
                 }
-                Purpose::Describe(reply) => {
-                    _ = reply.send(self.describe()?);
+                Purpose::Describe(scope, reply) => {
+                    _ = reply.send(self.describe(scope)?);
                     _ = granted.send(());
                 }
                 Purpose::Visit(visitor, reply) => {

@@ -11,8 +11,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sk_sys::ptrace::Tracee;
 
 use super::charges::Charges;
-use super::tracees::{ExitAction, Memory, Tracees};
-use super::{cpu_time, file_mappings, ignored_signals};
+use super::tracees::{ExitAction, Tracees};
+use super::{cpu_time, file_mappings, ignored_signals, paging_orders};
 use crate::PagingRequest;
 use crate::filter::LARGE_FILE_MAPPING;
 use crate::job::Job;
@@ -31,7 +31,7 @@ pub struct Scan {
     /// New processes bring the next scan no further forward than this.
     earliest: Instant,
     cpu_limits_due: Instant,
-    /// Each asks that every process be paged, and is told when they are.
+    /// Each asks that some processes be paged, and is told when they are.
     paging_requests: Receiver<PagingRequest>,
     /// The one that is being carried out, and the processes that the job had when that began. It waits for no others,
     /// since a job that keeps starting programs may have a new one at every scan.
@@ -55,8 +55,8 @@ impl Scan {
         self.due
     }
 
-    /// Whether somebody waits for every process to be paged.
-    pub fn is_paging_all(&self) -> bool {
+    /// Whether somebody waits for processes to be paged.
+    pub fn has_paging_request(&self) -> bool {
         self.paging_request.is_some()
     }
 
@@ -73,8 +73,11 @@ impl Scan {
         now: Instant,
         tracees: &mut Tracees,
         charges: &mut Charges,
-        keeps_mappings: bool,
+        is_frozen: bool,
+        has_remote_write: bool,
     ) -> io::Result<()> {
+        // A frozen job's mappings must stay as they were described.
+        let keeps_mappings = is_frozen || has_remote_write;
         check_agents(tracees)?;
         let least_bytes = if charges.is_crowded(tracees) { WORTH_PAGING } else { LARGE_FILE_MAPPING };
         charges.measure(tracees, now);
@@ -87,7 +90,8 @@ impl Scan {
         }
         // A borrowed thread is stopped again by the filter, which a slow first process has yet to install.
         if self.job.notification_fd.get().is_some() {
-            self.choose_processes_to_page(tracees);
+            self.advance_paging_request(tracees);
+            self.choose_processes_to_page(tracees, is_frozen);
         }
         let threads = self.job.memory.has_stored_pages().then(|| tracees.tasks()).into_iter().flatten();
         self.job.sizes.borrow_mut().scan(now, threads.map(|(thread, task)| (thread, task.process)))?;
@@ -108,41 +112,45 @@ impl Scan {
         Ok(())
     }
 
-    /// Interrupts light processes that are too large, alone or together, the largest first, and forked
-    /// children that still have no agent.
-    fn choose_processes_to_page(&mut self, tracees: &mut Tracees) {
+    /// Interrupts the light processes that the request is for, and answers it once they and the forked children are paged.
+    fn advance_paging_request(&mut self, tracees: &mut Tracees) {
         if self.paging_request.is_none() {
             let processes = || tracees.tasks().map(|(_, task)| task.process).collect();
-            self.paging_request = self.paging_requests.try_recv().ok().map(|report| (report, processes()));
+            self.paging_request = self.paging_requests.try_recv().ok().map(|request| (request, processes()));
         }
-        if let Some((report, _)) = &self.paging_request
-            && let Some(obstacle) = super::adoption::obstacle_to_saving(&self.job, tracees)
-        {
-            _ = report.try_send(Err(obstacle));
-            self.paging_request = None;
-        }
-        let (mut total, mut lights, mut wanted) = (tracees.light_bytes(), Vec::new(), Vec::new());
-        for space in tracees.spaces() {
-            match (&space.memory, tracees.running_user(space)) {
-                (_, Some(user)) if self.job.unfiltered_visitors.borrow().contains(&user) => {}
-                (Memory::Light(light), _) if light.stays_light() => {}
-                (Memory::Light(light), Some(user)) => lights.push((light.resident_bytes, user)),
-                (Memory::Forked(_), Some(user)) => wanted.push(user),
-                _ => {}
+        let Some(((scope, report), _)) = &self.paging_request else { return };
+        let answer = match paging_orders::choose(*scope, &self.job, tracees) {
+            Ok(mut chosen) => {
+                chosen.retain(|&user| self.is_awaited(tracees, user));
+                for &user in &chosen {
+                    tracees.space_of_mut(user).want_for_saving();
+                    tracees.pause(user);
+                }
+                if !chosen.is_empty() || tracees.forked_users().any(|user| self.is_awaited(tracees, user)) {
+                    return;
+                }
+                Ok(())
             }
-        }
-        let mut unpaged = lights.iter().map(|&(_, user)| user).chain(wanted.iter().copied());
-        if !unpaged.any(|user| self.is_awaited(tracees, user)) {
-            self.paging_request.take().map(|(report, _)| report.try_send(Ok(())));
-        }
+            Err(obstacle) => Err(obstacle),
+        };
+        _ = report.try_send(answer);
+        self.paging_request = None;
+    }
+
+    /// Interrupts forked children that still have no agent, and light processes that are too large, alone or together, the
+    /// largest first. A frozen job cannot grow, and its cache may have been emptied, so its light processes are left alone.
+    fn choose_processes_to_page(&self, tracees: &mut Tracees, is_frozen: bool) {
+        let (mut total, mut wanted) = (tracees.light_bytes(), Vec::from_iter(tracees.forked_users()));
+        let lights = tracees.spaces().filter(|_| !is_frozen).filter_map(|space| {
+            Some((space.light().filter(|it| !it.stays_light())?.resident_bytes, tracees.running_user(space)?))
+        });
+        let mut lights: Vec<_> =
+            lights.filter(|(_, user)| !self.job.unfiltered_visitors.borrow().contains(user)).collect();
         lights.sort_by_key(|&(bytes, _)| Reverse(bytes));
         for (bytes, user) in lights {
             if bytes > self.job.light_process_limit() || total > self.job.light_total_limit() {
                 total -= bytes;
                 wanted.push(user);
-            } else if self.is_awaited(tracees, user) {
-                tracees.space_of_mut(user).want_for_saving();
-                tracees.pause(user);
             }
         }
         for user in wanted {

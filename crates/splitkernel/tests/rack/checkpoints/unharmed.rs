@@ -1,8 +1,8 @@
 //! Saving a job takes memory, processes and other machines. If it cannot have them it is refused, and the job runs on.
 
-use sk_testkit::{Rack, wait_until};
+use sk_testkit::{Rack, procfs, wait_until};
 
-use super::{AWAIT_GO, finish};
+use super::{AWAIT_GO, crash_node_of, finish, has_checkpoint};
 
 fn start(rack: &Rack, options: &str, script: &str) -> String {
     super::start(rack, &format!("--requeue {options}"), script)
@@ -12,22 +12,102 @@ fn assert_unharmed(rack: &Rack, id: &str) {
     assert_eq!(finish(rack, id), ("ready\ndone\n".into(), false));
 }
 
+fn count_agents(rack: &Rack) -> usize {
+    let processes =
+        ["compute-0", "compute-1"].into_iter().flat_map(|node| procfs::descendants(rack.pid(node)));
+    processes.filter(|&pid| procfs::is_alive(pid) && procfs::name_of(pid) == "sk-agent").count()
+}
+
+fn start_with_limit(rack: &Rack, limit: &str) -> String {
+    start(rack, "", &format!("sleep 1000 | sh -c 'ulimit {limit}; echo ready; read line' & {AWAIT_GO}"))
+}
+
 #[test]
-fn a_job_whose_limits_leave_no_room_for_an_agent_is_refused_and_runs_on() {
+fn small_processes_stay_without_agents_however_their_job_is_saved() {
     let rack = Rack::up("--compute 2");
-    let cases = [("-v 50000", "ulimit -v"), ("-d 20000", "ulimit -d"), ("-n 2", "could not be paged")];
-    let ids = cases.map(|(limit, _)| {
-        start(&rack, "", &format!("sleep 1000 | sh -c 'ulimit {limit}; echo ready; read line' & {AWAIT_GO}"))
-    });
-    for (id, (_, reason)) in ids.iter().zip(cases) {
-        for order in ["checkpoint", "move", "suspend"] {
-            let refusal = rack.cli(&format!("{order} {id}")).refusal().to_owned();
-            assert!(refusal.contains(reason), "{order}: {refusal}");
+    // The shell has a file open that the others have mapped, as the loader of any new program has for a moment.
+    let script = format!(
+        "for i in $(seq 20); do sleep 1000 & done; exec 3< $(command -v sleep); echo ready; {AWAIT_GO}"
+    );
+    let id = start(&rack, "", &script);
+    for order in ["checkpoint", "checkpoint", "move", "suspend", "resume", "checkpoint"] {
+        rack.cli(&format!("{order} {id}")).succeeded();
+        assert_eq!(count_agents(&rack), 0, "after {order}");
+    }
+    crash_node_of(&rack, &id);
+    wait_until("it has resumed", || has_checkpoint(&rack, &id, 1));
+    assert_eq!(count_agents(&rack), 0);
+    assert_eq!(finish(&rack, &id), ("ready\ndone\n".into(), true));
+}
+
+#[test]
+fn a_suspension_in_place_leaves_small_processes_without_agents() {
+    let rack = Rack::up("--compute 2");
+    // Its lock keeps it on its node.
+    let script = format!(
+        "exec 3> /rack/lock; flock 3; for i in $(seq 20); do sleep 1000 & done; echo ready; {AWAIT_GO}"
+    );
+    let id = start(&rack, "", &script);
+    rack.cli(&format!("suspend {id}")).succeeded();
+    assert!((0..2).any(|node| rack.log(&format!("compute-{node}")).contains("suspended in place")));
+    ["resume", "checkpoint"].iter().for_each(|order| _ = rack.cli(&format!("{order} {id}")).succeeded());
+    assert_eq!(count_agents(&rack), 0);
+    assert_unharmed(&rack, &id);
+}
+
+#[test]
+fn a_small_process_is_saved_though_its_limits_leave_no_room_for_an_agent() {
+    let rack = Rack::up("--compute 2");
+    let ids = ["-v 50000", "-d 20000", "-n 2"].map(|limit| start_with_limit(&rack, limit));
+    for id in &ids {
+        for order in ["checkpoint", "move", "suspend", "resume"] {
+            rack.cli(&format!("{order} {id}")).succeeded();
         }
     }
-    let loose = start(&rack, "", &format!("ulimit -v 400000; echo ready; {AWAIT_GO}"));
-    rack.cli(&format!("checkpoint {loose}")).succeeded();
     ids.iter().for_each(|id| assert_unharmed(&rack, id));
+}
+
+#[test]
+fn a_job_whose_limits_leave_no_room_to_save_it_is_refused_and_runs_on() {
+    let rack = Rack::up("--compute 2");
+    // This one is worth paging, and its socket keeps it on its node.
+    let python = r#"exec /usr/bin/python3 -uc 'import os, resource, socket, time
+held = socket.socket(type=socket.SOCK_DGRAM)
+resource.setrlimit(resource.RLIMIT_AS, (50 << 20, 50 << 20))
+time.sleep(1); print("ready")
+while not os.path.exists("/rack/go"): time.sleep(0.05)
+print("done")'"#;
+    let (tightest, in_place) = (start_with_limit(&rack, "-d 2000"), start(&rack, "", python));
+    for (order, id, limit) in
+        [("checkpoint", &tightest, "-d"), ("move", &tightest, "-d"), ("suspend", &in_place, "-v")]
+    {
+        let outcome = rack.cli(&format!("{order} {id}"));
+        // A monitor with `CAP_SYS_RESOURCE` lifts a hard limit for as long as it maps the workspace.
+        let is_lifted = id == &tightest && outcome.status.success();
+        assert!(is_lifted || outcome.refusal().contains(&format!("ulimit {limit}")), "{order}: {outcome:?}");
+    }
+    [tightest, in_place].iter().for_each(|id| assert_unharmed(&rack, id));
+}
+
+#[test]
+fn a_checkpoint_pages_only_the_light_processes_that_are_too_much_to_copy() {
+    let rack = Rack::up("--compute 2");
+    let worker = r#"/usr/bin/python3 -c 'import os, time, zlib
+table = os.urandom(40 << 20); checksum = zlib.crc32(table); open(f"/tmp/full/{os.getpid()}", "w")
+while not os.path.exists("/rack/go"): time.sleep(0.05)
+print(zlib.crc32(table) == checksum)'"#;
+    let script = format!(
+        "mkdir /tmp/full; for i in $(seq 8); do {worker} & done
+        until [ $(ls /tmp/full | wc -l) = 8 ]; do sleep 0.05; done; sleep 1; echo ready; wait"
+    );
+    let id = start(&rack, "--mem 1G --cache 900M", &script);
+    let before = count_agents(&rack);
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    let added = count_agents(&rack) - before;
+    assert!((2..=3).contains(&added), "it paged {added} of 8");
+    crash_node_of(&rack, &id);
+    let (output, has_resumed) = finish(&rack, &id);
+    assert!(has_resumed && output.matches("True").count() == 8, "{output}");
 }
 
 #[test]
@@ -123,8 +203,7 @@ fn a_job_runs_on_while_its_move_waits_for_silent_storage_nodes() {
     let id = start(&rack, "", "echo ready; exec sleep 1000");
     let is_it = |pid: &u32| std::fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"sleep\n");
     let node = rack.pid(&crate::batch::field(&rack, &id, "node"));
-    let pid =
-        sk_testkit::wait_for("it sleeps", || sk_testkit::procfs::descendants(node).into_iter().find(is_it));
+    let pid = sk_testkit::wait_for("it sleeps", || procfs::descendants(node).into_iter().find(is_it));
     let is_asleep = || std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") S ");
     rack.cli(&format!("checkpoint {id}")).succeeded();
     wait_until("it sleeps on", is_asleep);
@@ -145,7 +224,7 @@ mod known_issues {
     use std::time::Duration;
 
     use rustix::process::Signal;
-    use sk_testkit::{must_fail_with, procfs};
+    use sk_testkit::must_fail_with;
 
     use super::*;
 

@@ -4,28 +4,74 @@
 
 use std::collections::HashMap;
 
-use sk_manifest::{Backing, FileIndex, Live, Mapping};
+use sk_manifest::{AddressSpace, Backing, FileIndex, Live, LockKind, Mapping};
+use sk_sys::ptrace::Tracee;
 
-use super::files::{Files, Holder};
-use super::{Result, lasting, not_now};
-use crate::addresses::PAGE;
+use super::files::Files;
+use super::mapping_probe::{Finding, Probe, Prober};
+use super::workspace::with_workspace;
+use super::{Result, lasting, not_now, thread};
 use crate::batch::Workspace;
 use crate::job::Job;
-use crate::paged::{Paged, Probe};
+use crate::stops::Stops;
+use crate::tracer::tracees::Tracees;
 
 /// It bounds the job's pause.
 const MOST_TRIES: usize = 20_000;
 
+#[derive(PartialEq, Eq)]
+pub enum Attribution {
+    Complete,
+    /// The process is light, and may have mapped an open file that it cannot be lent.
+    NeedsAgent,
+}
+
 /// Call it once the descriptors of all processes have been described.
-pub fn attribute(job: &Job, files: &Files, paged: &Paged, live: &mut Live) -> Result<()> {
-    let (space, own_ranges) = (&mut live.space, paged.agent_ranges());
-    let place =
-        Workspace::outside(space.mappings.iter().map(|it| &it.range).chain(&own_ranges))?.range().start
-            + PAGE;
+pub fn attribute(
+    job: &Job,
+    stops: &mut Stops,
+    tracees: &mut Tracees,
+    files: &Files,
+    process: Tracee,
+    live: &mut Live,
+) -> Result<Attribution> {
+    let (spare_number, listener, space) = (spare_number(live), job.notification_fd()?, &mut live.space);
+    match space.mappings.iter().filter_map(file_of).filter(|&it| !files.holders_like(it).is_empty()).count() {
+        0 => return Ok(Attribution::Complete),
+        in_doubt => limit(in_doubt)?,
+    }
     let numbers: HashMap<_, _> = live.descriptors.iter().map(|it| (it.file, it.number)).collect();
-    limit(
-        space.mappings.iter().filter_map(file_of).filter(|&it| !files.holders_like(it).is_empty()).count(),
-    )?;
+    if let Some(paged) = tracees.space_of(process).paged() {
+        let own_ranges = paged.agent_ranges();
+        let place =
+            Workspace::outside(space.mappings.iter().map(|it| &it.range).chain(&own_ranges))?.free_place();
+        return probe_all(Prober::Agent(paged.agent(), listener), place, files, &numbers, space);
+    }
+    with_workspace(stops, tracees, process, |stops, tracees, workspace| {
+        thread::borrow(stops, tracees, process, workspace, |caller| {
+            let prober = Prober::Itself { caller, listener, numbers: &numbers, spare_number };
+            probe_all(prober, workspace.free_place(), files, &numbers, space)
+        })?
+    })
+}
+
+/// A descriptor under which the process can be lent a file. Closing that would drop the process's locks on the file, so one that
+/// has any is lent none.
+fn spare_number(live: &Live) -> Option<u64> {
+    let has_locks = live.descriptors.iter().flat_map(|it| &it.locks).any(|it| it.kind == LockKind::OfProcess);
+    let free =
+        live.descriptors.iter().zip(0..).take_while(|(it, number)| it.number == *number).count() as u64;
+    (!has_locks && free < live.limits[libc::RLIMIT_NOFILE as usize][0]).then_some(free)
+}
+
+/// `numbers` has the process's own descriptors.
+fn probe_all(
+    mut prober: Prober,
+    place: u64,
+    files: &Files,
+    numbers: &HashMap<FileIndex, i32>,
+    space: &mut AddressSpace,
+) -> Result<Attribution> {
     let (mut last_number, mut tries) = (0, 0);
     for run in space.mappings.chunk_by_mut(|a, b| a.range.end == b.range.start && file_of(a) == file_of(b)) {
         let Some(made_up) = file_of(&run[0]) else { continue };
@@ -47,13 +93,13 @@ pub fn attribute(job: &Job, files: &Files, paged: &Paged, live: &mut Live) -> Re
             candidates
                 .sort_by_key(|it| numbers.get(&it.file).map_or(u32::MAX, |it| it.abs_diff(last_number)));
             let probe = Probe { mapping, page, offset: offset + (page - mapping.range.start), place };
-            let holder =
-                paged.find_open_file(job, probe, &candidates, |Holder { process, number, .. }| {
-                    tries += 1;
-                    process.descriptor(number)
-                })?;
+            let file =
+                match prober.find_open_file(probe, candidates.iter().copied().inspect(|_| tries += 1))? {
+                    Finding::Found(holder) => holder.file,
+                    Finding::NoneOfThem => made_up,
+                    Finding::NeedsAgent => return Ok(Attribution::NeedsAgent),
+                };
             limit(tries)?;
-            let file = holder.map_or(made_up, |holder| holder.file);
             last_number = numbers.get(&file).copied().unwrap_or(last_number);
             found.push(Some(file));
         }
@@ -69,7 +115,7 @@ pub fn attribute(job: &Job, files: &Files, paged: &Paged, live: &mut Live) -> Re
             }
         }
     }
-    Ok(())
+    Ok(Attribution::Complete)
 }
 
 fn limit(tries: usize) -> Result<()> {

@@ -15,7 +15,7 @@ use super::files::Files;
 use super::{Result, lasting};
 use crate::addresses::{PAGE, overlap};
 use crate::job::Job;
-use crate::paged::{Paged, written_pages};
+use crate::paged::Paged;
 use crate::procfs::{self, Details};
 use crate::tracer::mapping_settings::Policies;
 use crate::vdso;
@@ -36,25 +36,26 @@ const ADVICE: [(&str, i32); 7] = [
 const IMPLIED: [&str; 16] =
     ["rd", "wr", "ex", "sh", "mr", "mw", "me", "ms", "lo", "lf", "ac", "sd", "um", "uw", "de", "mm"];
 
-/// `policies` has those of the mappings that do not have the default.
+/// `policies` has those of the mappings that do not have the default. A paged process's break is not the kernel's.
 pub fn describe(
     files: &mut Files,
-    paged: &Paged,
+    paged: Option<&Paged>,
     process: Tracee,
     policies: &Policies,
+    kernels_break: u64,
 ) -> Result<AddressSpace> {
     let (mut mappings, mut unpaged, mut locked) = (Vec::new(), RangeSet::new(), Vec::new());
+    let pagemap = Pagemap::open(process.0)?;
     for (mapping, details) in procfs::mappings_in_detail(process.0)? {
         let is_ours = |own: &Range<u64>| overlap(own, &mapping.range) == Some(mapping.range.clone());
-        if mapping.name == "[vsyscall]" || paged.agent_ranges().iter().any(is_ours) {
+        if mapping.name == "[vsyscall]" || paged.is_some_and(|it| it.agent_ranges().iter().any(is_ours)) {
             continue;
         }
         if details.has_private_pages && !details.has("um") {
-            unpaged
-                .extend(written_pages(process.0, &mapping.range)?.into_iter().map(|page| page..page + PAGE));
+            unpaged.extend(pagemap.written(mapping.range.clone())?);
         }
         if details.has("lf") {
-            locked.extend(Pagemap::open(process.0)?.populated(mapping.range.clone())?);
+            locked.extend(pagemap.populated(mapping.range.clone())?);
         }
         let backing = backing(files, process, &mapping, &details)?;
         let is_known =
@@ -78,7 +79,8 @@ pub fn describe(
             backing,
         });
     }
-    let paging = paged.save(|file| files.for_mapping(&procfs::own_path(file), false))?;
+    let paging = paged.map(|it| it.save(|file| files.for_mapping(&procfs::own_path(file), false)));
+    let paging = paging.transpose()?.unwrap_or_default();
     // The kernel would join neighbouring pieces of two attachments if they had one open file, and `shmdt` would take both.
     let mut own_files = HashMap::new();
     for piece in &paging.attachments {
@@ -90,7 +92,7 @@ pub fn describe(
         }
     }
     let mut stat = procfs::stat(process.0)?;
-    stat[0] = paging.heap[1];
+    stat[0] = if paged.is_some() { paging.heap[1] } else { kernels_break };
     Ok(AddressSpace {
         mappings,
         landmarks: [26, 27, 45, 46, 47, 0, 28, 48, 49, 50, 51].map(|field| stat[field]),
@@ -98,6 +100,7 @@ pub fn describe(
         unpaged: unpaged.into_iter().collect(),
         locked,
         paging,
+        is_light: paged.is_none(),
     })
 }
 

@@ -1,4 +1,4 @@
-//! Describes a frozen job as a [`Manifest`]. Every process must be paged, and every thread parked at a pause.
+//! Describes a frozen job as a [`Manifest`]. Every forked child must have its agent, and every thread be parked at a pause.
 //!
 //! The kernel objects that we know are an allow-list. Anything else is refused by name, and nothing that is done here
 //! changes what the job will see when it goes on.
@@ -8,15 +8,18 @@ mod files;
 mod inodes;
 mod locks;
 mod mapped_files;
+mod mapping_probe;
 mod memory;
 mod process;
 mod sockets;
 mod tcp;
 mod thread;
 mod timers;
+mod workspace;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ffi::CString;
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -26,6 +29,7 @@ use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::Tracee;
 
 use self::files::Files;
+use self::mapped_files::Attribution;
 pub use self::timers::{list as list_timers, note_pending_signals};
 use super::tracees::Tracees;
 use crate::description::Description;
@@ -46,7 +50,14 @@ fn lasting<T>(reason: impl Into<String>) -> Result<T> {
     Err(Refusal::Lasting(reason.into()))
 }
 
-pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Tracee) -> Result<Description> {
+/// It may refuse for light processes that can be described only once they are paged, and adds those to `needing_agents`.
+pub fn describe(
+    job: &Job,
+    stops: &mut Stops,
+    tracees: &mut Tracees,
+    first: Tracee,
+    needing_agents: &mut Vec<Tracee>,
+) -> Result<Description> {
     if let Some(feature) = job.unsaved_feature.get() {
         return lasting(format!("it has used {feature}"));
     }
@@ -72,8 +83,9 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
                 })?;
             live.oom_score_adjustment =
                 procfs::oom_score_adjustment(process.0).filter(|&it| Some(it) != usual_oom_score);
-            let paged = tracees.space_of(process).paged().expect("it has been described");
-            spaces.push((paged.agent().clone(), paged.space().clone()));
+            // It is opened now, while the pid is surely this process's.
+            let contents = File::open(format!("/proc/{}/mem", process.0))?;
+            spaces.push((contents, tracees.space_of(process).space().cloned()));
             State::Live(live.into())
         } else {
             let credentials = Some(status.credentials()?.into());
@@ -103,10 +115,14 @@ pub fn describe(job: &Job, stops: &mut Stops, tracees: &mut Tracees, first: Trac
 
     let mut in_mappings = HashSet::new();
     for (&leader, live) in leaders.iter().zip(processes.iter_mut().filter_map(Process::live_mut)) {
-        let paged = tracees.space_of(leader).paged().expect("it has been described");
-        mapped_files::attribute(job, &files, paged, live)?;
+        if mapped_files::attribute(job, stops, tracees, &files, leader, live)? == Attribution::NeedsAgent {
+            needing_agents.push(leader);
+        }
         in_mappings.extend(live.space.mappings.iter().filter_map(mapped_files::file_of));
         in_mappings.extend(live.space.paging.parts.iter().filter_map(|part| Some(part.file?.0)));
+    }
+    if !needing_agents.is_empty() {
+        return not_now("a process that has mapped a file that another has open could not be paged");
     }
     let links = std::mem::take(&mut files.inodes.links);
     let ((inodes, files), resumed) = (files.finish(&in_mappings)?, job.resumed.borrow());

@@ -11,16 +11,17 @@ use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::{Stop, Tracee};
 
 use super::files::Files;
+use super::workspace::with_workspace;
 use super::{Result, lasting, memory, not_now, thread, timers};
 use crate::addresses::PAGE;
-use crate::batch::{Caller, Workspace};
+use crate::batch::Caller;
 use crate::filter::later;
 use crate::job::Job;
 use crate::procfs::{self, Fields};
 use crate::sizes::Subject;
 use crate::stops::Stops;
 use crate::tracer::mapping_settings::Policies;
-use crate::tracer::tracees::Tracees;
+use crate::tracer::tracees::{Memory, Tracees};
 
 const ARCH_GET_XCOMP_PERM: u64 = 0x1022;
 const MEMBARRIER_CMD_GET_REGISTRATIONS: u64 = 1 << 9;
@@ -39,9 +40,9 @@ pub fn describe(
     let mut threads: Vec<_> = tracees.threads_of(process).collect();
     threads.sort_by_key(|&thread| thread != process);
     refuse_odd_threads(tracees, process, &threads)?;
-    let Some(paged) = tracees.space_of(process).paged() else {
-        return not_now("has too many mappings to be paged");
-    };
+    if !matches!(tracees.space_of(process).memory, Memory::Light(_) | Memory::Paged(_)) {
+        return not_now("has yet to get its agent");
+    }
     let mut live = Live {
         descriptors: files.descriptors_of(process)?,
         program: files.inodes.describe(format!("/proc/{}/exe", process.0).as_ref())?,
@@ -58,12 +59,11 @@ pub fn describe(
     };
 
     let mappings = procfs::mappings(process.0)?;
-    let workspace = Workspace::outside(mappings.iter().map(|mapping| &mapping.range))?;
     let mut policies = Policies::default();
-    let asked = paged.add_workspace(process, workspace).map_err(Into::into).and_then(|()| {
+    let (pending, program_break) = with_workspace(stops, tracees, process, |stops, tracees, workspace| {
         // A timer that fires meanwhile could be saved both as a signal and as yet to fire, or as neither.
         let before = all_pending(process, &threads)?;
-        thread::borrow(stops, tracees, process, workspace, |caller| {
+        let program_break = thread::borrow(stops, tracees, process, workspace, |caller| {
             files.ask_for_peers(caller)?;
             policies = Policies::ask(caller, &mappings)?;
             live.continued_children = ask_for_children(tracees, caller, zombies_usage)?;
@@ -73,40 +73,28 @@ pub fn describe(
             live.threads.push(thread::describe(job, stops, tracees, thread, workspace)?);
         }
         if all_pending(process, &threads)? == before {
-            Ok(before)
+            Ok((before, program_break))
         } else {
             not_now("has just been sent a signal")
         }
-    });
-    let paged = tracees.space_of(process).paged().expect("no stop has been handled since");
-    paged.remove_workspace(workspace)?;
+    })?;
 
     let queues = live.threads.iter_mut().map(|thread| &mut thread.pending).chain([&mut live.pending]);
-    queues.zip(asked?).for_each(|(queue, signals)| *queue = signals);
+    queues.zip(pending).for_each(|(queue, signals)| *queue = signals);
     timers::complete(job, tracees, &threads, &mut live)?;
     // Last, since the kernel stores to a thread's rseq area whenever the thread has run.
-    Ok(Live { space: memory::describe(files, paged, process, &policies)?, ..live })
+    let paged = tracees.space_of(process).paged();
+    Ok(Live { space: memory::describe(files, paged, process, &policies, program_break)?, ..live })
 }
 
 /// Gives a process that has been described the filters that it lacks.
-pub fn add_filters(stops: &mut Stops, tracees: &Tracees, process: Tracee) -> Result<()> {
-    let paged = tracees.space_of(process).paged().expect("it has been described");
-    for filter in later::lacking(process.0)? {
-        let workspace =
-            Workspace::outside(procfs::mappings(process.0)?.iter().map(|mapping| &mapping.range))?;
-        let added = paged.add_workspace(process, workspace).map_err(Into::into).and_then(|()| {
-            thread::borrow(stops, tracees, process, workspace, |caller| {
-                caller.make(|batch| {
-                    let place = batch.reserve(0);
-                    batch.put(&sk_sys::seccomp::encode(&filter, place));
-                    batch.call(SYS_seccomp, &[SECCOMP_SET_MODE_FILTER.into(), later::FLAGS, place]);
-                })
-            })
-        });
-        paged.remove_workspace(workspace)?;
-        added??;
+pub fn add_filters(stops: &mut Stops, tracees: &mut Tracees, process: Tracee) -> Result<()> {
+    if later::lacking(process.0)?.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    with_workspace(stops, tracees, process, |stops, tracees, workspace| {
+        Ok(thread::borrow(stops, tracees, process, workspace, later::add_lacking)??)
+    })
 }
 
 fn refuse_odd_threads(tracees: &Tracees, process: Tracee, threads: &[Tracee]) -> Result<()> {
@@ -130,7 +118,8 @@ fn refuse_odd_threads(tracees: &Tracees, process: Tracee, threads: &[Tracee]) ->
     Ok(())
 }
 
-fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
+/// Gives the kernel's program break.
+fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<u64> {
     let mut batch = caller.batch();
     let mut ask = |words: usize, number: i64, before: &[u64], after: &[u64]| {
         let place = batch.reserve(words);
@@ -149,6 +138,7 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
     let [dumpable, huge_pages, denials] =
         [PR_GET_DUMPABLE, PR_GET_THP_DISABLE, PR_GET_MDWE].map(|option| batch.prctl(option, &[]));
     let barriers = batch.call(SYS_membarrier, &[MEMBARRIER_CMD_GET_REGISTRATIONS]);
+    let program_break = batch.call(SYS_brk, &[0]);
     let place = batch.reserve(1);
     let segment_table = batch.try_call(SYS_modify_ldt, &[0, place, 8]);
     // This call fails for a key that the process has not allocated.
@@ -197,7 +187,8 @@ fn ask_leader(job: &Job, caller: &mut Caller, live: &mut Live) -> Result<()> {
         (results.value(segment_table) != 0, "has a local descriptor table"),
         (results.value(denials) != 0, "has denied itself executable memory"),
     ];
-    obstacles.into_iter().find(|(is_there, _)| *is_there).map_or(Ok(()), |(_, reason)| lasting(reason))
+    let obstacle = obstacles.into_iter().find(|(is_there, _)| *is_there);
+    obstacle.map_or(Ok(results.value(program_break)), |(_, reason)| lasting(reason))
 }
 
 /// From a `struct rusage`.

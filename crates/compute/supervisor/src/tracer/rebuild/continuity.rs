@@ -86,7 +86,7 @@ pub fn plan(manifest: &Manifest, seed: Tracee, stash: &Stash, found: &[Identity]
     })
 }
 
-/// Has `/proc` go on from the saved figures for threads, zombies and ended children. A live process's own were set as it was paged.
+/// Has `/proc` go on from the saved figures for threads, zombies and ended children. A live process's own have been set already.
 pub fn continue_stats(
     sizes: &mut Sizes,
     manifest: &Manifest,

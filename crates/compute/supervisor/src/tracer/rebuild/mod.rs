@@ -5,7 +5,7 @@
 //!
 //! 1. The seed opens every file, under a number that no process uses: the `stash`.
 //! 2. The `family` is forked with its old pids. Each process gets its old program and its mappings: see `spaces`.
-//! 3. Each `process` takes its descriptors from the stash, is adopted, and sets the rest.
+//! 3. Each `process` takes its descriptors from the stash, is adopted unless it was light, and sets the rest.
 
 mod continuity;
 mod family;
@@ -29,7 +29,9 @@ use self::family::Family;
 use self::spaces::Spaces;
 use self::stash::Stash;
 use super::tracees::Tracees;
+use crate::batch::Caller;
 use crate::description::Checkpoint;
+use crate::inject::{Borrowed, Position, syscall_instruction_in_vdso};
 use crate::job::Job;
 use crate::stops::Stops;
 
@@ -80,12 +82,7 @@ pub fn rebuild(
             thread::restore(job, tracees, family.caller(stops, saved.tid), live.threads[0].tid, saved)
                 .with_context(|| format!("cannot rebuild thread {}", saved.tid))?;
         }
-        let leader = family.caller(stops, live.threads[0].tid);
-        tracees
-            .space_of(leader.tracee)
-            .paged()
-            .expect("it was adopted")
-            .remove_workspace(leader.workspace)?;
+        remove_workspace(tracees, family.caller(stops, live.threads[0].tid))?;
     }
 
     continuity::continue_stats(&mut job.sizes.borrow_mut(), &manifest, &family, &resumed)?;
@@ -93,4 +90,14 @@ pub fn rebuild(
     job.shared_files.finish_restoring();
     *job.resumed.borrow_mut() = resumed;
     Ok(())
+}
+
+/// The leader is paused with its own registers already.
+fn remove_workspace(tracees: &Tracees, Caller { stops, tracee, workspace }: Caller) -> std::io::Result<()> {
+    if let Some(paged) = tracees.space_of(tracee).paged() {
+        return paged.remove_workspace(workspace);
+    }
+    let mut leader = Borrowed::new(stops, tracee, Position::Paused)?;
+    leader.caller(workspace).remove_workspace(syscall_instruction_in_vdso(tracee)?)?;
+    leader.give_back().map(drop)
 }

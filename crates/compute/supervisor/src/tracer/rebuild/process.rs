@@ -17,6 +17,7 @@ use super::stash::Stash;
 use super::{thread, timers};
 use crate::addresses::pages_touched;
 use crate::batch::{Batch, Caller};
+use crate::filter::later;
 use crate::inject::{Borrowed, Position};
 use crate::job::Job;
 use crate::paged::{MOST_ARGUMENT_BYTES, Paged, is_ordinary};
@@ -24,7 +25,7 @@ use crate::sizes::Subject;
 use crate::stops::Stops;
 use crate::timers::Timers;
 use crate::tracer::ignored_signals::WATCH_TIME;
-use crate::tracer::tracees::{Memory, Tracees};
+use crate::tracer::tracees::{Light, Memory, Tracees};
 use crate::tracer::{adoption, mapping_settings, spent_edges};
 
 const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
@@ -42,7 +43,7 @@ pub struct Rebuilt<'a> {
 }
 
 impl Rebuilt<'_> {
-    /// Its page table comes next in `from`.
+    /// Unless it is light, its page table comes next in `from`.
     pub fn rebuild(&mut self, from: &mut Reader, filled_epolls: &mut HashSet<FileIndex>) -> Result<()> {
         let (job, live, stash) = (self.job, self.live, self.stash);
         let paged_files = self.paged_files()?;
@@ -54,20 +55,24 @@ impl Rebuilt<'_> {
         for saved in &live.threads {
             thread::set_credentials(&mut self.family.caller(self.stops, saved.tid), &saved.credentials)?;
         }
-        self.adopt(from, &paged_files).context("its memory could not be paged")?;
-        self.restore_settings()?;
+        self.continue_counts()?;
         let process = self.leader().tracee;
+        if live.space.is_light {
+            self.tracees.space_of_mut(process).memory = Memory::Light(Light::rebuilt(&live.space));
+            later::add_lacking(&mut self.leader())?;
+        } else {
+            self.adopt(from, &paged_files).context("its memory could not be paged")?;
+        }
+        self.restore_settings()?;
         let leader = self.tracees.task_mut(process);
         (leader.noted, leader.timers) = (live.noted, Timers::of(live, Instant::now()));
         leader.watched_until = live.is_watched.then(|| Instant::now() + WATCH_TIME);
         for mapping in
             live.space.mappings.iter().filter(|it| it.lock_flags.is_some() && it.flags & MAP_SHARED != 0)
         {
-            self.tracees
-                .space_of_mut(process)
-                .paged_mut()
-                .expect("it was adopted")
-                .look_up_shared_locks(job, &mapping.range)?;
+            if let Some(paged) = self.tracees.space_of_mut(process).paged_mut() {
+                paged.look_up_shared_locks(job, &mapping.range)?;
+            }
         }
         self.leader()
             .make(|batch| live.descriptors.iter().for_each(|descriptor| take_locks(batch, descriptor)))?;
@@ -138,24 +143,24 @@ impl Rebuilt<'_> {
         self.leader().run(batch).map(drop)
     }
 
+    /// Has its peak, and its figures in `/proc`, go on from the saved ones.
+    fn continue_counts(&mut self) -> io::Result<()> {
+        let (process, Live { usage, usage_of_children, .. }) = (self.leader().tracee, self.live);
+        self.job.shared_files.touches().restore(process.0 as u32, &self.live.used_shared_memory);
+        let mut sizes = self.job.sizes.borrow_mut();
+        sizes.peaks.carry_over(process, usage.peak_bytes, usage_of_children.peak_bytes);
+        sizes.counters.carry_over_switches(process, self.live.threads[0].times);
+        sizes.continue_stat(Subject::whole(process), self.live.counters, usage.times)
+    }
+
     fn adopt(&mut self, from: &mut Reader, files: &HashMap<FileIndex, Arc<File>>) -> io::Result<()> {
-        let (process, Live { space, usage, usage_of_children, .. }) = (self.leader().tracee, self.live);
+        let (process, space) = (self.leader().tracee, &self.live.space);
         let paged = space.mappings.iter().filter(|it| it.backing == Backing::Anonymous { is_paged: true });
         let ranges: Vec<_> = paged.map(|mapping| mapping.range.clone()).collect();
         let mut thread = Borrowed::new(self.stops, process, Position::Trapped)?;
         let paged =
             Paged::restore(self.job, &mut thread, self.live, &ranges, from, |index| files[&index].clone())?;
         self.tracees.space_of_mut(process).memory = Memory::Paged(paged);
-        self.job.sizes.borrow_mut().peaks.carry_over(process, usage.peak_bytes, usage_of_children.peak_bytes);
-        if let Some(counters) = self.live.counters {
-            self.job.sizes.borrow_mut().counters.carry_over(
-                Subject::whole(process),
-                counters,
-                usage.times,
-            )?;
-        }
-        self.job.sizes.borrow_mut().counters.carry_over_switches(process, self.live.threads[0].times);
-        self.job.shared_files.touches().restore(process.0 as u32, &self.live.used_shared_memory);
         adoption::show_true_size(self.job, self.tracees, &mut thread)?;
         thread.give_back().map(drop)
     }

@@ -30,7 +30,7 @@ const HANDLERS_STACK_BYTES: u64 = 256 << 10;
 /// The part of a checkpoint file that has each live process's memory.
 pub struct Spaces<'a> {
     file: Reader,
-    /// Where each process has its unpaged pages, and its page table.
+    /// Where each process has its unpaged pages, and its page table unless it is light.
     places: HashMap<Pid, (Place, Place)>,
     stash: &'a Stash,
     /// The job's vDSO, if this kernel has another.
@@ -39,9 +39,9 @@ pub struct Spaces<'a> {
 
 impl<'a> Spaces<'a> {
     pub fn new(mut file: Reader, manifest: &'a Manifest, stash: &'a Stash) -> io::Result<Self> {
-        let mut places = HashMap::new();
+        let (mut places, mut is_at_table) = (HashMap::new(), false);
         for live in manifest.live_processes() {
-            if !places.is_empty() {
+            if std::mem::replace(&mut is_at_table, !live.space.is_light) {
                 let last: Table = file.read()?;
                 file.skip(last.regions)?;
             }

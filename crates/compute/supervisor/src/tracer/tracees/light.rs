@@ -1,8 +1,10 @@
 //! A small process, which has neither userfaultfd nor agent, and so starts and ends quickly.
 
 use std::io;
+use std::ops::Range;
 use std::time::Instant;
 
+use sk_manifest::{AddressSpace, Mapping};
 use sk_sys::ptrace::Tracee;
 
 use crate::addresses::PAGE;
@@ -27,7 +29,7 @@ pub struct Light {
     pub expected_until: Option<Instant>,
     /// It is to be adopted at its next stop.
     pub is_wanted: bool,
-    /// It is to be adopted at its next pause, only so that its job can be saved. If that fails, it stays light.
+    /// It is to be adopted at its next pause, only for the sake of an order. If that fails, it stays light.
     pub is_wanted_for_saving: bool,
     /// That has just failed.
     pub has_refused_agent: bool,
@@ -38,6 +40,21 @@ pub struct Light {
 }
 
 impl Light {
+    /// For a process that has been rebuilt with this address space.
+    pub fn rebuilt(space: &AddressSpace) -> Self {
+        let bytes = |range: &Range<u64>| range.end - range.start;
+        let is_private_data =
+            |it: &&Mapping| it.protection & libc::PROT_WRITE != 0 && it.flags & libc::MAP_PRIVATE != 0;
+        let [_, _, _, _, heap_start, program_break, ..] = space.landmarks;
+        Self {
+            resident_bytes: space.unpaged.iter().map(bytes).sum(),
+            mapped_bytes: space.mappings.iter().filter(is_private_data).map(|it| bytes(&it.range)).sum(),
+            heap_start: Some(heap_start),
+            heap_bytes: program_break.saturating_sub(heap_start),
+            ..Self::default()
+        }
+    }
+
     pub fn is_small(&self) -> bool {
         self.sure_bytes <= MOST_UNPAGEABLE_BYTES
     }

@@ -136,6 +136,13 @@ impl Tracees {
         self.spaces().filter_map(AddressSpace::light).map(|light| light.resident_bytes).sum()
     }
 
+    /// A thread of each forked child that has yet to get its agent.
+    pub fn forked_users(&self) -> impl Iterator<Item = Tracee> {
+        self.spaces()
+            .filter(|it| matches!(it.memory, Memory::Forked(_)))
+            .filter_map(|it| self.running_user(it))
+    }
+
     /// One of its threads that is not exiting.
     pub fn running_user(&self, space: &AddressSpace) -> Option<Tracee> {
         space.users.iter().copied().find(|user| !self.tasks[user].is_exiting())
