@@ -477,6 +477,47 @@ static void *keep_own_state(void *name) {
     return NULL;
 }
 
+static atomic_bool has_moved;
+
+// Waits without a call, so that nothing but a move could touch the registers.
+#define SPIN_UNTIL_MOVED "1: pause; cmpb $0, %[moved]; je 1b;"
+#define EACH_VECTOR(instruction) ".irp n, 0,1,2,3,4,5,6,7,8,9,10,11,12,13,14,15;" instruction ";.endr;"
+#define ALL_VECTORS "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9", "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15"
+
+static void *hold_vectors(void *unused) {
+    uint64_t before[16][4], after[16][4];
+    fill(before, sizeof before, 1);
+    __asm__ volatile(EACH_VECTOR("vmovdqu 32*\\n(%[before]), %%ymm\\n") SPIN_UNTIL_MOVED EACH_VECTOR("vmovdqu %%ymm\\n, 32*\\n(%[after])")
+                     :
+                     : [before] "r"(before), [after] "r"(after), [moved] "m"(has_moved)
+                     : "memory", "cc", ALL_VECTORS);
+    CHECK(holds(after, sizeof after, 1));
+    return unused;
+}
+
+// One AMX tile of 16 rows with 64 bytes each.
+static void *hold_a_tile(void *unused) {
+    uint8_t shape[64] = {[0] = 1, [16] = 64, [48] = 16};
+    uint64_t before[16][8], after[16][8];
+    fill(before, sizeof before, 2);
+    __asm__ volatile("ldtilecfg (%[shape]); tileloadd (%[before],%[row]), %%tmm0;" SPIN_UNTIL_MOVED "tilestored %%tmm0, (%[after],%[row])"
+                     :
+                     : [shape] "r"(shape), [before] "r"(before), [after] "r"(after), [row] "r"(64L), [moved] "m"(has_moved)
+                     : "memory", "cc");
+    CHECK(holds(after, sizeof after, 2));
+    return unused;
+}
+
+// Tiles are checked only on a processor that has them.
+PROMISE(a_move_keeps_the_vectors_and_tiles_of_running_threads) {
+    enum { ARCH_REQ_XCOMP_PERM = 0x1023, TILE_DATA = 18 };
+    bool has_tiles = syscall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, TILE_DATA) == 0;
+    pthread_t threads[] = {start_thread(hold_vectors, NULL), start_thread(has_tiles ? hold_a_tile : hold_vectors, NULL)};
+    await_moves();
+    has_moved = true;
+    for (int n = 0; n < 2; n++) CHECK(pthread_join(threads[n], NULL) == 0);
+}
+
 static void *die_holding(void *mutex) {
     CHECK(pthread_mutex_lock(mutex) == 0);
     await_moves();

@@ -28,14 +28,6 @@ pub fn registers_of(words: [u64; 27]) -> Registers {
 }
 
 impl Tracee {
-    /// The counterpart of [`Tracee::register_set`].
-    pub fn set_register_set(self, kind: u32, bytes: &[u8]) -> io::Result<()> {
-        let mut vector = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
-        // SAFETY: this request only reads the bytes, and sets the vector's length.
-        check(unsafe { libc::ptrace(libc::PTRACE_SETREGSET, self.0, kind as usize, &raw mut vector) })
-            .map(drop)
-    }
-
     /// The `siginfo_t` of each signal that is queued for this thread alone, or else for its whole process.
     pub fn queued_signals(self, of_process: bool) -> io::Result<Vec<[u64; 16]>> {
         let (mut all, mut some) = (Vec::new(), [[0; 16]; SIGNALS_AT_ONCE]);

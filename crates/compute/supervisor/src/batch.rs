@@ -227,6 +227,24 @@ impl Caller<'_> {
         tracee.read(table, entries.as_mut_bytes())
     }
 
+    /// `area` is laid out as `xsave` does. The thread's process must have asked for any AMX tiles in it.
+    ///
+    /// The thread loads them itself. Linux makes room for a thread's tiles only when that first uses them, as this does, and
+    /// until then refuses them from a tracer (`validate_user_xstate_header` in `arch/x86/kernel/fpu/xstate.c`).
+    pub fn load_extended_registers(&mut self, area: &[u8]) -> io::Result<()> {
+        const { assert!(DATA_OFFSET.is_multiple_of(call_table::AREA_ALIGNMENT)) };
+        let (rip, rbx) =
+            (self.workspace.start + call_table::loader_offset(), self.workspace.start + DATA_OFFSET);
+        self.tracee.write(rbx, area)?;
+        self.tracee.set_registers(&Registers {
+            rip,
+            rbx,
+            eflags: 0,
+            ..answered(&self.tracee.registers()?, 0)
+        })?;
+        self.run_until(Resume::Freely, Stop::Trapped)
+    }
+
     /// Gives a process's only thread one of our files, at `place`. It fails if a signal stops or kills the thread first.
     pub fn lend(&mut self, listener: &NotificationFd, file: OwnedFd, place: u64) -> io::Result<()> {
         let pid = self.tracee.0;

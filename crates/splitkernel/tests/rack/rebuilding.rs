@@ -81,6 +81,7 @@ promises! {
     a_move_keeps_event_files_and_who_watches_them,
     a_move_keeps_signals_and_timers,
     a_move_keeps_the_settings_of_threads_and_their_process,
+    a_move_keeps_the_vectors_and_tiles_of_running_threads,
     a_move_keeps_parents_groups_sessions_orphans_and_zombies,
     moves_neither_cut_a_sleep_short_nor_begin_it_again,
     no_clock_goes_back_at_a_move,

@@ -3,7 +3,6 @@
 use std::io;
 
 use libc::*;
-use linux_raw_sys::elf_uapi::NT_X86_XSTATE;
 use linux_raw_sys::general::_LINUX_CAPABILITY_VERSION_3;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use sk_manifest::{Credentials, Pid, Rseq, Thread, timer_of};
@@ -89,10 +88,10 @@ pub fn restore(
         batch.call(SYS_rseq, &[address, bytes.into(), 0, signature.into()]);
     }
     caller.run(batch)?;
+    caller.load_extended_registers(&saved.extended_registers)?;
 
     let (restart, registers) = Restart::restore(&mut caller, registers_of(saved.registers), saved.call)?;
     Borrowed::pause_as(caller.stops, thread, registers, saved.blocked_signals)?;
-    thread.set_register_set(NT_X86_XSTATE, &saved.extended_registers)?;
     let task = tracees.task_mut(thread);
     (task.restart, task.tid_address) = (restart, saved.tid_address);
 
