@@ -21,6 +21,7 @@ mod restart;
 mod run_clock;
 mod service;
 mod shim;
+mod silent_shim;
 mod start;
 mod status;
 mod suspension;

@@ -65,7 +65,6 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
         stop = job.terminated() => Err(stop.reason),
         verdict = offer => verdict.map_err(|error| format!("{error:#}")),
         () = tokio::time::sleep(time_allowed(job)) => Err("it took too long".into()),
-        never = running.shim.keep_asking() => match never {},
     };
     presence.is_here = match verdict {
         Ok(may_thaw) => may_thaw,

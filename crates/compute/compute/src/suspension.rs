@@ -28,11 +28,7 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
         let (wanted, mut refusal) = (*orders.borrow_and_update(), None);
         // A preempted job stays in place. Its owner has not asked for the risk that no node can rebuild it later.
         if let (Wanted::Suspended { order, unless_locking: false }, false) = (wanted, is_suspended) {
-            let stored = tokio::select! {
-                stored = storing::store(monitor, job, running, order, rehearse) => stored,
-                never = running.shim.keep_asking() => match never {},
-            };
-            match stored {
+            match storing::store(monitor, job, running, order, rehearse).await {
                 Ok(()) => break,
                 Err(_) if *orders.borrow() != wanted => continue,
                 // In place, it could not delete those files before they were refused for good.
@@ -63,7 +59,6 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
             _ = orders.changed() => {}
             never = kill_if_terminated(job), if is_suspended => match never {},
             never = cache::keep_reviewing(&monitor.cache, &job.node, running), if !is_suspended => match never {},
-            never = running.shim.keep_asking(), if is_suspended => match never {},
         }
     }
     // If the shim has died, so has the job.

@@ -10,12 +10,17 @@ use crate::bounds::Bounds;
 use crate::bounds::procfs::numbers_in;
 use crate::bounds::stalls::{StallFinder, Stalls};
 use crate::jobs::{Job, Jobs, Running};
+use crate::silent_shim::SilentShim;
 use crate::stop::Stop;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The monitor's records of a job's open files and folders may take this share of its bound, and so may its writes that wait there.
 const FILE_RECORDS_SHARE: u64 = 2;
-/// A shim that is silent for this many rounds cannot say that its job is stuck, and may be what it is stuck on.
+/// After this many rounds with no new status, the last one no longer counts, and we look at the job's threads ourselves.
+const STALE_ROUNDS: u32 = 16;
+/// That looks at all the machine's processes, so it is done only once in so many rounds.
+const ROUNDS_A_LOOK: u32 = 4;
+/// We cannot tell whether memory nodes explain such a job's faults, so what we find counts only after this many rounds.
 const SILENT_ROUNDS_MAX: u32 = 120;
 /// A job may keep another user waiting for this many rounds, in faults that no memory node explains.
 const LINGERING_ROUNDS_MAX: u32 = 4;
@@ -29,13 +34,14 @@ const ROUNDS_TO_FORGIVE_SLOWNESS: u32 = 4;
 pub async fn keep_watching(
     job: &Job,
     running: &Running,
+    shim_pid: u32,
     bounds: Bounds,
     jobs: &Jobs,
     grace: Duration,
 ) -> Infallible {
     let (mut answers, mut silent_rounds, mut stuck_rounds) = (0, 0, 0);
     let (mut debt, mut debt_for_slowness) = (0u32, 0u32);
-    let mut own_stalls = StallFinder::default();
+    let (mut own_stalls, mut silent_shim, mut is_stuck_on_its_shim) = (StallFinder::default(), None, false);
     running.files.limit_waiting_writes(bounds.bytes / FILE_RECORDS_SHARE);
     loop {
         tokio::time::sleep(INTERVAL).await;
@@ -48,17 +54,25 @@ pub async fn keep_watching(
         let status = running.shim.last_status();
         let has_answered = std::mem::replace(&mut answers, status.number) != status.number;
         silent_rounds = if has_answered { 0 } else { silent_rounds + 1 };
-        stuck_rounds = if status.stalls.keeps_a_lock { stuck_rounds + 1 } else { 0 };
-        let folders = status.stalls.folders;
+        if silent_rounds <= STALE_ROUNDS {
+            (silent_shim, is_stuck_on_its_shim) = (None, false);
+        } else if silent_rounds % ROUNDS_A_LOOK == 0 {
+            let mut shim =
+                silent_shim.take().unwrap_or_else(|| SilentShim::new(shim_pid, running.pid_namespace));
+            let looked = tokio::task::spawn_blocking(move || (shim.job_keeps_a_lock(), shim)).await.ok();
+            is_stuck_on_its_shim = silent_rounds > SILENT_ROUNDS_MAX && matches!(looked, Some((true, _)));
+            silent_shim = looked.map(|(_, shim)| shim);
+        }
+        let stalls = if silent_rounds <= STALE_ROUNDS { status.stalls } else { Stalls::default() };
+        stuck_rounds = if stalls.keeps_a_lock { stuck_rounds + 1 } else { 0 };
+        let folders = stalls.folders;
         let keeps_a_folder = folders.is_slow_in_a_folder || folders.awaits_a_file;
-        let is_suspect = status.stalls.lingers_with_a_lock
-            || keeps_a_folder
-            || stuck_rounds > 0
-            || silent_rounds > SILENT_ROUNDS_MAX;
+        let is_suspect =
+            stalls.lingers_with_a_lock || keeps_a_folder || stuck_rounds > 0 || is_stuck_on_its_shim;
         let others = if is_suspect { stalls_of_others(job, jobs) } else { Vec::new() };
         let is_victim =
             |(uid, stalls): &(u32, Stalls)| *uid != job.node.user.uid && stalls.surely_awaits_a_lock;
-        let delays_another = status.stalls.lingers_with_a_lock && others.iter().any(is_victim);
+        let delays_another = stalls.lingers_with_a_lock && others.iter().any(is_victim);
         debt = if delays_another { debt + ROUNDS_TO_FORGIVE } else { debt.saturating_sub(1) };
         if debt > LINGERING_ROUNDS_MAX * ROUNDS_TO_FORGIVE {
             let reason = "it kept a file or folder locked in page faults, while another user's job waited";
@@ -79,9 +93,7 @@ pub async fn keep_watching(
         if INTERVAL * stuck_rounds > 2 * grace {
             job.stop(JobState::Failed, "it was stuck in a page fault with a file or folder locked".into());
         }
-        if (stuck_rounds > 0 || silent_rounds > SILENT_ROUNDS_MAX)
-            && others.iter().any(|(_, it)| it.awaits_a_lock)
-        {
+        if (stuck_rounds > 0 || is_stuck_on_its_shim) && others.iter().any(|(_, it)| it.awaits_a_lock) {
             let reason =
                 "it was stuck in a page fault with a file or folder locked, while another job waited";
             job.stop(JobState::Failed, reason.into());

@@ -245,7 +245,7 @@ impl Caller<'_> {
         self.run_until(Resume::Freely, Stop::Trapped)
     }
 
-    /// Gives a process's only thread one of our files, at `place`. It fails if a signal stops or kills the thread first.
+    /// Gives the thread one of our files, at `place`. It fails if a signal stops or kills the thread first.
     pub fn lend(&mut self, listener: &NotificationFd, file: OwnedFd, place: u64) -> io::Result<()> {
         let pid = self.tracee.0;
         let answer = || {

@@ -416,6 +416,24 @@ fn a_job_that_keeps_a_folder_locked_is_killed_once_another_waits_for_it() {
 }
 
 #[test]
+fn a_job_whose_shim_is_silent_is_killed_for_anothers_wait_only_if_it_keeps_a_lock() {
+    let mut scene = Scene::new();
+    scene.rack.shell("", "mkdir -m 777 /rack/common");
+    let shims = || procfs::shims(scene.rack.pid("compute-0"));
+    let bystanders = shims();
+    // So it has been silent for longer than the holder's, when that is killed.
+    bystanders.iter().for_each(|&shim| procfs::stop(shim));
+    let mut holder = scene.attack("-c 1 --mem 2G --cache 16M", "stall_a_listing");
+    assert_eq!(holder.read_line(), "ready");
+    shims().into_iter().for_each(procfs::stop);
+    scene.rack.stranger(MALLORY).shell("touch /rack/common/file").succeeded();
+    assert!(holder.finish().refusal().contains("while another job waited"));
+    assert!(procfs::is_alive(bystanders[0]), "the bystander was killed too");
+    procfs::signal(bystanders[0], Signal::CONT);
+    scene.end_bystander();
+}
+
+#[test]
 fn a_job_that_keeps_a_folder_locked_is_killed_in_the_end_whoever_waits() {
     let rack = with_attacks(Rack::up(""));
     rack.reconfigure(|config| config.grace_seconds = 3);

@@ -129,7 +129,8 @@ impl Attempt {
             tokio::select! {
                 exit = init.run(&self.job, &shim) => exit,
                 () = suspension::follow_orders(monitor, &self.job, running, &rehearse) => anyhow::bail!("it has left"),
-                never = watch::keep_watching(&self.job, running, bounds, &monitor.jobs, grace) => match never {},
+                never = watch::keep_watching(&self.job, running, process.pid(), bounds, &monitor.jobs, grace) => match never {},
+                never = shim.keep_asking() => match never {},
             }
         };
         let exit = tokio::select! {

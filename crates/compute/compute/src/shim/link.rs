@@ -24,6 +24,7 @@ use crate::control;
 const OUTBOX_MESSAGES: usize = 16;
 /// For those who would like a fresh status, and can do with the last one.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const DIED: &str =
     "the process that served it on the compute node crashed or was killed; see that node's log";
 
@@ -133,11 +134,15 @@ impl Shim {
         tokio::time::timeout(STATUS_TIMEOUT, self.status()).await.map_or(Ok(()), |status| status.map(drop))
     }
 
-    /// For a job whose cache is not being reviewed. A shim that gave no status for long would be taken to be stuck.
+    /// Asks for a status whenever nobody else has got one lately, and takes the answer however late it comes. So a shim whose
+    /// status is old has really been silent.
     pub async fn keep_asking(&self) -> Infallible {
         loop {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            _ = self.refresh().await;
+            let last_number = self.last_status.lock().number;
+            tokio::time::sleep(ASKING_INTERVAL).await;
+            if self.last_status.lock().number == last_number {
+                _ = self.status().await;
+            }
         }
     }
 

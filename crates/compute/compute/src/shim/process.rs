@@ -214,6 +214,10 @@ pub struct ShimProcess {
 }
 
 impl ShimProcess {
+    pub fn pid(&self) -> u32 {
+        self.pid.as_raw_pid() as u32
+    }
+
     /// Returns as soon as it has crashed or been killed.
     ///
     /// Its socket and its job's pid 1 may never tell. Its first thread can be the one that closes its files, and so waits
