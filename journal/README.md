@@ -586,6 +586,10 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [waiting-jobs-choked-the-managers](bugs/waiting-jobs-choked-the-managers.md): 20,000 jobs for a drained node delayed every command, and the rack did not restart
 - [full-queue-killed-running-jobs](bugs/full-queue-killed-running-jobs.md): a running job's next step was refused as new work
 - [checkpoint-killed-its-job](bugs/checkpoint-killed-its-job.md): a checkpoint killed forked pools, jobs of many small processes, and jobs with `ulimit -v`
+- [second-checkpoint-counted-a-page-twice](bugs/second-checkpoint-counted-a-page-twice.md): a flush took forked relatives one by one, and their job was killed for holding two versions of what they shared
+- [checkpoint-paged-small-processes](bugs/checkpoint-paged-small-processes.md): a checkpoint gave every process an agent for good, which killed scripts near their limits
+- [silence-taken-for-a-stuck-job](bugs/silence-taken-for-a-stuck-job.md): a slow suspension or a starved shim got its job killed for a neighbour's lock
+- [amx-tiles-could-not-be-restored](bugs/amx-tiles-could-not-be-restored.md): Linux refuses a tracer's tiles for a thread that has not used any
 - [unrecorded-node](bugs/unrecorded-node.md): a killed `up` left a node that `down` did not stop
 - [new-agent-closes-rack-files](bugs/new-agent-closes-rack-files.md): a whole job stood still while a new agent's copy of a descriptor waited for a silent machine
 - [silent-spares-delayed-a-fence](bugs/silent-spares-delayed-a-fence.md): after drained storage nodes were switched off, a frozen compute node was not fenced for up to 30 s

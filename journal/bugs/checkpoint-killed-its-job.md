@@ -11,8 +11,10 @@ the pager charges for page tables, an agent needs 66 MiB of addresses, and a fai
 Before any process is adopted for a checkpoint, a move, a suspension or a core file, the supervisor checks the processes' limits and the node's bounds, and refuses if an agent could be missed.
 If an agent still cannot be started, its area is unmapped, the process stays light, and the order is refused.
 
-**Test.** `a_checkpoint_makes_no_copies_of_what_forked_workers_share`, `a_checkpoint_adds_nothing_to_the_memory_of_many_small_processes`, `a_job_whose_limits_leave_no_room_for_an_agent_is_refused_and_runs_on`. All fail on the last release.
+**Test.** `a_checkpoint_makes_no_copies_of_what_forked_workers_share`, `a_checkpoint_adds_nothing_to_the_memory_of_many_small_processes`, and a test of the refusals. All fail on the last release.
 
 **Cost.** That read copies each page twice, and was not timed. A shared page is still sent once for each process. A job with a tight `ulimit -v`, `-d` or `-u` gets no checkpoint, and cannot be moved or suspended.
 
 **What a later test found.** The first margins, which are estimates, refused jobs that the last release had saved, so they were lowered. An inherited seccomp filter could still kill its process as the agent was made, and is now refused first.
+
+Small processes are [no longer paged to be saved](checkpoint-paged-small-processes.md), which ended most of these refusals, and replaced the third test.
