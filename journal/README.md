@@ -107,6 +107,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [admitting-by-use](admitting-by-use.md): betting that jobs use less than they reserve
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [an-archive-of-jobs](an-archive-of-jobs.md): where records of ended jobs are kept, each once, and how they expire whatever the date
+- [one-sandbox-on-each-node](one-sandbox-on-each-node.md): how a job's steps reach its other nodes without the managers, and what a node's death costs
 - [looking-inside](looking-inside.md): who forks a program into a running job, and a core file that leaves its process unchanged
 - [container-images](container-images.md): how root mounts a tree that a user can change
 - [fair-share](fair-share.md): whose job is next, backfill without starving large jobs, and whom to suspend for an urgent one
@@ -277,6 +278,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [slurms-defaults-were-guessed](bugs/slurms-defaults-were-guessed.md): variables, `sacct`'s fields, the wait before `SIGKILL` and contradicting options differed from Slurm's.
 - [advised-cache-was-refused](bugs/advised-cache-was-refused.md): a job was advised more cache than any node has.
 - [each-step-is-a-job](bugs/each-step-is-a-job.md): open: on another node, steps share no `/tmp`, memory or cache.
+- [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): open: `-w a,b`, `--exclusive` and a hold of a stopped `srun`.
+- [each-step-is-a-job](bugs/each-step-is-a-job.md): on another node, steps shared no `/tmp`, memory or cache.
+- [advice-for-one-node-only](bugs/advice-for-one-node-only.md): a job's peak and its advised `--mem` left out all nodes but its first.
 - [move-switched-an-images-folder](bugs/move-switched-an-images-folder.md): after a move, a job saw a new `/app` of its image, and could write to the old one
 - [move-switched-a-mounted-folder](bugs/move-switched-a-mounted-folder.md): after a move, a job saw the folder that had replaced one of `[mounts]`
 - [large-epoll-set-froze-a-job](bugs/large-epoll-set-froze-a-job.md): a checkpoint took minutes to describe 16,000 epoll entries

@@ -16,14 +16,7 @@
 
 **An independent test of the fix, by a model,** found that such a step failed if its job was suspended meanwhile, or the managers were away for 30 s. It now tries again, but still waits for the managers, which it did not before. That is the price of a number that erases nothing.
 
-## What remains
+## Without the managers
 
-Such a step waits for the managers, because only they can tell a command where a job's first node is, and admit it there. None of these ways round them was built:
-
-| Option | Obstacle |
-|---|---|
-| Give each node a block of numbers in advance | The numbers of plain steps would leap, and scripts name files and steps by them. Any block can run out |
-| Count on the second node, in a range of its own | Steps nest to any depth, and their numbers have 32 bits |
-| Ask the first node's `srun` | It has only the task's standard streams, so this takes a new channel through both monitors |
-
-`a_task_on_a_second_node_starts_a_step_while_the_managers_are_down` is expected to fail.
+Such a step waited for the managers, because only they could tell a command where a job's first node is, and admit it there. Blocks of numbers for each node would make the numbers of plain steps leap, and ranges for each depth of nesting do not fit in 32 bits.
+A job with [sandboxes](../one-sandbox-on-each-node.md) now has its count in the monitor of its first node, which any of its steps can ask (`a_task_on_a_second_node_starts_a_step_while_the_managers_are_down`). The way above remains for steps outside a job's nodes.

@@ -10,6 +10,6 @@ A job's record could not tell `truncate` from no wish at all. Only `srun` outsid
 
 **Fix.** Twelve more variables count as their options. `truncate` holds for every attempt. Tasks on another node refuse such a file.
 
-**Tests.** `the_callers_variables_can_ask_to_append_and_to_wait`, `a_requeued_job_empties_its_output_file_unless_it_asks_to_append`, `a_task_on_another_node_does_not_write_its_output_to_a_tmp_that_ends_with_it`.
+**Tests.** `the_callers_variables_can_ask_to_append_and_to_wait`, `a_requeued_job_empties_its_output_file_unless_it_asks_to_append`, `a_task_outside_its_jobs_nodes_does_not_write_its_output_to_a_tmp_that_ends_with_it`.
 
 **Cost.** The open mode has a third value in messages. What is on the managers' disks reads as before.

@@ -13,7 +13,7 @@ use sk_protocol::compute::{
     ALIVE_INTERVAL, ATTACH_BACKOFF_MAX, ATTACH_SERVICE, Attach, FromJob, REATTACH_SERVICE, Reattach,
     VISIT_SERVICE,
 };
-use sk_protocol::ids::AttemptId;
+use sk_protocol::ids::{AttemptId, Incarnation};
 use sk_protocol::job::{Exit, JobInfo, JobState, Outcome, Program};
 use sk_protocol::manager::MOVE_AFTER;
 use sk_transport::{AsyncLink, CallError, Packet, Service};
@@ -142,7 +142,7 @@ pub async fn follow(
         tokio::select! {
             outcome = &mut talk => return outcome,
             never = watch_node => return never,
-            () = use_links(&to_job, job.attempt, link, async || dial(queue, &job, REATTACH_SERVICE).await) => to_job.end(),
+            () = use_links(&to_job, (job.attempt, None), link, async || dial(queue, &job, REATTACH_SERVICE).await) => to_job.end(),
         }
         talk.await
     };
@@ -174,6 +174,57 @@ pub async fn visit(queue: &Queue, job: &JobInfo, program: Program, has_terminal:
     match outcome.unwrap_or_else(|| broken_link(job)) {
         Outcome { reason: Some(reason), .. } => Err(anyhow::anyhow!(reason)),
         Outcome { exit, .. } => Ok(exit),
+    }
+}
+
+/// Starts a step's part on a link to [`STEP_SERVICE`](sk_protocol::steps::STEP_SERVICE), and follows it to its end. Gives
+/// `None` if the link has failed. While the node is silent, `verdict` is asked whether it is known to have died.
+pub async fn follow_step(
+    queue: &Queue,
+    link: AsyncLink,
+    (attempt, step): (AttemptId, u64),
+    program: Program,
+    signals: &mut Signals,
+    dial: impl AsyncFn(Service) -> io::Result<AsyncLink>,
+    verdict: impl AsyncFn() -> Option<Outcome>,
+) -> io::Result<Option<Outcome>> {
+    let (to_job, silence_ticks) = (ToItsJob::default(), || queue.config.grace_seconds.max(DRAIN_TICKS));
+    let has_begun = Cell::new(false);
+    let over_the_link = async {
+        // The node has shown that it has the attempt, so the incarnation does not matter.
+        let begun = begin(link, (attempt, Incarnation(0)), program, false);
+        let link = tokio::select! {
+            link = begun => link,
+            signal = signals.next_fatal() => sk_sys::launch::die_of(signal),
+        };
+        let Ok(link) = link else { return Ok(None) };
+        has_begun.set(true);
+        signals.become_relay()?;
+        let mut talk = std::pin::pin!(converse(&to_job, signals, false, silence_ticks));
+        tokio::select! {
+            outcome = &mut talk => return Ok(outcome),
+            () = use_links(&to_job, (attempt, Some(step)), link, async || dial(REATTACH_SERVICE).await) => to_job.end(),
+        }
+        Ok(talk.await)
+    };
+    let node_has_died = async {
+        let mut ticks_to_begin = 0;
+        while ticks_to_begin < silence_ticks() {
+            if has_begun.get() {
+                to_job.falls_silent(ALIVE_INTERVAL).await;
+            } else {
+                tokio::time::sleep(ALIVE_INTERVAL).await;
+                ticks_to_begin += 1;
+            }
+            if let Some(outcome) = verdict().await {
+                return Some(outcome);
+            }
+        }
+        None
+    };
+    tokio::select! {
+        told = over_the_link => told,
+        outcome = node_has_died => Ok(outcome),
     }
 }
 
@@ -226,17 +277,26 @@ pub fn outcome_of(job: JobInfo) -> Outcome {
     }
 }
 
-/// Returns once the job has begun.
 async fn introduce(
-    mut link: AsyncLink,
+    link: AsyncLink,
     job: &JobInfo,
+    program: Program,
+    has_terminal: bool,
+) -> io::Result<AsyncLink> {
+    let incarnation = job.compute.as_ref().ok_or(io::ErrorKind::NotFound)?.0.incarnation;
+    begin(link, (job.attempt, incarnation), program, has_terminal).await
+}
+
+/// Returns once the program has begun.
+async fn begin(
+    mut link: AsyncLink,
+    (attempt, incarnation): (AttemptId, Incarnation),
     program: Program,
     has_terminal: bool,
 ) -> io::Result<AsyncLink> {
     let (merge_output, terminal) =
         (has_terminal || stdio::outputs_are_one(), has_terminal.then(terminal::size));
-    let incarnation = job.compute.as_ref().ok_or(io::ErrorKind::NotFound)?.0.incarnation;
-    link.send(&Attach { attempt: job.attempt, incarnation, program, merge_output, terminal }).await?;
+    link.send(&Attach { attempt, incarnation, program, merge_output, terminal }).await?;
     link.receive::<Packet<FromJob>>().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
     Ok(link)
 }
@@ -252,7 +312,7 @@ async fn dial(queue: &Queue, job: &JobInfo, service: Service) -> io::Result<Asyn
 /// one that the node has taken up has ended.
 async fn use_links(
     to_job: &ToItsJob,
-    attempt: AttemptId,
+    (attempt, step): (AttemptId, Option<u64>),
     first: AsyncLink,
     dial: impl AsyncFn() -> io::Result<AsyncLink>,
 ) {
@@ -282,7 +342,7 @@ async fn use_links(
         if to_job.has_resumed() {
             earlier.clear();
         }
-        _ = next.send(&Reattach { attempt, number }).await;
+        _ = next.send(&Reattach { attempt, number, step }).await;
         earlier.push(std::mem::replace(&mut link, next.split()));
     }
 }
@@ -324,7 +384,7 @@ mod tests {
         };
         let attempt = AttemptId { job: JobId(1), attempt: 0 };
         tokio::select! {
-            () = use_links(&to_job, attempt, first, dial) => panic!("it gave the job up"),
+            () = use_links(&to_job, (attempt, None), first, dial) => panic!("it gave the job up"),
             _ = node => {}
         }
     }

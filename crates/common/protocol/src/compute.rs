@@ -55,6 +55,9 @@ pub struct Reattach {
     pub attempt: AttemptId,
     /// Counts from 1, so that a link that was held up on its way cannot displace a later one.
     pub number: u64,
+    /// For the link of a step that has [entered](crate::steps::STEP_SERVICE) the attempt.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub step: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +93,7 @@ pub enum ToJob {
     Relayed(Relayed),
 }
 
-/// A step's `run` command takes this name once it can relay. Pid 1 then sends it each [`Relayed`] as the value of a `SIGRTMAX`.
+/// The process that stands for a step's tasks on another node takes this name once it can relay. Pid 1 then sends it each [`Relayed`] as the value of a `SIGRTMAX`.
 pub const STEP_RELAY_NAME: &std::ffi::CStr = c"srun-relay";
 
 /// What a job's pid 1 has done to its own node's processes, and the pid 1 of each of its steps on other nodes must do too.
@@ -221,6 +224,9 @@ pub struct LiveStep {
     /// That of its program.
     pub name: String,
     pub seconds_run: u64,
+    /// The step was started on another of its job's nodes, whose `srun` passes on its signals.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_relayed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ mod reason;
 pub mod rpc;
 pub mod sharing;
 pub mod size;
+pub mod steps;
 pub mod storage;
 pub mod study;
 mod timestamp;

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -39,7 +40,11 @@ type Conversation = Resumable<FromJob, ToJob>;
 
 /// The jobs whose `run` commands are attached. Their output may still be on its way after they have ended.
 #[derive(Default)]
-pub struct Attachments(Mutex<BTreeMap<AttemptId, Attachment>>);
+pub struct Attachments {
+    /// By the job, and the number of the link of a step that has entered it.
+    all: Mutex<BTreeMap<(AttemptId, Option<u64>), Attachment>>,
+    steps: AtomicU64,
+}
 
 struct Attachment {
     uid: u32,
@@ -67,7 +72,28 @@ pub fn offer(context: &NodeContext, jobs: Arc<Jobs>, attachments: Arc<Attachment
 
 impl Attachments {
     pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
+        self.all.lock().is_empty()
+    }
+
+    pub fn next_step(&self) -> u64 {
+        self.steps.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Gives a queue with this link, to which those that replace it are added. The future ends once the queue is dropped.
+    pub fn register(
+        &self,
+        attempt: AttemptId,
+        step: Option<u64>,
+        uid: u32,
+        link: AsyncLink,
+    ) -> (mpsc::Receiver<AsyncLink>, impl Future<Output = ()>) {
+        let (links, queue) = mpsc::channel(1);
+        links.try_send(link).expect("it is empty");
+        self.all.lock().insert((attempt, step), Attachment { uid, number: 0, links: links.clone() });
+        (queue, async move {
+            links.closed().await;
+            self.all.lock().remove(&(attempt, step));
+        })
     }
 
     /// Hands a new link to the job that it names, if that is the caller's own.
@@ -107,30 +133,29 @@ impl Attachments {
         }
         let for_job = job.attach.lock().take()?;
         drop(job);
-        let (links, queue) = mpsc::channel(1);
-        links.try_send(link).expect("it is empty");
-        self.0.lock().insert(attempt, Attachment { uid, number: 0, links: links.clone() });
+        let (queue, attachment) = self.register(attempt, None, uid, link);
         _ = for_job.send((attach, Links { queue, credential }));
         drop(charge);
-        links.closed().await;
-        self.0.lock().remove(&attempt).map(drop)
+        attachment.await;
+        Some(())
     }
 
     async fn await_readers(&self, jobs: &Jobs, uid: u32) {
-        let is_unread =
-            |&(&attempt, it): &(&AttemptId, &Attachment)| it.uid == uid && jobs.get(attempt).is_none();
-        while self.0.lock().iter().filter(is_unread).count() >= UNREAD_JOBS_MAX {
+        let is_unread = |&(&(attempt, _), it): &(&(AttemptId, _), &Attachment)| {
+            it.uid == uid && jobs.get(attempt).is_none()
+        };
+        while self.all.lock().iter().filter(is_unread).count() >= UNREAD_JOBS_MAX {
             tokio::time::sleep(CATCH_UP_POLL_PERIOD).await;
         }
     }
 
     async fn reattach(self: Arc<Self>, peer: Peer, link: Link) -> Option<()> {
         let mut link = prepare(link)?;
-        let Reattach { attempt, number } =
+        let Reattach { attempt, number, step } =
             tokio::time::timeout(ATTACH_TIMEOUT, link.receive()).await.ok()?.ok()??;
-        let links = self.0.lock().get(&attempt).filter(|it| may_see(&peer, it.uid))?.links.clone();
+        let links = self.all.lock().get(&(attempt, step)).filter(|it| may_see(&peer, it.uid))?.links.clone();
         let room = links.reserve().await.ok()?;
-        self.0.lock().get_mut(&attempt).filter(|it| it.number < number)?.number = number;
+        self.all.lock().get_mut(&(attempt, step)).filter(|it| it.number < number)?.number = number;
         room.send(link);
         Some(())
     }
@@ -177,6 +202,7 @@ impl Pipes {
 pub trait Attached {
     fn stop(&self, state: JobState, reason: String);
     fn tell(&self, message: ToInit);
+    fn relay(&self, relayed: Relayed);
 }
 
 impl Attached for Job {
@@ -186,6 +212,15 @@ impl Attached for Job {
 
     fn tell(&self, message: ToInit) {
         self.tell_init(message);
+    }
+
+    fn relay(&self, relayed: Relayed) {
+        self.tell_init(match relayed {
+            Relayed::Termination => ToInit::Terminate("the step's job is ending".into()),
+            Relayed::ToTasks { signal } => ToInit::SignalTo(Recipients::Steps, signal.into()),
+            Relayed::ToAll { signal } => ToInit::SignalTo(Recipients::All, signal.into()),
+            Relayed::ToStep { step, signal } => ToInit::SignalStep { step, signal: signal.into() },
+        });
     }
 }
 
@@ -283,12 +318,7 @@ async fn listen_to_run(
             }
             ToJob::Stream(stream, flow) => streams.handle(stream, flow)?,
             ToJob::Signal(signal) => job.tell(ToInit::Signal(signal)),
-            ToJob::Relayed(relayed) => job.tell(match relayed {
-                Relayed::Termination => ToInit::Terminate("the step's job is ending".into()),
-                Relayed::ToTasks { signal } => ToInit::SignalTo(Recipients::Steps, signal.into()),
-                Relayed::ToAll { signal } => ToInit::SignalTo(Recipients::All, signal.into()),
-                Relayed::ToStep { step, signal } => ToInit::SignalStep { step, signal: signal.into() },
-            }),
+            ToJob::Relayed(relayed) => job.relay(relayed),
             ToJob::Resize(size) => job.tell(ToInit::Resize(size)),
         }
     }

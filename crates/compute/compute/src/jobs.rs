@@ -11,10 +11,11 @@ use sk_protocol::codec;
 use sk_protocol::compute::Attach;
 use sk_protocol::ids::{AttemptId, Epoch};
 use sk_protocol::job::{
-    JobReport, JobSpec, JobState, OVER_ITS_TIME, Progress, Recipients, Usage, VirtualNode,
+    JobReport, JobSpec, JobState, OVER_ITS_TIME, Program, Progress, Recipients, Usage, VirtualNode,
 };
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::memory::JobKey;
+use sk_protocol::storage::FileError;
 use sk_transport::{AsyncLink, LinkCredential, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -22,6 +23,7 @@ use crate::control::{Launch, OutputMark, ToInit};
 use crate::run_clock::RunClock;
 use crate::sandbox::pid_namespace_of;
 use crate::shim::{Shim, Status};
+use crate::step_registry::Registry;
 use crate::stop::Stop;
 
 /// The way to a job's `run` command.
@@ -41,6 +43,12 @@ pub struct Job {
     pub arrival: Arrival,
     /// Taken by the first `run` command that attaches.
     pub attach: Mutex<Option<oneshot::Sender<(Attach, Links)>>>,
+    /// Taken by the first step that enters a sandbox. Until then the sandbox has no process, and costs its node nothing.
+    pub launch_sandbox: Mutex<Option<oneshot::Sender<Program>>>,
+    /// Only a job that has sandboxes has one.
+    pub registry: OnceLock<Registry>,
+    /// Held while a step's part is forked and admitted, since the job has only a few pids to spare for that.
+    pub entrance: tokio::sync::Mutex<()>,
     /// It has one while it starts, too.
     pub shim: OnceLock<Shim>,
     pub running: OnceLock<Running>,
@@ -177,6 +185,9 @@ impl Job {
             to_init,
             drainers: Mutex::default(),
             attach: Mutex::default(),
+            launch_sandbox: Mutex::default(),
+            registry: OnceLock::new(),
+            entrance: Default::default(),
             shim: OnceLock::new(),
             running: OnceLock::new(),
             clock: RunClock::default(),
@@ -189,6 +200,11 @@ impl Job {
             spec,
             arrival,
         }
+    }
+
+    /// The attempt whose steps run here: this one, or the one whose sandbox it is.
+    pub fn head(&self) -> AttemptId {
+        self.spec.sandbox_of.unwrap_or(self.node.attempt)
     }
 
     /// For a job that has yet to be rebuilt.
@@ -349,6 +365,11 @@ impl Job {
         fate.stop.clone().or_else(|| fate.termination.clone())
     }
 
+    /// Unlike [`Self::stop_reason`], it gives nothing while the job has time to end by itself.
+    pub fn kill_reason(&self) -> Option<Stop> {
+        self.fate.borrow().stop.clone()
+    }
+
     pub async fn stopped(&self) -> Stop {
         let mut fate = self.fate.subscribe();
         let stop = fate.wait_for(|fate| fate.stop.is_some()).await.ok().and_then(|fate| fate.stop.clone());
@@ -411,6 +432,10 @@ impl Jobs {
             .max_by_key(|job| job.running.get().map(|running| running.since))
             .cloned()
     }
+}
+
+pub fn lost_files(error: FileError) -> String {
+    format!("its last changes to files could not be saved: {error}")
 }
 
 pub fn may_see(peer: &Peer, owner: u32) -> bool {

@@ -24,6 +24,8 @@ mod shim;
 mod silent_shim;
 mod start;
 mod status;
+mod step_registry;
+mod steps;
 mod suspension;
 mod visits;
 mod watch;

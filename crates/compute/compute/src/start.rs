@@ -153,6 +153,7 @@ impl Monitor {
             self.membership.clone(),
             self.jobs.clone(),
         );
+        crate::steps::offer(self);
         attach::offer(&self.context, self.jobs.clone(), self.attachments.clone());
     }
 

@@ -1,4 +1,4 @@
-//! The monitor's side of `srun --jobid`: it starts a *visitor* in a running job, and connects it to that command.
+//! Starts a *visitor* in a running job, and connects it to its `srun`: one with `--jobid`, or a step's on another node.
 
 use std::collections::HashMap;
 use std::os::fd::{AsFd, OwnedFd};
@@ -6,11 +6,11 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use sk_membership::{ManagerError, Membership};
-use sk_protocol::compute::{Attach, VISIT_SERVICE};
+use sk_protocol::compute::{Attach, Relayed, VISIT_SERVICE};
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{Exit, JobState, Outcome};
+use sk_protocol::job::{Exit, JobState, Outcome, User};
 use sk_transport::{Endpoint, Link, LinkCredential, Listener, Peer};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -18,44 +18,76 @@ use tokio::sync::{MutexGuard, Notify, Semaphore, mpsc, oneshot};
 
 use crate::attach::{self, ATTACH_TIMEOUT, Attached, Pipes};
 use crate::control::{self, ToInit, Visit};
-use crate::jobs::{Job, Jobs, Links, Presence, may_see};
+use crate::jobs::{Job, Jobs, Links, Presence, Running, may_see};
 
 /// Each has a process and three threads outside its job's bounds, until its output has been read.
 const VISITS_A_USER_MAX: usize = 64;
 const WAITING_MESSAGES_MAX: usize = 64;
+/// A job that is paused for longer than a checkpoint takes is suspended or frozen.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(10);
+/// A step waits out whatever holds up its job, since it would not have failed on the job's first node.
+const STEPS_PATIENCE: Duration = Duration::from_secs(365 * 86_400);
 const PAUSE_POLL_PERIOD: Duration = Duration::from_millis(50);
 
-/// What a visitor's `srun` asks for.
-struct Requests {
-    messages: mpsc::Sender<ToInit>,
-    is_given_up: Notify,
+/// What a visitor's `srun` has asked for.
+enum Request {
+    ToInit(ToInit),
+    Relay(Relayed),
 }
 
-impl Attached for Requests {
+/// The ends of [`Requests`] that the link's messages go into.
+struct Caller {
+    messages: mpsc::Sender<Request>,
+    is_gone: Arc<Notify>,
+}
+
+pub struct Requests {
+    messages: mpsc::Receiver<Request>,
+    is_given_up: Arc<Notify>,
+}
+
+impl Attached for Caller {
     fn stop(&self, _: JobState, _: String) {
-        self.is_given_up.notify_one();
+        self.is_gone.notify_one();
     }
 
     fn tell(&self, message: ToInit) {
-        _ = self.messages.try_send(message);
+        _ = self.messages.try_send(Request::ToInit(message));
+    }
+
+    fn relay(&self, relayed: Relayed) {
+        _ = self.messages.try_send(Request::Relay(relayed));
     }
 }
 
 pub fn offer(listener: &Listener, endpoint: Endpoint, membership: Membership, jobs: Arc<Jobs>) {
-    let (mut links, mut turns) = (listener.accept(VISIT_SERVICE), HashMap::new());
+    serve_in_turns(listener.accept(VISIT_SERVICE), VISITS_A_USER_MAX, move |peer, link| {
+        let credential = endpoint.credential_of(&peer, &link);
+        let visit = serve(jobs.clone(), membership.clone(), peer, link, credential.clone());
+        async move {
+            tokio::select! {
+                served = visit => served,
+                () = credential.await_revocation() => None,
+            }
+        }
+    });
+}
+
+/// Drops the links of a user who has so many already.
+pub fn serve_in_turns<Served: Future<Output = Option<()>> + Send + 'static>(
+    mut links: mpsc::Receiver<(Peer, Link)>,
+    links_a_user_max: usize,
+    serve: impl Fn(Peer, Link) -> Served + Send + 'static,
+) {
+    let mut turns = HashMap::new();
     tokio::spawn(async move {
         while let Some((peer, link)) = links.recv().await {
             let own =
-                turns.entry(peer.to_string()).or_insert_with(|| Arc::new(Semaphore::new(VISITS_A_USER_MAX)));
+                turns.entry(peer.to_string()).or_insert_with(|| Arc::new(Semaphore::new(links_a_user_max)));
             if let Ok(turn) = own.clone().try_acquire_owned() {
-                let credential = endpoint.credential_of(&peer, &link);
-                let visit = serve(jobs.clone(), membership.clone(), peer, link, credential.clone());
+                let served = serve(peer, link);
                 tokio::spawn(async move {
-                    tokio::select! {
-                        _ = visit => {}
-                        () = credential.await_revocation() => {}
-                    }
+                    served.await;
                     drop(turn);
                 });
             }
@@ -65,7 +97,12 @@ pub fn offer(listener: &Listener, endpoint: Endpoint, membership: Membership, jo
 
 /// A visitor's requests count as its host's. So a job of a revoked credential may not visit one of a later credential.
 /// Gives `None` for a refusal.
-async fn check_visit_from_job(membership: &Membership, uid: u32, visitor: JobId, host: JobId) -> Option<()> {
+pub async fn check_visit_from_job(
+    membership: &Membership,
+    uid: u32,
+    visitor: JobId,
+    host: JobId,
+) -> Option<()> {
     let view = membership.view();
     if visitor == host || !view.revoked.contains_key(&uid) {
         return Some(());
@@ -100,57 +137,71 @@ async fn serve(
     if let Some(caller) = caller {
         check_visit_from_job(&membership, job.node.user.uid, caller.job, request.attempt.job).await?;
     }
-    let (pipes, streams) = Pipes::new(&job.node.user, request.merge_output).ok()?;
-    let ((only_link, queue), (messages, received)) = (mpsc::channel(1), mpsc::channel(WAITING_MESSAGES_MAX));
+    let ((only_link, queue), Attach { program, terminal, merge_output, .. }) = (mpsc::channel(1), request);
     only_link.try_send(link).ok()?;
-    let (requests, (tell_srun, outcome)) =
-        (Arc::new(Requests { messages, is_given_up: Notify::new() }), oneshot::channel());
-    let follow = async {
-        let exit = tokio::select! {
-            exit = run(job, request, streams, received) => exit,
-            () = requests.is_given_up.notified() => Ok(Exit::KILLED),
-        };
-        let reason = exit.as_ref().err().map(|error| format!("{error:#}"));
-        _ = tell_srun.send(Outcome {
-            state: JobState::Completed,
-            exit: exit.unwrap_or(Exit::Code(125)),
-            reason,
-            report: None,
-        });
+    let visit = async |streams, requests| {
+        let Some(running) = job.running.get() else { return outcome_of(Err(anyhow!("it has yet to start"))) };
+        let (pid_namespace, launch) = (running.pid_namespace, running.launch.clone());
+        let visit = Visit { pid_namespace, job: launch, program, terminal, step_user: None };
+        outcome_of(run(&job, running, visit, streams, requests).await)
     };
-    tokio::join!(attach::serve(requests.clone(), Links { queue, credential }, pipes, outcome), follow);
+    attend(Links { queue, credential }, &job.node.user, merge_output, visit).await
+}
+
+/// Connects the links to a visit, which is given the visitor's standard streams.
+pub async fn attend<Visited: Future<Output = Outcome>>(
+    links: Links,
+    user: &User,
+    merge_output: bool,
+    visit: impl FnOnce([OwnedFd; 3], Requests) -> Visited,
+) -> Option<()> {
+    let (pipes, streams) = Pipes::new(user, merge_output).ok()?;
+    let ((messages, received), is_gone) = (mpsc::channel(WAITING_MESSAGES_MAX), Arc::new(Notify::new()));
+    let requests = Requests { messages: received, is_given_up: is_gone.clone() };
+    let (tell_srun, outcome) = oneshot::channel();
+    let visit = visit(streams, requests);
+    tokio::join!(attach::serve(Arc::new(Caller { messages, is_gone }), links, pipes, outcome), async {
+        _ = tell_srun.send(visit.await);
+    });
     Some(())
 }
 
+pub fn outcome_of(exit: anyhow::Result<Exit>) -> Outcome {
+    let reason = exit.as_ref().err().map(|error| format!("{error:#}"));
+    Outcome { state: JobState::Completed, exit: exit.unwrap_or(Exit::Code(125)), reason, report: None }
+}
+
+/// Returns only once the visitor has ended, so that it never sees the end of an input that was cut short.
 /// Dropping this closes the socket to the visitor's parent, which then kills it.
-async fn run(
-    job: Arc<Job>,
-    Attach { program, terminal, .. }: Attach,
+pub async fn run(
+    job: &Job,
+    running: &Running,
+    visit: Visit,
     streams: [OwnedFd; 3],
-    mut messages: mpsc::Receiver<ToInit>,
+    Requests { mut messages, is_given_up }: Requests,
 ) -> anyhow::Result<Exit> {
-    let running = job.running.get().context("it has yet to start")?;
-    let (mut from_parent, mut to_parent) = start_parent(streams)?.into_split();
-    let visit =
-        Visit { pid_namespace: running.pid_namespace, job: running.launch.clone(), program, terminal };
-    to_parent.write_all(&control::encode(&visit)).await?;
-    let started: Result<i32, String> = control::receive_async(&mut from_parent).await?;
-    let pid = started.map_err(anyhow::Error::msg)?;
-    {
-        // From its admission until its end, the supervisor refuses to describe the job.
-        let presence = await_unpaused(&job).await?;
-        ensure!(presence.is_here, "it is moving to another node; try again");
-        running.shim.admit_visitor(pid).await?;
-    }
+    let (parent, pid) = tokio::select! {
+        admitted = start(job, running, visit, streams) => admitted?,
+        () = is_given_up.notified() => return Ok(Exit::KILLED),
+    };
+    let (mut from_parent, mut to_parent) = parent.into_split();
     to_parent.write_all(&control::encode(&ToInit::Go)).await?;
     let pass_on = async {
-        while let Some(message) = messages.recv().await {
+        loop {
+            let message = tokio::select! {
+                Some(message) = messages.recv() => message,
+                () = is_given_up.notified() => break,
+            };
             match message {
                 // Pid 1 knows how to make a signal act on all of a traced process's threads at once.
-                ToInit::Signal(signal) => job.tell_init(ToInit::SignalVisitor { pid, signal }),
-                other => _ = to_parent.write_all(&control::encode(&other)).await,
+                Request::ToInit(ToInit::Signal(signal)) => {
+                    job.tell_init(ToInit::SignalVisitor { pid, signal })
+                }
+                Request::Relay(relayed) => job.tell_init(ToInit::RelayToVisitor { pid, relayed }),
+                Request::ToInit(other) => _ = to_parent.write_all(&control::encode(&other)).await,
             }
         }
+        _ = to_parent.shutdown().await;
         std::future::pending().await
     };
     tokio::select! {
@@ -159,8 +210,29 @@ async fn run(
     }
 }
 
+/// Gives the socket to the parent of a visitor that waits to be let go, and the visitor's pid in the job.
+async fn start(
+    job: &Job,
+    running: &Running,
+    visit: Visit,
+    streams: [OwnedFd; 3],
+) -> anyhow::Result<(UnixStream, i32)> {
+    let is_step = visit.step_user.is_some();
+    let patience = if is_step { STEPS_PATIENCE } else { PAUSE_PATIENCE };
+    let _turn = if is_step { Some(job.entrance.lock().await) } else { None };
+    let mut parent = start_parent(streams)?;
+    parent.write_all(&control::encode(&visit)).await?;
+    let started: Result<i32, String> = control::receive_async(&mut parent).await?;
+    let pid = started.map_err(anyhow::Error::msg)?;
+    // From its admission until its end, the supervisor refuses to describe the job.
+    let presence = await_unpaused(job, patience).await?;
+    ensure!(presence.is_here, "it is moving to another node; try again");
+    running.shim.admit_visitor(pid, patience).await?;
+    Ok((parent, pid))
+}
+
 /// Voids the job's checkpoint. The lock is not kept while the job is paused, since it takes that lock to let the job go on.
-async fn await_unpaused(job: &Job) -> anyhow::Result<MutexGuard<'_, Presence>> {
+async fn await_unpaused(job: &Job, patience: Duration) -> anyhow::Result<MutexGuard<'_, Presence>> {
     let began = Instant::now();
     loop {
         let presence = job.void_checkpoint("`srun --jobid` has run a program in it").await;
@@ -168,7 +240,7 @@ async fn await_unpaused(job: &Job) -> anyhow::Result<MutexGuard<'_, Presence>> {
             return Ok(presence);
         }
         drop(presence);
-        ensure!(began.elapsed() < PAUSE_PATIENCE, "it is paused");
+        ensure!(began.elapsed() < patience && job.kill_reason().is_none(), "it is paused");
         tokio::time::sleep(PAUSE_POLL_PERIOD).await;
     }
 }

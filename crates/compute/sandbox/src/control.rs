@@ -27,7 +27,7 @@ use rustix::net::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sk_protocol::codec;
-use sk_protocol::compute::WindowSize;
+use sk_protocol::compute::{Relayed, WindowSize};
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Exit, Program, Recipients, Timestamp, User};
 use sk_protocol::size::ByteSize;
@@ -81,6 +81,8 @@ pub struct Visit {
     pub job: Arc<Launch>,
     pub program: Program,
     pub terminal: Option<WindowSize>,
+    /// It is a part of one of the job's own steps, and runs as this user. It gets a `sk-step` for its parent.
+    pub step_user: Option<User>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -162,6 +164,11 @@ pub enum ToInit {
     SignalVisitor {
         pid: i32,
         signal: i32,
+    },
+    /// For the step of which this visitor is a part, and for no other process.
+    RelayToVisitor {
+        pid: i32,
+        relayed: Relayed,
     },
     Resize(WindowSize),
     /// The job is frozen. Save all that it has printed, and answer `Drained`.

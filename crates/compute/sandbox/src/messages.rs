@@ -4,6 +4,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_manifest::Refusal;
@@ -63,7 +64,10 @@ pub enum Question {
         is_for_saving: bool,
     },
     /// This process, by its pid in the job, waits to be traced as a visitor.
-    Visit(i32),
+    Visit {
+        pid: i32,
+        patience: Duration,
+    },
     Steps,
     Freezer(FreezerOrder),
     /// The job's processes are gone. The shim gives its last status, and exits.

@@ -10,8 +10,6 @@ use tokio::sync::mpsc;
 
 use super::messages::{Answer, FromShim};
 
-/// A job that is paused for longer than a checkpoint takes is suspended or frozen.
-const VISIT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub fn answer_later(
@@ -25,11 +23,16 @@ pub fn answer_later(
 }
 
 /// `pid` is as the job's `init` sees it.
-pub fn admit_visitor(supervisor: Option<&Supervisor>, init: i32, pid: i32) -> anyhow::Result<Answer> {
+pub fn admit_visitor(
+    supervisor: Option<&Supervisor>,
+    init: i32,
+    pid: i32,
+    patience: Duration,
+) -> anyhow::Result<Answer> {
     let (supervisor, began) = (supervisor.context("it has yet to start")?, Instant::now());
     loop {
-        match supervisor.admit_visitor(Tracee(Tracee(init).resolve(pid)?), VISIT_TIMEOUT) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock && began.elapsed() < VISIT_TIMEOUT => {
+        match supervisor.admit_visitor(Tracee(Tracee(init).resolve(pid)?), patience) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock && began.elapsed() < patience => {
                 std::thread::sleep(RETRY_PAUSE);
             }
             admitted => return Ok(admitted.map(|()| Answer::Visited)?),

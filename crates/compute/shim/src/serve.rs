@@ -151,9 +151,11 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
             Question::Admit(_) => bail!("a shim serves one job"),
             Question::Trace => tenant.trace(prepared, outbox.clone()),
             Question::Status => Ok(Answer::Status(tenant.status().into())),
-            Question::Visit(pid) => {
+            Question::Visit { pid, patience } => {
                 let (supervisor, init) = (tenant.supervisor.clone(), tenant.init);
-                answer_later(number, outbox.clone(), move || admit_visitor(supervisor.as_deref(), init, pid));
+                answer_later(number, outbox.clone(), move || {
+                    admit_visitor(supervisor.as_deref(), init, pid, patience)
+                });
                 continue;
             }
             Question::Steps => {

@@ -297,6 +297,8 @@ impl RackState {
         };
         let jobs = self.queue.jobs.range((start, Bound::Unbounded)).take_while(|(id, _)| wanted.contains(id));
         let shown = jobs.filter(|(_, job)| !(filter.active_only && job.state.has_ended()));
+        let is_listed = |id| filter.with_sandboxes || filter.job.is_some() || !self.queue.is_sandbox(id);
+        let shown = shown.filter(|&(&id, _)| is_listed(id));
         let own = shown.filter(|(_, job)| uid == ROOT || self.queue.spec_of(job).user.uid == uid);
         let outlook = OnceCell::new();
         Ok(page_of(own.filter_map(|(&id, _)| self.describe(id, uid, &outlook).ok())))

@@ -27,6 +27,7 @@ fn saved_examples_of_calls_are_still_read() {
     check_service::<MemoryRpc>();
     check_service::<MetricsRpc>();
     check_service::<NamesRpc>();
+    check_service::<sk_protocol::steps::StepsRpc>();
     check_service::<sk_transport::RevocationsRpc>();
 }
 
@@ -37,6 +38,7 @@ fn saved_examples_of_messages_on_links_are_still_read() {
     check_sent::<(Heartbeat, Echo)>("heartbeats");
     check_sent::<ProbeReport>("probes");
     check_sent::<(Attach, Reattach, Packet<ToJob>, Packet<FromJob>)>("attach");
+    check_sent::<(sk_protocol::ids::AttemptId, u64)>("step");
     check_sent::<(Incarnation, ReadGrant)>("memory-sessions");
 }
 

@@ -257,6 +257,31 @@ fn requeuehold_leaves_a_hold_of_roots() {
 }
 
 #[test]
+fn a_steps_files_in_tmp_on_another_node_are_there_for_the_next() {
+    assert_holds("tmp_on_another_node_is_lost_between_steps");
+}
+
+#[test]
+fn steps_on_another_node_share_their_jobs_mem() {
+    assert_holds("steps_on_another_node_together_exceed_the_jobs_mem");
+}
+
+#[test]
+fn tasks_on_another_node_keep_to_their_jobs_cache() {
+    assert_holds("tasks_on_another_node_ignore_the_jobs_cache");
+}
+
+#[test]
+fn overlapping_steps_start_though_all_memory_is_reserved() {
+    assert_holds("overlapping_steps_hang_when_memory_is_reserved");
+}
+
+#[test]
+fn a_step_on_its_jobs_own_nodes_needs_no_manager() {
+    assert_holds("step_on_its_jobs_own_nodes_waits_for_the_managers");
+}
+
+#[test]
 fn a_nested_step_outlasts_its_jobs_suspension() {
     assert_holds("suspension_fails_a_nested_step_on_another_node");
 }
@@ -478,13 +503,6 @@ fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
 
 mod known_issues {
     #[test]
-    fn a_steps_files_in_tmp_on_another_node_are_there_for_the_next() {
-        sk_testkit::must_fail_with("the second step printed", || {
-            super::assert_holds("tmp_on_another_node_is_lost_between_steps")
-        });
-    }
-
-    #[test]
     fn a_paged_script_can_fork_within_its_limit_on_processes() {
         sk_testkit::must_fail_with("could not be paged", || {
             super::assert_holds_with(
@@ -501,34 +519,6 @@ mod known_issues {
                 "checkpoint_makes_an_unlimited_stack_fill_a_later_ulimit",
                 &[("ORDER", "inspect --flush")],
             )
-        });
-    }
-
-    #[test]
-    fn steps_on_another_node_share_their_jobs_mem() {
-        sk_testkit::must_fail_with("the job is COMPLETED", || {
-            super::assert_holds("steps_on_another_node_together_exceed_the_jobs_mem")
-        });
-    }
-
-    #[test]
-    fn tasks_on_another_node_keep_to_their_jobs_cache() {
-        sk_testkit::must_fail_with("the nodes held at most", || {
-            super::assert_holds("tasks_on_another_node_ignore_the_jobs_cache")
-        });
-    }
-
-    #[test]
-    fn overlapping_steps_start_though_all_memory_is_reserved() {
-        sk_testkit::must_fail_with("waits for other jobs", || {
-            super::assert_holds("overlapping_steps_hang_when_memory_is_reserved")
-        });
-    }
-
-    #[test]
-    fn a_step_on_its_jobs_own_nodes_needs_no_manager() {
-        sk_testkit::must_fail_with("the job is TIMEOUT", || {
-            super::assert_holds("step_on_its_jobs_own_nodes_waits_for_the_managers")
         });
     }
 }

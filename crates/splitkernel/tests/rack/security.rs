@@ -161,7 +161,7 @@ async fn a_user_cannot_pass_for_another_by_speaking_the_protocol() {
     let attempt = AttemptId { job: JobId(echo.read_line().trim().parse().unwrap()), attempt: 0 };
     let link = mallory.connect(COMPUTE, &config.nodes[&COMPUTE].address, REATTACH_SERVICE).await.unwrap();
     let mut link = link.into_async().unwrap();
-    link.send(&Reattach { attempt, number: 9 }).await.unwrap();
+    link.send(&Reattach { attempt, number: 9, step: None }).await.unwrap();
     assert!(is_closed_without_a_word(link).await, "the node talks to her");
     echo.write_line("still mine");
     assert_eq!(echo.finish().succeeded(), "still mine\n");
@@ -171,7 +171,7 @@ async fn a_user_cannot_pass_for_another_by_speaking_the_protocol() {
     let as_admin = rack.endpoint(&Peer::Admin);
     let link = as_admin.connect(COMPUTE, &config.nodes[&COMPUTE].address, REATTACH_SERVICE).await.unwrap();
     let mut link = link.into_async().unwrap();
-    link.send(&Reattach { attempt, number: 9 }).await.unwrap();
+    link.send(&Reattach { attempt, number: 9, step: None }).await.unwrap();
     assert!(!is_closed_without_a_word(link).await, "the node talks to nobody");
 
     let memory_node = rack.endpoint(&Peer::Node(NodeName::new(Role::Memory, 0)));

@@ -145,7 +145,7 @@ pub async fn complete_usage(queue: &Queue, attempts: &mut Vec<JobInfo>) -> Resul
     let until = wide.map(|job| job.ended.unwrap_or(Timestamp(u64::MAX))).max();
     let (mut steps, mut is_whole) = (Vec::new(), Ok(()));
     if since.is_some() {
-        let all = Selection::default();
+        let all = Selection { with_sandboxes: true, ..Selection::default() };
         steps = all.find(queue).await?.jobs;
         is_whole = add_archived(queue, &all, &Period::new(since, until.max(since), false)?, &mut steps).await;
         steps.retain(|job| job.step_of.is_some());
@@ -165,11 +165,13 @@ pub async fn complete_usage(queue: &Queue, attempts: &mut Vec<JobInfo>) -> Resul
         let own = steps[steps.partition_point(|step| step.step_of < id)..]
             .iter()
             .take_while(|step| step.step_of == id);
-        let used = own
-            .filter(|step| run.contains(&Some(step.submitted)))
-            .filter_map(|step| step.report.as_ref()?.usage);
-        if let Some(usage) = job.report.as_mut().and_then(|report| report.usage.as_mut()) {
-            *usage = used.fold(*usage, Usage::plus);
+        let Some(report) = &mut job.report else { continue };
+        for step in own.filter(|step| run.contains(&Some(step.submitted))) {
+            let Some(elsewhere) = &step.report else { continue };
+            report.usage = report.usage.map(|usage| elsewhere.usage.into_iter().fold(usage, Usage::plus));
+            if step.resources.memory == job.resources.memory {
+                report.cover(elsewhere);
+            }
         }
     }
     is_whole

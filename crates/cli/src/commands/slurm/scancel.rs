@@ -80,6 +80,7 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<()> {
         split_ids(&arguments.jobs).into_iter().partition(|id| id.contains('.'));
     let (jobs, wanted_states) = (ids.clone(), states_among(&states)?);
     let selection = Selection {
+        with_sandboxes: false,
         jobs,
         users,
         names,

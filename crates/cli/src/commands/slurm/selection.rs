@@ -27,6 +27,8 @@ pub struct Selection {
     pub qos: Vec<Qos>,
     pub nodes: Option<NodeList>,
     pub active_only: bool,
+    /// See [`JobFilter::with_sandboxes`].
+    pub with_sandboxes: bool,
 }
 
 pub struct Found {
@@ -57,7 +59,7 @@ impl Selection {
     async fn find_ended_after(&self, queue: &Queue, moment: Timestamp) -> Result<Found> {
         let is_wanted = self.filter()?;
         let ask = async |job, active_only| {
-            let filter = JobFilter { job, active_only, after: JobId(0) };
+            let filter = JobFilter { job, active_only, after: JobId(0), with_sandboxes: self.with_sandboxes };
             let mut jobs = match queue.while_rack_is_up(queue.manager.jobs(filter)).await? {
                 Err(ManagerError::Refused(_))
                     if let Some(job) = job

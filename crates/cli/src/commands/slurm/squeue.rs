@@ -107,7 +107,18 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     states.extend((arguments.start && states.is_empty()).then(|| "PENDING".into()));
     let jobs = split_ids(&jobs);
     let (active_only, named) = (states.is_empty(), jobs.len());
-    let selection = Selection { jobs, users, names, states, partitions, accounts, qos, nodes, active_only };
+    let selection = Selection {
+        jobs,
+        users,
+        names,
+        states,
+        partitions,
+        accounts,
+        qos,
+        nodes,
+        active_only,
+        with_sandboxes: false,
+    };
     let (selection, queue) = (selection.and_me(arguments.me), Queue::connect(rack)?.with_timeout());
     if let Some(ids) = arguments.steps {
         let columns = columns::chosen(steps::FIELDS, letters, fields, steps::USUAL_FORMAT)?;

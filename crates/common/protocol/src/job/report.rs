@@ -80,6 +80,16 @@ impl JobReport {
         }
     }
 
+    /// Takes in the figures of another of the job's nodes. `--mem` and `--cache` are for each node, so the neediest decides.
+    pub fn cover(&mut self, other: &Self) {
+        if other.needed_cache_bytes() > self.needed_cache_bytes() {
+            (self.miss_curve, self.delay_seconds) = (other.miss_curve.clone(), other.delay_seconds);
+        }
+        self.peak_memory_bytes = self.peak_memory_bytes.max(other.peak_memory_bytes);
+        self.peak_cache_bytes = self.peak_cache_bytes.max(other.peak_cache_bytes);
+        self.peak_unpaged_bytes = self.peak_unpaged_bytes.max(other.peak_unpaged_bytes);
+    }
+
     /// Whether paging cost this run under a fifth.
     pub fn had_enough_cache(&self) -> bool {
         self.delay_seconds <= self.tolerable_seconds()

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoints::Schedule;
-use crate::ids::{JobId, NodeName};
+use crate::ids::{AttemptId, JobId, NodeName};
 use crate::sharing::Queueing;
 use crate::size::ByteSize;
 use crate::version::Version;
@@ -159,6 +159,9 @@ pub struct JobSpec {
     pub queueing: Queueing,
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub sizing: Sizing,
+    /// It is this attempt's [sandbox](crate::steps) on one of its other nodes. It then counts as a step too.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub sandbox_of: Option<AttemptId>,
 }
 
 impl JobSpec {
@@ -180,6 +183,7 @@ impl JobSpec {
             batch,
             queueing: Queueing::default(),
             sizing: Sizing::default(),
+            sandbox_of: None,
         }
     }
 

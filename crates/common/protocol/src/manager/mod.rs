@@ -419,6 +419,9 @@ pub struct JobFilter {
     pub active_only: bool,
     /// Only later jobs. Long lists come a page at a time.
     pub after: JobId,
+    /// Also list jobs' [sandboxes](crate::steps), which are otherwise given only by their ids.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub with_sandboxes: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

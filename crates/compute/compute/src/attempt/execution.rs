@@ -10,7 +10,7 @@ use anyhow::Context;
 use sk_file_client::JobFiles;
 use sk_protocol::checkpoints::Schedule;
 use sk_protocol::job::{Exit, JobState, OpenMode, Outcome, Program};
-use sk_protocol::storage::FileError;
+use sk_protocol::steps::ATTEMPT_VARIABLE;
 use sk_protocol::storage::PRINTERS_SINCE;
 
 use super::{Attempt, Wiring};
@@ -18,7 +18,7 @@ use crate::bounds::Bounds;
 use crate::bounds::cgroup::JobGroup;
 use crate::checkpoints::{self, output, restoring, standby};
 use crate::control::Launch;
-use crate::jobs::{Arrival, Running};
+use crate::jobs::{Arrival, Running, lost_files};
 use crate::monitor::Monitor;
 use crate::process::InitProcess;
 use crate::program::describe_job;
@@ -36,6 +36,10 @@ impl Attempt {
     pub(super) async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
         let (monitor, node) = (&self.monitor, &self.job.node);
         describe_job(&mut program, node, &self.spec, self.array_task);
+        program.set_variable(
+            ATTEMPT_VARIABLE,
+            self.job.registry.get().map(|_| node.attempt.attempt.to_string()),
+        );
         let (source, checkpoint) = match arriving::open_checkpoint(monitor, &self.job).await {
             Ok(opened) => opened.unzip(),
             Err(error) => return self.outcome(Err(error), false),
@@ -287,8 +291,4 @@ impl Attempt {
         self.job.stop(state, reason);
         std::future::pending().await
     }
-}
-
-fn lost_files(error: FileError) -> String {
-    format!("its last changes to files could not be saved: {error}")
 }

@@ -19,8 +19,9 @@ use crate::control::{BatchOutput, ToInit};
 use crate::jobs::{Arrival, Job, Links};
 use crate::monitor::Monitor;
 use crate::program::FileNaming;
+use crate::step_registry::Registry;
 use crate::stop::Stop;
-use crate::{earlier_run, suspension};
+use crate::{earlier_run, steps, suspension};
 
 /// `run` hears of the end after the manager, so that `jobs` agrees with it. It does not depend on that.
 const MANAGER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -64,11 +65,19 @@ impl Attempt {
                 };
                 begun.await.map(|()| (batch.program.clone(), Wiring::Batch))
             }
+            None if self.spec.sandbox_of.is_some() => {
+                self.job.attach.lock().take();
+                self.await_first_step().await
+            }
             None => self.attach(attached, outcome_for_run).await,
         };
-        let outcome = match wired {
+        let mut outcome = match wired {
             Ok((program, wiring)) => tokio::select! {
-                outcome = self.execute(program, wiring) => outcome,
+                outcome = async {
+                    steps::await_open(&self.job).await;
+                    self.execute(program, wiring).await
+                } => outcome,
+                never = steps::keep_open(&self.monitor.membership, &self.job) => match never {},
                 never = self.warn_of_time_limit() => match never {},
             },
             Err(error) => self.outcome(Err(error), false),
@@ -87,8 +96,11 @@ impl Attempt {
         if let Ok(Some(job)) = &answer
             && job.state == JobState::Completing
             && self.spec.batch.is_none()
+            && let Ok(Ok(ended)) =
+                tokio::time::timeout(CHILDREN_TIMEOUT, monitor.membership.manager().watch(job)).await
         {
-            _ = tokio::time::timeout(CHILDREN_TIMEOUT, monitor.membership.manager().watch(job)).await;
+            // This one has the peaks of the job's other nodes too.
+            outcome.report = ended.report.or(outcome.report);
         }
         _ = tell_run.send(outcome);
         if answer.is_err() {
@@ -182,7 +194,11 @@ impl Attempt {
                 // It fails only on a fenced node, which gets no leave.
                 _ = self.monitor.files.forget_checkpoint(attempt.job).await;
             }
-            manager.begin(node, attempt).await
+            manager.begin(node, attempt).await?;
+            if steps::should_have_sandboxes(&self.monitor.membership, &self.job).await {
+                _ = self.job.registry.set(Registry::new(&self.job.node.other_nodes));
+            }
+            anyhow::Ok(())
         };
         // After a refusal comes an order to stop, or the news of a fence.
         tokio::select! {
@@ -280,6 +296,28 @@ impl Attempt {
         let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
         tokio::spawn(attach::serve(self.job.clone(), links, pipes, outcome));
         Ok((attach.program, Wiring::Attached(job_ends, attach.terminal)))
+    }
+
+    /// For a sandbox. It gets the managers' leave at once, so that no step has to wait for them.
+    async fn await_first_step(&self) -> anyhow::Result<(Program, Wiring)> {
+        let (monitor, job, (launcher, mut launched)) = (&self.monitor, &self.job, oneshot::channel());
+        *job.launch_sandbox.lock() = Some(launcher);
+        self.begin().await?;
+        let wait = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    () = suspension::until_ordered(job) => suspension::obey_before_attaching(monitor, job).await,
+                    program = &mut launched => return program,
+                }
+            }
+        };
+        let program = tokio::select! {
+            program = wait => program?,
+            stop = job.stopped() => anyhow::bail!(stop.reason),
+        };
+        let null = || std::fs::File::options().read(true).write(true).open("/dev/null").map(OwnedFd::from);
+        Ok((program, Wiring::Attached([null()?, null()?, null()?], None)))
     }
 
     /// A suspension of the job's parent freezes the `run` command, which afterwards gets its full time again.

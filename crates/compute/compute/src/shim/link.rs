@@ -73,8 +73,8 @@ impl Shim {
         }
     }
 
-    pub async fn admit_visitor(&self, pid: i32) -> anyhow::Result<()> {
-        self.ask(Question::Visit(pid)).await.map(drop)
+    pub async fn admit_visitor(&self, pid: i32, patience: Duration) -> anyhow::Result<()> {
+        self.ask(Question::Visit { pid, patience }).await.map(drop)
     }
 
     pub async fn steps(&self) -> anyhow::Result<Vec<LiveStep>> {

@@ -1,5 +1,7 @@
 //! A job's processes, as its pid 1 or its shim finds them in `/proc`. Neither sees any others there, but for the shim itself.
 
+use std::collections::BTreeMap;
+use std::ffi::CStr;
 use std::time::Duration;
 
 use nix::time::ClockId;
@@ -10,6 +12,8 @@ use super::procfs::{numbers_in, read};
 
 /// An `srun` has a thread with this name, followed by its step's number.
 pub const STEP_THREAD_PREFIX: &str = "step-";
+/// The parent of a step's part that has come from another node.
+pub const STEP_KEEPER_NAME: &CStr = c"sk-step";
 /// The unit of times in `/proc` (`USER_HZ`).
 const TICKS_A_SECOND: u64 = 100;
 
@@ -23,6 +27,20 @@ pub struct Process {
 }
 
 impl Process {
+    /// One of the pager's, which is not the job's own.
+    pub fn is_agent(&self) -> bool {
+        self.name == "sk-agent"
+    }
+
+    /// Whether it is the `srun` of a step's part that has come from another node.
+    pub fn has_keeper_among(&self, processes: &[Self]) -> bool {
+        processes.iter().any(|it| it.pid == self.parent && it.is_step_keeper())
+    }
+
+    fn is_step_keeper(&self) -> bool {
+        self.name.as_bytes() == STEP_KEEPER_NAME.to_bytes()
+    }
+
     /// The number of the step that it runs, if it is an `srun`.
     pub fn step(&self) -> Option<u32> {
         let number = |thread| {
@@ -55,6 +73,20 @@ pub fn processes() -> Vec<Process> {
     numbers_in("/proc").filter_map(describe).collect()
 }
 
+/// Groups the processes by the pid of the step's keeper that they descend from, if any. The keepers themselves are left out.
+pub fn split_by_keeper(processes: Vec<Process>) -> BTreeMap<Option<i32>, Vec<Process>> {
+    let parents: BTreeMap<_, _> = processes.iter().map(|it| (it.pid, it.parent)).collect();
+    let (keepers, others): (Vec<_>, Vec<_>) = processes.into_iter().partition(Process::is_step_keeper);
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for process in others {
+        // The list was not read at one moment, so it may show a cycle.
+        let ancestors = std::iter::successors(Some(process.parent), |pid| parents.get(pid).copied());
+        let keeper = ancestors.take(parents.len()).find(|&pid| keepers.iter().any(|it| it.pid == pid));
+        groups.entry(keeper).or_default().push(process);
+    }
+    groups
+}
+
 /// The steps that have a task running.
 pub fn steps() -> Vec<LiveStep> {
     let (processes, uptime) =
@@ -66,6 +98,7 @@ pub fn steps() -> Vec<LiveStep> {
             number,
             name: task.name.clone(),
             seconds_run: uptime.saturating_sub(began).as_secs(),
+            is_relayed: srun.has_keeper_among(&processes),
         })
     };
     processes.iter().filter_map(describe).collect()

@@ -19,6 +19,7 @@ mod replay;
 mod root;
 mod saved_inodes;
 mod signals;
+mod step_keeper;
 mod terminal;
 mod visitor;
 
@@ -32,7 +33,7 @@ use nix::sys::signal::{SIGCHLD, SigSet};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
-use rustix::process::{DumpableBehavior, Signal, WaitOptions};
+use rustix::process::{DumpableBehavior, Signal, WaitOptions, WaitStatus};
 use sk_manifest::Seed;
 use sk_protocol::job::{Exit, Recipients};
 use sk_sys::launch::{close_others_on_exec, reset_signals, send_signal};
@@ -60,6 +61,14 @@ pub fn job_init(
         Err(error) => FromInit::Failed(format!("{error:#}")),
     };
     std::process::exit(control::send(monitor, &last_word).is_err().into())
+}
+
+/// `splitkernel job-idle`: the first process of a sandbox, which ends only by `SIGKILL`.
+pub fn job_idle() -> ! {
+    _ = rustix::thread::set_name(c"job-idle");
+    loop {
+        std::thread::park();
+    }
 }
 
 struct Init {
@@ -206,6 +215,9 @@ impl Init {
                     ToInit::SignalVisitor { pid, signal } => {
                         shim.announce(signal, || signals::pass_on(pid, signal))
                     }
+                    ToInit::RelayToVisitor { pid, relayed } => {
+                        shim.announce(signals::number_of(relayed), || signals::relay_to_step_of(pid, relayed))
+                    }
                     ToInit::Resize(size) => {
                         _ = self
                             .terminal
@@ -295,8 +307,7 @@ impl Init {
         loop {
             match rustix::process::wait(any_child() | WaitOptions::NOHANG) {
                 Ok(Some((pid, status))) if pid.as_raw_pid() == self.first_process && !is_terminating => {
-                    let signal = status.terminating_signal().map(Exit::Signal);
-                    return Ok(status.exit_status().map(Exit::Code).or(signal));
+                    return Ok(exit_of(status));
                 }
                 Ok(Some(_)) => {}
                 Err(Errno::CHILD) => return Ok(Some(Exit::KILLED)),
@@ -315,6 +326,10 @@ fn ask_why_killed(monitor: &UnixStream) -> io::Result<Option<String>> {
             _ => {}
         }
     }
+}
+
+fn exit_of(status: WaitStatus) -> Option<Exit> {
+    status.exit_status().map(Exit::Code).or(status.terminating_signal().map(Exit::Signal))
 }
 
 /// Pager tasks send no signal when they end, so only `__WALL` finds them.

@@ -2,6 +2,7 @@
 //!
 //! Pid 1 has given up the privileges that this takes, and no process of the job's can be asked to fork. So the monitor starts
 //! this process, which enters the job's namespaces. It has no pid in the job, and so is out of the job's reach.
+//! A part of one of the job's own steps gets [a parent inside the job](super::step_keeper) instead.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -17,11 +18,18 @@ use sk_protocol::job::{Exit, Program};
 use sk_sys::launch::{close_others_on_exec, fork_single_threaded, send_signal};
 use sk_sys::ptrace::Tracee;
 
+use super::step_keeper::{self, Forked, Keeper};
 use super::terminal::Terminal;
-use super::{home, privileges, program};
+use super::{exit_of, home, privileges, program};
 use crate::bounds::{cgroup, limits, priority, procfs};
 use crate::control::{self, Launch, ToInit, Visit};
 use crate::sandbox::pid_namespace_of;
+
+/// What this process is to the visitor.
+enum Parent {
+    Outside(Visitor),
+    Keeper(Keeper),
+}
 
 struct Visitor {
     pid: Pid,
@@ -34,21 +42,26 @@ struct Visitor {
 pub fn job_visit() -> ! {
     let serve = || {
         let monitor = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-        let started = start(&monitor);
+        let Some(started) = start(&monitor).transpose() else { return Ok(()) };
         control::send(&monitor, &started.as_ref().map(|(_, pid)| pid).map_err(|error| format!("{error:#}")))?;
-        anyhow::Ok(control::send(&monitor, &started?.0.follow(&monitor)?)?)
+        let exit = match started?.0 {
+            Parent::Outside(visitor) => visitor.follow(&monitor)?,
+            Parent::Keeper(keeper) => keeper.follow(&monitor)?,
+        };
+        anyhow::Ok(control::send(&monitor, &exit)?)
     };
     std::process::exit(serve().is_err().into())
 }
 
-/// Also gives the visitor's pid in the job.
-fn start(monitor: &UnixStream) -> anyhow::Result<(Visitor, i32)> {
+/// Also gives the visitor's pid in the job. Gives `None` to a process that has left the visitor to a keeper.
+fn start(monitor: &UnixStream) -> anyhow::Result<Option<(Parent, i32)>> {
     close_others_on_exec()?;
     let streams = control::receive_descriptors(monitor)?.context("no streams were sent")?;
-    let Visit { pid_namespace, job, program, terminal } = control::receive(monitor)?;
-    let job = Arc::into_inner(job).expect("it was just decoded");
+    let Visit { pid_namespace, job, program, terminal, step_user } = control::receive(monitor)?;
+    let (mut job, is_step) = (Arc::into_inner(job).expect("it was just decoded"), step_user.is_some());
+    job.user = step_user.unwrap_or(job.user);
     let name = home::EarlyName::for_job(&job);
-    let program = with_variables_of(&job.program, program);
+    let program = if is_step { program } else { with_variables_of(&job.program, program) };
     let launch = Launch { program, terminal, script: None, batch: None, resumes: false, ..job };
     rustix::process::setsid()?;
     priority::return_to_normal()?;
@@ -56,6 +69,14 @@ fn start(monitor: &UnixStream) -> anyhow::Result<(Visitor, i32)> {
     // The job's `/proc` does not know our pids.
     let own_root = File::open("/")?;
     enter(pid_namespace)?;
+    if is_step {
+        drop(own_root);
+        return Ok(match step_keeper::fork()? {
+            Forked::Caller => None,
+            Forked::Keeper(keeper) => Some(keeper.visitor()).map(|pid| (Parent::Keeper(keeper), pid)),
+            Forked::Visitor { go } => become_visitor(launch, name, streams, go),
+        });
+    }
     let (streams, terminal) = privileges::as_user(&launch.user, || match terminal {
         Some(size) => Ok(Terminal::open(streams, size).map(|(streams, terminal)| (streams, Some(terminal)))?),
         None => Ok((streams, None)),
@@ -67,7 +88,8 @@ fn start(monitor: &UnixStream) -> anyhow::Result<(Visitor, i32)> {
     };
     change_root(own_root)?;
     let pid_in_job = Tracee(pid).pid_namespace()?.id_of(pid)?;
-    Ok((Visitor { pid: Pid::from_raw(pid).expect("a child has a pid"), go, terminal }, pid_in_job))
+    let visitor = Visitor { pid: Pid::from_raw(pid).expect("a child has a pid"), go, terminal };
+    Ok(Some((Parent::Outside(visitor), pid_in_job)))
 }
 
 /// The visitor has its caller's environment, but what describes a job is this job's.
@@ -132,11 +154,7 @@ impl Visitor {
         served?;
         self.terminal.into_iter().for_each(Terminal::finish);
         let (_, status) = ended.context("it has no status")?;
-        Ok(status
-            .exit_status()
-            .map(Exit::Code)
-            .or(status.terminating_signal().map(Exit::Signal))
-            .unwrap_or(Exit::KILLED))
+        Ok(exit_of(status).unwrap_or(Exit::KILLED))
     }
 
     fn serve(&mut self, monitor: &UnixStream) -> io::Result<()> {

@@ -37,6 +37,11 @@ pub fn admit(
     Submit { token, mut spec, all_nodes_known, .. }: Submit,
 ) -> Result<Admitted, String> {
     let RackState { members, queue, .. } = state;
+    if let Some(attempt) = spec.sandbox_of {
+        members.view.version.require(sk_protocol::steps::SINCE, "a sandbox")?;
+        let spec = queue.sandbox_for(attempt, spec.resources.node)?;
+        return Ok(Admitted { token, spec: spec.into(), kind: None, requeues_max: 0 });
+    }
     check_spec(&spec)?;
     spec.dependency.any_of_every_kind &= spec.dependency.any;
     if spec.dependency.corresponding_arrays().count() > CORRESPONDING_ARRAYS_MAX {
@@ -240,7 +245,7 @@ fn check_fits_its_other_nodes(spec: &JobSpec, members: &Members) -> Result<(), S
     }
     if (large_enough + 1..=allowed().count()).contains(&(spec.nodes() as usize)) {
         return Err(format!(
-            "{} nodes can never fit: only {large_enough} compute nodes have the CPUs for a node's tasks; ask for fewer tasks on each",
+            "{} nodes can never fit: only {large_enough} compute nodes have the CPUs and cache for a node's tasks; ask for less on each",
             spec.nodes()
         ));
     }

@@ -78,9 +78,12 @@ pub fn suits(resources: &Resources, name: NodeName, node: &Member) -> bool {
 pub fn suits_steps(spec: &JobSpec, name: NodeName, node: &Member) -> bool {
     let fewest_cpus =
         spec.tasks.map_or(0, |tasks| (tasks.count / spec.nodes()).saturating_mul(tasks.cpus_each));
-    let Resources { listed, excluded, cpus, .. } = &spec.resources;
+    let Resources { listed, excluded, cpus, cache, .. } = &spec.resources;
     let is_wanted = listed.len() < spec.nodes() as usize || listed.contains(&name);
-    is_wanted && !excluded.contains(&name) && node.cpus >= fewest_cpus.min(*cpus)
+    is_wanted
+        && !excluded.contains(&name)
+        && node.cpus >= fewest_cpus.min(*cpus)
+        && cache.is_none_or(|cache| cache.0 <= node.capacity_bytes)
 }
 
 /// Whether a job on several nodes could be made up of these.

@@ -102,8 +102,9 @@ impl Room<'_> {
 
     /// What a job holds here if this is one of its other nodes.
     pub fn share_for_steps(&self, spec: &JobSpec) -> Share {
-        let Resources { cpus, is_exclusive, .. } = spec.resources;
-        let step = Resources { cpus: cpus.min(self.member.cpus), is_exclusive, ..Resources::default() };
+        let Resources { cpus, cache, is_exclusive, .. } = spec.resources;
+        let step =
+            Resources { cpus: cpus.min(self.member.cpus), cache, is_exclusive, ..Resources::default() };
         Share::needed(&step, self.member)
     }
 

@@ -36,7 +36,7 @@ pub(super) fn break_deadlock(draft: &mut Draft) -> bool {
             || (member.state == MemberState::Up && !members.is_ready(node.name))
     };
     if queued_children(queue).next().is_none()
-        || !queue.running().all(|(_, id)| waits_for_a_child(queue, id))
+        || !queue.running().all(|(_, id)| queue.is_sandbox(id) || waits_for_a_child(queue, id))
         || members.of_role(Role::Compute).chain(members.of_role(Role::Memory)).any(is_returning)
         || members.admission_hold().is_some()
     {
@@ -45,7 +45,10 @@ pub(super) fn break_deadlock(draft: &mut Draft) -> bool {
     let mut has_failed_any = false;
     loop {
         let state = draft.state();
-        let Some(id) = queued_children(&state.queue).next().filter(|&id| cannot_fit(state, id)) else {
+        let Some(id) = queued_children(&state.queue)
+            .find(|&id| !state.queue.is_sandbox(id))
+            .filter(|&id| cannot_fit(state, id))
+        else {
             break;
         };
         let parent = state.queue.spec_of(&state.queue.jobs[&id]).parent;
@@ -79,5 +82,7 @@ fn queued_children(queue: &Queue) -> impl Iterator<Item = JobId> {
 
 fn waits_for_a_child(queue: &Queue, id: JobId) -> bool {
     let job = &queue.jobs[&id];
-    job.state == JobState::Running && !job.children.is_empty()
+    // A job has its sandboxes whether or not it waits for anything in them.
+    let is_awaited = |&child: &JobId| !queue.is_sandbox(child) || !queue.jobs[&child].children.is_empty();
+    job.state == JobState::Running && job.children.iter().any(is_awaited)
 }

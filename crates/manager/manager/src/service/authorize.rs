@@ -1,12 +1,17 @@
 //! Who may ask the manager for what.
 
-use sk_protocol::ids::{AttemptId, NodeName};
+use sk_protocol::ids::{AttemptId, NodeName, Role};
 use sk_protocol::manager::Request;
 use sk_transport::Peer;
 
 /// A user's credential decides who they are, whatever their request says. `by` is the attempt that they ask from.
 pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Result<Request, &'static str> {
     if let Request::Submit { spec, .. } | Request::TestSubmission { spec } = &mut request {
+        if spec.sandbox_of.is_some() {
+            // Admission takes nothing from it but the node, which the job must hold.
+            let is_compute_node = peer.node().is_some_and(|name| name.role == Role::Compute);
+            return if is_compute_node { Ok(request) } else { Err("only a compute node may open a sandbox") };
+        }
         spec.parent = by.map(|attempt| attempt.job);
     }
     let is = |name: NodeName| peer.node() == Some(name);

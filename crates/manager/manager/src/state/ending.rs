@@ -116,7 +116,11 @@ impl Queue {
     /// Gives the job's end, for the caller to record, if its attempt is over and no other follows.
     fn conclude_if_over(&mut self, now: Timestamp, id: JobId) -> Option<(JobId, Outcome)> {
         let job = self.jobs.get_mut(&id).filter(|job| job.children.is_empty())?;
-        let Ending { outcome, requeue } = job.start.as_mut()?.ending.take()?;
+        let start = job.start.as_mut()?;
+        let Ending { mut outcome, requeue } = start.ending.take()?;
+        if let Some((report, peaks)) = outcome.report.as_mut().zip(start.peaks_elsewhere.take()) {
+            report.cover(&peaks);
+        }
         self.vacate(id);
         if !requeue {
             return Some((id, outcome));
@@ -196,6 +200,7 @@ impl Queue {
     /// Gives the parent's end, if this child was all that it waited for.
     fn leave_parent(&mut self, now: Timestamp, id: JobId) -> Option<(JobId, Outcome)> {
         let parent = self.spec_of(&self.jobs[&id]).parent?;
+        self.note_peaks(id, parent);
         let lost_on = std::mem::take(&mut self.job_mut(id).lost_on);
         let job = self.job_mut(parent);
         job.children.remove(&id);

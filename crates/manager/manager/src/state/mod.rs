@@ -16,6 +16,7 @@ mod lost_on;
 mod members;
 mod moving;
 pub(crate) mod queue;
+mod sandboxes;
 mod settling;
 pub(crate) mod sizes;
 mod snapshot;

@@ -190,6 +190,7 @@ impl Start {
             resumed_at_ms: 0,
             suspensions: Vec::new(),
             ended_at: None,
+            peaks_elsewhere: None,
         }
     }
 

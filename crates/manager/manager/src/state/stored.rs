@@ -282,6 +282,9 @@ pub struct Start {
     /// When its program ended, if the managers heard of that only later.
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub ended_at: Option<Timestamp>,
+    /// What its sandboxes and steps that have ended needed on other nodes. It goes into its report at its end.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub peaks_elsewhere: Option<Box<JobReport>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -187,6 +187,27 @@ fn a_job_holds_cpus_on_all_its_nodes_and_its_steps_use_those() {
 }
 
 #[test]
+fn a_job_gets_one_sandbox_on_each_node_that_it_holds_and_that_takes_nothing_more() {
+    let mut rack = Rack::new(3, &[8, 8, 8]);
+    let mut spec = on("compute-0", on_two_nodes());
+    spec.resources.cache = Some(ByteSize(GIB / 2));
+    let job = rack.submit(spec);
+    let (attempt, held) = (rack.job(job).attempt, rack.job(job).other_nodes[0].to_string());
+    let free = if held == "compute-1" { "compute-2" } else { "compute-1" };
+    let sandbox = |attempt, node| JobSpec { sandbox_of: Some(attempt), ..on(node, attached(4, 4)) };
+    let taken = |rack: &Rack| (rack.state.queue.reserved_bytes(), rack.state.queue.loads[&name(&held)].taken);
+    let before = taken(&rack);
+
+    assert!(rack.try_submit(sandbox(AttemptId { attempt: 1, ..attempt }, &held)).is_err());
+    assert!(rack.try_submit(sandbox(attempt, free)).is_err());
+    let id = rack.submit(sandbox(attempt, &held));
+    assert!(rack.try_submit(sandbox(attempt, &held)).is_err());
+    assert_eq!((rack.state_of(id), taken(&rack)), (Running, before));
+    let resources = |id| (rack.job(id).resources.memory, rack.job(id).resources.cache);
+    assert_eq!(resources(id), resources(job));
+}
+
+#[test]
 fn a_job_is_refused_if_too_few_nodes_are_large_enough_for_its_tasks() {
     let mut rack = Rack::new(1, &[8, 8, 8]);
     rack.join_with_cpus("compute-1", 1, 2);

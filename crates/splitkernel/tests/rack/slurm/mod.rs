@@ -8,6 +8,7 @@ mod manuals;
 mod month;
 mod output_files;
 mod requeues;
+mod sandboxes;
 mod scripts;
 mod several_nodes;
 mod signals;

@@ -56,9 +56,9 @@ fn an_output_file_that_would_end_with_its_job_is_refused_by_any_name() {
 }
 
 #[test]
-fn a_task_on_another_node_does_not_write_its_output_to_a_tmp_that_ends_with_it() {
+fn a_task_outside_its_jobs_nodes_does_not_write_its_output_to_a_tmp_that_ends_with_it() {
     let login = Login::up("--compute 2");
-    let id = login.sbatch("-N 2 --mem 64M", "srun -o /tmp/out.%t echo precious");
+    let id = login.sbatch("--mem 64M", "srun -N 2 -o /tmp/out.%t echo precious");
     assert_eq!(login.end_of(&id), "FAILED");
     assert!(login.read(&format!("slurm-{id}.out")).contains("would be lost"));
 }

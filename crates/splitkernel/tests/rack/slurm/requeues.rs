@@ -131,20 +131,4 @@ mod known_issues {
         let end = login.shell(&format!("sacct -nP -j {job} -o End"));
         must_fail_with("it was charged until", || assert!(end < restart, "it was charged until {end}"));
     }
-
-    #[test]
-    fn a_task_on_a_second_node_starts_a_step_while_the_managers_are_down() {
-        let login = Login::up("--compute 2");
-        let task = "touch began$SLURM_PROCID; until [ -e go ]; do sleep 0.1; done; srun -N1 -n1 touch ran$SLURM_PROCID";
-        let job = login.sbatch("-N 2", &format!("srun sh -c '{task}'"));
-        ["began0", "began1"].iter().for_each(|name| login.wait_for_file(name));
-        MANAGERS.iter().for_each(|name| login.rack.kill(name));
-        login.shell("touch go");
-        login.wait_for_file("ran0");
-        sleep(Duration::from_secs(3));
-        let has_run = login.path("ran1").exists();
-        MANAGERS.iter().for_each(|name| login.rack.start(name));
-        assert_eq!(login.end_of(&job), "COMPLETED");
-        must_fail_with("it waited", || assert!(has_run, "it waited"));
-    }
 }

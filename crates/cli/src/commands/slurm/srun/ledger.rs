@@ -22,7 +22,7 @@ const HEADS_OFFSET: usize = 1 << 40;
 #[derive(Clone, Copy)]
 pub enum Entry {
     Count,
-    /// On a job's other nodes its tasks run as child jobs, whose `srun` holds this to say whose they are.
+    /// Where a job has no sandbox its tasks run as a child job, whose `srun` holds this to say whose they are.
     Head(JobId),
     /// The right to collect a node's CPUs.
     Turn {

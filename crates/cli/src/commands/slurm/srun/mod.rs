@@ -1,13 +1,14 @@
 //! `srun`
 //!
 //! Outside a job it starts one, whose program is `srun` again. Inside a job it runs a *step*: some tasks as its own
-//! children, and for each further node a child job, whose program is `srun` once more. They tell each other what to do
-//! in a [`Step`].
+//! children, and for each further node a relay, which runs `srun` once more in the job's sandbox there. On a node that
+//! the job does not hold, that `srun` is a child job. They tell each other what to do in a [`Step`].
 
 mod cpus;
 mod defaults;
 mod ledger;
 mod numbers;
+mod sandboxes;
 mod step;
 
 use std::ffi::OsString;
@@ -17,6 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_protocol::ids::NodeName;
 use sk_protocol::job::{Exit, JobState, Program, Tasks};
 
 use self::step::{OWN_ERRORS, Step, ThisJob};
@@ -79,6 +81,9 @@ pub struct Arguments {
     exact: bool,
     #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<Step>(text))]
     planned_step: Option<Step>,
+    /// Only stand for the planned step's tasks on this node of the job's.
+    #[arg(long, hide = true, requires = "planned_step")]
+    stand_in_for: Option<NodeName>,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
@@ -109,6 +114,19 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
             arguments.options.image(&Paths::new(rack, &rack.config()?, None)?) == step::own_image(),
             "a step has its job's root, so give --container-image to sbatch"
         );
+    }
+    if let Some((node, step)) = arguments.stand_in_for.zip(arguments.planned_step.as_ref()) {
+        let sandboxes =
+            own.and_then(|job| job.sandboxes(rack).transpose()).context("the job has no sandboxes")??;
+        let paths = Paths::new(rack, &rack.config()?, None)?;
+        let program = Program {
+            arguments: command_for(step, &arguments.command)?,
+            directory: paths.here(),
+            files_alias: paths.files,
+            image: step::own_image(),
+            ..sk_compute::inherit_from_caller()
+        };
+        return sandboxes.run_on(node, program).await.map(run::end_as);
     }
     // The job's pid 1 knows steps by this name.
     rustix::thread::set_name(c"srun")?;
@@ -183,11 +201,11 @@ async fn visit(rack: &Rack, name: JobName, arguments: Arguments) -> Result<ExitC
 }
 
 fn command_for(step: &Step, command: &[OsString]) -> Result<Vec<OsString>> {
-    let srun = [
-        format!("{JOB_COMMANDS_DIR}/srun"),
-        format!("--planned-step={}", serde_json::to_string(step)?),
-        "--".into(),
-    ];
+    Ok([format!("{JOB_COMMANDS_DIR}/srun").into()].into_iter().chain(arguments_for(step, command)?).collect())
+}
+
+fn arguments_for(step: &Step, command: &[OsString]) -> Result<Vec<OsString>> {
+    let srun = [format!("--planned-step={}", serde_json::to_string(step)?), "--".into()];
     Ok(srun.into_iter().map(OsString::from).chain(command.iter().cloned()).collect())
 }
 

@@ -1,4 +1,4 @@
-//! Numbers a job's steps. The count is kept on its first node.
+//! Numbers the steps of a job that has no sandboxes. The count is among its files, so that it moves with the job.
 
 use std::io;
 use std::process::{Command, Stdio};

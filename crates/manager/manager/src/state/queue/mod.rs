@@ -303,7 +303,8 @@ impl Queue {
 
     pub(super) fn make_runnable(&mut self, id: JobId) {
         let spec = self.spec_of(&self.jobs[&id]);
-        let (priority, is_attached) = (Priority::of(spec), spec.batch.is_none());
+        // A sandbox waits for as long as its job runs, whether or not anybody asks after it.
+        let (priority, is_attached) = (Priority::of(spec), spec.batch.is_none() && spec.sandbox_of.is_none());
         self.runnable.insert((priority, id));
         self.runnable_attached.extend(is_attached.then_some(id));
         self.touched.runnable.push(id);

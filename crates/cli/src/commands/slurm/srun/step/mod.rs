@@ -14,10 +14,11 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
 use sk_protocol::compute::{ComputeRpc, JOB_COMMANDS_DIR};
-use sk_protocol::ids::{JobId, NodeName};
+use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
 use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::size::{ByteSize, MIB};
+use sk_protocol::steps::ATTEMPT_VARIABLE;
 use sk_transport::Service;
 use tokio::time::timeout;
 
@@ -28,6 +29,7 @@ use self::tasks::Children;
 use super::cpus::{self, Claim};
 use super::ledger::{Entry, Ledger};
 use super::numbers;
+use super::sandboxes::{REACH_TIMEOUT, Sandboxes};
 use crate::commands::slurm::fields::nodes_of;
 use crate::job::Queue;
 use crate::job::syntax::NodeList;
@@ -37,7 +39,6 @@ use crate::rack::Rack;
 /// As the file for a step's errors, this keeps them with those of its `srun`.
 pub const OWN_ERRORS: &str = "/dev/stderr";
 const NODES_POLL: Duration = Duration::from_millis(500);
-const REACH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Step {
@@ -46,7 +47,7 @@ pub struct Step {
     pub excluded_nodes: Vec<NodeName>,
     /// Nobody asked for that number of nodes, so with fewer at hand the tasks share CPUs.
     pub may_crowd: bool,
-    /// For each other node. The default is the job's own.
+    /// For each node outside the job's own. The default is the job's own.
     pub memory: Option<ByteSize>,
     pub binds_tasks: bool,
     pub overlaps: bool,
@@ -61,7 +62,7 @@ pub struct Step {
     pub labels_lines: bool,
     pub is_unbuffered: bool,
     pub ends_on_failure: bool,
-    /// For the `srun` of a child job, which runs only its own node's tasks.
+    /// For the `srun` on each other node, which runs only that node's tasks.
     pub part: Option<Part>,
 }
 
@@ -82,8 +83,10 @@ pub struct ThisJob {
     node: NodeName,
     /// The node that its variables name. They stay as they are when it moves.
     first_node: NodeName,
-    /// All the nodes that it holds, beginning with this one.
+    /// All the nodes that it holds, beginning with the one that runs its script.
     nodes: Vec<NodeName>,
+    /// Its attempt, if it has a sandbox on each other node. We may be in one of those.
+    sandboxed: Option<AttemptId>,
     pub tasks: Tasks,
     pub cpus: u32,
     memory: ByteSize,
@@ -100,10 +103,15 @@ impl ThisJob {
             first_node: *nodes.first()?,
             node: *nodes.first()?,
             nodes,
+            sandboxed: None,
             tasks,
             cpus,
             memory: job.resources.memory,
         })
+    }
+
+    pub fn sandboxes(&self, rack: &Rack) -> Result<Option<Sandboxes>> {
+        self.sandboxed.map(|attempt| Sandboxes::new(rack, attempt, self.nodes[0])).transpose()
     }
 
     /// A script that names its node by a variable means the one that it has moved to.
@@ -124,13 +132,17 @@ impl ThisJob {
         };
         let memory = ByteSize(fact::<u64>("MEM_PER_NODE")? * MIB);
         let NodeList(mut nodes) = fact("JOB_NODELIST")?;
-        let first_node = *nodes.first()?;
-        nodes[0] = rustix::system::uname().nodename().to_string_lossy().parse().unwrap_or(first_node);
+        let (id, listed) = (JobId(fact("JOB_ID")?), *nodes.first()?);
+        let node = rustix::system::uname().nodename().to_string_lossy().parse().unwrap_or(listed);
+        let attempt = std::env::var(ATTEMPT_VARIABLE).ok().and_then(|number| number.parse().ok());
+        // A job on several nodes never moves.
+        let first_node = if attempt.is_some() { node } else { std::mem::replace(&mut nodes[0], node) };
         Some(Self {
-            id: JobId(fact("JOB_ID")?),
+            id,
             first_node,
-            node: *nodes.first()?,
+            node,
             nodes,
+            sandboxed: attempt.map(|attempt| AttemptId { job: id, attempt }),
             tasks,
             cpus: fact("CPUS_ON_NODE")?,
             memory,
@@ -155,10 +167,10 @@ impl Step {
         program.environment.retain(|(key, _)| !key.to_string_lossy().starts_with("SLURM_"));
         part.variables.iter().for_each(|(key, value)| program.set_variable(key, Some(value)));
         program.set_variable("SLURMD_NODENAME", Some(job.node.to_string()));
-        let ledger = Ledger::open()?;
+        let (ledger, is_child_job) = (Ledger::open()?, !is_first && job.sandboxed.is_none());
         if !is_first {
             part.image.check_not_replaced_in("/".as_ref())?;
-            part.head.map(|head| ledger.lock(Entry::Head(head))).transpose()?;
+            part.head.filter(|_| is_child_job).map(|head| ledger.lock(Entry::Head(head))).transpose()?;
             // This node has temporary folders of its own.
             if program.variable("TMPDIR").is_some_and(|folder| std::fs::create_dir_all(folder).is_err()) {
                 program.set_variable("TMPDIR", Some("/tmp"));
@@ -181,11 +193,11 @@ impl Step {
                 self.overlaps,
             ))
         };
-        let _claims =
-            job.nodes.iter().enumerate().skip(1).filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
+        let others = job.nodes.iter().enumerate().skip(1).filter(|&(_, &node)| is_first && node != job.node);
+        let _claims = others.filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
 
         let mut naming = naming_of(&program, job, part.number);
-        let streams = Streams::open(&self, &naming, !is_first)?;
+        let streams = Streams::open(&self, &naming, is_child_job)?;
         let mut children = Children::new(streams, program.ignored_signals)?;
         for (local, rank) in ranks.enumerate() {
             (naming.node_number, naming.rank) = (own.unwrap_or(0), rank);
@@ -198,8 +210,8 @@ impl Step {
             cpus::confined_to(cpus, || children.start_task(&task, &naming))??;
         }
         for (number, &node) in (0..).zip(&part.nodes).filter(|&(_, &node)| is_first && node != job.node) {
-            let arguments = self.child_job(job, &part, number, node, &program)?;
-            children.start_child_job(&Program { arguments, ..program.clone() })?;
+            let arguments = self.relay_command(job, &part, number, node, &program)?;
+            children.start_relay(&Program { arguments, ..program.clone() })?;
         }
         show_step_number(part.number)?;
         let kill_wait = Duration::from_secs(rack.config()?.kill_wait_seconds);
@@ -208,14 +220,19 @@ impl Step {
 
     /// Numbers the step, and chooses its nodes.
     async fn plan(&mut self, rack: &Rack, job: &ThisJob, program: &Program) -> Result<Part> {
-        let nodes = self.claim_nodes(rack, job).await?;
+        let sandboxes = job.sandboxes(rack)?;
+        let nodes = self.claim_nodes(rack, job, sandboxes.as_ref()).await?;
         self.tasks.nodes = nodes.len() as u32;
         let mut image = ImageEntries::default();
         if let Some(path) = own_image().filter(|_| nodes != [job.node]) {
             image = ImageEntries::of_own_root()?;
             image.check_not_replaced_in(&path)?;
         }
-        let (number, Tasks { count, cpus_each, .. }) = (numbers::next()?, self.tasks);
+        let number = match sandboxes {
+            Some(sandboxes) => sandboxes.next_number().await?,
+            None => numbers::next()?,
+        };
+        let Tasks { count, cpus_each, .. } = self.tasks;
         let list = NodeList(nodes.clone()).to_string();
         let text = |(key, value): &(std::ffi::OsString, std::ffi::OsString)| {
             Some((key.to_str()?.to_owned(), value.to_str()?.to_owned()))
@@ -251,10 +268,15 @@ impl Step {
     }
 
     /// Chooses again if a node's drain has begun meanwhile. The job's own nodes need no claim.
-    async fn claim_nodes(&self, rack: &Rack, job: &ThisJob) -> Result<Vec<NodeName>> {
+    async fn claim_nodes(
+        &self,
+        rack: &Rack,
+        job: &ThisJob,
+        sandboxes: Option<&Sandboxes>,
+    ) -> Result<Vec<NodeName>> {
         let mut refusals = 0;
         loop {
-            let nodes = self.choose_nodes(rack, job).await?;
+            let nodes = self.choose_nodes(rack, job, sandboxes).await?;
             let others: Vec<_> = nodes.iter().copied().filter(|node| !job.nodes.contains(node)).collect();
             if others.is_empty() {
                 return Ok(nodes);
@@ -273,13 +295,24 @@ impl Step {
 
     /// Those that were named, then this one. Then of those within reach the job's own, and then those that have the most
     /// CPUs to spare.
-    async fn choose_nodes(&self, rack: &Rack, job: &ThisJob) -> Result<Vec<NodeName>> {
+    async fn choose_nodes(
+        &self,
+        rack: &Rack,
+        job: &ThisJob,
+        sandboxes: Option<&Sandboxes>,
+    ) -> Result<Vec<NodeName>> {
         let wanted = self.tasks.nodes as usize;
         let mut nodes = Vec::new();
         for &node in self.listed_nodes.iter().chain([&job.node]) {
             if nodes.len() < wanted && !nodes.contains(&node) && !self.excluded_nodes.contains(&node) {
                 nodes.push(node);
             }
+        }
+        if let Some(sandboxes) = sandboxes.filter(|_| nodes.len() < wanted) {
+            let mut own = job.nodes.clone();
+            own.retain(|node| !nodes.contains(node) && !self.excluded_nodes.contains(node));
+            nodes.extend(sandboxes.at_hand(own).await?);
+            nodes.truncate(wanted);
         }
         if nodes.len() == wanted {
             return Ok(nodes);
@@ -326,7 +359,7 @@ impl Step {
     }
 
     /// The command line that runs one other node's tasks.
-    fn child_job(
+    fn relay_command(
         &self,
         job: &ThisJob,
         part: &Part,
@@ -334,10 +367,18 @@ impl Step {
         node: NodeName,
         program: &Program,
     ) -> Result<Vec<std::ffi::OsString>> {
+        let (step, splitkernel) = (
+            Step { part: Some(part.clone()), seconds: None, ..Streams::for_other_node(self) },
+            format!("{JOB_COMMANDS_DIR}/splitkernel"),
+        );
+        if job.sandboxed.is_some() && job.nodes.contains(&node) {
+            let options = [splitkernel, "srun".into(), format!("--stand-in-for={node}")].map(Into::into);
+            return Ok(options.into_iter().chain(super::arguments_for(&step, &program.arguments)?).collect());
+        }
         let cpus =
             (ranks_on(self.tasks, number).len() as u32).saturating_mul(self.tasks.cpus_each).min(job.cpus);
         let options = [
-            format!("{JOB_COMMANDS_DIR}/splitkernel"),
+            splitkernel,
             "run".into(),
             "--step".into(),
             format!("--nodelist={node}"),
@@ -346,7 +387,6 @@ impl Step {
             format!("--job-name={}.{}", job.id, part.number),
         ];
         let image = own_image().into_iter().flat_map(|image| ["--container-image".into(), image.into()]);
-        let step = Step { part: Some(part.clone()), seconds: None, ..Streams::for_child_job(self) };
         Ok(options
             .into_iter()
             .map(Into::into)

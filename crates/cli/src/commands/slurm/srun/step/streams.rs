@@ -68,8 +68,8 @@ impl Streams {
         })
     }
 
-    /// What is shared passes through the child job's own streams.
-    pub fn for_child_job(step: &Step) -> Step {
+    /// What is shared passes through the relay's own streams.
+    pub fn for_other_node(step: &Step) -> Step {
         let own = |pattern: &Option<PathBuf>| pattern.clone().filter(|pattern| is_for_each(pattern));
         // Or else errors would follow the output into its file.
         let error = own(&step.error).or(step.error.as_ref().map(|_| OWN_ERRORS.into()));
@@ -91,7 +91,7 @@ impl Streams {
         })
     }
 
-    /// The output and the errors of a task, or with `None` of a child job.
+    /// The output and the errors of a task, or with `None` of a relay.
     pub fn outputs_for(&mut self, task: Option<&FileNaming>) -> Result<[File; 2]> {
         let patterns =
             [self.step.output.as_deref(), self.step.error.as_deref().or(self.step.output.as_deref())];

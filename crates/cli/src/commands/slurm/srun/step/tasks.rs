@@ -48,7 +48,7 @@ pub struct Children {
 
 struct End {
     pid: i32,
-    /// `None` for a child job.
+    /// `None` for the relay of another node's tasks.
     rank: Option<u32>,
     status: io::Result<ExitStatus>,
 }
@@ -131,7 +131,7 @@ impl Children {
         self.start(program, Some(naming))
     }
 
-    pub fn start_child_job(&mut self, program: &Program) -> Result<()> {
+    pub fn start_relay(&mut self, program: &Program) -> Result<()> {
         self.start(program, None)
     }
 
@@ -232,7 +232,7 @@ impl Children {
 }
 
 impl End {
-    /// Tells of a task's failure, and gives its code. A child job has told of its own.
+    /// Tells of a task's failure, and gives its code. Another node has told of its own.
     fn report(&self) -> u8 {
         let Ok(status) = self.status else { return 1 };
         if let Some(rank) = self.rank.filter(|_| !status.success() && status.signal() != Some(libc::SIGPIPE))

@@ -1,0 +1,126 @@
+//! Keeps a sandbox open on each of a job's other nodes. The managers close them when the job has ended.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sk_membership::{ManagerError, Membership};
+use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_protocol::ids::NodeName;
+use sk_protocol::job::{JobInfo, JobSpec, JobState, Program, Resources};
+use sk_protocol::steps::{SINCE, SandboxState};
+use sk_protocol::view::{MemberState, RackView};
+
+use super::stop_for_lost_tasks;
+use crate::jobs::Job;
+use crate::step_registry::Registry;
+
+/// A job starts after this long even if a sandbox has yet to open. A step that needs that one waits for it.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// For a job that the managers have just let begin.
+pub async fn should_have_sandboxes(membership: &Membership, job: &Job) -> bool {
+    // The rack's version may have risen since our last view.
+    !job.node.other_nodes.is_empty()
+        && (membership.view().version >= SINCE
+            || membership.manager().view().await.is_ok_and(|view| view.version >= SINCE))
+}
+
+/// A job waits for this before it starts, so that its steps need no manager.
+pub async fn await_open(job: &Job) {
+    if let Some(registry) = job.registry.get() {
+        tokio::select! {
+            _ = tokio::time::timeout(OPENING_TIMEOUT, registry.none_is_opening()) => {}
+            _ = job.stopped() => {}
+        }
+    }
+}
+
+/// A sandbox's first process, which only keeps it from ending. It has the root of the step that is the first to enter.
+pub fn idle_program(step: &Program) -> Program {
+    Program {
+        arguments: vec![format!("{JOB_COMMANDS_DIR}/splitkernel").into(), "job-idle".into()],
+        directory: "/".into(),
+        files_alias: step.files_alias.clone(),
+        image: step.image.clone(),
+        ignored_signals: u64::MAX,
+        ..Program::default()
+    }
+}
+
+pub async fn keep_open(membership: &Membership, job: &Job) -> Infallible {
+    if let Some(registry) = job.registry.get() {
+        join_all(job.node.other_nodes.iter().map(|&node| keep_one_open(membership, job, registry, node)))
+            .await;
+    }
+    std::future::pending().await
+}
+
+/// Returns once the node's sandbox is lost for good. If its node has failed, the job goes on until a step needs it.
+async fn keep_one_open(membership: &Membership, job: &Job, registry: &Registry, node: NodeName) {
+    let is_up = |view: &RackView| view.members.get(&node).is_some_and(|it| it.state != MemberState::Fenced);
+    let (mut views, mut pause) = (membership.watch(), FIRST_PAUSE);
+    loop {
+        if !is_up(&views.borrow()) {
+            registry.set(node, SandboxState::NodeDown);
+            _ = views.wait_for(|view| is_up(view)).await;
+            registry.set(node, SandboxState::Opening);
+        }
+        let (state, reason) = match follow_one(membership, job, registry, node).await {
+            Ok(ended) => {
+                (ended.state, ended.reason.unwrap_or_else(|| format!("its sandbox on {node} was killed")))
+            }
+            Err(error) => {
+                tracing::warn!(job = %job.node.attempt.job, %node, %error, "a job has no sandbox");
+                (JobState::NodeFail, format!("its sandbox on {node} is gone: {error}"))
+            }
+        };
+        if state != JobState::NodeFail {
+            return stop_for_lost_tasks(job, state, &reason);
+        }
+        if !registry.note_failure(node, reason) {
+            return;
+        }
+        back_off(&mut pause).await;
+    }
+}
+
+/// Opens a sandbox, and gives its record once it has ended.
+async fn follow_one(
+    membership: &Membership,
+    job: &Job,
+    registry: &Registry,
+    node: NodeName,
+) -> Result<JobInfo, ManagerError> {
+    // The managers fill in the rest from what the job holds.
+    let resources = Resources { node: Some(node), ..Resources::default() };
+    let spec = JobSpec {
+        sandbox_of: Some(job.node.attempt),
+        ..JobSpec::new(String::new(), job.node.user.clone(), resources)
+    };
+    let (manager, mut pause) = (membership.manager(), FIRST_PAUSE);
+    let mut sandbox = manager.submit(spec).await?;
+    while !sandbox.has_begun && !sandbox.state.has_ended() {
+        sandbox = if sandbox.state == JobState::Pending {
+            manager.watch(&sandbox).await?
+        } else {
+            // A watch does not return for a job's beginning.
+            back_off(&mut pause).await;
+            manager.job(sandbox.attempt.job).await?
+        };
+    }
+    if !sandbox.state.has_ended() {
+        registry.set(node, SandboxState::Empty(sandbox.attempt));
+    }
+    while !sandbox.state.has_ended() {
+        sandbox = manager.watch(&sandbox).await?;
+    }
+    Ok(sandbox)
+}
+
+async fn back_off(pause: &mut Duration) {
+    tokio::time::sleep(*pause).await;
+    *pause = LONGEST_PAUSE.min(*pause * 2);
+}
