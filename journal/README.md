@@ -415,7 +415,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [database-taken-in-turns](bugs/database-taken-in-turns.md): SQLite in WAL mode lost rows when two nodes took turns
 - [times-went-back](bugs/times-went-back.md): in `/tmp` and `/dev/shm` a later change could have an older time
 - [fsync-after-anothers-append](bugs/fsync-after-anothers-append.md): an `fsync` did not wait for mappings if another thread had appended
-- [direct-read-into-a-mapping](bugs/direct-read-into-a-mapping.md): on a login machine, a direct read into a mapped file was lost. Still open if the file shrinks, grows from within a page, or is changed by another machine
+- [direct-read-into-a-mapping](bugs/direct-read-into-a-mapping.md): on a login machine, a direct read into a mapped file was lost. It is now kept or gives an error, unless its reader is overlooked
 - [truncation-within-an-append](bugs/truncation-within-an-append.md): a reader beside an appender got zeros when another node emptied the file
 - [path-opened-on-a-fenced-node](bugs/path-opened-on-a-fenced-node.md): a program with its own seccomp filter could open a path on a fenced node
 - [shmdt-and-growing-stacks](bugs/shmdt-and-growing-stacks.md): `shmdt` took another attachment's pages, and a stack did not grow where Linux's does

@@ -17,7 +17,7 @@ another node's write, the read succeeds and the mapping keeps its old bytes. Job
 | Eviction | `POSIX_FADV_DONTNEED`, which spares mapped, pinned and dirty pages. `cachestat` tells which went, and only their twins are freed |
 | For a version that turned out to be our own commit's | We wait for that commit's answer first. Without this, one read of 13,405 was lost beside a loop of `open`s |
 
-It needs Linux 6.16, before which `sync_file_range` returns without waiting for our answers. Such kernels, and jobs' nodes, still drop.
+It needs Linux 6.16, before which `sync_file_range` returns without waiting for our answers. Jobs' nodes still drop.
 
 **Growth.** `fuse_do_setattr` compares the size in our answer with its own, which it reads only after that answer. If they differ, it calls `invalidate_inode_pages2` on the whole file. No flag turns that off:
 `FUSE_EXPLICIT_INVAL_DATA` covers only the answers to `getattr` and lookups. But `FUSE_NOTIFY_STORE` raises the kernel's size and drops nothing, so we send one before we answer a truncation that extends the file (`sys/src/fuse_size.rs`).
@@ -64,7 +64,24 @@ So it cures the first case below. The prototype left the file's last page alone,
 It is not in the product, but [its patch](../patches/merging-into-pinned-pages.patch) is kept. We cannot see a pin, so every mapped page that another machine changes would be fetched, merged and written back, where it is now only dropped, and that machine's `fsync` would wait for it all.
 Ordinary programs would bear that cost and its risks, and the advice to read into ordinary memory would stand.
 
-**Still open.** A page that must go is removed whether or not it is pinned: unlike reclaim, `folio_unmap_invalidate` does not look at its count of references.
+**The sixth attempt** is in the product, and ends the silence.
+
+- A login mount has no direct descriptors any more, so the kernel drops no page for a local write before it tells us.
+- Before each drop we look for *direct readers*: processes that may have the file mapped, and have a descriptor that reads with `O_DIRECT` (`direct_readers.rs`). Nearly always there is none, and the drop is as before.
+- A direct reader's pages are taken by `MADV_PAGEOUT` instead, which checks for pins as it removes a page. So a page that goes has lost nothing, and an idle descriptor costs its process no error.
+- If a page is still there after 200 tries, or the kernel is about to drop all pages for a truncation, the file's handles fail as after lost stores.
+
+Failing at the mere sight of a direct reader was the first plan. By reading, it would have failed a test that passes: one that cuts a mapped page, while it reads into others.
+
+It costs each `write` by an `O_WRONLY` descriptor a second request and a copy, as it always did before FUSE 7.46, and a kill [can now withdraw it](killed-write-is-withdrawn.md). Each drop of a mappable file's pages reads its openers' `fdinfo` twice.
+A direct reader can get a needless error, if it stores to the page all the time, or if another process maps it too.
+
+## What remains
+
+We look at the processes that opened the file and at their descendants, and at all processes only if an opener has gone. So a reader is missed if it got the mapped file by a socket, or is an orphan of a live opener.
+A descriptor that is opened and closed between our two looks is missed too.
+
+**Why a drop cannot simply spare pins.** A page that must go is removed whether or not it is pinned: unlike reclaim, `folio_unmap_invalidate` does not look at its count of references.
 
 | Case | Who drops | A local file system | NFS |
 |---|---|---|---|

@@ -14,7 +14,7 @@ what differed from the twins, before any drop and at their last `close`. The tes
 and the server had not run. Older kernels only mark it as not up to date (`fuse_send_write_pages`), which lets the next read overwrite it.
 
 **Not chosen.** Copying every write's buffer out of the program beforehand: we would not know how far the kernel had got, and `splice` has no buffer. The write-back cache, which ignores other nodes' sizes and hides
-where an append goes. Direct I/O, which corrupts reads into paged memory. Descriptors opened with `O_WRONLY` use it already, and are not affected.
+where an append goes. Direct I/O, which corrupts reads into paged memory. A job's descriptors that were opened with `O_WRONLY` use it already, and are not affected.
 
 **Tried next.** Direct I/O for `O_RDWR` on login machines, which have no paged memory. That cured it there, and lost data: a direct `read` into a mapping of another file lands in pinned pages, which may have been
 written back and dropped meanwhile. FUSE cannot make only a handle's writes direct. `a_read_into_a_mapping_on_a_login_machine_is_kept_while_its_pages_are_dropped` now guards against it.

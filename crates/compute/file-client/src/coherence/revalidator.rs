@@ -335,6 +335,7 @@ impl Revalidator {
             // If this gives no size, the kernel is left to drop all pages, as it does when our answer changes its size.
             let size = pinned_pages::size_for_truncation(&self.kernel_cache, &inode, changed.size).await;
             if size.is_none() {
+                self.kernel_cache.expect_kernels_drop(&inode, changed.size).await;
                 pinned_pages::raise_before_extension(&self.kernel_cache, &inode, changed.size).await;
             }
             let mut state = inode.state.lock();

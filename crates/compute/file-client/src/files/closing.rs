@@ -3,11 +3,16 @@
 use std::sync::Arc;
 
 use fuser::OpenAccMode;
+use sk_sys::procfs;
 
 use super::OpenFiles;
 use crate::Result;
 use crate::inode::Inode;
 use crate::inode::handles::OpenFile;
+
+fn process_of(thread: u32) -> Option<u32> {
+    procfs::field(&procfs::read(thread, "status").ok()?, "Tgid:")?.parse().ok()
+}
 
 impl OpenFiles {
     /// One descriptor's `close`.
@@ -55,6 +60,10 @@ impl OpenFiles {
 
     /// For a new handle on a login machine, which may come to back a mapping.
     pub async fn claim_or_release(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        let opener = file.opening_thread.get().filter(|_| file.is_mappable());
+        if let Some(process) = opener.and_then(|&thread| process_of(thread)) {
+            file.inode.state.lock().handles.note_opener(file, process);
+        }
         self.mappings.claim_for(file).await.inspect_err(|_| self.release(file.id))
     }
 

@@ -1,5 +1,7 @@
 //! How many handles of each kind the kernel has for one file, and what follows when they come and go.
 
+use std::collections::BTreeMap;
+
 use fuser::OpenAccMode;
 
 use super::State;
@@ -17,6 +19,8 @@ pub struct HandleCounts {
     mappable: usize,
     /// A descriptor of one of those has been closed, so a mapping may have outlived the last.
     may_be_mapped_after_close: bool,
+    /// On a login machine, by the id of each of those handles, the process that opened it.
+    openers: BTreeMap<u64, u32>,
 }
 
 impl HandleCounts {
@@ -50,6 +54,14 @@ impl HandleCounts {
         self.may_be_mapped_after_close
     }
 
+    pub fn note_opener(&mut self, file: &OpenFile, process: u32) {
+        self.openers.insert(file.id, process);
+    }
+
+    pub fn openers(&self) -> Vec<u32> {
+        self.openers.values().copied().collect()
+    }
+
     /// One of the handle's descriptors is being closed.
     pub fn note_close(&mut self, file: &OpenFile) {
         self.may_be_mapped_after_close |= file.is_mappable();
@@ -77,6 +89,7 @@ impl State {
     pub fn end_handle(&mut self, file: &OpenFile) {
         let handles = &mut self.handles;
         handles.open -= 1;
+        handles.openers.remove(&file.id);
         handles.ids ^= file.id;
         handles.reading -= usize::from(file.access != OpenAccMode::O_WRONLY);
         handles.writing -= usize::from(file.access != OpenAccMode::O_RDONLY);

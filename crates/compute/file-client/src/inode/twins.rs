@@ -189,6 +189,10 @@ impl Twins {
             .for_each(|(_, twin)| self.memory.free(twin.slot));
     }
 
+    pub fn has_any(&self, range: &Range<u64>) -> bool {
+        self.pages.range(pages_of(range)).next().is_some()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }

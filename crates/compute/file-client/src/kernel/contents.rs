@@ -315,8 +315,7 @@ impl Volume {
         let (thread, refuse) = (request.pid(), |reply: ReplyXattr, ()| reply.error(Errno::EOPNOTSUPP));
         let may_be_written = |inode: &Arc<Inode>| {
             let state = inode.state.lock();
-            state.handles.may_be_mapped()
-                || (state.handles.has_writer() && (!self.direct_writes || self.root.is_unsupervised()))
+            state.handles.may_be_mapped() || (state.handles.has_writer() && !self.direct_writes)
         };
         match self.client.inodes.get(id).ok().filter(may_be_written) {
             Some(inode) if !self.client.kernel_cache.prober().is_probing(thread) => {

@@ -28,15 +28,6 @@ impl Volume {
         let is_probe = self.client.kernel_cache.prober().is_probing(request.pid());
         // A `close` would wait for all the file's write-backs, which a truncation holds up.
         let open_flags = if is_probe { open_flags | FopenFlags::FOPEN_NOFLUSH } else { open_flags };
-        let may_be_pinned = || {
-            self.client.inodes.get(inode).is_ok_and(|it| self.client.kernel_cache.may_have_pinned_pages(&it))
-        };
-        // A direct write drops its pages, and with them any direct read into a mapping. So does every append.
-        let open_flags = if flags.0 & libc::O_APPEND == 0 && may_be_pinned() {
-            open_flags - FopenFlags::FOPEN_DIRECT_IO
-        } else {
-            open_flags
-        };
         let (thread, ids) =
             (request.pid(), request.uid().zip(request.gid()).filter(|_| !self.root.is_scratch()));
         let check = move |file: &_, xattrs: &_| {

@@ -181,7 +181,8 @@ impl Volume {
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         config.set_max_write(REQUEST_BYTES_MAX).expect("FUSE allows this size");
         config.set_max_background(BACKGROUND_REQUESTS_MAX).expect("it is not zero");
-        self.direct_writes = !self.root.is_scratch() && config.kernel_abi() >= COHERENT_DIRECT_WRITES;
+        // A direct write drops its pages before we hear of it, and on a login machine a direct read may have pinned those.
+        self.direct_writes = self.root.0 == InodeId::ROOT && config.kernel_abi() >= COHERENT_DIRECT_WRITES;
         Ok(())
     }
 

@@ -58,12 +58,18 @@ impl Blocks {
 
 /// Ranges of whole pages, in bytes.
 #[derive(Default)]
-struct Outcome {
+pub(super) struct Outcome {
     gone: Vec<Range<u64>>,
-    spared: Vec<Range<u64>>,
+    pub spared: Vec<Range<u64>>,
 }
 
 impl Outcome {
+    /// Evicts the pages of the range that are not mapped, pinned or dirty.
+    pub fn evict(&mut self, file: &File, range: Range<u64>) -> io::Result<()> {
+        fadvise(file, range.start, (range.end - range.start).try_into().ok(), Advice::DontNeed)?;
+        self.add(file, range)
+    }
+
     /// The kernel only counts the cached pages of a range, so one that has some but not all is halved.
     fn add(&mut self, file: &File, range: Range<u64>) -> io::Result<()> {
         let length = range.end - range.start;
@@ -142,10 +148,7 @@ impl MappedPages {
         let before = inode.state.lock().twins.clock();
         let outcome = self.prober.with_file(inode.id, move |file| {
             let mut outcome = Outcome::default();
-            for range in wanted {
-                fadvise(file, range.start, (range.end - range.start).try_into().ok(), Advice::DontNeed)?;
-                outcome.add(file, range)?;
-            }
+            wanted.into_iter().try_for_each(|range| outcome.evict(file, range))?;
             Ok(outcome)
         });
         let Outcome { gone, spared } = outcome.await?;

@@ -2,6 +2,7 @@
 
 pub mod absent_names;
 pub mod budget;
+mod direct_readers;
 pub mod gate;
 mod mapped_pages;
 pub mod prober;
@@ -27,6 +28,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::inode::{HeldLock, Inode, Inodes, Sharing, State};
+use crate::kernel_cache::direct_readers::DirectReaders;
 use crate::kernel_cache::gate::{Gate, STALL_TIME};
 use crate::kernel_cache::mapped_pages::MappedPages;
 use crate::kernel_cache::prober::Prober;
@@ -60,6 +62,8 @@ struct Notifiers {
     shared_channel: OnceLock<Weak<OwnedFd>>,
     scratch: OnceLock<Notifier>,
     has_pruned: AtomicBool,
+    /// Set along with `mapped_pages`.
+    direct_readers: OnceLock<DirectReaders>,
 }
 
 /// Does the `chore` after each `period` for which the `work` lasts. Neither holds the other up, and a chore is never cut short.
@@ -137,6 +141,9 @@ impl KernelCache {
     /// For a mount whose programs can read with `O_DIRECT`: see [`MappedPages`].
     pub fn spare_mapped_pages(&self) {
         let _runtime = self.runtime.enter();
+        self.notifiers
+            .direct_readers
+            .get_or_init(|| DirectReaders::new(self.prober.clone(), self.runtime.clone()));
         self.mapped_pages.get_or_init(|| {
             MappedPages::start(self.session.clone(), self.inodes.clone(), self.prober.clone())
         });
@@ -145,6 +152,16 @@ impl KernelCache {
     /// Whether a drop of the file's pages could lose a direct read.
     pub fn may_have_pinned_pages(&self, inode: &Inode) -> bool {
         self.mapped_pages.get().is_some() && inode.state.lock().handles.may_be_mapped()
+    }
+
+    /// Call it before an answer for which the kernel drops all the file's pages by itself. The first `size` bytes still matter.
+    pub async fn expect_kernels_drop(&self, inode: &Arc<Inode>, size: u64) {
+        if size > 0 && self.may_have_pinned_pages(inode) {
+            let (notifiers, inode) = (self.notifiers.clone(), inode.clone());
+            let look =
+                move || notifiers.direct_readers.get().map(|it| it.fail_if_pinnable(&inode, &(0..size)));
+            _ = self.runtime.spawn_blocking(look).await;
+        }
     }
 
     pub fn attach(&self, is_scratch: bool, mount: &Mount) -> io::Result<()> {
@@ -435,13 +452,22 @@ impl Notifiers {
 
     /// Has the kernel write dirty pages and drop them all, and the attributes too. It waits for page locks,
     /// and so for our own reads and writes: never call it from a thread that serves them.
-    fn drop_pages(&self, inode: &Inode, range: Range<u64>) {
+    fn drop_pages(&self, inode: &Arc<Inode>, range: Range<u64>) {
         let (before, ticket, paddings) = {
             let mut state = inode.state.lock();
             (state.twins.clock(), state.exposure.begin_drop(), state.ceiling.tick())
         };
-        let length = range.end.min(WHOLE_FILE.end) - range.start;
-        self.invalidate(inode, range.start as i64, length as i64);
+        let invalidate = |range: Range<u64>| {
+            self.invalidate(inode, range.start as i64, (range.end.min(WHOLE_FILE.end) - range.start) as i64)
+        };
+        match self.direct_readers.get().filter(|_| inode.state.lock().handles.may_be_mapped()) {
+            Some(direct_readers) => {
+                direct_readers.remove_pages(inode, range.clone(), invalidate);
+                // Reclaim leaves the attributes.
+                self.invalidate(inode, -1, 0);
+            }
+            None => invalidate(range.clone()),
+        }
         let mut state = inode.state.lock();
         state.exposure.end_drop(&range, ticket);
         state.ceiling.end_drop(&range, paddings);

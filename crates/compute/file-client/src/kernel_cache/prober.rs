@@ -42,6 +42,7 @@ pub struct Prober {
     orders: OnceLock<Sender<Order>>,
     /// The inode that the kernel calls 1.
     top: OnceLock<InodeId>,
+    device: OnceLock<u64>,
     threads: Arc<Mutex<HashMap<u32, Option<Resize>>>>,
 }
 
@@ -49,6 +50,7 @@ impl Prober {
     /// For the mount at `mount` in the calling thread's namespace, which the threads inherit.
     pub fn start(&self, mount: Whereabouts, top: InodeId) -> io::Result<()> {
         _ = self.top.set(top);
+        _ = self.device.set(rustix::fs::makedev(mount.device.0, mount.device.1));
         let (sender, orders) = mpsc::channel::<Order>();
         Builder::new().name("fuse-prober".into()).spawn(move || {
             for (order, mount) in orders.into_iter().zip(std::iter::repeat(mount)) {
@@ -62,6 +64,11 @@ impl Prober {
     /// No answer to such a thread may have pages dropped, which would wait for the very lock that it asks about.
     pub fn is_probing(&self, thread: u32) -> bool {
         self.threads.lock().contains_key(&thread)
+    }
+
+    /// The mount's, once it has been started.
+    pub fn device(&self) -> Option<u64> {
+        self.device.get().copied()
     }
 
     /// What the kernel calls a shared inode.

@@ -12,7 +12,18 @@ fn are_reads_kept(rack: &Rack, flags: &str, meanwhile: &str, rounds: u32) -> boo
 }
 
 fn are_reads_of_length_kept(rack: &Rack, length: usize, flags: &str, meanwhile: &str, rounds: u32) -> bool {
-    let mut user = Puppet::on_login_machine();
+    outcome_of_reads(&mut Puppet::on_login_machine(), rack, (length, flags, "m[:]"), meanwhile, rounds)
+        == "True"
+}
+
+/// Gives "True" if `look` has found every read's bytes, "False" if it has not, or an error's name.
+fn outcome_of_reads(
+    user: &mut Puppet,
+    rack: &Rack,
+    (length, flags, look): (usize, &str, &str),
+    meanwhile: &str,
+    rounds: u32,
+) -> String {
     user.run(&format!("chdir({:?}); f, g = (open(name, O_CREAT | O_RDWR) for name in 'ab')", rack.files()));
     user.run("write(g, b''.join(bytes([n]) * 8192 for n in range(200))); fsync(g); ftruncate(f, 1 << 20)");
     user.run(&format!("m, g = mmap.mmap(f, {length}), open('b', {flags}); import ctypes as c, threading"));
@@ -23,12 +34,14 @@ fn are_reads_of_length_kept(rack: &Rack, length: usize, flags: &str, meanwhile: 
     user.run("from itertools import count, takewhile");
     // An answer's timeout is for a hang, and a crowded host makes only ten rounds a second.
     let part = rounds.min(100);
-    (0..rounds.div_ceil(part)).all(|_| {
+    let mut outcomes = (0..rounds.div_ceil(part)).map(|_| {
         user.run(&format!("goal = len(rounds) + {part}"));
         user.run("turns = takewhile(lambda n: n < 1000 or len(rounds) < goal, count())");
-        user.ask("all(preadv(g, [m], 8192 * (n % 200)) and m[:] == bytes([n % 200]) * len(m) for n in turns)")
-            == "True"
-    })
+        user.ask(&format!(
+            "all(preadv(g, [m], 8192 * (n % 200)) and {look} == bytes([n % 200]) * len(m) for n in turns)"
+        ))
+    });
+    outcomes.find(|outcome| outcome != "True").unwrap_or("True".into())
 }
 
 const DIRECT: &str = "O_RDONLY | O_DIRECT";
@@ -231,20 +244,68 @@ fn a_login_machine_keeps_the_twins_of_mapped_pages_for_as_long_as_the_kernel_has
     sk_testkit::wait_until("the mount has given the twins' memory back", is_small);
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_an_older_descriptor_writes_to_the_same_page()
+{
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    user.run(&format!("older = open({:?}, O_CREAT | O_WRONLY)", rack.files().join("a")));
+    let write = "pwrite(older, urandom(8), 8184)";
+    assert_eq!(outcome_of_reads(&mut user, &rack, (7680, DIRECT, "m[:]"), write, 500), "True");
+}
 
-    #[test]
-    fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_while_another_machine_changes_the_same_page() {
-        let rack = Rack::up("");
-        let other = SecondMount::of(&rack);
-        let are_kept = are_reads_of_length_kept(
-            &rack,
-            7680,
-            DIRECT,
-            &elsewhere(&other, "pwrite(h, urandom(8), 8184)"),
-            3000,
-        );
-        sk_testkit::must_fail_with("a read was lost", || assert!(are_kept, "a read was lost"));
+/// The puppet looks at each page by `pread`, which gives `EIO` where a load would kill it.
+#[test]
+fn a_direct_read_into_a_mapping_on_a_login_machine_is_kept_or_gives_an_error_when_its_page_must_go() {
+    let rack = Rack::up("");
+    let other = SecondMount::of(&rack);
+    let appender = "(h := open('a', O_WRONLY | O_APPEND))";
+    for meanwhile in [
+        elsewhere(&other, "pwrite(h, urandom(8), 8184)"),
+        "ftruncate(f, 8100 - len(rounds) % 2 * 100)".into(),
+        format!("{appender}, ftruncate(f, 9000), write(h, bytes(9000)), close(h)"),
+        "c.CDLL(None).fallocate(f, 3, c.c_long(8000), c.c_long(9))".into(),
+    ] {
+        let (mut user, reads) =
+            (Puppet::on_login_machine(), (7680, DIRECT, "pread(f, 4096, 0) + pread(f, 3584, 4096)"));
+        let outcome = outcome_of_reads(&mut user, &rack, reads, &meanwhile, 100);
+        assert!(["True", "EIO", "EFAULT"].contains(&outcome.as_str()), "{outcome} beside {meanwhile}");
+        drop(user);
+        std::fs::remove_file(rack.files().join("a")).unwrap();
     }
+}
+
+fn mapper_with_direct_descriptor(rack: &Rack) -> (Puppet, Puppet) {
+    let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(rack, "compute-0"));
+    job.run("f = open('file', O_CREAT | O_WRONLY); write(f, bytes(8192)); fsync(f)");
+    user.run(&format!("chdir({:?}); f, g = open('file', O_RDWR), open('file', {DIRECT})", rack.files()));
+    user.run("m = mmap.mmap(f, 0)");
+    (user, job)
+}
+
+#[test]
+fn a_mapper_that_is_making_no_direct_read_gets_no_error_for_having_such_a_descriptor() {
+    let rack = Rack::up("");
+    let (mut user, mut job) = mapper_with_direct_descriptor(&rack);
+    for number in 1..=20 {
+        user.run(&format!("m[0] = {number}"));
+        job.run(&format!("pwrite(f, bytes([{number}]), 1); fsync(f)"));
+        assert_eq!(user.ask("m.flush(); list(m[:2])"), format!("[{number}, {number}]"));
+    }
+}
+
+/// `vmsplice` holds on to a page as a direct read does, but for as long as a test likes.
+#[test]
+fn a_mapping_whose_page_was_dropped_though_a_direct_read_may_have_held_it_gives_errors_until_it_is_opened_again()
+ {
+    let rack = Rack::up("");
+    let (mut user, mut job) = mapper_with_direct_descriptor(&rack);
+    user.run("import ctypes as c; r, w = pipe(); page = (c.c_long * 2)(c.addressof(c.c_char.from_buffer(m)), 4096)");
+    user.run("assert c.CDLL(None).vmsplice(w, page, 1, 0) == 4096");
+    job.run("pwrite(f, b'x', 0); fsync(f)");
+    for (call, error) in
+        [("write(w, memoryview(m)[:1])", "EFAULT"), ("pread(f, 1, 0)", "EIO"), ("m.flush()", "EIO")]
+    {
+        assert_eq!(user.ask(call), error, "{call}");
+    }
+    assert_eq!(user.ask("mmap.mmap(open('file', O_RDWR), 0)[:1]"), "b'x'");
 }
