@@ -26,4 +26,6 @@ it hashes every waiting write, and does nothing for writes that differ. `a_small
 **What stays.** If another machine looks at the file, writes it or takes a lease on it between the `write` and the commit, or the leader changes, the file still gets the commit's time. That machine may have used the old bytes,
 and keeping the earlier time [was tried](write-older-than-its-readers.md): `make` and `tar` then missed the write for good. Only a commit within every `write` would avoid both.
 We [tried that](../patches/commit-within-each-write.patch), and the test passed. But a login machine then made 158 small writes a second instead of 3,900, in one run each on a crowded host with a less optimised build.
-`a_write_keeps_its_time_though_another_node_looks_at_the_file` is expected to fail.
+
+**A time that has been shown now stays.** POSIX lets a write's time be set as late as the next `stat` or the `close`, but not after. So a `stat` on the writer's machine commits the file first, as on NFS.
+`a_time_that_its_writer_has_seen_stays_though_another_node_looks_at_the_file` failed before. Such a `stat` costs a commit, which under a delegation is a local step for a small write.

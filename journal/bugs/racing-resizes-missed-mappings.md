@@ -20,4 +20,8 @@ Each `write` through the cache to such a file costs a job one read in `/proc`. W
 **Left.** A truncation with no turn to itself still tells others not to wait: one by io_uring, whose call we cannot see, one that began before its node mapped the file, and one that keeps the size, for the calls that take no turn.
 Refusing the second would fail programs whose processes each truncate and then map one file. So does a `fallocate`, once its stores are saved, while one of its node's reads waits beyond the end of a file that has just been cut.
 
+**Holes.** A mapping that lags behind a size is allowed. But such a truncation's unsaved stores also came back on top of another node's hole. So it now takes a lock before it tells others not to wait, and keeps that until its stores are saved.
+A hole waits for those locks, which makes no circle, since its own node follows the file meanwhile. After 10 s it gives `EBUSY`. A node of 0.4.0 takes no such lock.
+The test is `a_hole_is_undone_by_no_earlier_store_of_a_node_that_is_truncating_the_file`.
+
 **Not chosen.** Taking the turn when the truncation reaches us: the waiting node's kernel would already be holding its stores back.

@@ -5,9 +5,13 @@
 //!
 //! A truncation or a hole leaves no bytes by which a late patch could see that it is too old. So these wait for a second set of
 //! numbers, from [`SAVED`] on. A mapper frees a version there once it has also saved the stores that it had made until then.
+//!
+//! A mapper that is truncating the file [out of turn](Resize::OutOfTurn) frees those with its stores unsaved, and says so by a
+//! lock on [`UNSAVED`]. A hole waits for that lock too.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -24,6 +28,10 @@ pub const SAVED: u64 = 1 << 63;
 /// the lock that those share who wait for it.
 pub const TURN: u64 = u64::MAX;
 pub const NEXT_TURN: u64 = TURN - 1;
+/// Every mapper frees this number as soon as it follows the file, so other owners' locks on it can mean something else.
+const UNSAVED: u64 = 1;
+/// After waiting this long for those locks, a hole is refused.
+const UNSAVED_TIMEOUT: Duration = Duration::from_secs(10);
 const GIVING_WAY_PERIOD: Duration = Duration::from_millis(40);
 
 /// A call that changes a file's size, by what its node's own mapping can do meanwhile.
@@ -51,6 +59,12 @@ pub fn lock_on(versions: RangeInclusive<u64>, mode: LockMode) -> Lock {
 /// A node that waits for the second set holds this lock. Mappers then commit their stores without the usual delay.
 pub fn demand_for_stores(mode: LockMode) -> Lock {
     Lock { owner: 1, ..lock_on(SAVED..=SAVED, mode) }
+}
+
+/// Each has an owner of its own, since it outlasts its truncation and may meet the next one's.
+fn new_lock_on_unsaved() -> Lock {
+    static NEXT_OWNER: AtomicU64 = AtomicU64::new(2);
+    Lock { owner: NEXT_OWNER.fetch_add(1, Ordering::Relaxed), ..lock_on(UNSAVED..=UNSAVED, LockMode::Shared) }
 }
 
 impl Committer {
@@ -95,14 +109,31 @@ impl Committer {
             // The kernel lacks even this call's own size until it has the answer.
             inode.state.lock().kernel_copy.forget();
         }
-        let outcome = repeat_during(Box::pin(work), GIVING_WAY_PERIOD, || self.give_way(inode, kind)).await;
+        let unsaved = OnceLock::new();
+        let outcome =
+            repeat_during(Box::pin(work), GIVING_WAY_PERIOD, || self.give_way(inode, kind, &unsaved)).await;
+        if let Some(lock) = unsaved.into_inner() {
+            self.runtime.spawn(self.clone().save_stores_and_unlock(inode.clone(), lock));
+        }
         *inode.is_extending.lock().await = false;
         outcome
     }
 
-    async fn give_way(self: &Arc<Self>, inode: &Arc<Inode>, kind: Resize) {
+    /// The write-back begins once the kernel has the truncation's answer.
+    async fn save_stores_and_unlock(self: Arc<Self>, inode: Arc<Inode>, lock: Lock) {
+        self.kernel_cache.write_back(&inode).await;
+        self.commit_all(&inode).await;
+        // It fails only if the file or the session is gone, and the lock with it.
+        _ = self.set_lock(&inode, Lock { mode: LockMode::Unlocked, ..lock }).await;
+    }
+
+    async fn give_way(self: &Arc<Self>, inode: &Arc<Inode>, kind: Resize, unsaved: &OnceLock<Lock>) {
         let version = inode.state.lock().attributes().version;
         match kind {
+            Resize::OutOfTurn if unsaved.get().is_none() && inode.state.lock().mapping.is_claimed() => {
+                // It fails only if the file or the session is gone.
+                _ = self.set_lock(inode, *unsaved.get_or_init(new_lock_on_unsaved)).await;
+            }
             Resize::OutOfTurn => {}
             // A read of what another node has cut off waits for our end. So does the drop, but only beyond the file's end.
             Resize::Extension if !inode.state.lock().short_reads().is_empty() => {
@@ -115,7 +146,7 @@ impl Committer {
         _ = self.free_versions(inode, SAVED..=SAVED + version.0).await;
     }
 
-    /// Returns once other nodes have saved what they had stored to the file before the call.
+    /// Returns once other nodes have saved what they had stored to the file before the call. Fails with `Mapped` if they cannot.
     pub async fn collect_others_stores(&self, inode: &Inode) -> Result<()> {
         if !self.is_mapped_elsewhere(inode).await? {
             return Ok(());
@@ -128,7 +159,9 @@ impl Committer {
             inode.state.lock().learn_own_commit(changed.attributes, asked_at);
             Ok(())
         };
-        self.with_stores_saved(inode, new_version).await
+        self.with_stores_saved(inode, new_version).await?;
+        let saving = self.await_free(inode, lock_on(UNSAVED..=UNSAVED, LockMode::Exclusive));
+        tokio::time::timeout(UNSAVED_TIMEOUT, saving).await.map_err(|_| FileError::Mapped)?
     }
 
     async fn is_mapped_elsewhere(&self, inode: &Inode) -> Result<bool> {

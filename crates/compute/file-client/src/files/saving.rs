@@ -104,11 +104,24 @@ impl OpenFiles {
         Ok(())
     }
 
-    /// The kernel does not tell of a store to a mapping, so a `stat` has it written back to show its time.
-    pub async fn collect_stores_for_stat(&self, inode: &Inode, thread: u32) {
-        if !inode.state.lock().may_have_stores() || !system_calls::is_stat(thread).await {
+    /// A time that a `stat` has shown must not move, but a write's does if another machine looks at the file before its commit.
+    pub async fn settle_times_for_stat(&self, inode: &Arc<Inode>, thread: u32) {
+        let (may_have_stores, has_writes) = {
+            let state = inode.state.lock();
+            (state.may_have_stores(), inode.is_shared() && !state.pending.is_empty())
+        };
+        if !(may_have_stores || has_writes) || !system_calls::is_stat(thread).await {
             return;
         }
+        if may_have_stores {
+            self.collect_stores_for_stat(inode).await;
+        }
+        self.committer.note_other_call(inode, thread);
+        self.committer.commit_all(inode).await;
+    }
+
+    /// The kernel does not tell of a store to a mapping, so a `stat` has it written back to show its time.
+    async fn collect_stores_for_stat(&self, inode: &Inode) {
         // Opening the file ourselves would break a write lease, which the holder of its only handle may have: fcntl(2).
         match self.only_unsupervised_opener(inode) {
             Some(opener) if !self.may_be_mapped_through(opener, inode).await => {}

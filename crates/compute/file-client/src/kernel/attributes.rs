@@ -51,7 +51,7 @@ impl Volume {
                 client.namespace.refresh_attributes(&inode).await?;
             }
             if job.is_some() || root.is_unsupervised() {
-                client.files.collect_stores_for_stat(&inode, thread).await;
+                client.files.settle_times_for_stat(&inode, thread).await;
             }
             let is_fifo = inode.state.lock().attributes().kind == FileKind::Fifo;
             if is_fifo && inode.is_shared() {

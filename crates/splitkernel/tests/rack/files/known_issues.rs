@@ -20,19 +20,6 @@ fn the_offset_after_an_append_is_the_end_of_its_bytes() {
 }
 
 #[test]
-fn a_write_keeps_its_time_though_another_node_looks_at_the_file() {
-    let (_rack, mut writer, mut other) = Puppet::pair();
-    writer.run("f = open('file', O_CREAT | O_WRONLY)");
-    must_fail_with("its time has moved", || {
-        for _ in 0..20 {
-            let written_at = writer.ask("write(f, b'x'); fstat(f).st_mtime_ns");
-            other.run("stat('file')");
-            assert_eq!(writer.ask("fsync(f); fstat(f).st_mtime_ns"), written_at, "its time has moved");
-        }
-    });
-}
-
-#[test]
 fn inotify_reports_another_nodes_new_file() {
     let (_rack, mut watcher, mut other) = Puppet::pair();
     watcher.run(&format!("{WATCH}; assert libc.inotify_add_watch(events, b'.', {}) > 0", libc::IN_CREATE));

@@ -115,3 +115,24 @@ fn fallocate_waits_for_no_read_of_what_another_node_has_cut_off_meanwhile() {
     assert_eq!(job.ask("allocation.result(), reading.result() in (b'', b'b')"), "(None, True)");
     assert_eq!([cutter.outcome(), user.ask("msync(m)")], ["None"; 2]);
 }
+
+/// The truncation keeps the size, so it has no turn to itself. A frozen mapper makes it last, and its node can save no store meanwhile.
+#[test]
+fn a_hole_is_undone_by_no_earlier_store_of_a_node_that_is_truncating_the_file() {
+    let rack = Rack::up("--compute 2");
+    let [mut storer, mut puncher, mut user] =
+        ["compute-0", "compute-1", "files"].map(|place| mapper(&rack, place));
+    user.run("Path('file').write_bytes(bytes(8192)); m = mapped('file')");
+    storer.run("m, f = mapped('file'), open('file', O_RDWR)");
+    puncher.run("import time; f = open('file', O_WRONLY)");
+    for _ in 0..5 {
+        rack.freeze("mount");
+        storer.run("m[0] = b'x'");
+        storer.begin("ftruncate(f, 8192)");
+        puncher.begin("time.sleep(0.3); punch(f, 0, 100)");
+        std::thread::sleep(std::time::Duration::from_millis(700));
+        rack.resume("mount");
+        assert_eq!([storer.outcome(), puncher.outcome()], ["None"; 2]);
+        assert_eq!(storer.ask("msync(m); Path('file').read_bytes()[0]"), "0");
+    }
+}

@@ -42,6 +42,27 @@ fn a_file_that_another_node_has_cached_has_the_time_of_its_last_write() {
 }
 
 #[test]
+fn a_time_that_its_writer_has_seen_stays_though_another_node_looks_at_the_file() {
+    let ((rack, mut job, mut other), mut login) = (Puppet::pair(), Puppet::on_login_machine());
+    login.run(&format!("chdir({:?})", rack.files()));
+    for (writer, name) in [(&mut job, "'job'"), (&mut login, "'login'")] {
+        writer.run(&format!("f, log = (open({name}, O_CREAT | it) for it in (O_RDWR, O_WRONLY | O_APPEND))"));
+        writer.run("write(f, b'x'); m = mmap.mmap(f, 1)");
+        for change in ["write(f, b'x')", "write(log, b'x')", "m[0] ^= 1"] {
+            for file in ["f", name].repeat(5) {
+                let written_at = writer.ask(&format!("{change}; stat({file}).st_mtime_ns"));
+                other.run(&format!("stat({name})"));
+                assert_eq!(
+                    writer.ask("fsync(f); fstat(f).st_mtime_ns"),
+                    written_at,
+                    "{name}: {change}, stat({file})"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_file_in_tmp_is_never_older_than_an_earlier_change_in_rack() {
     let rack = Rack::up("");
     let mut job = Puppet::on(&rack, "compute-0");
