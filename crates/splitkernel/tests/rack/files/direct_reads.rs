@@ -309,3 +309,21 @@ fn a_mapping_whose_page_was_dropped_though_a_direct_read_may_have_held_it_gives_
     }
     assert_eq!(user.ask("mmap.mmap(open('file', O_RDWR), 0)[:1]"), "b'x'");
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The orphan holds the page until the puppet ends.
+    #[test]
+    fn a_page_that_an_orphans_direct_read_may_hold_is_not_dropped_in_silence() {
+        let rack = Rack::up("");
+        let (mut user, mut job) = mapper_with_direct_descriptor(&rack);
+        user.run("import ctypes as c; (r, w), (ended, alive) = pipe(), pipe()");
+        user.run("page = (c.c_long * 2)(c.addressof(c.c_char.from_buffer(m)), 4096)");
+        user.run("fork() or (fork() or (close(alive), c.CDLL(None).vmsplice(w, page, 1, 0), read(ended, 1)), _exit(0))");
+        user.run("wait(); close(g); read(r, 1)");
+        job.run("pwrite(f, b'x', 0); fsync(f)");
+        let outcome = user.ask("pread(f, 1, 0)");
+        sk_testkit::must_fail_with("b'x'", || assert_eq!(outcome, "EIO"));
+    }
+}
