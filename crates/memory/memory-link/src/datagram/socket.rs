@@ -67,6 +67,8 @@ impl DatagramSocket {
             match sendmsg(socket, &[IoSlice::new(batch)], &segments, MsgFlags::empty(), Some(&to)) {
                 // Older kernels refuse it on a device that computes no checksums (udp(7), `UDP_SEGMENT`).
                 Err(Errno::EIO) => {}
+                // The path's MTU has fallen below `each_bytes`, and the kernel fragments only single datagrams.
+                Err(Errno::EMSGSIZE | Errno::EINVAL) => {}
                 outcome => return Ok(outcome.map(drop)?),
             }
         }
@@ -94,4 +96,32 @@ impl AsFd for DatagramSocket {
 pub fn datagram_bytes(link: &TcpStream) -> io::Result<u16> {
     let mtu = if link.peer_addr()?.is_ipv4() { sockopt::ip_mtu(link)? } else { sockopt::ipv6_mtu(link)? };
     Ok(mtu.saturating_sub(HEADER_BYTES).try_into().unwrap_or(u16::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::time::Duration;
+
+    use nix::sched::{CloneFlags, unshare};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_arrives_though_its_datagrams_exceed_the_paths_mtu() {
+        const EACH_BYTES: usize = 4200;
+        // Only this thread and its child get the new network.
+        unshare(CloneFlags::CLONE_NEWNET).unwrap();
+        assert!(Command::new("ip").args("link set lo up mtu 1500".split(' ')).status().unwrap().success());
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let sender = DatagramSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let datagrams = [1, 2, 3].map(|byte| [byte; EACH_BYTES]);
+        sender.send_batch(datagrams.as_flattened(), EACH_BYTES, receiver.local_addr().unwrap()).unwrap();
+        for sent in datagrams {
+            let mut buffer = [0; 2 * EACH_BYTES];
+            let length = receiver.recv(&mut buffer).unwrap();
+            assert_eq!(buffer[..length], sent);
+        }
+    }
 }
