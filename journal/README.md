@@ -617,7 +617,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [execve-over-a-shared-file](bugs/execve-over-a-shared-file.md): `execve` hung a job that had a private mapping of a dirty shared file
 - [dead-shim-unnoticed](bugs/dead-shim-unnoticed.md): a killed shim that waited for its own mount left its job running for ever
 - [client-killed-with-its-watchdog](bugs/client-killed-with-its-watchdog.md): a file client that was killed together with its watchdog could not die, nor its node start again (open on older kernels)
-- [data-dirs-hide-folders](bugs/data-dirs-hide-folders.md): a compute machine's folder is hidden from jobs if its path is another machine's `data_dir` (open)
+- [data-dirs-hide-folders](bugs/data-dirs-hide-folders.md): a compute machine's folder was hidden from jobs if its path was another machine's `data_dir`
 - [batches-beyond-the-mtu](bugs/batches-beyond-the-mtu.md): answers of several pages were dropped once a path's MTU had fallen
 - [tree-removal-counted-pauses](bugs/tree-removal-counted-pauses.md): a test's count of log entries depended on the host's pauses
 - [refusal-kills-a-busy-job](bugs/refusal-kills-a-busy-job.md): a refused `write` can kill a job whose other threads are changing files (open)

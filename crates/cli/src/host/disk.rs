@@ -7,15 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use sk_format7::Conversion;
-use sk_protocol::config::RackConfig;
+use sk_protocol::config::{DISK_LABEL_SEPARATOR, RackConfig};
 use sk_protocol::ids::{NodeName, RackId, Role};
 
 use crate::trust;
 
 /// The version of a compute or memory node's folder.
 const FORMAT: u32 = 1;
-/// The label is an empty file named like `memory-2.format-1`, which no torn write can damage.
-const LABEL_SEPARATOR: &str = ".format-";
 /// How long the node's last incarnation may take to finish dying.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
 
@@ -27,7 +25,8 @@ pub struct Disk {
 impl Disk {
     /// Whether no node has ever claimed the folder. One that cannot be read counts as used.
     pub fn is_unused(dir: &Path) -> bool {
-        let is_label = |entry: fs::DirEntry| entry.file_name().to_string_lossy().contains(LABEL_SEPARATOR);
+        let is_label =
+            |entry: fs::DirEntry| entry.file_name().to_string_lossy().contains(DISK_LABEL_SEPARATOR);
         match fs::read_dir(dir) {
             Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|entry| !is_label(entry))),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
@@ -94,7 +93,7 @@ fn is_replica(node: NodeName) -> bool {
 fn check_label(dir: &Path, node: NodeName) -> Result<()> {
     let (ours, is_replica) = (format_of(node), is_replica(node));
     for entry in fs::read_dir(dir)? {
-        if let Some((owner, format)) = entry?.file_name().to_string_lossy().split_once(LABEL_SEPARATOR) {
+        if let Some((owner, format)) = entry?.file_name().to_string_lossy().split_once(DISK_LABEL_SEPARATOR) {
             ensure!(owner == node.to_string(), "it belongs to {owner}; give each node a folder of its own");
             let advice = match format.parse() {
                 Ok(format) if format == ours || (is_replica && format == sk_format7::FORMAT) => continue,
@@ -112,7 +111,7 @@ fn check_label(dir: &Path, node: NodeName) -> Result<()> {
 /// Converts the disk if it must, and gives it this build's label.
 fn update_format(dir: &Path, node: NodeName) -> Result<()> {
     let ours = format_of(node);
-    let label = |format| dir.join(format!("{node}{LABEL_SEPARATOR}{format}"));
+    let label = |format| dir.join(format!("{node}{DISK_LABEL_SEPARATOR}{format}"));
     if label(ours).try_exists()? && !label(sk_format7::FORMAT).try_exists()? {
         return Ok(());
     }

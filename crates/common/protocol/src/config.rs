@@ -11,6 +11,9 @@ use crate::archive::{Days, Retention};
 use crate::ids::{NodeName, RackId, Role};
 use crate::size::{ByteSize, MIB};
 
+/// A node labels its `data_dir` with an empty file named like `memory-2.format-1`, which no torn write can damage.
+pub const DISK_LABEL_SEPARATOR: &str = ".format-";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RackConfig {

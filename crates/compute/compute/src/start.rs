@@ -1,6 +1,6 @@
 //! Starts the monitor's parts, and carries out the manager's orders until the node is fenced.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ use crate::machine_files::MachineFiles;
 use crate::monitor::Monitor;
 use crate::node_names::NodeNames;
 use crate::sandbox::image::Image;
+use crate::sandbox::secrets::Secrets;
 use crate::sandbox::{MACHINE_FILES_DIR, PID_TABLE, STORAGE_DIR, Sandbox, image, mounts};
 use crate::shim::Spares;
 use crate::stop::Stop;
@@ -38,6 +39,8 @@ use crate::{attach, relay, restart, service, status};
 const DEFAULT_CACHE_BYTES: u64 = GIB;
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
+    // A node that cannot run jobs must not join the rack.
+    let secrets = Secrets::new(&context.rack_dir, &context.config, image::mount_points(&context.config)?)?;
     priority::raise_monitors()?;
     let cgroups = Cgroups::take_over()
         .inspect_err(
@@ -47,14 +50,14 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     restart::tidy_up(cgroups.as_ref().map(Cgroups::leftovers));
     let sandbox = Sandbox::start().await?;
     let cpus = CpuPool::of_this_process()?;
-    let cache_bytes = context.node().capacity.map_or(DEFAULT_CACHE_BYTES, |size| size.0);
+    let cache_bytes = cache_bytes(&context);
     let membership =
         Membership::enter(&context, cache_bytes, cpus.size() as u32, sk_sys::restart::has_replaced_itself())
             .await?;
     let files = open_files(&context, &membership).await?;
     let serve = async {
         let monitor =
-            Monitor::start(context, membership.clone(), files, sandbox, cgroups, cpus, cache_bytes).await?;
+            Monitor::start(context, membership.clone(), files, sandbox, secrets, cgroups, cpus).await?;
         // The mounts belong to another thread's namespace and must never be dropped in ours.
         std::mem::forget(monitor.clone());
         tokio::select! {
@@ -71,6 +74,10 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     }
     tracing::warn!("this node was fenced; it kills its jobs and joins again");
     Err(restart::start_afresh())
+}
+
+fn cache_bytes(context: &NodeContext) -> u64 {
+    context.node().capacity.map_or(DEFAULT_CACHE_BYTES, |size| size.0)
 }
 
 /// Joins again if the storage monitors have fenced this incarnation. They may have fenced far later ones, if the managers
@@ -96,15 +103,15 @@ impl Monitor {
         membership: Membership,
         files: FileClient,
         sandbox: Sandbox,
+        secrets: Secrets,
         cgroups: Option<Cgroups>,
         cpus: CpuPool,
-        cache_bytes: u64,
     ) -> anyhow::Result<Arc<Self>> {
         let (endpoint, config) = (&context.endpoint, context.config.clone());
         let memory = MemoryClient::start(endpoint.clone(), membership.clone(), &config);
-        let jobs = Arc::new(Jobs::default());
+        let (jobs, cache_bytes) = (Arc::new(Jobs::default()), cache_bytes(&context));
 
-        let (for_mount, secrets) = (files.clone(), secret_folders(&context));
+        let for_mount = files.clone();
         let (runtime, binary) = (tokio::runtime::Handle::current(), image::own_binary());
         let build = move || {
             let mounts = for_mount.mount(Path::new(STORAGE_DIR)).context("cannot mount the rack's files")?;
@@ -223,13 +230,4 @@ fn start_spares(
     let cpu_time =
         context.metrics.counter("shim_cpu_nanoseconds", "Spent by the shims of jobs that have ended");
     Ok(Spares::new(sandbox, image, config, &context.credential, cgroups, cpu_time)?)
-}
-
-/// The folders on this machine that hold credentials or other users' data.
-fn secret_folders(context: &NodeContext) -> Vec<PathBuf> {
-    let data_dirs = context.config.nodes.values().map(|node| &node.data_dir);
-    std::iter::once(&context.rack_dir)
-        .chain(data_dirs)
-        .map(|folder| folder.canonicalize().unwrap_or(folder.clone()))
-        .collect()
 }

@@ -70,24 +70,31 @@ fn rack_folders_appear_where_the_configuration_puts_them_and_tmp_is_private() {
     rack.account(1001).shell("! ls /home").succeeded();
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_compute_node_refuses_to_hide_a_folder_that_is_a_data_dir_only_on_another_machine() {
+    let (rack, folder) = (Rack::up("--compute 1"), tempfile::tempdir_in("/var/lib").unwrap());
+    let (input, advice) = (folder.path().join("input"), format!("{} is a data_dir", folder.path().display()));
+    fs::create_dir(folder.path().join("lost+found")).unwrap();
+    // That node is never started here.
+    let (mut config, port) = (rack.config(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut node = config.nodes[&"memory-0".parse().unwrap()].clone();
+    (node.address, node.data_dir) = (port.local_addr().unwrap().to_string(), folder.path().into());
+    config.nodes.insert("memory-3".parse().unwrap(), node);
+    fs::write(rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
+    let list = || rack.run("", &["ls", folder.path().to_str().unwrap()]);
+    rack.kill("compute-0");
+    rack.cli("start compute-0").succeeded();
+    assert_eq!(list().succeeded(), "");
 
-    #[test]
-    fn a_job_sees_a_folder_that_is_a_data_dir_only_on_another_machine() {
-        let (rack, folder) = (Rack::up(""), tempfile::tempdir_in("/var/lib").unwrap());
-        fs::write(folder.path().join("input"), "").unwrap();
-        let list = || rack.shell("", &format!("ls {}", folder.path().display()));
-        assert_eq!(list(), "input\n");
-        // That node is never started here.
-        let (mut config, port) = (rack.config(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-        let mut node = config.nodes[&"memory-0".parse().unwrap()].clone();
-        (node.address, node.data_dir) = (port.local_addr().unwrap().to_string(), folder.path().into());
-        config.nodes.insert("memory-3".parse().unwrap(), node);
-        fs::write(rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
-        rack.kill("compute-0");
-        rack.cli("start compute-0").succeeded();
-        let listing = list();
-        sk_testkit::must_fail_with("it is hidden", || assert_eq!(listing, "input\n", "it is hidden"));
-    }
+    fs::write(&input, "").unwrap();
+    let job = list();
+    assert!(!job.status.success() && job.stderr.contains(&advice), "{job:?}");
+    rack.kill("compute-0");
+    let node = rack.cli("node compute-0");
+    assert!(!node.status.success() && node.stderr.contains(&advice), "{node:?}");
+
+    // With a label it is that node's disk, on a file system that both machines mount.
+    fs::write(folder.path().join("memory-3.format-1"), "").unwrap();
+    rack.cli("start compute-0").succeeded();
+    assert_eq!(list().succeeded(), "");
 }

@@ -23,6 +23,7 @@ use sk_protocol::compute::{
 use sk_protocol::config::RackConfig;
 
 use super::mounts::{Access, attach, bind, copy_of, make_read_only};
+use super::secrets::Secrets;
 use super::{IMAGE_DIR, in_image};
 
 const OWN_BINARY: &str = "/proc/self/exe";
@@ -47,8 +48,7 @@ const OWN_COMMANDS_DIR: &str = "/tmp/job-commands";
 /// Use it only inside the sandbox.
 pub struct Image {
     config: Arc<RackConfig>,
-    /// The folders that jobs must not see into.
-    secrets: Vec<PathBuf>,
+    secrets: Secrets,
     /// Absent if the last build failed.
     built_from: Option<Host>,
     builds: u64,
@@ -80,7 +80,7 @@ impl Image {
     /// Also returns the socket on which jobs will ask for the rack.
     pub fn new(
         config: Arc<RackConfig>,
-        secrets: Vec<PathBuf>,
+        secrets: Secrets,
         binary: Option<OwnedFd>,
     ) -> anyhow::Result<(Self, UnixListener)> {
         fs::create_dir(IMAGE_DIR)?;
@@ -94,6 +94,7 @@ impl Image {
     /// Builds it again if the host has changed, and returns the number of the build. Running jobs keep the image that
     /// they have. The host's mounts cannot simply propagate, since they would be writable.
     pub fn refresh(&mut self) -> anyhow::Result<u64> {
+        self.secrets.check()?;
         let empty = mount_points(&self.config)?;
         let host = Host::read(&empty)?;
         if self.built_from.as_ref() != Some(&host) {
@@ -123,7 +124,8 @@ impl Host {
     }
 }
 
-fn mount_points(config: &RackConfig) -> anyhow::Result<BTreeSet<PathBuf>> {
+/// Where jobs see something other than the host's folder.
+pub fn mount_points(config: &RackConfig) -> anyhow::Result<BTreeSet<PathBuf>> {
     let mut points: BTreeSet<PathBuf> = NOT_FROM_HOST.iter().map(PathBuf::from).collect();
     for path in config.mounts.keys() {
         check_mount_point(path, &points)?;
@@ -132,7 +134,7 @@ fn mount_points(config: &RackConfig) -> anyhow::Result<BTreeSet<PathBuf>> {
     Ok(points)
 }
 
-fn build(host: &Host, empty: &BTreeSet<PathBuf>, secrets: &[PathBuf]) -> anyhow::Result<()> {
+fn build(host: &Host, empty: &BTreeSet<PathBuf>, secrets: &Secrets) -> anyhow::Result<()> {
     rustix::mount::mount("image", IMAGE_DIR, "tmpfs", MountFlags::NOSUID, c"mode=0755")?;
     for (source, part) in &host.parts {
         match add_part(source, part) {
@@ -149,7 +151,7 @@ fn build(host: &Host, empty: &BTreeSet<PathBuf>, secrets: &[PathBuf]) -> anyhow:
     make_devices()?;
     bind("/sys", in_image("/sys"), Access::ReadOnly)?;
     keep_resolver()?;
-    let secrets = secrets.iter().filter_map(|folder| folder.canonicalize().ok());
+    let secrets = secrets.folders().filter_map(|folder| folder.canonicalize().ok());
     for secret in secrets.map(in_image).filter(|path| path.is_dir()) {
         rustix::mount::mount("hidden", &secret, "tmpfs", MountFlags::RDONLY, c"mode=0")?;
     }

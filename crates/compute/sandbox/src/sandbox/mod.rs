@@ -20,6 +20,7 @@
 pub mod image;
 pub mod mounts;
 pub mod scratch;
+pub mod secrets;
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
