@@ -679,6 +679,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [incarnation-behind-fence](bugs/incarnation-behind-fence.md): new managers gave incarnations that storage had fenced.
 - [live-agent-taken-for-dead](bugs/live-agent-taken-for-dead.md): a signal at the wrong moment of a shared mapping ended the job with `No such process`
 - [shim-killed-with-its-node](bugs/shim-killed-with-its-node.md): a shim that was killed with its monitor and zygote stayed in state `D` for ever
+- [stuck-shim-barred-a-restart](bugs/stuck-shim-barred-a-restart.md): systemd could not start the monitor that would have freed a stuck shim
 - [core-file-waits-for-its-lock](bugs/core-file-waits-for-its-lock.md): the supervisor waited for a lock that the job held in a page fault
 - [signal-lost-to-execve](bugs/signal-lost-to-execve.md): a process outlived `SIGTERM`, or stayed stopped, if a thread called `execve` just then
 - [crash-waits-for-a-remote-write](bugs/crash-waits-for-a-remote-write.md): a core dump waited for a punch, which waited for a killed thread's remote write

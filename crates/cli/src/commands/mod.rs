@@ -2,6 +2,7 @@
 
 mod cancel;
 mod checkpoint;
+mod clean_up;
 mod completions;
 mod credentials;
 mod dashboard;
@@ -49,6 +50,8 @@ pub enum Command {
     Start(start::Arguments),
     /// Stop every process of the rack on this host; files are kept
     Down(down::Arguments),
+    /// End the processes that a killed node has left stuck on this machine; systemd runs this after each stop
+    CleanUp,
 
     // Jobs.
     /// Run a command on the rack, attached to this terminal or pipeline
@@ -122,6 +125,7 @@ impl Command {
             Self::Up(arguments) => block_on(up::execute(rack, arguments))?,
             Self::Start(arguments) => block_on(start::execute(rack, arguments))?,
             Self::Down(arguments) => block_on(down::execute(rack, arguments))?,
+            Self::CleanUp => clean_up::execute()?,
 
             // Jobs.
             Self::Run(arguments) => return block_on(run::execute(rack, *arguments)),

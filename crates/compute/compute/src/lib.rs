@@ -30,7 +30,7 @@ mod suspension;
 mod visits;
 mod watch;
 
-pub use bounds::cgroup::delegated_cgroup;
+pub use bounds::cgroup::{delegated_cgroup, hand_back_cgroup};
 pub use bounds::priority::may_raise_priority;
 pub use bounds::process_table::STEP_THREAD_PREFIX;
 pub use program::{FileNaming, inherit_from_caller};

@@ -70,6 +70,19 @@ fn a_shim_that_was_killed_with_its_monitor_and_zygote_ends_when_its_node_starts_
     _ = (0..20).map(was_stuck).filter(|&counts| counts).nth(1);
 }
 
+/// systemd may be unable to start the node while the shim is there.
+#[test]
+fn the_command_that_systemd_runs_after_a_stop_ends_a_stuck_shim() {
+    let unit = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/splitkernel@.service");
+    let unit = fs::read_to_string(unit).unwrap();
+    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStopPost=/usr/bin/splitkernel "));
+    let rack = with_attacks(Rack::up(""));
+    let (_job, shim) = job_whose_shim_has_a_dirty_file(&rack);
+    kill_with_its_node(&rack, shim);
+    rack.cli(command.unwrap()).succeeded();
+    wait_until("the shim is gone", || !procfs::is_alive(shim));
+}
+
 #[test]
 fn a_shim_that_crashes_while_it_waits_for_itself_ends_its_job() {
     const BREAKPOINT: u8 = 0xcc;

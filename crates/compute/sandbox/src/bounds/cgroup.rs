@@ -4,6 +4,7 @@
 //! splitkernel@compute.service/
 //!   monitor/     the monitor and the shims, which must not wait for a job's limit to serve it
 //!   job-N/       one job's processes
+//!   .control/    made by systemd, for the command that runs after the monitor has stopped
 //! ```
 
 use std::fs;
@@ -17,6 +18,7 @@ use super::Bounds;
 
 const HIERARCHY: &str = "/sys/fs/cgroup";
 const MONITOR: &str = "monitor";
+const SYSTEMDS_CONTROL: &str = ".control";
 const JOB_PREFIX: &str = "job-";
 /// Without `cpuset`, the supervisor alone keeps a job on its CPUs.
 const NEEDED: [&str; 2] = ["memory", "pids"];
@@ -33,11 +35,15 @@ pub struct Cgroups {
 /// Removed when dropped.
 pub struct JobGroup(PathBuf);
 
+/// Gives nothing on a machine without cgroup v2.
+fn group_of(pid: u32) -> io::Result<Option<PathBuf>> {
+    let listed = fs::read_to_string(format!("/proc/{pid}/cgroup"))?;
+    Ok(listed.lines().find_map(|line| line.strip_prefix("0::/")).map(|it| Path::new(HIERARCHY).join(it)))
+}
+
 /// The calling process's cgroup, if it may divide it among jobs. Otherwise says why not.
 pub fn delegated_cgroup() -> anyhow::Result<PathBuf> {
-    let listed = fs::read_to_string("/proc/self/cgroup")?;
-    let own =
-        listed.lines().find_map(|line| line.strip_prefix("0::/")).map(|own| Path::new(HIERARCHY).join(own));
+    let own = group_of(std::process::id())?;
     let own =
         own.filter(|own| own.join("cgroup.controllers").exists()).context("this machine has no cgroup v2")?;
     // A monitor that has restarted itself has moved already.
@@ -55,6 +61,22 @@ pub fn delegated_cgroup() -> anyhow::Result<PathBuf> {
         );
     }
     Ok(root.into())
+}
+
+/// Undoes [`Cgroups::take_over`], for the unit's `ExecStopPost`. Called in any other way, it does nothing.
+///
+/// systemd starts a monitor in the unit's own cgroup, which the kernel refuses while that passes controllers on to its
+/// children. systemd would end that by removing the cgroup, but cannot while a process is stuck in one of the children.
+pub fn hand_back_cgroup() -> io::Result<()> {
+    group_of(std::process::id())?.map_or(Ok(()), |own| hand_back_from(&own))
+}
+
+fn hand_back_from(own: &Path) -> io::Result<()> {
+    let is_called_by_systemd = own.ends_with(SYSTEMDS_CONTROL) && own.exists();
+    let Some(unit) = own.parent().filter(|_| is_called_by_systemd) else { return Ok(()) };
+    let control = unit.join("cgroup.subtree_control");
+    let enabled = fs::read_to_string(&control)?;
+    fs::write(control, String::from_iter(enabled.split_whitespace().map(|name| format!("-{name} "))))
 }
 
 impl Cgroups {
@@ -90,14 +112,8 @@ impl Cgroups {
 
 /// Moves the calling process to the cgroup of another.
 pub fn join_that_of(pid: u32) -> io::Result<()> {
-    let group = |pid| {
-        let listed = fs::read_to_string(format!("/proc/{pid}/cgroup"))?;
-        io::Result::Ok(
-            listed.lines().find_map(|line| line.strip_prefix("0::/")).map(|it| Path::new(HIERARCHY).join(it)),
-        )
-    };
-    let own = group(std::process::id())?;
-    group(pid)?.filter(|other| Some(other) != own.as_ref()).map_or(Ok(()), |other| join(&other))
+    let own = group_of(std::process::id())?;
+    group_of(pid)?.filter(|other| Some(other) != own.as_ref()).map_or(Ok(()), |other| join(&other))
 }
 
 /// Moves the calling process.
@@ -134,6 +150,25 @@ impl Drop for JobGroup {
     fn drop(&mut self) {
         if let Err(error) = fs::remove_dir(&self.0) {
             tracing::warn!(%error, "cannot remove {}", self.0.display());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_command_that_systemd_runs_after_a_stop_turns_the_units_controllers_off() {
+        let unit = tempfile::tempdir().unwrap();
+        let control = unit.path().join("cgroup.subtree_control");
+        fs::write(&control, "cpuset memory pids\n").unwrap();
+        for (caller, left) in
+            [(MONITOR, "cpuset memory pids\n"), (SYSTEMDS_CONTROL, "-cpuset -memory -pids ")]
+        {
+            fs::create_dir(unit.path().join(caller)).unwrap();
+            hand_back_from(&unit.path().join(caller)).unwrap();
+            assert_eq!(fs::read_to_string(&control).unwrap(), left);
         }
     }
 }
