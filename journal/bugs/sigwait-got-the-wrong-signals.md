@@ -24,6 +24,19 @@
 **What remains.** A `signalfd` can still show such a signal to one thread before another has dropped it, since reads do not stop in the supervisor.
 If a waiter's own child ends at the same moment as another thread's, it can get both signals, since losing its own would be worse.
 
+## On a crowded host
+
+`a_signal_that_the_first_thread_ignores_reaches_no_thread_that_polls_for_it` failed in 4 runs of 12 on a very crowded host.
+
+**Cause.** A `kill` waits until its target's threads have paused. After 1 ms it also accepted any thread that was stopped, since all that it asked was that none be in a write.
+A poller that was stopped at the entry to its wait passed that test. We then let it into the wait, while the signal was not yet pending, and the sender got its CPU first.
+
+**Finding it.** Up to 40 busy programs on the job's CPUs gave no failure in 48 runs, and nor did low priorities. What it takes is a supervisor that leaves a stop unhandled for 1 ms. With 32 pollers it always has a queue, and 2 to 4 of 100 signals got through in each of three runs, all of them by `kill`.
+
+**Fix.** A thread in `sigwait`, or at its entry, must really have paused (`may_take_before_pausing`). A signal from outside the job did not wait for the threads at all, and now waits for those too.
+
+**Test.** `a_signal_that_the_first_thread_ignores_reaches_none_of_many_threads_that_poll_for_it`.
+
 ## The last six promises are back under freezes and moves
 
 They had run only undisturbed. All six hold under moves. At fifty freezes a second, four failed again, none with a wrong answer.

@@ -40,6 +40,14 @@ PROMISE(a_signal_that_the_first_thread_ignores_reaches_no_thread_that_polls_for_
     CHECK(signals_taken == 0);
 }
 
+// The supervisor has a queue of stops, so some threads are still at the entry to their waits when the signal is due.
+PROMISE(a_signal_that_the_first_thread_ignores_reaches_none_of_many_threads_that_poll_for_it) {
+    pid_t process = getpid();
+    for (int thread = 0; thread < 32; thread++) start_thread(keep_polling, (void *)SIGWINCH);
+    for (int round = 0; round < 100; round++) CHECK(status_of(IN_CHILD(kill(process, SIGWINCH))) == 0);
+    CHECK(signals_taken == 0);
+}
+
 static void *keep_sleeping(void *unused) {
     for (;;) usleep(1000);
     return unused;

@@ -38,6 +38,15 @@ pub struct Request {
     pub granted: SyncSender<()>,
 }
 
+/// Grants a request when it is dropped.
+pub struct Grant(pub SyncSender<()>);
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        _ = self.0.send(());
+    }
+}
+
 /// The tracer's side of a [`Hold`].
 #[derive(Clone)]
 pub struct Claim(Weak<()>);

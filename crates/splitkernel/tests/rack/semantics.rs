@@ -207,6 +207,7 @@ promises! {
     signal_waits: [
         a_childs_end_that_its_creator_ignores_reaches_no_waiter,
         a_signal_that_the_first_thread_ignores_reaches_no_thread_that_polls_for_it,
+        a_signal_that_the_first_thread_ignores_reaches_none_of_many_threads_that_poll_for_it,
         a_thread_that_polls_for_the_ends_of_its_children_misses_none,
     ],
     interruptions: [

@@ -9,18 +9,19 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use libc::SIGKILL;
 use sk_sys::ptrace::{Stop, Tracee};
 
 use super::killed_writes::is_write;
-use super::signal_waits::{is_awaited, is_open, kept_for_waiters};
+use super::signal_waits::{is_awaited, is_open, kept_for_waiters, may_take_before_pausing};
 use super::signals::is_meant;
 use super::tracees::{ExitAction, Reason, Tracees};
 use crate::call::Call;
 use crate::procfs::{self, Signals, signal_set};
-use crate::requests::Claim;
+use crate::requests::{Claim, Grant};
 
 /// A thread that only a kill can wake, as in `vfork`, never stops. It is looked for after this long.
 const LOOK_INTERVAL: Duration = Duration::from_millis(1);
@@ -41,6 +42,8 @@ struct Delivery {
     signals: u64,
     /// Held by those outside the job who have yet to send theirs.
     senders: Vec<Claim>,
+    /// Their leave to send, which is kept back while a thread could take the signal in a `sigwait`.
+    grants: Vec<Rc<Grant>>,
     /// The thread that we have let go for that, until it pauses again.
     taker: Option<Tracee>,
     deadline: Instant,
@@ -68,8 +71,8 @@ impl Kills {
     }
 
     /// Pauses the processes that `signal` would end or that ignore it. Its sender is outside the job, and holds `claim`.
-    pub fn expect(&mut self, tracees: &mut Tracees, signal: i32, claim: &Claim) {
-        let signals = signal_set([signal]);
+    pub fn expect(&mut self, tracees: &mut Tracees, signal: i32, claim: &Claim, grant: Grant) {
+        let (signals, grant) = (signal_set([signal]), Rc::new(grant));
         let leaders = tracees.tasks().filter(|&(id, task)| task.process == id).map(|(id, _)| id);
         // A process with one thread could start another before the signal is sent.
         let ignores_alone = |process: Tracee| {
@@ -82,7 +85,9 @@ impl Kills {
             for thread in tracees.threads_of(process).collect::<Vec<_>>() {
                 tracees.pause_for(thread, signals);
             }
-            self.begin_delivery(process, signals).senders.push(claim.clone());
+            let delivery = self.begin_delivery(process, signals);
+            delivery.senders.push(claim.clone());
+            delivery.grants.push(grant.clone());
         }
     }
 
@@ -119,7 +124,7 @@ impl Kills {
 
     fn begin_delivery(&mut self, process: Tracee, signals: u64) -> &mut Delivery {
         let deadline = Instant::now() + WRITE_TIMEOUT;
-        let new = Delivery { signals, senders: Vec::new(), taker: None, deadline };
+        let new = Delivery { signals, senders: Vec::new(), grants: Vec::new(), taker: None, deadline };
         let delivery = self.deliveries.entry(process).or_insert(new);
         delivery.signals |= signals;
         delivery
@@ -142,7 +147,10 @@ impl Kills {
             let is_ready = |thread: &mut Tracee| {
                 !tracees.contains(*thread)
                     || tracees.paused_stop(*thread).is_some()
-                    || must_look && is_out_of_writes(*thread) && !has_signal(*thread)
+                    || must_look
+                        && is_out_of_writes(*thread)
+                        && !has_signal(*thread)
+                        && !may_take_before_pausing(tracees, *thread, kill.signals)
             };
             while kill.running.pop_if(is_ready).is_some() {}
             kill.look_at = if must_look { now + LOOK_INTERVAL } else { kill.look_at };
@@ -161,8 +169,13 @@ impl Kills {
     /// Also ends the deliveries of which nothing is left to take. In a frozen job they wait for the thaw.
     fn choose_takers(&mut self, tracees: &Tracees, now: Instant, is_frozen: bool) -> Vec<Tracee> {
         let (Self { kills, deliveries }, mut takers) = (self, Vec::new());
-        deliveries.retain(|&process, Delivery { signals, senders, taker, deadline }| {
+        deliveries.retain(|&process, Delivery { signals, senders, grants, taker, deadline }| {
             senders.retain(Claim::is_held);
+            if !grants.is_empty()
+                && !tracees.threads_of(process).any(|it| may_take_before_pausing(tracees, it, *signals))
+            {
+                grants.clear();
+            }
             if is_frozen {
                 *deadline = now + WRITE_TIMEOUT;
             }

@@ -78,7 +78,7 @@ use self::unclaimed::Unclaimed;
 use crate::description::Checkpoint;
 use crate::job::Job;
 use crate::registers::answered;
-use crate::requests::{Purpose, Request};
+use crate::requests::{Grant, Purpose, Request};
 use crate::stops::Stops;
 
 /// After about this many stops, every thread is asked whether it has one.
@@ -210,8 +210,7 @@ impl Tracer {
         while let Ok(Request { purpose, claim, granted }) = self.requests.try_recv() {
             match purpose {
                 Purpose::Signal(signal) => {
-                    self.kills.expect(&mut self.tracees, signal, &claim);
-                    _ = granted.send(());
+                    self.kills.expect(&mut self.tracees, signal, &claim, Grant(granted))
                 }
                 Purpose::Freeze if matches!(self.freeze, Freeze::Rebuilt) => {}
                 Purpose::Freeze => {

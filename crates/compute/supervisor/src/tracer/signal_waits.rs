@@ -72,6 +72,17 @@ pub fn is_awaited(thread: Tracee, signals: u64) -> bool {
     procfs::awaited_signals(thread.0) & signals != 0
 }
 
+/// For a thread that has been asked to pause. Says whether it may yet take one of these signals in a `sigwait` before it does.
+///
+/// A wait that is interrupted takes whatever is queued by the time that its thread gets a CPU. So does one that is stopped at
+/// its entry, since the thread pauses only on its way out.
+pub fn may_take_before_pausing(tracees: &Tracees, thread: Tracee, signals: u64) -> bool {
+    let has_awaited_them = tracees.task(thread).restart.awaited & signals != 0;
+    signals != 0
+        && tracees.paused_stop(thread).is_none()
+        && procfs::blocked_call(thread.0).map_or(has_awaited_them, |call| call == libc::SYS_rt_sigtimedwait)
+}
+
 /// Whether the program has the thread neither block nor wait for any of these signals.
 pub fn is_open(tracees: &Tracees, thread: Tracee, signals: u64) -> bool {
     let blocked = match tracees.find(thread).and_then(|task| task.exit_action.as_ref()) {
