@@ -359,7 +359,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [static-array-larger-than-the-node](bugs/static-array-larger-than-the-node.md): a program whose static arrays exceeded its node's RAM died as it started
 - [agent-counted-against-ulimit](bugs/agent-counted-against-ulimit.md): a paged process lost 66 MiB of its `ulimit -v` or `-d`
 - [failed-clones-left-the-range](bugs/failed-clones-left-the-range.md): failed clones gave a job another's pids, and scattered pids killed jobs with many threads
-- [locks-that-locked-nothing](bugs/locks-that-locked-nothing.md): `MAP_LOCKED` locked nothing, and a move ended `SHM_LOCK`
+- [locks-that-locked-nothing](bugs/locks-that-locked-nothing.md): `mlockall` and `MAP_LOCKED` locked nothing, and a move ended `SHM_LOCK`
 - [efault-after-a-file-grew](bugs/efault-after-a-file-grew.md): a call kept giving `EFAULT` in a private mapping whose file had grown
 - [filters-kill-dumped-zeros](bugs/filters-kill-dumped-zeros.md): after a seccomp kill, the kernel dumped zeros for evicted pages
 - [peak-counted-workers-copies](bugs/peak-counted-workers-copies.md): after a move, a job's peak counted a shared table once for each worker

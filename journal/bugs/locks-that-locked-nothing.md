@@ -1,4 +1,4 @@
-# `MAP_LOCKED` locked nothing, and a move ended `SHM_LOCK`
+# `mlockall` and `MAP_LOCKED` locked nothing, and a move ended `SHM_LOCK`
 
 **Found by.** A review of what the manual admitted, by a model.
 
@@ -13,5 +13,21 @@ At first each process could take half. An independent test of the fix, by a mode
 
 **Cost.** Those pages stay on the compute node.
 
-**Still open.** `mlockall`, and `MAP_LOCKED` beyond that bound, succeed and lock nothing. For a process that is larger than its cache there are only three answers. Locking breaks the cache's bound, by up to the whole job, which its node may not hold.
-Failing breaks programs that run today, such as servers that exit if `mlockall` fails, and which the manual of 547c64a2 told that it succeeds. We keep the third, which costs only time. `a_process_that_has_locked_all_its_memory_keeps_it_on_its_node` is expected to fail.
+## `mlockall`, and locks beyond the bound
+
+These went on succeeding and locking nothing. For a process that is larger than its cache there are only three answers. Locking breaks the cache's bound, by up to the whole job. Succeeding is a wrong answer.
+Failing had been rejected because some servers exit on it, but they meet the same refusal on any Linux with its default `ulimit -l` of 8M. So we now lock within the bound, and fail beyond it (`tracer/memory_locks.rs`).
+
+| Part | How | Why not the kernel's own |
+|---|---|---|
+| `MCL_CURRENT` | The agent locks each of the program's ranges on fault, and the calling thread then reads them in | It would lock and fill the agent's 66 MiB, and count those |
+| `MCL_FUTURE` | A flag of the paged space, which a checkpoint saves. `mmap`, `shmat`, `brk` and `mremap` heed it | It would lock the workspace that a checkpoint maps, which the limit would refuse |
+| The main stack | It is locked down to the stack pointer, and by a quarter of the allowance that is left | We grow it to 8M at once, so no user's `mlockall` would ever fit |
+
+The tests also showed that a refused `brk` came back with its argument cleared, which the C library took for success. A process that had no room for an agent was refused in the same way.
+
+**Not chosen.** Lowering the job's `ulimit -l` to half its cache. That limit is for one process, root is exempt, and a job's cache changes as it runs. A rebuild under a smaller cache would also fail to lock again what was locked.
+
+**What remains.** The filter does not trap a read-only private mapping of a file, so `MCL_FUTURE` misses it. The pager never evicts such pages, though the node's kernel may. Plain `mlock` still locks beyond the cache.
+
+**Tests.** `memory_locks.rs`. `populating_and_locking_everything_stay_within_the_cache` expected success for 64M in a cache of 16M, and now expects the refusal.

@@ -21,8 +21,9 @@ PROMISE(mappings_and_forks_may_exceed_the_nodes_ram) {
 }
 
 PROMISE(populating_and_locking_everything_stay_within_the_cache) {
-    CHECK(mlockall(MCL_CURRENT | MCL_FUTURE) == 0);
-    char *a = map(64 * MIB, MAP_POPULATE | MAP_LOCKED);
+    char *a = map(64 * MIB, MAP_POPULATE);
+    FAILS(mlockall(MCL_CURRENT | MCL_FUTURE), ENOMEM);
+    FAILS(mmap(NULL, 64 * MIB, READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_LOCKED, -1, 0), EAGAIN);
     CHECK(resident_bytes(a, 64 * MIB) <= 16 * MIB);
     CHECK(madvise(a, 64 * MIB, MADV_POPULATE_WRITE) == 0 && resident_bytes(a, 64 * MIB) <= 16 * MIB);
 }

@@ -83,6 +83,9 @@ pub struct Paging {
     /// Its start, the break, and the end of what is mapped for it.
     pub heap: [u64; 3],
     pub attachments: Vec<Attachment>,
+    /// Since version 15. It has called `mlockall` with `MCL_FUTURE`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub locks_future: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

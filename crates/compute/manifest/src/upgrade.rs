@@ -19,6 +19,11 @@ impl Manifest {
                 .require(Version(15), "saving a job that has opened /dev/stdout")
                 .map_err(Refusal::Lasting)?;
         }
+        if self.live_processes().any(|live| live.space.paging.locks_future) {
+            version
+                .require(Version(15), "saving a process that has called `mlockall`")
+                .map_err(Refusal::Lasting)?;
+        }
         if self.live_processes().flat_map(|live| &live.descriptors).any(|it| it.killed_group.is_some()) {
             version.require(Version(14), "saving a step of `srun`").map_err(Refusal::Lasting)?;
         }

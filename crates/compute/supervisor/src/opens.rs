@@ -22,6 +22,8 @@ pub struct InjectedCall {
     registers: Registers,
     blocked_signals: u64,
     has_begun: bool,
+    /// A call that is to be made next, once with each of these sets of arguments.
+    series: Option<(i64, Vec<[u64; 3]>)>,
 }
 
 /// We make a memfd with `O_TMPFILE`, which `F_GETFL` then shows. If this opens one again with that flag, gives the call without it.
@@ -85,7 +87,19 @@ impl InjectedCall {
         let call = answered(&replaced(&exit, number, arguments), number);
         tracee.set_blocked_signals(u64::MAX)?;
         tracee.set_registers(&Registers { rip: call_site(&exit), ..call })?;
-        Ok(Box::new(Self { registers, blocked_signals, has_begun: false }))
+        Ok(Box::new(Self { registers, blocked_signals, has_begun: false, series: None }))
+    }
+
+    /// The same, once with each set of `arguments`, in any order. Gives nothing if there is none.
+    pub fn begin_series(
+        tracee: Tracee,
+        number: i64,
+        mut arguments: Vec<[u64; 3]>,
+        registers: Registers,
+    ) -> io::Result<Option<Box<Self>>> {
+        let Some(first) = arguments.pop() else { return Ok(None) };
+        let call = Self::begin(tracee, number, &first, registers)?;
+        Ok(Some(Box::new(Self { series: Some((number, arguments)), ..*call })))
     }
 
     /// The signals that the program has the thread block.
@@ -99,6 +113,8 @@ impl InjectedCall {
             return Ok(Some(self));
         }
         tracee.set_registers(&self.registers)?;
-        tracee.set_blocked_signals(self.blocked_signals).map(|()| None)
+        tracee.set_blocked_signals(self.blocked_signals)?;
+        self.series
+            .map_or(Ok(None), |(number, rest)| Self::begin_series(tracee, number, rest, self.registers))
     }
 }

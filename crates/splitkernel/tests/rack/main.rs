@@ -41,6 +41,7 @@ mod looking_inside;
 mod manager_loss;
 mod memory_disks;
 mod memory_faults;
+mod memory_locks;
 mod memory_room;
 mod memory_service;
 mod memory_shares;

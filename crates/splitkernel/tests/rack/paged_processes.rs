@@ -1,4 +1,4 @@
-//! Ways in which a process could notice that it is paged: by its limits, its locks, its core file or its size.
+//! Ways in which a process could notice that it is paged: by its limits, its core file or its size.
 
 use sk_testkit::{Rack, must_fail_with, wait_until};
 
@@ -25,23 +25,6 @@ fn an_agent_takes_little_of_a_limit_on_addresses_or_data() {
     for start in ["ulimit -Sv 102400;", "ulimit -v 102400;", "ulimit -d 102400;", "LATE=1"] {
         rack.shell("--cache 32M", &format!("{start} {program}"));
     }
-}
-
-#[test]
-fn a_mapping_that_is_made_locked_stays_on_its_node() {
-    const MAIN: &str = r#"
-        enum { PAGES = 512, BYTES = PAGES * 4096 };
-        int file = open("/tmp/table", O_RDWR | O_CREAT, 0600);
-        int kinds[] = {MAP_PRIVATE | MAP_ANONYMOUS, MAP_SHARED | MAP_ANONYMOUS, MAP_PRIVATE, MAP_PRIVATE | MAP_FIXED};
-        char *volatile others = malloc(48 << 20), *locked = 0, resident[PAGES];
-        ftruncate(file, BYTES);
-        for (int kind = 0; kind < 4; kind++) {
-            locked = memset(mmap(locked, BYTES, PROT_READ | PROT_WRITE, kinds[kind] | MAP_LOCKED, file, 0), 1, BYTES);
-            for (int round = 0; round < 4; round++) memset(others, 1, 48 << 20);
-            if (mincore(locked, BYTES, resident) || memchr(resident, 0, PAGES)) return 10 + kind;
-            if (madvise(locked, BYTES, MADV_DONTNEED) == 0 || munmap(locked, BYTES)) return 20 + kind;
-        }"#;
-    succeeds(&Rack::up(""), "--cache 16M", MAIN);
 }
 
 const BEYOND_THE_END: &str = r#"
@@ -128,16 +111,6 @@ mod known_issues {
             for (long at = 0; at < PIPES << 20; at += 4096) memory[at + 1]++;
             for (long at = 0; at < PIPES; at++) memory[at << 20] = 2;
             for (char at = 0, byte; at < PIPES; at++) if (read(ends[at][0], &byte, 1) == 1 && byte != 2) return 77;";
-        fails("--cache 16M", MAIN);
-    }
-
-    #[test]
-    fn a_process_that_has_locked_all_its_memory_keeps_it_on_its_node() {
-        const MAIN: &str = "
-            enum { PAGES = 8192, BYTES = PAGES * 4096 };
-            char *memory = mmap(0, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), resident[PAGES];
-            if (mlockall(MCL_CURRENT) || mincore(memset(memory, 1, BYTES), BYTES, resident)) return 1;
-            if (memchr(resident, 0, PAGES)) return 77;";
         fails("--cache 16M", MAIN);
     }
 

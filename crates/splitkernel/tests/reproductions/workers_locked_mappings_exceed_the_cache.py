@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The cache bounds a job's memory on its node, and `MAP_LOCKED` beyond half of it locks nothing (differences.md).
+"""The cache bounds a job's memory on its node, and `MAP_LOCKED` beyond half of it is refused (differences.md).
 
 Each of 24 workers maps a buffer of 6M with MAP_LOCKED, under `--cache 32M`. All the buffers stay on the node.
 Cause: `lock_if_asked` compares one process's locks with half of the whole job's cache.
@@ -22,7 +22,8 @@ int main() {
     pipe(ready);
     for (int worker = 1; worker <= 24; worker++) {
         if (fork() == 0) {
-            memset(mmap(0, 6 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | FLAG, -1, 0), worker, 6 << 20);
+            char *buffer = mmap(0, 6 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | FLAG, -1, 0);
+            if (buffer != MAP_FAILED) memset(buffer, worker, 6 << 20);
             write(ready[1], "", 1), pause();
         }
         read(ready[0], &byte, 1);

@@ -49,6 +49,7 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
         }
         libc::SYS_mlock | libc::SYS_mlock2 => LayoutCall::Lock(pages_touched(a, b)?),
         libc::SYS_munlock => LayoutCall::Unlock(pages_touched(a, b)?),
+        libc::SYS_mlockall if is_valid_for_lock_all(a as i32) => LayoutCall::LockAll { flags: a as i32 },
         libc::SYS_munlockall => LayoutCall::Unlock(0..ADDRESS_LIMIT),
         libc::SYS_mprotect | libc::SYS_pkey_mprotect => LayoutCall::MakeWritable(pages(a, b)?),
         libc::SYS_shmat => LayoutCall::Attach(Attach { id: a as i32, address: b, flags: c as i32 }),
@@ -65,9 +66,13 @@ fn layout_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Option<LayoutCall> 
     })
 }
 
+fn is_valid_for_lock_all(flags: i32) -> bool {
+    let scope = libc::MCL_CURRENT | libc::MCL_FUTURE;
+    flags & scope != 0 && flags & !(scope | libc::MCL_ONFAULT) == 0
+}
+
 fn other_call(number: i64, [a, b, c, d, e, f]: [u64; 6]) -> Call {
     match number {
-        libc::SYS_mlockall => Call::LockAll { flags: a as i32 },
         libc::SYS_madvise if COPYING_ADVICE.contains(&(c as i32)) => Call::Copy { bytes: b },
         libc::SYS_madvise if c as i32 == MADV_REMOVE => Call::Punch,
         libc::SYS_fallocate => Call::Punch,

@@ -29,6 +29,10 @@ pub enum LayoutCall {
     Advise(Range<u64>, i32),
     Lock(Range<u64>),
     Unlock(Range<u64>),
+    /// `mlockall`.
+    LockAll {
+        flags: i32,
+    },
     /// An `mprotect` of a large range.
     MakeWritable(Range<u64>),
     /// `shmat`.
@@ -49,9 +53,6 @@ pub enum LayoutCall {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
     Layout(LayoutCall),
-    LockAll {
-        flags: i32,
-    },
     /// A `madvise` with [`COPYING_ADVICE`].
     Copy {
         bytes: u64,

@@ -82,6 +82,7 @@ impl Paged {
             heap: Heap::default(),
             locks: Vec::new(),
             shared_locks: Vec::new(),
+            locks_future: false,
             unpaged: Unpaged::new(false).into(),
         })
     }
@@ -141,6 +142,7 @@ impl Paged {
             heap,
             locks: Vec::new(),
             shared_locks: Vec::new(),
+            locks_future: false,
             _arguments,
             unpaged: Unpaged::new(true).into(),
         };

@@ -39,10 +39,10 @@ pub fn must_be_paged(job: &Job, tracee: Tracee, map: &Map) -> bool {
         Backing::Anonymous => {
             !map.has(libc::MAP_ANONYMOUS) || map.has(libc::MAP_GROWSDOWN | libc::MAP_LOCKED)
         }
-        // Only a paged process's size counts the shared pages that have been evicted.
+        // Only a paged process's size counts the shared pages that have been evicted, and only its locks keep them here.
         Backing::Other => {
             map.is_shared()
-                && map.length >= LARGE_FILE_MAPPING
+                && (map.length >= LARGE_FILE_MAPPING || map.has(libc::MAP_LOCKED))
                 && job.shared_files.seals(&procfs::descriptor_path(tracee.0, map.descriptor)).is_some()
         }
     }

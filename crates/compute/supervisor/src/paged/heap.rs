@@ -52,6 +52,11 @@ impl Heap {
         self.program_break.next_multiple_of(PAGE)..self.mapped_end
     }
 
+    /// How many bytes of whole pages the program gains if the break moves to `new`.
+    pub(super) fn growth_to(&self, new: u64) -> u64 {
+        new.checked_next_multiple_of(PAGE).unwrap_or(u64::MAX).saturating_sub(self.ahead().start)
+    }
+
     fn plan(&self, new: u64, largest_step: u64) -> Move {
         if new < self.start || new.saturating_sub(self.program_break) > largest_step {
             return Move::Refused;
@@ -90,7 +95,12 @@ impl Paged {
                 mapped_end => mapped_end,
             },
         };
-        self.heap = mapped_end.map_or(self.heap, |end| self.heap.moved(new, end));
+        let before = self.heap;
+        self.heap = mapped_end.map_or(before, |end| before.moved(new, end));
+        let grown = before.ahead().start..self.heap.ahead().start;
+        if self.locks_future && !grown.is_empty() && !self.lock_on_fault(job, &grown)? {
+            self.heap = self.heap.moved(before.program_break, 0);
+        }
         Ok(self.heap.program_break)
     }
 

@@ -28,7 +28,7 @@ pub use self::calls::{Effect, Plan};
 pub use self::files::file_parts;
 use self::heap::Heap;
 use self::layout::{Layout, Traits};
-pub use self::limits::Lifted;
+pub use self::limits::{Lifted, soft_limit};
 pub use self::orphaned::OrphanedSpace;
 pub use self::stack::allow_growing_stacks;
 use self::unpaged::Unpaged;
@@ -54,6 +54,8 @@ pub struct Paged {
     locks: Vec<Pin>,
     /// The same for locked mappings of shared memory, each with its addresses.
     shared_locks: Vec<(Range<u64>, sk_pager::SharedLock)>,
+    /// It has called `mlockall` with `MCL_FUTURE`. The kernel is not told, since it would lock the agent's mappings too.
+    locks_future: bool,
     /// Keeps the command line and the environment cached, or `/proc` would show them as empty.
     _arguments: [Pin; 2],
     unpaged: Box<Unpaged>,

@@ -44,7 +44,13 @@ impl Paged {
             sk_manifest::Attachment { range, segment, placeholder }
         });
         let (has_had_stacks, heap) = (self.layout.has_had_stacks(), self.heap.save());
-        Ok(Paging { parts, has_had_stacks, heap, attachments: attachments.collect() })
+        Ok(Paging {
+            parts,
+            has_had_stacks,
+            heap,
+            attachments: attachments.collect(),
+            locks_future: self.locks_future,
+        })
     }
 
     /// The agent's area and the anchor, which a rebuilt process gets afresh.
@@ -87,6 +93,7 @@ impl Paged {
         let mut paged = Self {
             layout,
             heap: Heap::restore(saved.heap),
+            locks_future: saved.locks_future,
             unpaged: Unpaged::new(live.is_only_forked).into(),
             ..Self::empty(space, agent, anchor)?
         };

@@ -44,6 +44,11 @@ pub fn sizes(pid: i32) -> io::Result<Sizes> {
     })
 }
 
+pub fn locked_bytes(pid: i32) -> io::Result<u64> {
+    let kibibytes = status_field(pid, "VmLck:")?;
+    Ok(number(kibibytes.trim_end_matches("kB").trim(), 10)? << 10)
+}
+
 /// Reads even what the task may not, but fails at a page that is evicted.
 pub fn peek(pid: i32, address: u64, into: &mut [u8]) -> io::Result<()> {
     File::open(format!("/proc/{pid}/mem"))?.read_exact_at(into, address)

@@ -8,6 +8,7 @@ use super::tracees::ExitAction;
 use super::traps::{self, Trap};
 use super::{Tracer, effects, file_mappings, large_programs, layout_calls, usage};
 use crate::filter::unsaved::CALLERS_CLOCKS;
+use crate::opens::InjectedCall;
 use crate::registers::{arguments, postponed};
 use crate::{opens, output_files, procfs};
 
@@ -105,6 +106,12 @@ impl Tracer {
             }
             ExitAction::InjectedCall(injected) => {
                 task.exit_action = injected.follow(tracee)?.map(ExitAction::InjectedCall)
+            }
+            ExitAction::Populate(ranges) => {
+                let advice = libc::MADV_POPULATE_READ as u64;
+                let calls = ranges.into_iter().map(|it| [it.start, it.end - it.start, advice]).collect();
+                task.exit_action = InjectedCall::begin_series(tracee, libc::SYS_madvise, calls, exit)?
+                    .map(ExitAction::InjectedCall)
             }
             ExitAction::RenewRseq(rseq) => {
                 task.exit_action = Some(ExitAction::InjectedCall(large_programs::renew(tracee, rseq)?))

@@ -3,18 +3,18 @@
 use std::io;
 
 use rustix::process::Signal;
-use sk_sys::agent::checked;
 use sk_sys::ptrace::{Registers, Tracee};
 
 use super::charges::Charges;
 use super::crashes::empty_core_filter;
+use super::memory_locks;
 use super::remote_writes::RemoteWrites;
 use super::signals::kill;
 use super::tracees::{CallInProgress, Memory, Tracees};
 use crate::addresses::PAGE;
-use crate::call::{Call, LayoutCall};
+use crate::call::LayoutCall;
 use crate::job::Job;
-use crate::paged::{self, Paged, Plan};
+use crate::paged::{self, Effect, Plan};
 use crate::registers::failure;
 use crate::thread_memory::ThreadMemory;
 
@@ -29,18 +29,6 @@ enum OutOfStep {
 
 pub fn is_out_of_step(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|inner| inner.is::<OutOfStep>())
-}
-
-pub fn refuse_for_lack_of_memory(
-    tracee: Tracee,
-    entry: &Registers,
-    call: &LayoutCall,
-) -> io::Result<Option<i64>> {
-    match call {
-        // It fails by giving the old break, which is what 0 asks for.
-        LayoutCall::Break(_) => tracee.set_registers(&Registers { rdi: 0, ..*entry }).map(|()| None),
-        _ => Ok(Some(failure(libc::ENOMEM))),
-    }
 }
 
 /// The kernel never sees the name, because the call becomes an `open`. See memfd_create(2).
@@ -83,6 +71,17 @@ pub fn begin(
     entry: &Registers,
     call: LayoutCall,
 ) -> io::Result<Option<i64>> {
+    if let LayoutCall::LockAll { flags } = call {
+        return memory_locks::lock_all(job, tracees, tracee, entry, flags).map(Some);
+    }
+    let new_locks = tracees.space_of(tracee).paged().map_or(Ok(0), |it| it.bytes_locked_by(job, &call))?;
+    if new_locks > 0
+        && let Some(errno) = memory_locks::objection(job, tracees, tracee, &call, new_locks)?
+    {
+        // `brk` fails by giving the old break, which is what 0 asks for.
+        let LayoutCall::Break(_) = call else { return Ok(Some(failure(errno))) };
+        return begin(job, tracees, charges, tracee, entry, LayoutCall::Break(0));
+    }
     let space = tracees.space_of_mut(tracee);
     if call == LayoutCall::AddFilter {
         empty_core_filter(space, tracee);
@@ -103,7 +102,11 @@ pub fn begin(
         return Ok(None);
     };
     let unpaged_bytes = paged.unpaged_bytes();
-    let plan = paged.plan(job, tracee, entry, call)?;
+    let plan = match paged.plan(job, tracee, entry, call)? {
+        Plan::Ignore if new_locks > 0 => Plan::Run(Box::new(*entry), Effect::none()),
+        Plan::Answer(result) => Plan::Answer(paged.lock_if_asked(job, entry, result)?),
+        plan => plan,
+    };
     if paged.unpaged_bytes() > unpaged_bytes {
         charges.make_room(tracees);
     }
@@ -112,7 +115,7 @@ pub fn begin(
             tracees.space_of_mut(tracee).follow_if_shared(tracee, entry);
             Ok(None)
         }
-        Plan::Answer(result) => lock_if_asked(job, tracees, tracee, entry, result).map(|()| Some(result)),
+        Plan::Answer(result) => Ok(Some(result)),
         Plan::Run(registers, effect) => {
             tracees.space_of_mut(tracee).layout_call =
                 Some(CallInProgress { tracee, registers: *entry, effect: Some(effect) });
@@ -122,26 +125,6 @@ pub fn begin(
             Ok(None)
         }
     }
-}
-
-/// For a finished layout call of a paged space. We take `MAP_LOCKED` away, since the kernel would fill the mapping before the
-/// pager had it. It is locked afterwards instead, if all the job's locks then fit in half of its cache.
-fn lock_if_asked(
-    job: &Job,
-    tracees: &mut Tracees,
-    tracee: Tracee,
-    entry: &Registers,
-    result: i64,
-) -> io::Result<()> {
-    if let Call::Layout(LayoutCall::Map(map)) = Call::decode(entry)
-        && map.has(libc::MAP_LOCKED)
-        && let Ok(start) = checked(result)
-        && tracees.paged().map(Paged::locked_bytes).sum::<u64>() + map.length <= job.memory.cache_bytes() / 2
-        && let Some(paged) = tracees.space_of_mut(tracee).paged_mut()
-    {
-        paged.lock_new_mapping(job, tracee, start..start + map.length)?;
-    }
-    Ok(())
 }
 
 /// The thread is on its way out of its layout call.
@@ -214,8 +197,7 @@ pub fn end(
         return Ok(None);
     };
     let finished = paged.finish(job, tracee, effect, result.unwrap_or(failure(libc::ENOSYS)));
-    match finished.and_then(|result| lock_if_asked(job, tracees, tracee, &registers, result).map(|()| result))
-    {
+    match finished.and_then(|result| paged.lock_if_asked(job, &registers, result)) {
         Ok(result) => Ok(Some(Registers { rax: result as u64, ..registers })),
         Err(error) => Err(io::Error::other(OutOfStep::NotFollowed(error))),
     }

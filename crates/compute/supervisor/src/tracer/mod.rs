@@ -36,6 +36,7 @@ mod late_exits;
 mod layout_calls;
 mod lifecycle;
 mod mapping_settings;
+mod memory_locks;
 mod paging_orders;
 mod rebuild;
 mod remote_writes;

@@ -167,7 +167,6 @@ impl Trap<'_> {
                 seals::get(job, tracee, descriptor).map(|seals| seals.bits().into())
             }
             Call::Layout(call) => self.begin_layout_call(call)?,
-            Call::LockAll { flags } => Some(lock_all(flags)),
             Call::Copy { bytes } => {
                 // A forked child's faults wait for no room until it has an agent, and no scan can interrupt this call.
                 if let Memory::Forked(_) = self.tracees.space_of(tracee).memory {
@@ -420,7 +419,11 @@ impl Trap<'_> {
             && !self.adopt_if_there_is_room()?
             && adoption::is_needed(job, self.tracees, tracee, &call)?
         {
-            return layout_calls::refuse_for_lack_of_memory(tracee, &self.entry, &call);
+            return match call {
+                // It fails by giving the old break, which is what 0 asks for.
+                LayoutCall::Break(_) => self.run_instead(&Registers { rdi: 0, ..self.entry }),
+                _ => Ok(Some(failure(libc::ENOMEM))),
+            };
         }
         let growth = self.tracees.space_of_mut(tracee).light_mut().map_or(0, |light| light.grow(&call));
         self.charges.expect_growth(self.tracees, tracee, growth);
@@ -473,11 +476,4 @@ impl Trap<'_> {
         }
         Ok(has_room && self.tracees.space_of(self.tracee).light().is_none())
     }
-}
-
-/// Locking everything would make the cache's bound meaningless, so `mlockall` succeeds and does nothing.
-fn lock_all(flags: i32) -> i64 {
-    let scope = libc::MCL_CURRENT | libc::MCL_FUTURE;
-    let is_valid = flags & scope != 0 && flags & !(scope | libc::MCL_ONFAULT) == 0;
-    if is_valid { 0 } else { failure(libc::EINVAL) }
 }

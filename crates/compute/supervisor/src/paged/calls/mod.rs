@@ -71,6 +71,8 @@ enum Kind {
     CreateMemfd(Seals),
     SetLimit,
     Fork(Fork),
+    /// It is followed only because its mapping is to be locked.
+    None,
 }
 
 /// What a new paged mapping holds at first.
@@ -88,6 +90,10 @@ enum Source {
 }
 
 impl Effect {
+    pub fn none() -> Self {
+        Self { kind: Kind::None, held: None }
+    }
+
     /// Faults there wait until the call has been finished.
     pub fn held(&self) -> &[Range<u64>] {
         self.held.as_ref().map_or(&[], |held| &held.ranges)

@@ -106,6 +106,7 @@ impl Paged {
             }
             LayoutCall::SetLimit => Kind::SetLimit,
             LayoutCall::AddFilter | LayoutCall::MakeWritable(_) => return Ok(Plan::Ignore),
+            LayoutCall::LockAll { .. } => unreachable!("`memory_locks` answers it"),
             LayoutCall::Fork => Kind::Fork(self.space().begin_fork()),
         };
         Ok(Plan::Run(Box::new(registers), Effect { kind, held }))

@@ -86,7 +86,7 @@ impl Light {
             LayoutCall::Advise(_, libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED) => false,
             // Adoption could not find out afterwards what these have done.
             LayoutCall::Advise(..) | LayoutCall::Lock(_) | LayoutCall::CreateMemfd { .. } => true,
-            LayoutCall::AddFilter => true,
+            LayoutCall::AddFilter | LayoutCall::LockAll { .. } => true,
             _ => false,
         })
     }

@@ -79,6 +79,8 @@ pub struct ReturnedSignal {
 
 /// What is left to do at the exit from a call, other than a layout call.
 pub enum ExitAction {
+    /// Has the thread bring in these pages, which it has just locked.
+    Populate(Vec<std::ops::Range<u64>>),
     /// Put back the registers as the program set them.
     Restore(Box<Registers>),
     /// The same, for a call that a signal should restart.
