@@ -397,12 +397,12 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [moved-folder-is-stale](bugs/moved-folder-is-stale.md): the rename of a folder that another node had moved gave `ESTALE`
 - [store-undone-by-a-write](bugs/store-undone-by-a-write.md): a store to a mapped file was undone by a `write` whose bytes it had already seen
 - [twin-lacked-an-overtaken-write](bugs/twin-lacked-an-overtaken-write.md): a store over a `write` was lost where it equalled the bytes from before that `write`
-- [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once
+- [folder-locks](bugs/folder-locks.md): `flock FOLDER` let two nodes in at once (open between two login machines)
 - [status-late-about-new-chunks](bugs/status-late-about-new-chunks.md): `status` showed all copies for a second after a cut had left new chunks short
 - [zeros-after-a-truncation](bugs/zeros-after-a-truncation.md): a reader got zeros from a file that had just been made shorter
 - [killed-write-is-withdrawn](bugs/killed-write-is-withdrawn.md): a killed `write` to `/rack` can be seen and then be gone (open)
 - [quota-refusal-locks-a-folder](bugs/quota-refusal-locks-a-folder.md): a refusal by a quota keeps its folder locked for 3 s (open)
-- [getcwd-gives-an-old-path](bugs/getcwd-gives-an-old-path.md): `getcwd` missed another machine's rename (open on login machines)
+- [getcwd-gives-an-old-path](bugs/getcwd-gives-an-old-path.md): `getcwd` missed another machine's rename (a second's lag remains on login machines)
 - [refused-write-stayed-cached](bugs/refused-write-stayed-cached.md): the bytes of a `write` that got `EDQUOT` were read on its node
 - [login-mount-has-no-bound](bugs/login-mount-has-no-bound.md): a large mapping grows a login mount beyond its cache (open)
 - [running-program-can-be-overwritten](bugs/running-program-can-be-overwritten.md): only its own machine refuses a write to a running program (open)

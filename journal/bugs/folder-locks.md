@@ -8,11 +8,32 @@
 
 **Fix.** The supervisor traps `flock`. For a directory of the rack's, it has the program make an `ioctl` on that descriptor instead, which the file client serves as it does a file's lock.
 
-**Still open, and why no fix is possible.** On a login machine a folder's lock holds only among that machine's processes, as on NFS.
-`flock` calls the file system only if its file has a method for that, and FUSE's directories have none (`fs/locks.c`, `fs/fuse/dir.c`). There is no supervisor there, and neither `inotify` nor `fanotify` has an event for locks.
-So the mount can neither serve the call nor refuse it. It could only hold a lock of its own on every open folder, whenever another machine has that folder open too.
-But it would not hear of a `LOCK_NB` that this turned away, so an unlocked folder would be reported as locked: another wrong answer, and a more common one.
-
-**Tests.** `a_flock_of_a_folder_holds_among_jobs_on_all_nodes`, and, expected to fail, `a_flock_of_a_folder_on_a_login_machine_keeps_jobs_out`.
+**Test.** `a_flock_of_a_folder_holds_among_jobs_on_all_nodes`.
 
 **Cost.** Every `flock` of a job stops in the supervisor. A program with a seccomp filter of its own, which might kill it for that `ioctl`, gets `ENOLCK` for a folder.
+
+## Login machines
+
+`flock` calls the file system only if its file has a method for that, and FUSE's directories have none (`fs/locks.c`, `fs/fuse/dir.c`). A login machine has no supervisor, and neither `inotify` nor `fanotify` has an event for locks.
+So its folder locks let jobs in, and the other way round. We had thought that no fix was possible, since a mount can neither serve the call nor refuse it. But it can take part in its kernel's locking.
+
+**Fix.** A job takes the rack's lock, and the leader then asks every login mount to take the same lock in its own kernel (`directories/lock_mirror.rs`). If a program there is in the way, the job gives the rack's lock up, and fails or tries again after 20 ms to 1 s.
+A mount needs its descriptor only while one of its programs has the folder open. Otherwise it notes the folder, and takes the lock before it answers the next `opendir`. A new mount lists the locked folders first.
+
+A heartbeat says whether its session is a mount's, so nothing new is stored. A new leader waits for each session that might be one until it has heard from it.
+
+| Not chosen | Why |
+|---|---|
+| Asking the rack at each `opendir` | A round trip for each folder of a `find` |
+| Keeping the rack's lock while the job waits | A login program that shares the lock may be waiting for a job that wants to share it too |
+| `EAGAIN` for `LOCK_NB` while a mount is silent | It would call a free folder locked |
+
+**Tests.** `files/folder_locks.rs`.
+
+**Cost.** A job's lock or unlock of a folder asks every login mount. While one is silent, a lock waits until its session ends, and an unlock for a second.
+
+## What remains
+
+Between two login machines neither mount hears of the call (`a_flock_of_a_folder_on_a_login_machine_keeps_another_login_machine_out`, expected to fail). A mount could only lock every open folder that another machine has open too, which would report free folders as locked.
+
+A `LOCK_NB` can be refused for a few milliseconds too long: while a job's attempt is being turned down, and on a login machine just after a job has closed the folder without unlocking it.

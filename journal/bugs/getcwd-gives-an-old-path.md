@@ -15,8 +15,15 @@ A folder that another machine has removed gives `ENOENT`.
 An independent test of the fix, by a model, measured 1.4 to 2.8 ms on a busy host while another node made ten files a second in a folder above, where the call had taken 3 µs. It also waits while the storage nodes have no quorum
 (`getcwd_needs_no_storage_node_after_another_node_has_changed_a_folder_above`, expected to fail). Only they know whether such a folder has moved, so trusting an earlier lookup for a while would bring the old path back.
 
-**Still open.** A login mount never hears of the call, and no mount hears of a `readlink` of `/proc/PID/cwd`. [Dropping the old name](moved-folder-is-stale.md) was tried, and only turns the old path into `ENOENT`.
-`getcwd_on_a_login_machine_follows_a_folder_that_a_job_has_renamed` is expected to fail.
+## Login machines, and `/proc`
+
+A login mount never hears of the call, and no mount hears of a `readlink` of `/proc/PID/cwd`, so those kept the old path for good. [Dropping the old name](moved-folder-is-stale.md) was tried, and only turns the old path into `ENOENT`.
+
+The metadata service now keeps a list of renamed folders, like its list of writes, which every client polls each 0.4 s (`client/working_folders.rs`). If its kernel knows one of them, the client finds the working and open folders at or below it, and looks those up at their new places.
+After a gap in the list, as under a new leader, it looks up every working folder. Following all the folders that a kernel knows was not chosen: finding a folder's name lists its parent, and recalls the renamer's delegation, on every node that ever saw the folder.
+
+The test is `paths_on_a_login_machine_and_in_proc_soon_follow_folders_that_another_node_has_renamed`. The poll's lag remains, unless each rename were to wait for every machine: `getcwd_on_a_login_machine_follows_a_jobs_rename_at_once` is expected to fail.
+A working folder that another machine has removed keeps its path on a login machine until that path is used.
 
 ## `ENOENT` during a rename
 

@@ -38,7 +38,7 @@ use sk_storage_client::{Session, StorageClient};
 pub use crate::client::checkpoints::{Checkpoint, CheckpointPlan, FoundCheckpoint, PrintedFile};
 pub use crate::client::hand_over::ShownOrphan;
 pub use crate::client::job_files::{CachedFiles, JobFiles};
-use crate::client::{Client, housekeeping, inquiries};
+use crate::client::{Client, housekeeping, inquiries, working_folders};
 use crate::inode::Inode;
 pub use crate::inode::lease_state;
 use crate::kernel::Volume;
@@ -90,7 +90,11 @@ impl FileClient {
         holder: SessionHolder,
     ) -> anyhow::Result<Self> {
         let is_compute_node = matches!(holder, SessionHolder::Node(_));
-        let session = Session::open(storage, holder.clone()).await.context("cannot open the rack's files")?;
+        let session = match is_compute_node {
+            true => Session::open(storage, holder.clone()).await,
+            false => Session::open_for_login_mount(storage, holder.clone()).await,
+        };
+        let session = session.context("cannot open the rack's files")?;
         let client = Arc::new(Client::new(session, config.file_cache)?);
         if is_compute_node {
             client.start_leasing();
@@ -99,6 +103,7 @@ impl FileClient {
         }
         tokio::spawn(housekeeping::run(Arc::downgrade(&client)));
         tokio::spawn(inquiries::listen(Arc::downgrade(&client)));
+        tokio::spawn(working_folders::follow(Arc::downgrade(&client)));
         Ok(Self(client))
     }
 

@@ -73,6 +73,7 @@ impl Ledger {
         let left = state.abandoned.len().saturating_sub(ABANDONED_AT_ONCE_MAX);
         state.heartbeats += 1;
         SessionHeartbeat {
+            mirrors_folder_locks: false,
             session: self.session,
             sequence: state.heartbeats,
             term_heard: state.term_heard,

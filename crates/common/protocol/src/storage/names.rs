@@ -101,6 +101,26 @@ pub enum NamesRequest {
     Revoke {
         revoked: Revocations,
     },
+    /// Since version 15, after a folder's `flock` has changed. Asks every login mount to copy the folder's locks into its kernel.
+    /// Answered with `Done` once all have, or after a second with `Unanswered`. Fails with `Locked` if a program there is in the way.
+    MirrorFolderLock {
+        folder: InodeId,
+    },
+    /// Since version 15. A login mount's answer if it could not copy a lock.
+    RefuseInquiry {
+        inquiry: Inquiry,
+    },
+    /// Since version 15. Answered with a page of `LockedFolders` among these inodes.
+    ListLockedFolders {
+        session: SessionId,
+        first: InodeId,
+        last: InodeId,
+    },
+    /// Since version 15. Answered at once, with `Moves`.
+    PollMoves {
+        session: SessionId,
+        cursor: Option<FeedCursor>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +157,9 @@ impl HighWater {
 pub struct Inquiry {
     pub inode: InodeId,
     pub ticket: u64,
+    /// It is from [`NamesRequest::MirrorFolderLock`] instead.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_for_mirror: bool,
 }
 
 impl NamesRequest {
@@ -150,6 +173,7 @@ impl NamesRequest {
                 | Self::AwaitCopies
                 | Self::ConfirmConflict(..)
                 | Self::AwaitInquiries(..)
+                | Self::MirrorFolderLock { .. }
         );
         if is_held { LONG_POLL } else { Duration::ZERO }
     }
@@ -185,6 +209,10 @@ impl NamesRequest {
             | Self::AnnounceJob { .. }
             | Self::Revoke { .. }
             | Self::PollFeed { .. }
+            | Self::PollMoves { .. }
+            | Self::MirrorFolderLock { .. }
+            | Self::RefuseInquiry { .. }
+            | Self::ListLockedFolders { .. }
             | Self::QueryCheckpoints(_)
             | Self::ForgetCheckpoints(_)
             | Self::Administer(_)
@@ -262,6 +290,16 @@ pub enum NamesReply {
     Inventory(Inventory),
     Reclaiming {
         last_orphan: u64,
+    },
+    Unanswered,
+    /// In ascending order, each with the mode of its `flock`.
+    LockedFolders {
+        folders: Vec<(InodeId, LockMode)>,
+    },
+    Moves {
+        cursor: FeedCursor,
+        /// The folders that other sessions have renamed since the poll's cursor. Absent if any may have been.
+        folders: Option<Vec<InodeId>>,
     },
 }
 

@@ -56,6 +56,9 @@ pub struct SessionHeartbeat {
     /// The token of an awaited snapshot. The session has committed all its writes, and commits each new one at once.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub ready_for_snapshot: Option<u64>,
+    /// The session is a login mount's, and answers [`MirrorFolderLock`](super::NamesRequest::MirrorFolderLock). This never changes.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub mirrors_folder_locks: bool,
 }
 
 /// The inodes that a session holds. If they are too many to list, it claims more than it has, which only delays deletions.

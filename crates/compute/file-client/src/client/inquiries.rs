@@ -1,6 +1,7 @@
 //! Frees the locks of closed files at once when another node finds them in its way.
 //!
 //! The kernel sends a file's release only after `close` has returned, so its program may have told others that the lock is free.
+//! A login mount is asked in the same way to [copy the lock of a folder](crate::names::directories::lock_mirror).
 
 use std::sync::{Arc, Weak};
 
@@ -21,6 +22,14 @@ pub async fn listen(client: Weak<Client>) {
 }
 
 async fn answer(client: Arc<Client>, inquiry: Inquiry) {
+    if inquiry.is_for_mirror {
+        // Without an answer the job asks again.
+        _ = match client.lock_mirror.update(inquiry.inode).await {
+            Ok(()) => client.session.answer_inquiry(inquiry).await,
+            Err(_) => client.session.refuse_inquiry(inquiry).await,
+        };
+        return;
+    }
     if let Ok(inode) = client.inodes.get(inquiry.inode) {
         client.files.await_closed_locks_of(&inode, None).await;
     }

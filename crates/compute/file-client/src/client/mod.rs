@@ -11,6 +11,7 @@ mod job_locks;
 pub mod leases;
 pub mod records;
 mod streams;
+pub mod working_folders;
 
 use std::io;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ use crate::kernel_cache::budget::Budget;
 use crate::kernel_cache::gate::{Gate, Locked};
 use crate::lending::Loans;
 use crate::names::directories::Directories;
+use crate::names::directories::lock_mirror::LockMirror;
 use crate::names::moved_folders::MovedFolders;
 use crate::names::namespace::Namespace;
 use crate::names::scratch::ScratchFolders;
@@ -61,6 +63,8 @@ pub struct Client {
     pub truncations: Arc<Truncations>,
     pub namespace: Arc<Namespace>,
     pub locks: Arc<Locks>,
+    /// Only a login mount uses it.
+    pub lock_mirror: Arc<LockMirror>,
     pub files: Arc<OpenFiles>,
     pub databases: Databases,
     pub directories: Directories,
@@ -110,6 +114,7 @@ impl Client {
             committer.clone(),
             revalidator.clone(),
         ));
+        let lock_mirror = Arc::new(LockMirror::new(session.clone(), kernel_cache.clone()));
         let files = Arc::new(OpenFiles::new(
             session.clone(),
             inodes.clone(),
@@ -163,6 +168,7 @@ impl Client {
             truncations,
             namespace,
             locks,
+            lock_mirror,
             files,
             databases,
             directories,

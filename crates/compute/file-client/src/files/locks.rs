@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use sk_protocol::storage::{Change, CheckpointChange, FileError, FileKind, Lock, LockFamily, LockMode};
@@ -22,6 +22,9 @@ const FILES_WITH_NOTED_LOCKS_MAX: usize = 32;
 /// Each waiter keeps a request open and then tries again, every second, on the link that all the node's jobs share.
 /// More waiters than this take turns.
 const WAITS_FOR_A_USER_MAX: usize = 512;
+/// Between tries at a folder that a program on a login machine has locked.
+const FIRST_FOLDER_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_FOLDER_PAUSE: Duration = Duration::from_secs(1);
 
 pub enum LockOutcome {
     Done,
@@ -82,13 +85,53 @@ impl Locks {
         if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
             self.publish_for(file, &lock).await?;
         }
-        if !self.lock_under_lease(file, lock).await?
-            && let LockOutcome::Interrupted = self.lock_at_storage(file, lock, interrupt).await?
-        {
+        let outcome = if is_folder(inode) {
+            self.lock_folder(file, lock, interrupt).await?
+        } else if self.lock_under_lease(file, lock).await? {
+            LockOutcome::Done
+        } else {
+            self.lock_at_storage(file, lock, interrupt).await?
+        };
+        if let LockOutcome::Interrupted = outcome {
             return Ok(LockOutcome::Interrupted);
         }
         self.revalidator.revalidate(inode).await;
         Ok(LockOutcome::Done)
+    }
+
+    /// A folder's lock must also be taken in [every login machine's kernel](crate::names::directories::lock_mirror).
+    ///
+    /// While a program there is in the way we hold nothing, since that program may be waiting for a job that shares the lock.
+    async fn lock_folder(
+        &self,
+        file: &OpenFile,
+        lock: Lock,
+        interrupt: Option<&Notify>,
+    ) -> Result<LockOutcome> {
+        let mut pause = FIRST_FOLDER_PAUSE;
+        while let LockOutcome::Done = self.lock_at_storage(file, lock, interrupt).await? {
+            let mirrored = unless_interrupted(interrupt, async {
+                // A silent mount may hold the lock, until its session is ended.
+                while !self.session.mirror_folder_lock(file.inode.id).await? {}
+                Ok(())
+            });
+            let refusal = match mirrored.await {
+                Some(Ok(())) => return Ok(LockOutcome::Done),
+                outcome => outcome.and_then(Result::err),
+            };
+            self.unlock(file, Lock { mode: LockMode::Unlocked, ..lock }).await?;
+            match refusal {
+                None => break,
+                Some(FileError::Locked) if interrupt.is_some() => {}
+                Some(error) => return Err(error),
+            }
+            // No mount hears of that program's unlock.
+            if unless_interrupted(interrupt, tokio::time::sleep(pause)).await.is_none() {
+                break;
+            }
+            pause = LONGEST_FOLDER_PAUSE.min(2 * pause);
+        }
+        Ok(LockOutcome::Interrupted)
     }
 
     async fn lock_under_lease(&self, file: &OpenFile, lock: Lock) -> Result<bool> {
@@ -177,9 +220,8 @@ impl Locks {
     }
 
     fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
-        let mut state = file.inode.state.lock();
-        let is_directory = state.attributes().kind == FileKind::Directory;
-        state.lock_owners.note_lock(lock, file.id, is_stored, is_directory);
+        let is_directory = is_folder(&file.inode);
+        file.inode.state.lock().lock_owners.note_lock(lock, file.id, is_stored, is_directory);
     }
 
     pub async fn unlock_where(&self, file: &OpenFile, chosen: impl Fn(&LockOwner) -> bool) -> Result<()> {
@@ -205,7 +247,12 @@ impl Locks {
         noted.note_unlock(lock);
         let is_stored = inode.state.lock().lock_owners.note_unlock(&lock);
         if is_stored {
-            self.session.change(Change::SetLock { inode: inode.id, lock }).await.map(drop)
+            self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
+            if is_folder(inode) {
+                // A mount that does not answer finds out by itself.
+                _ = self.session.mirror_folder_lock(inode.id).await;
+            }
+            Ok(())
         } else {
             // That change would have waited for all before it.
             drop(noted);
@@ -287,5 +334,18 @@ impl Locks {
             }
         }
         Ok(())
+    }
+}
+
+fn is_folder(inode: &Inode) -> bool {
+    inode.state.lock().attributes().kind == FileKind::Directory
+}
+
+async fn unless_interrupted<T>(interrupt: Option<&Notify>, work: impl Future<Output = T>) -> Option<T> {
+    let Some(interrupt) = interrupt else { return Some(work.await) };
+    tokio::select! {
+        biased;
+        () = interrupt.notified() => None,
+        outcome = work => Some(outcome),
     }
 }

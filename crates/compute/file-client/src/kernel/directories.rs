@@ -142,7 +142,12 @@ impl Volume {
             return reply.opened(FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE);
         }
         let opener = caller.owner();
-        let work = async move |client: Arc<Client>| client.directories.open(directory, opener).await;
+        let is_unsupervised = self.root.is_unsupervised();
+        let work = async move |client: Arc<Client>| {
+            let in_use =
+                if is_unsupervised { Some(client.lock_mirror.before_open(directory).await?) } else { None };
+            client.directories.open(directory, opener, in_use).await
+        };
         self.serve(caller, reply, work, |reply, (handle, opened)| {
             let cached = FopenFlags::FOPEN_CACHE_DIR | FopenFlags::FOPEN_KEEP_CACHE;
             let flags = if opened.uses_kernel_cache() { cached } else { FopenFlags::FOPEN_KEEP_CACHE };

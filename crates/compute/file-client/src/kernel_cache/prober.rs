@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, chownat, openat, statx};
+use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, StatxFlags, chownat, flock, openat, statx};
 use rustix::io::Errno;
 use sk_fuse::{Probe, Whereabouts, time_if_runnable};
 use sk_protocol::storage::{InodeId, Name};
@@ -28,6 +28,7 @@ const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
 const RESIZE_ATTEMPTS: u32 = 20;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
 
+type FlockOrder = (FlockOperation, Sender<io::Result<()>>);
 type Order = Box<dyn FnOnce(Whereabouts) + Send>;
 
 /// What a thread's `getattr` is to make of the kernel's size.
@@ -211,6 +212,36 @@ impl Prober {
         outcome.await.unwrap_or_default()
     }
 
+    /// A thread keeps the folder open until the result is dropped. It opens it for the first lock, or else for the next.
+    pub fn hold_folder(&self, folder: InodeId) -> HeldFolder {
+        let (number, (holder, orders)) = (self.number_of(folder), mpsc::channel::<FlockOrder>());
+        self.on_own_thread(move |root| {
+            let mut descriptor = None;
+            for (operation, outcome) in orders {
+                let opened = descriptor.take().map_or_else(|| open_fuse_inode(root.as_fd(), number.0), Ok);
+                _ = outcome.send(opened.and_then(|opened| Ok(flock(descriptor.insert(opened), operation)?)));
+            }
+            Ok(())
+        });
+        HeldFolder(holder)
+    }
+
+    /// The folders of this mount that processes work in. It asks no file system.
+    pub async fn working_folders(&self) -> HashSet<InodeId> {
+        let (tell, outcome) = oneshot::channel();
+        let order = move |Whereabouts { device, .. }| {
+            let folder_of = |process| {
+                let found =
+                    statx(CWD, format!("/proc/{process}/cwd"), AtFlags::STATX_DONT_SYNC, StatxFlags::INO)
+                        .ok()?;
+                ((found.stx_dev_major, found.stx_dev_minor) == device).then_some(InodeId(found.stx_ino))
+            };
+            _ = tell.send(sk_sys::procfs::numbers_in("/proc").filter_map(folder_of).collect());
+        };
+        self.orders.get().map(|orders| orders.send(Box::new(order)));
+        outcome.await.unwrap_or_default()
+    }
+
     /// Has the kernel look up a path from `start`, each name until that is not `ESTALE` or this is dropped.
     pub async fn look_up(&self, start: InodeId, path: Vec<Name>) {
         let (start, waiter) = (self.number_of(start), Arc::new(()));
@@ -256,6 +287,19 @@ impl Prober {
         };
         self.orders.get().map(|orders| orders.send(Box::new(order)));
         outcome
+    }
+}
+
+/// A descriptor of our own for one of the mount's folders.
+pub struct HeldFolder(Sender<FlockOrder>);
+
+impl HeldFolder {
+    /// The operation must not wait.
+    pub async fn flock(&self, operation: FlockOperation) -> io::Result<()> {
+        let (tell, outcome) = mpsc::channel();
+        _ = self.0.send((operation, tell));
+        // The folder's thread lacks the descriptor that it would need to wake a task.
+        tokio::task::spawn_blocking(move || outcome.recv()).await?.map_err(io::Error::other)?
     }
 }
 

@@ -145,6 +145,42 @@ fn an_open_folder_that_another_node_has_moved_can_be_moved_on() {
 }
 
 #[test]
+fn paths_on_a_login_machine_and_in_proc_soon_follow_folders_that_another_node_has_renamed() {
+    let (rack, job, mut other) = Puppet::pair();
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({:?}); makedirs('a/b/c'); mkdir('open')", rack.files()));
+    let mut workers = [user, job];
+    workers.iter_mut().for_each(|worker| worker.run("f = open('open', O_RDONLY); chdir('a/b/c')"));
+    // Reading such a link looks nothing up, and neither does `getcwd` on a login machine.
+    let mut await_path = |link: &str, path: &str| {
+        for worker in &mut workers {
+            let has_followed =
+                || worker.ask(&format!("readlink(f'/proc/self/{link}')")).ends_with(&format!("/{path}'"));
+            sk_testkit::wait_until(&format!("{link} leads to {path}"), has_followed);
+        }
+    };
+    for (change, link, path) in [
+        ("rename('a/b/c', 'a/b/d')", "cwd", "a/b/d"),
+        ("makedirs('x/y'); rename('a/b', 'x/y/z')", "cwd", "x/y/z/d"),
+        ("rename('x', 'top')", "cwd", "top/y/z/d"),
+        (
+            "import ctypes; assert ctypes.CDLL(None).renameat2(-100, b'a', -100, b'top', 2) == 0",
+            "cwd",
+            "a/y/z/d",
+        ),
+        ("rename('open', 'moved')", "fd/{f}", "moved"),
+    ] {
+        other.run(change);
+        await_path(link, path);
+    }
+    // The next leader has another list of renames.
+    rack.kill(&crate::storage::names_leader(&rack));
+    other.run("rename('a', 'last')");
+    await_path("cwd", "last/y/z/d");
+    assert!(workers[0].ask("getcwd()").ends_with("/last/y/z/d'"));
+}
+
+#[test]
 fn getcwd_follows_a_folder_that_another_node_has_renamed() {
     let (_rack, mut worker, mut other) = Puppet::pair();
     worker.run("makedirs('a/b/old'); chdir('a/b/old')");

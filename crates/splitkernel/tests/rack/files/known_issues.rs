@@ -122,13 +122,18 @@ fn getcwd_needs_no_storage_node_after_another_node_has_changed_a_folder_above() 
 }
 
 #[test]
-fn getcwd_on_a_login_machine_follows_a_folder_that_a_job_has_renamed() {
+fn getcwd_on_a_login_machine_follows_a_jobs_rename_at_once() {
     let rack = Rack::up("");
     let (mut worker, mut other) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
     worker.run(&format!("chdir({:?}); mkdir('old'); chdir('old')", rack.files()));
-    other.run("rename('old', 'new')");
-    let path = worker.ask("getcwd()");
-    must_fail_with("/old", || assert!(path.ends_with("/new'"), "{path}"));
+    // The mount's poll may fall between a rename and the call, but not every time.
+    must_fail_with("it gave", || {
+        for (from, to) in [("old", "new"), ("new", "old")].repeat(50) {
+            other.run(&format!("rename('{from}', '{to}')"));
+            let path = worker.ask("getcwd()");
+            assert!(path.ends_with(&format!("/{to}'")), "it gave {path}");
+        }
+    });
 }
 
 #[test]

@@ -182,17 +182,3 @@ fn giving_up_a_lock_file_publishes_writes_to_other_files_that_stay_open() {
         }
     }
 }
-
-mod limits {
-    use super::Puppet;
-
-    #[test]
-    fn a_flock_of_a_folder_on_a_login_machine_keeps_jobs_out() {
-        let rack = sk_testkit::Rack::up("");
-        let (mut user, mut job) = (Puppet::on_login_machine(), Puppet::on(&rack, "compute-0"));
-        user.run(&format!("flock(open({:?}, O_RDONLY), LOCK_EX)", rack.files()));
-        sk_testkit::must_fail_with("left: \"None\"", || {
-            assert_eq!(job.ask("flock(open('.', O_RDONLY), LOCK_EX | LOCK_NB)"), "EAGAIN");
-        });
-    }
-}

@@ -8,6 +8,7 @@ mod delegations;
 mod direct_reads;
 mod durability;
 mod faults;
+mod folder_locks;
 pub mod full_rack;
 mod kernel_cache;
 mod killed_clients;

@@ -86,6 +86,22 @@ struct Shared {
 impl Session {
     /// Fails only if the holder is fenced, or is not allowed a session.
     pub async fn open(client: &StorageClient, holder: SessionHolder) -> Result<Self, FileError> {
+        Self::open_as(client, holder, false).await
+    }
+
+    /// The same for a login mount, which must answer inquiries. Jobs' locks on folders wait for it.
+    pub async fn open_for_login_mount(
+        client: &StorageClient,
+        holder: SessionHolder,
+    ) -> Result<Self, FileError> {
+        Self::open_as(client, holder, true).await
+    }
+
+    async fn open_as(
+        client: &StorageClient,
+        holder: SessionHolder,
+        mirrors_folder_locks: bool,
+    ) -> Result<Self, FileError> {
         let reply = client.ask(NamesRequest::OpenSession { holder, token: rand::random() }).await?;
         let (id, map) = expect_reply!(reply, NamesReply::Session(id, map) => (id, map))?;
         client.learn_map(map);
@@ -113,7 +129,7 @@ impl Session {
         let session = Self(Arc::new(shared));
         let (client, shared) = (client.clone(), Arc::downgrade(&session.0));
         tokio::spawn(async move {
-            if Self::keep_alive(shared).await.is_ok() {
+            if Self::keep_alive(shared, mirrors_folder_locks).await.is_ok() {
                 _ = client.ask(NamesRequest::CloseSession(id)).await;
             }
         });
@@ -290,12 +306,13 @@ impl Session {
     }
 
     /// Succeeds when the last clone has been dropped.
-    async fn keep_alive(shared: Weak<Shared>) -> Result<(), FileError> {
+    async fn keep_alive(shared: Weak<Shared>, mirrors_folder_locks: bool) -> Result<(), FileError> {
         let opened_at = Instant::now();
         while let Some(session) = shared.upgrade().map(Self) {
             let (sent_at, wanted) = (Instant::now(), session.0.heartbeat_wanted.clone());
             let heartbeat = SessionHeartbeat {
                 ready_for_snapshot: session.0.snapshot.lock().ready_for(),
+                mirrors_folder_locks,
                 ..session.0.ledger.heartbeat(session.0.client.map().version)
             };
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;

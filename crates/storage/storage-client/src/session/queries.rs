@@ -1,9 +1,10 @@
 //! Questions about inodes. Each is answered by a scratch folder's local copy, by a lease, or by the names group.
 
 use sk_protocol::storage::{
-    Attributes, FeedNews, FeedPoll, FileError, InodeId, Layout, Listing, Name, NamesReply, NamesRequest,
-    Query, Space, Xattrs,
+    Attributes, FeedCursor, FeedNews, FeedPoll, FileError, InodeId, Layout, Listing, Name, NamesReply,
+    NamesRequest, Query, Space, Xattrs,
 };
+use sk_protocol::version::Version;
 
 use super::{Session, expect_reply};
 
@@ -42,6 +43,17 @@ impl Session {
     /// Asks which files other sessions have written. It recalls no lease, so it tells only of steps that are saved.
     pub async fn poll_feed(&self, poll: FeedPoll) -> Result<FeedNews, FileError> {
         expect_reply!(self.ask(NamesRequest::PollFeed { session: self.0.id, poll }).await?, NamesReply::FeedNews(news) => news)
+    }
+
+    /// Gives the next cursor, and the folders that other sessions have renamed since this one, or nothing if any may have been.
+    /// Before version 15 it fails with `Unsupported`.
+    pub async fn poll_moves(
+        &self,
+        cursor: Option<FeedCursor>,
+    ) -> Result<(FeedCursor, Option<Vec<InodeId>>), FileError> {
+        self.require_version(Version(15)).await?;
+        let reply = self.ask(NamesRequest::PollMoves { session: self.0.id, cursor }).await?;
+        expect_reply!(reply, NamesReply::Moves { cursor, folders } => (cursor, folders))
     }
 
     pub(super) async fn query(&self, query: Query) -> Result<NamesReply, FileError> {

@@ -1,7 +1,8 @@
 //! Questions to the holders of locks: has the file been closed?
 //!
 //! A node hears of a file's last `close` only after that has returned. So before a lock is refused, its holder is asked to
-//! catch up. A new leader is asked again, so none of this needs to be saved.
+//! catch up. Login mounts are asked in the same way to copy a folder's lock. A new leader is asked again, so none of this needs
+//! to be saved.
 
 use std::collections::HashMap;
 
@@ -21,6 +22,7 @@ enum Stage {
     Sent,
     /// The holder has been heard since, so it is alive.
     InHand,
+    Refused,
 }
 
 /// Dropping it withdraws the question.
@@ -28,8 +30,16 @@ pub struct Asked<'a>(&'a Inquiries, Inquiry);
 
 impl Inquiries {
     pub fn ask(&self, holder: SessionId, inode: InodeId) -> Asked<'_> {
+        self.add(holder, inode, false)
+    }
+
+    pub fn ask_to_mirror(&self, mount: SessionId, folder: InodeId) -> Asked<'_> {
+        self.add(mount, folder, true)
+    }
+
+    fn add(&self, holder: SessionId, inode: InodeId, is_for_mirror: bool) -> Asked<'_> {
         // An answer that was meant for an earlier leader must fit no question of ours.
-        let inquiry = Inquiry { inode, ticket: rand::random() };
+        let inquiry = Inquiry { inode, ticket: rand::random(), is_for_mirror };
         self.open.lock().insert(inquiry, (holder, Stage::New));
         self.news.send_replace(());
         Asked(self, inquiry)
@@ -62,6 +72,11 @@ impl Inquiries {
         self.news.send_replace(());
     }
 
+    pub fn note_refusal(&self, inquiry: Inquiry) {
+        self.open.lock().entry(inquiry).and_modify(|(_, stage)| *stage = Stage::Refused);
+        self.news.send_replace(());
+    }
+
     /// Changes with each question and answer.
     pub fn news(&self) -> watch::Receiver<()> {
         self.news.subscribe()
@@ -74,7 +89,15 @@ impl Asked<'_> {
     }
 
     pub fn is_in_hand(&self) -> bool {
-        self.0.open.lock().get(&self.1).is_some_and(|&(_, stage)| stage == Stage::InHand)
+        self.is_at(Stage::InHand)
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.is_at(Stage::Refused)
+    }
+
+    fn is_at(&self, wanted: Stage) -> bool {
+        self.0.open.lock().get(&self.1).is_some_and(|&(_, stage)| stage == wanted)
     }
 }
 

@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_consensus::Group;
 use sk_protocol::config::RackConfig;
-use sk_protocol::storage::{Disk, SessionHeartbeat, SessionId};
+use sk_protocol::storage::{Disk, SessionHeartbeat, SessionHolder, SessionId};
 use sk_protocol::view::{MemberState, RackView};
 use sk_storage_client::StorageClient;
 use sk_transport::NodeContext;
@@ -118,6 +118,16 @@ impl Leadership {
     pub fn note_request(&self, session: SessionId) {
         let mut lapses = self.lapses.lock();
         lapses.heard(session, self.now());
+    }
+
+    /// The sessions that are login mounts', or that may be since this leader has yet to hear from them.
+    pub fn possible_mounts(&self, names: &Names) -> Vec<SessionId> {
+        let heard = self.heard.lock();
+        let may_be_one = |&(id, holder): &(SessionId, &SessionHolder)| {
+            let said = heard.get(&id).and_then(|last| last.mirrors_folder_locks);
+            said.unwrap_or(matches!(holder, SessionHolder::Visitor { .. }) && !holder.is_storage_node())
+        };
+        names.sessions().filter(may_be_one).map(|(id, _)| id).collect()
     }
 
     pub fn hear(&self, heartbeat: SessionHeartbeat, term: u64) {

@@ -18,16 +18,19 @@ pub struct LastHeard {
     pub ready_for_snapshot: Option<u64>,
     orphans_heard: u64,
     held: Held,
+    /// Absent until its first heartbeat.
+    pub mirrors_folder_locks: Option<bool>,
 }
 
 impl LastHeard {
     /// A session can take over the hold on an old orphan, so a heartbeat that a later one has passed must not count.
     /// That later one may have gone to an earlier leader, unless the session has heard of this leader's `term`.
     pub fn hear(&mut self, heartbeat: SessionHeartbeat, term: u64) {
+        self.mirrors_folder_locks = Some(heartbeat.mirrors_folder_locks);
         let SessionHeartbeat { sequence, term_heard, ready_for_snapshot, orphans_heard, held, .. } =
             heartbeat;
         if sequence == 0 || (sequence > self.sequence && term_heard == term) {
-            *self = Self { term, sequence, ready_for_snapshot, orphans_heard, held };
+            *self = Self { term, sequence, ready_for_snapshot, orphans_heard, held, ..*self };
         }
     }
 }
@@ -142,6 +145,7 @@ mod tests {
             abandoned: Vec::new(),
             map_version: 0,
             ready_for_snapshot: None,
+            mirrors_folder_locks: false,
         };
         let (mut same, mut next) = (LastHeard::default(), LastHeard::default());
         same.hear(heartbeat(8, 1, &[InodeId(9)]), 1);

@@ -130,7 +130,7 @@ impl Names {
         let changed = changed.unwrap_or(inode.attributes.changed);
         inode.attributes = Attributes { size, stored_bytes, accessed, modified, changed, ..inode.attributes };
         inode.body = before.body.clone();
-        self.feed.record(SessionId::default(), id, inode.attributes.version);
+        self.feed.record(SessionId::default(), (id, inode.attributes.version));
         self.count_extents(id);
     }
 

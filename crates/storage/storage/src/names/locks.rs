@@ -1,6 +1,7 @@
 //! Who holds which advisory lock.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use sk_protocol::storage::{APPENDING, FileError, InodeId, Lock, LockFamily, LockMode, SessionId};
 
@@ -58,6 +59,16 @@ impl Locks {
         let all = self.held.get(&inode).into_iter().flatten();
         all.filter(move |(holder, held)| *holder == session && held.family.is_for_programs())
             .map(|(_, held)| *held)
+    }
+
+    /// Those of the inodes that have a `flock`, each with its mode.
+    pub fn flocks_within(
+        &self,
+        inodes: RangeInclusive<InodeId>,
+    ) -> impl Iterator<Item = (InodeId, LockMode)> {
+        let inodes = (!inodes.is_empty()).then(|| self.held.range(inodes)).into_iter().flatten();
+        inodes
+            .filter_map(|(&inode, _)| Some((inode, self.of_family(inode, LockFamily::Flock).next()?.1.mode)))
     }
 
     /// Adds a lock whatever it conflicts with.

@@ -84,7 +84,8 @@ pub struct Names {
     excused_extent_bytes: BTreeMap<u32, u64>,
     usage: Usage,
     foreign_links: foreign_links::ForeignLinks,
-    feed: Feed,
+    feed: Feed<(InodeId, sk_protocol::storage::DataVersion)>,
+    moves: Feed<InodeId>,
 }
 
 /// An entry of the log, and so a stored type. What a command does, its limits included, must never change: replicas of
@@ -337,6 +338,7 @@ impl From<stored::Snapshot> for Names {
             printers: printers::Printers(stored.printers.into_iter().collect()),
             lock_offers: stored.lock_offers.into_iter().collect(),
             feed: Feed::default(),
+            moves: Feed::default(),
         };
         names.usage = Usage::of(&names.tree);
         stored.foreign_links.into_iter().for_each(|link| names.add_foreign_link(link));
@@ -467,8 +469,13 @@ impl Names {
             | Change::LinkUnnamed { .. }
             | Change::SetXattr { .. }
             | Change::Unlink { .. }
-            | Change::RemoveDirectory { .. }
-            | Change::Rename { .. } => self.tree.change(change, number, now)?,
+            | Change::RemoveDirectory { .. } => self.tree.change(change, number, now)?,
+            Change::Rename { parent, ref name, .. } => {
+                let old_place = (parent, name.clone());
+                self.tree
+                    .change(change, number, now)
+                    .inspect(|&moved| self.record_rename(session, moved, old_place))?
+            }
             Change::SetAttributes { inode, changes } => {
                 if let Some(job) = changes.if_printed_by {
                     self.printers.check_is_only_by(&self.tree.inode(inode)?.attributes, job)?;
@@ -509,7 +516,7 @@ impl Names {
         };
         let attributes = self.tree.attributes(inode)?;
         if is_write {
-            self.feed.record(session, inode, attributes.version);
+            self.feed.record(session, (inode, attributes.version));
         }
         Ok(attributes)
     }

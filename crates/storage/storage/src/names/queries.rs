@@ -1,6 +1,7 @@
 //! Questions that change nothing: those of clients, of storage nodes, and of the leader's tasks.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use sk_protocol::storage::{
     COPIES, ChunkId, ChunkLocation, Disk, DiskState, Extent, FileError, InodeId, Layout, NamesReply,
@@ -41,6 +42,13 @@ impl Names {
             }
             Query::Space => NamesReply::Space(self.shown_space()),
         })
+    }
+
+    /// Unlike a test of a lock, this shows a program nothing, and so contradicts no checkpoint.
+    pub fn locked_folders(&self, session: SessionId, among: RangeInclusive<InodeId>) -> Outcome<NamesReply> {
+        self.sessions.get(session)?;
+        let folders = self.locks.flocks_within(among).filter(|&(inode, _)| self.is_folder(inode));
+        Ok(NamesReply::LockedFolders { folders: folders.take(PAGE_ITEMS_MAX as usize).collect() })
     }
 
     pub(super) fn layout(&self, id: InodeId, offset: u64, limit: u32) -> Outcome<Layout> {

@@ -169,6 +169,18 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::PollFeed { session, poll } => {
             return replica.group.read(|names| names.poll_feed(session, poll)).await;
         }
+        // It is only a hint, and the next poll makes up for a late answer.
+        NamesRequest::PollMoves { session, cursor } => {
+            return Ok(replica.group.read_local(|names| names.poll_moves(session, cursor)));
+        }
+        NamesRequest::ListLockedFolders { session, first, last } => {
+            return replica.group.read(|names| names.locked_folders(session, first..=last)).await;
+        }
+        NamesRequest::MirrorFolderLock { folder } => return mirror_folder_lock(replica, folder).await,
+        NamesRequest::RefuseInquiry { inquiry } => {
+            replica.leadership.inquiries.note_refusal(inquiry);
+            return Ok(Ok(NamesReply::Done));
+        }
         NamesRequest::FirstAllowed(node) => {
             return replica.group.read(|names| Ok(NamesReply::Incarnation(names.first_allowed(node)))).await;
         }
@@ -292,6 +304,19 @@ async fn confirm_conflict(replica: &Replica, session: SessionId, inode: InodeId,
         Some(_) if is_in_hand => Err(FileError::Locked),
         conflict => Ok(NamesReply::Conflict(conflict)),
     })
+}
+
+/// A mount whose session begins after this has looked lists the locked folders itself.
+async fn mirror_folder_lock(replica: &Replica, folder: InodeId) -> Answer {
+    let inquiries = &replica.leadership.inquiries;
+    let mounts = replica.group.read(|names| replica.leadership.possible_mounts(names)).await?;
+    let asked: Vec<_> = mounts.into_iter().map(|mount| inquiries.ask_to_mirror(mount, folder)).collect();
+    let outcome = || match asked.iter().any(|question| question.is_refused()) {
+        true => Some(Err(FileError::Locked)),
+        false => asked.iter().all(|question| question.is_answered()).then_some(Ok(NamesReply::Done)),
+    };
+    long_poll(replica, inquiries.news(), |_| outcome().is_some()).await;
+    Ok(outcome().unwrap_or(Ok(NamesReply::Unanswered)))
 }
 
 async fn await_copies(replica: &Replica) -> Answer {

@@ -2,6 +2,7 @@
 
 mod cached_listings;
 mod cursor;
+pub mod lock_mirror;
 
 use std::sync::{Arc, OnceLock};
 
@@ -12,6 +13,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use self::cached_listings::{CachedListings, ListingUser};
 use self::cursor::Cursor;
+use self::lock_mirror::FolderInUse;
 use crate::Result;
 use crate::inode::handles::{Handles, OpenFile};
 use crate::inode::{Inode, Inodes};
@@ -24,12 +26,13 @@ pub struct Directories {
 }
 
 pub struct OpenDirectory {
-    id: InodeId,
+    pub id: InodeId,
     cursor: Arc<Mutex<Cursor>>,
     pub opener: Option<Owner>,
     listing_user: Option<ListingUser>,
     /// Locks belong to open files, so a directory gets one with its first lock.
     pub for_locks: OnceLock<Arc<OpenFile>>,
+    _in_use: Option<FolderInUse>,
 }
 
 impl OpenDirectory {
@@ -49,7 +52,12 @@ impl Directories {
         Self { session, listings, handles: Handles::default() }
     }
 
-    pub async fn open(&self, id: InodeId, opener: Option<Owner>) -> Result<(u64, Arc<OpenDirectory>)> {
+    pub async fn open(
+        &self,
+        id: InodeId,
+        opener: Option<Owner>,
+        in_use: Option<FolderInUse>,
+    ) -> Result<(u64, Arc<OpenDirectory>)> {
         self.session.check_not_fenced().await?;
         let (cursor, listing_user) = self.listings.open(id).await.unzip();
         let cursor = Arc::new(cursor.unwrap_or_else(|| Cursor::new(id)).into());
@@ -59,6 +67,7 @@ impl Directories {
             opener,
             listing_user,
             for_locks: OnceLock::new(),
+            _in_use: in_use,
         }))
     }
 
