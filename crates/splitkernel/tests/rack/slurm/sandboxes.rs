@@ -71,7 +71,7 @@ signal.pthread_sigmask(signal.SIG_BLOCK, [40, 41])
 name = os.environ['SLURM_STEP_ID'] + os.environ['SLURMD_NODENAME']
 open('began.' + name, 'w').close()
 count = 0
-while signal.sigwait([40, 41]) == 40: count += 1
+while signal.sigwait([40, 41]) == 40: count += 1; open('got.' + name, 'w').close()
 print(name, count)";
     let login = Login::up("--compute 2");
     fs::write(login.path("task.py"), TASK).unwrap();
@@ -82,7 +82,10 @@ print(name, count)";
     let tasks = ["0compute-0", "0compute-1", "1compute-0", "1compute-1", "3compute-0"];
     tasks.iter().for_each(|task| login.wait_for_file(&format!("began.{task}")));
     assert_eq!(login.shell(&format!("squeue -h -s {job}.3 -o %j/%N")), "python3/compute-0");
-    login.shell(&format!("scancel -f -s 40 {job}; scancel -s 41 {job}.0 {job}.1 {job}.3"));
+    login.shell(&format!("scancel -f -s 40 {job}"));
+    // A signal for the nested step alone has a shorter way, and could overtake this one.
+    tasks.iter().for_each(|task| login.wait_for_file(&format!("got.{task}")));
+    login.shell(&format!("scancel -s 41 {job}.0 {job}.1 {job}.3"));
     assert_eq!(login.end_of(&job), "COMPLETED");
     assert_eq!(sorted(&login.read("out")), tasks.map(|task| format!("{task} 1")));
 }
@@ -107,7 +110,7 @@ fn a_job_is_suspended_before_its_first_step_and_between_steps() {
 fn a_requeued_job_gets_empty_sandboxes() {
     let script = "srun sh -c 'ls /tmp; touch /tmp/old'; echo attempt
         [ -n \"$SLURM_RESTART_COUNT\" ] || { scontrol requeue $SLURM_JOB_ID; sleep 1000; }";
-    let output = Login::up("--compute 2").output_of("-N 2 --mem 64M", script);
+    let output = Login::up("--compute 2").output_of("-N 2 --mem 64M --open-mode=append", script);
     assert!(output.matches("attempt\n").count() == 2 && !output.contains("old"), "{output}");
 }
 
