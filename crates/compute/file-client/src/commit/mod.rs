@@ -21,7 +21,7 @@ use self::uploads::take_upload;
 use crate::Result;
 use crate::inode::batch::{Batch, BatchKind};
 use crate::inode::handles::OpenFile;
-use crate::inode::{Inode, Sealed, State};
+use crate::inode::{Inode, Listener, Sealed, State};
 use crate::kernel_cache::KernelCache;
 
 /// A file that is written in larger or more scattered batches gains little from being delegated.
@@ -136,12 +136,14 @@ impl Committer {
 
     /// Like [`Committer::sync`], for a `write` that returns the outcome.
     pub async fn finish_write(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        let _listener = Listener::begin(file);
         self.commit_all(&file.inode).await;
         file.inode.state.lock().losses.report_since(file.losses_at_open, Some(file))
     }
 
     /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
     pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+        let _listener = Listener::begin(file);
         self.commit_all(&file.inode).await;
         if file.inode.is_shared() {
             self.session.flush().await?;

@@ -257,7 +257,7 @@ impl Writer {
             *next = write.offset + data.len() as u64;
         }
         let batch = state.pending.newest_batch();
-        job.inspect(|job| state.losses.note_write(job, batch));
+        job.inspect(|job| state.losses.note_write(job, batch, write.is_awaited));
         if write.is_awaited {
             state.losses.note_awaited(file, batch);
         } else {

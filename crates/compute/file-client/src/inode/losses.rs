@@ -58,12 +58,18 @@ struct Writer {
     job: Weak<JobRecord>,
     /// The number of the newest batch that may have bytes of the job's.
     last_batch: u64,
+    /// The same for the bytes that it takes for written. The loss of any others fails the call that brought them.
+    last_accepted_batch: u64,
     mappable_handles: usize,
     /// All that the job has ever mapped of the file lies within this range.
     mapped: Option<Range<u64>>,
     /// The count at the last race that the job may have lost.
     last_race: u64,
     has_unheard_loss: bool,
+    /// How many of the job's calls are waiting for the file's commits, and will report any loss.
+    listeners: usize,
+    /// A loss that came meanwhile. The job's other threads go on, as they would a moment after the report.
+    loss_for_listeners: Option<FileError>,
 }
 
 impl Writer {
@@ -77,8 +83,30 @@ impl Writer {
 
     /// The job fails unless it hears of the loss.
     fn blame(&mut self, error: FileError) {
-        if !std::mem::replace(&mut self.has_unheard_loss, true) {
+        if self.listeners > 0 {
+            self.loss_for_listeners = Some(error);
+        } else if !std::mem::replace(&mut self.has_unheard_loss, true) {
             self.job.upgrade().inspect(|job| job.add_unheard_loss(error));
+        }
+    }
+}
+
+/// A call that waits for a file's commits, and then reports any loss. While it lasts, a loss in that file does not fail its job.
+pub struct Listener<'a> {
+    file: &'a OpenFile,
+    job: Option<Arc<JobRecord>>,
+}
+
+impl<'a> Listener<'a> {
+    pub fn begin(file: &'a OpenFile) -> Self {
+        Self { file, job: file.job().filter(|job| file.inode.state.lock().losses.begin_listening(job)) }
+    }
+}
+
+impl Drop for Listener<'_> {
+    fn drop(&mut self) {
+        if let Some(job) = &self.job {
+            self.file.inode.state.lock().losses.end_listening(job);
         }
     }
 }
@@ -127,7 +155,9 @@ impl Losses {
         }
         for writer in self.writers.iter_mut().filter(|writer| writer.last_batch > settled) {
             writer.last_batch = 0;
-            writer.blame(error);
+            if std::mem::take(&mut writer.last_accepted_batch) > settled {
+                writer.blame(error);
+            }
         }
         if has_stores {
             self.note_lost_stores();
@@ -220,12 +250,27 @@ impl Losses {
             if have_writers_heard && to.is_none_or(|file| file.access != OpenAccMode::O_RDONLY) {
                 self.known_to_index = self.count;
             }
-            if let Some(job) = to.and_then(OpenFile::job)
-                && std::mem::take(&mut self.writer(&job).has_unheard_loss)
-            {
-                job.remove_unheard_loss();
+            if let Some(job) = to.and_then(OpenFile::job) {
+                let writer = self.writer(&job);
+                writer.loss_for_listeners = None;
+                if std::mem::take(&mut writer.has_unheard_loss) {
+                    job.remove_unheard_loss();
+                }
             }
         })
+    }
+
+    /// See [`Listener`].
+    fn begin_listening(&mut self, job: &Arc<JobRecord>) -> bool {
+        self.writers.iter_mut().find(|writer| writer.is(job)).map(|writer| writer.listeners += 1).is_some()
+    }
+
+    fn end_listening(&mut self, job: &Arc<JobRecord>) {
+        let writer = self.writer(job);
+        writer.listeners -= 1;
+        if let Some(error) = writer.loss_for_listeners.take() {
+            writer.blame(error);
+        }
     }
 
     /// The batch has bytes whose writer goes on before they are committed. Stores to a mapping have no known handle.
@@ -250,13 +295,17 @@ impl Losses {
         }
     }
 
-    pub fn note_write(&mut self, job: &Arc<JobRecord>, batch: u64) {
-        self.writer(job).last_batch = batch;
+    pub fn note_write(&mut self, job: &Arc<JobRecord>, batch: u64, is_awaited: bool) {
+        let writer = self.writer(job);
+        writer.last_batch = batch;
+        if !is_awaited {
+            writer.last_accepted_batch = batch;
+        }
     }
 
     pub fn note_write_back(&mut self, batch: u64, bytes: &Range<u64>) {
         let storers = self.storers(|writer| writer.mappable_handles > 0, |writer| writer.has_mapped(bytes));
-        storers.for_each(|writer| writer.last_batch = batch);
+        storers.for_each(|writer| (writer.last_batch, writer.last_accepted_batch) = (batch, batch));
     }
 
     pub fn note_mapping(&mut self, job: &Arc<JobRecord>, bytes: Range<u64>) {
@@ -291,7 +340,7 @@ impl Losses {
     /// Nobody can read the file again, so nobody will miss what is still on its way.
     pub fn abandon(&mut self) {
         self.last = None;
-        self.writers.iter_mut().for_each(|writer| writer.last_batch = 0);
+        self.writers.iter_mut().for_each(|writer| (writer.last_batch, writer.last_accepted_batch) = (0, 0));
     }
 
     fn writer(&mut self, job: &Arc<JobRecord>) -> &mut Writer {

@@ -55,6 +55,7 @@ pub use self::layouts::Layouts;
 use self::lease_state::LeaseState;
 use self::locks::LockOwners;
 pub use self::locks::{IndexSign, LockOwner, NotedLocks};
+pub use self::losses::Listener;
 use self::losses::Losses;
 use self::mapping::Mapping;
 use self::pending::Pending;

@@ -264,31 +264,48 @@ fn logs_take_no_user_far_beyond_a_quota_on_files() {
     submit().succeeded();
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Each refusal is another try at the race, and there are tens a second.
-    #[test]
-    fn a_refused_write_kills_no_job_whose_other_processes_are_changing_files() {
-        const JOB: &str = "import contextlib, os, time
-end = time.monotonic() + 90
+/// Runs `refused` 1,000 times, while three other processes of its job keep writing. Each time is another try at the race.
+fn assert_refusals_kill_no_busy_job(refused: &str) {
+    let program = format!(
+        "import errno, os
 for name in 'abc':
     if os.fork() == 0:
         shared = os.open(name, os.O_WRONLY)
-        while time.monotonic() < end: os.pwrite(shared, b'x', 0)
+        while not os.path.exists('all/done'): os.pwrite(shared, b'x', 0)
         os._exit(0)
-while time.monotonic() < end:
-    log = os.open('all/log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-    with contextlib.suppress(OSError):
-        while True: os.write(log, os.urandom(1 << 16))
-    with contextlib.suppress(OSError): os.close(log)";
-        let rack = open_rack("");
-        rack.shell("", "cd /rack; touch a b c; chmod 666 a b c");
-        rack.cli("quota set --user 1001 --bytes 1M").succeeded();
-        let mut job = rack.account(1001).command("run -c 2 -D /rack -- /usr/bin/python3 -c");
-        let ended = sk_testkit::finish(job.arg(JOB));
-        sk_testkit::must_fail_with("could not be saved", || drop(ended.succeeded()));
-    }
+for turn in range(1000):
+    try:
+        while True: {refused}
+    except OSError as error: assert error.errno == errno.EDQUOT
+    try: os.close(file)
+    except OSError: pass
+os.mkdir('all/done')
+for _ in 'abc': assert os.wait()[1] == 0"
+    );
+    let rack = open_rack("");
+    rack.shell("", "cd /rack; touch a b c; chmod 666 a b c");
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    let mut job = rack.account(1001).command("run -c 2 -D /rack -- /usr/bin/python3 -c");
+    sk_testkit::finish(job.arg(program)).succeeded();
+}
+
+#[test]
+fn a_refused_write_kills_no_job_whose_other_processes_are_changing_files() {
+    assert_refusals_kill_no_busy_job(
+        "os.write(file := os.open('all/log', os.O_WRONLY | os.O_CREAT | os.O_APPEND), os.urandom(1 << 16))",
+    );
+}
+
+/// A write to `/tmp` is accepted, and refused only when it is sent.
+#[test]
+fn a_refused_sync_kills_no_job_whose_other_processes_are_changing_files() {
+    assert_refusals_kill_no_busy_job(
+        "os.write(file := os.open(f'/tmp/{turn}', os.O_WRONLY | os.O_CREAT), os.urandom(4096)); os.fsync(file)",
+    );
+}
+
+mod known_issues {
+    use super::*;
 
     #[test]
     fn the_copies_of_suspended_jobs_programs_stay_within_their_users_quota() {
