@@ -180,7 +180,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [unlock-left-out-an-index](bugs/unlock-left-out-an-index.md): a lock file's next holder missed the stores to a file that was locked on one byte
 - [index-saved-before-its-log](bugs/index-saved-before-its-log.md): a crash beside a slow storage node corrupted a WAL database
 - [asynchronous-msync-does-nothing](bugs/asynchronous-msync-does-nothing.md): `MS_ASYNC` publishes no stores. Still open
-- [full-rack-killed-sqlite](bugs/full-rack-killed-sqlite.md): on a full rack, a query of a WAL database kills its program. Still open
+- [full-rack-killed-sqlite](bugs/full-rack-killed-sqlite.md): on a full rack, a query of a WAL database killed its program
 - [write-lease-lost-direct-reads](bugs/write-lease-lost-direct-reads.md): under a write lease, an unlock lost a direct read into a mapping
 - [refused-write-failed-reads](bugs/refused-write-failed-reads.md): SQLite called a sound database malformed after one `ENOSPC`
 - [logs-passed-a-quota](bugs/logs-passed-a-quota.md): ended jobs' empty logs took a user beyond a quota without bound

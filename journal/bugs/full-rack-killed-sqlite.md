@@ -1,4 +1,4 @@
-# On a full rack, a query of a WAL database kills its program
+# On a full rack, a query of a WAL database killed its program
 
 **Found by.** An independent test of mapped files, by a model.
 
@@ -6,17 +6,17 @@
 
 **Cause.** Even a query stores to the database's mapped index. A local disk overwrites that in place, but the rack needs room for it. The stores were lost, and an index that has lost stores [may not be read again](lmdb-trusted-a-stale-index.md).
 
-**Attempt** ([the patch](../patches/keeping-an-index-in-memory.patch)). Only one machine at a time can use an index, and the first user of the next session sets it up anew. So if it finds no room or quota, that machine keeps the whole index in memory, and lays it over the file for its own reads.
-The saved file is punched out first, which needs no room. Otherwise a connection that had been waiting on another node would inherit an older index, and overwrite the latest transactions. From zeros, SQLite rebuilds the index by its log.
-The first change after the rack has room again saves the index whole.
+**Fix.** Only one machine at a time can use an index, and the first user of the next session sets it up anew. So once it finds no room or quota, that machine keeps it in memory until its last user has left, and lays it over the file for its own reads.
+The saved file's first page is punched out, which needs no room on the disks. Otherwise a connection that had been waiting on another node would inherit an older index, and overwrite the latest transactions. From zeros, SQLite rebuilds the index by its log.
 
-Locks alone do not show that a file can be rebuilt. So only one that begins with SQLite's or LMDB's first word is kept, and any other loses its stores as before, with an error.
+Locks alone do not show that a file can be rebuilt. So only one that begins with SQLite's or LMDB's first word is kept, and any other loses its stores, with an error.
+
+**The first attempt** was taken out. Queries worked, but an independent test, by a model, [lost synced commits](index-outran-the-log.md): the kept index told of writes that the log had lost, and the loss of the index's stores had been what shut everybody out.
+That has had a fix of its own since, which a kept index obeys too. The attempt also left out indexes of over 4 MiB, had one allowance that any user could take, and saved the index again once there was room, for which nobody has a use.
 
 **Not chosen.** Never saving an index, which would be faster but changes every database's ordinary path. Keeping room for indexes on the storage nodes, which any user could take.
 Serving the older index and failing all locks, which gives wrong rows within a transaction that has begun.
 
-**Why it was taken out.** Queries then worked on a full rack, but an independent test, by a model, [lost synced commits](index-outran-the-log.md): the kept index told of writes that the log had lost.
-The loss of the index's stores had been what shut everybody out. With the fix for that, the same script held in two runs of two. But a killed job that is told why is a smaller harm than a lost commit,
-and there was no time to have the two changes attacked together. The attempt also left out indexes of over 4 MiB.
+**Tests.** `a_database_on_a_full_rack_answers_queries`, `a_database_at_a_quota_answers_queries_and_refuses_changes`, `rows_that_were_committed_after_a_rack_was_full_outlive_their_node` and `an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere`. All failed before.
 
-**Test.** `a_database_on_a_full_rack_answers_a_query`, which is expected to fail.
+**Cost.** Up to 8 MiB of a machine's memory for each owner of such indexes. Beyond that, or if SQLite is still building the index and has not stored its first word, the stores are lost as before.

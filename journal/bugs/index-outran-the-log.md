@@ -5,7 +5,7 @@
 **How it showed.** One job kept a WAL database open. Another, with `synchronous = NORMAL`, met a quota that had just been set, and lost a write to the log. Later jobs committed rows with `FULL`, and those were gone once the first job had closed the database.
 
 **Cause.** Such a writer puts its transaction into the index without waiting for the log. Later commits then went behind a hole in the log, where recovery does not look.
-Without that attempt, which has been taken out, the index's stores are mostly lost too, which shuts everybody out. But they are small, and can find room where the log's write found none.
+Without that attempt, the index's stores were mostly lost too, which shut everybody out. But they are small, and can find room where the log's write found none.
 
 **Fix.** When an exclusive lock on an index is given up or taken, we look for lost writes that no `write` or `fsync` has reported, among its users' open files in the same folder. If there are any, the index counts as having lost stores.
 Its pages are dropped, and its first page is erased, so that another node rebuilds it.

@@ -34,8 +34,7 @@ impl Committer {
 
     /// Nobody may then use the index here until all its users have left, and another node finds it erased.
     pub async fn condemn_index(self: &Arc<Self>, index: &Arc<Inode>, error: FileError) -> Result<()> {
-        let header = self.header_of(index).await?;
-        if !header.starts_with(&SQLITE) && !header.starts_with(&LMDB) {
+        if !self.has_index_format(index).await? {
             return Ok(());
         }
         tracing::warn!(inode = %index.id, "a database has lost writes, so all its users must close it");
@@ -46,6 +45,11 @@ impl Committer {
         self.erase_header(index).await
     }
 
+    pub(super) async fn has_index_format(&self, file: &Inode) -> Result<bool> {
+        let header = self.header_of(file).await?;
+        Ok(header.starts_with(&SQLITE) || header.starts_with(&LMDB))
+    }
+
     async fn header_of(&self, index: &Inode) -> Result<Vec<u8>> {
         Ok(RangeReader::with_pending(&self.session, index)
             .read(0..SQLITE_IS_SET_UP as u64 + 1)
@@ -53,7 +57,8 @@ impl Committer {
             .concat())
     }
 
-    async fn erase_header(&self, index: &Inode) -> Result<()> {
+    /// It needs no room on the disks.
+    pub(super) async fn erase_header(&self, index: &Inode) -> Result<()> {
         let (hole, asked_at) =
             (Change::Punch { inode: index.id, offset: 0, length: PAGE_BYTES as u64 }, Instant::now());
         index.learn(self.session.change(hole).await?.attributes, asked_at);

@@ -3,6 +3,7 @@
 pub mod announcements;
 mod appends;
 mod index_ahead;
+mod kept_index;
 mod merge;
 mod patch;
 mod uploads;
@@ -37,11 +38,12 @@ pub struct Committer {
     session: Session,
     kernel_cache: Arc<KernelCache>,
     runtime: Handle,
+    allowances: kept_index::Allowances,
 }
 
 impl Committer {
     pub fn new(session: Session, kernel_cache: Arc<KernelCache>) -> Self {
-        Self { session, kernel_cache, runtime: Handle::current() }
+        Self { session, kernel_cache, runtime: Handle::current(), allowances: Default::default() }
     }
 
     /// Sends the open batch on its way. One task commits for as long as the file has sealed batches.
@@ -70,7 +72,9 @@ impl Committer {
         batch: &Batch,
         written_at: FileTime,
     ) -> bool {
-        let is_next = state.pending.sealed().is_empty() && !state.pending.has_part();
+        let is_next = state.pending.sealed().is_empty()
+            && !state.pending.has_part()
+            && state.mapping.kept_index().is_none();
         let is_small = batch.len() <= CREDITED_BYTES_MAX && self.can_be_a_step(inode, batch);
         let Some(mode) = batch.kind.commit_mode().filter(|_| is_next && is_small && inode.is_shared()) else {
             return false;
@@ -160,7 +164,7 @@ impl Committer {
                 inode.state.lock().pending.note_refusal();
             }
             let losses = inode.state.lock().losses.count();
-            let outcome = self.commit_oldest(&inode).await;
+            let outcome = self.commit_or_keep_oldest(&inode).await;
             if outcome.is_err() && inode.state.lock().pending.has_appends() {
                 end_turn(&self.session, inode.id).await;
             }

@@ -386,7 +386,7 @@ impl Writer {
         self.committer.sync(file).await?;
         let (offset, length) = (range.start, range.end - range.start);
         self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
-        file.inode.state.lock().twins.zero(range);
+        file.inode.state.lock().note_erased(range);
         // A change of size that follows in the same call waits for the mappings itself.
         let is_resizing = file.inode.state.lock().mapping.is_resizing();
         if is_resizing { Ok(()) } else { self.committer.announce(&file.inode).await }

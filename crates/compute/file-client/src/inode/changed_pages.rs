@@ -93,7 +93,8 @@ pub struct Settled(DataVersion, u64);
 
 impl State {
     pub fn settled_contents(&self) -> Option<Settled> {
-        self.pending.is_empty().then_some(Settled(self.attributes.version, self.pending.sealed_count()))
+        (self.pending.is_empty() && self.mapping.kept_index().is_none())
+            .then_some(Settled(self.attributes.version, self.pending.sealed_count()))
     }
 
     /// Saves [`find`] from reading again the twins that have just been filled from `contents`.

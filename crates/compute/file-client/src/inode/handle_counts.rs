@@ -107,7 +107,7 @@ impl State {
         }
         if !self.handles.may_be_mapped() {
             self.handles.may_be_mapped_after_close = false;
-            self.mapping.note_last_close();
+            self.end_use_as_index();
             if !self.twins.are_worth_keeping() {
                 self.drop_twins();
             }

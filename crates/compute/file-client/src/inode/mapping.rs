@@ -1,8 +1,11 @@
 //! What this node and the others know of each other's [mappings](crate::coherence::mappings) of one file.
 
+use std::ops::Range;
+
 use sk_protocol::storage::{DataVersion, FileError};
 
 use super::State;
+use super::kept_index::KeptIndex;
 
 #[derive(Default)]
 pub struct Mapping {
@@ -20,6 +23,8 @@ pub struct Mapping {
     last_outdated_batch: u64,
     /// The file is a [database's](crate::files::databases) index, which this node has had to itself since it counted so many losses.
     own_index_since: Option<u64>,
+    /// That index has found no room, so from then on it is only here.
+    kept_index: Option<KeptIndex>,
     /// A program was refused byte 0 while this node lacked the index. So it takes the index for one that others keep current.
     has_misled_joiner: bool,
     /// It has been mapped since a lock last suggested that it is an index.
@@ -94,6 +99,18 @@ impl Mapping {
         self.own_index_since.is_some()
     }
 
+    pub fn kept_index(&self) -> Option<&KeptIndex> {
+        self.kept_index.as_ref()
+    }
+
+    /// Does nothing if the index's last user has left.
+    pub fn keep_in_index(
+        &mut self,
+        change: impl FnOnce(&mut KeptIndex) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        if self.is_own_index() { change(self.kept_index.get_or_insert_default()) } else { Ok(()) }
+    }
+
     /// A program has asked to have byte 0 to itself, as LMDB does to learn whether it must set the index up.
     pub fn note_founding(&mut self, is_granted: bool) {
         self.has_misled_joiner = !is_granted;
@@ -114,14 +131,23 @@ impl Mapping {
     pub fn was_mapped_since_sign(&self) -> bool {
         self.was_mapped_since_sign
     }
-
-    /// No handle is left that could back a mapping.
-    pub(super) fn note_last_close(&mut self) {
-        (self.own_index_since, self.has_misled_joiner) = (None, false);
-    }
 }
 
 impl State {
+    /// No handle is left that could back a mapping.
+    pub(super) fn end_use_as_index(&mut self) {
+        (self.mapping.own_index_since, self.mapping.has_misled_joiner) = (None, false);
+        if self.mapping.kept_index.take().is_some() {
+            self.distrust_cache();
+        }
+    }
+
+    /// This machine has punched these bytes out, or cut them off.
+    pub fn note_erased(&mut self, range: Range<u64>) {
+        self.mapping.kept_index.iter_mut().for_each(|kept| kept.erase(&range));
+        self.twins.zero(range);
+    }
+
     /// The present version, if another node's mapping may lack it.
     pub fn unannounced_version(&self) -> Option<DataVersion> {
         Some(self.attributes.version).filter(|&version| self.mapping.announced < version)

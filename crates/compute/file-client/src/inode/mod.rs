@@ -10,6 +10,7 @@ mod folder;
 mod handle_counts;
 pub mod handles;
 mod holds;
+mod kept_index;
 mod kernel_copy;
 mod kernel_size;
 mod layouts;

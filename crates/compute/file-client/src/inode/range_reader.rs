@@ -116,8 +116,7 @@ impl<'a> RangeReader<'a> {
                 fetched.filter(|layout| revision(&layout.attributes) == revision(&state.attributes));
             if let Some(layout) = fetched.or_else(|| state.layouts.covering(range.start)) {
                 let range = range.start..end.min(layout.complete_until);
-                let pending =
-                    if self.with_pending { state.pending.segments(range.clone()) } else { Vec::new() };
+                let pending = if self.with_pending { unsaved_segments(&state, &range) } else { Vec::new() };
                 let plan = Plan { range, layout, pending };
                 let seen = look(&state, &plan);
                 return Ok(Some((plan, seen)));
@@ -165,6 +164,12 @@ impl<'a> RangeReader<'a> {
         };
         Ok(extents.iter().map(segment).collect())
     }
+}
+
+/// What only this machine has of `range`, in order.
+fn unsaved_segments(state: &State, range: &Range<u64>) -> Vec<Segment<Bytes>> {
+    let kept = state.mapping.kept_index().and_then(|kept| kept.segment(range));
+    kept.into_iter().chain(state.pending.segments(range.clone())).collect()
 }
 
 /// The parts of ascending, disjoint extents that lie in `range`.

@@ -188,7 +188,7 @@ impl Namespace {
         .attributes;
         if let Some(size) = changes.size {
             let mut state = inode.state.lock();
-            state.twins.zero(size..u64::MAX);
+            state.note_erased(size..u64::MAX);
             state.learn_own_commit(attributes, asked_at);
             if size == 0 {
                 state.losses.note_emptied(!inode.is_shared());

@@ -172,6 +172,96 @@ fn a_lock_on_byte_0_that_is_gone_makes_no_file_an_index() {
     }
 }
 
+const COUNT: &str = "ask('select count(*) from t')";
+const SYNCFS: &str = "__import__('ctypes').CDLL(None).syncfs(open('.', O_RDONLY))";
+
+/// A job and a user on the login machine, each with three rows in a database of its own.
+fn users_of_databases(rack: &Rack) -> [Puppet; 2] {
+    let mut users = [Puppet::on(rack, "compute-0"), user_in(rack.files())];
+    for (name, user) in users.iter_mut().enumerate() {
+        prepare(user);
+        user.run(&format!("mkdir('{name}'); chdir('{name}')"));
+        create(user);
+        user.run("db.executescript('insert into t values (2); insert into t values (3)')");
+    }
+    users
+}
+
+/// The first query after a change stores to the index, and `syncfs` has those stores written back.
+fn assert_queries_go_on(mut users: [Puppet; 2], step: (&str, &str)) {
+    for (step, outcome) in [(COUNT, "[(3,)]"), (SYNCFS, "0"), step, (COUNT, "[(3,)]")] {
+        users.iter_mut().for_each(|user| user.begin(step));
+        users.iter_mut().for_each(|user| assert_eq!(user.outcome(), outcome, "{step}"));
+    }
+    users.into_iter().for_each(|user| _ = user.0.finish().succeeded());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_database_on_a_full_rack_answers_queries() {
+    let rack = Rack::up("--node-disk 140M");
+    let users = users_of_databases(&rack);
+    let _ballast = overfill(&rack).await;
+    assert_queries_go_on(users, (ROWS, "[(1,), (2,), (3,)]"));
+}
+
+#[test]
+fn a_database_at_a_quota_answers_queries_and_refuses_changes() {
+    let rack = Rack::up("");
+    let mut users = users_of_databases(&rack);
+    users.iter_mut().for_each(|user| user.run("[chown(name, 1001, 0) for name in listdir()]"));
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    // Until a machine has heard of the quota, it accepts writes, and the log cannot be read once those are lost.
+    for user in &mut users {
+        sk_testkit::wait_until("a write is refused at once", || {
+            user.run("f = open('..', O_TMPFILE | O_WRONLY); fchown(f, 1001, 0)");
+            let is_refused = user.ask("write(f, b'x')") == "EDQUOT";
+            user.ask("fsync(f)");
+            is_refused
+        });
+    }
+    assert_queries_go_on(users, ("ask('insert into t values (zeroblob(600000))')", "None"));
+}
+
+/// The second node has been waiting for the database, so it finds the index in use, and does not set it up as a first user would.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rows_that_were_committed_after_a_rack_was_full_outlive_their_node() {
+    let rack = Rack::up("--compute 2 --node-disk 140M");
+    let [mut first, mut second] = ["compute-0", "compute-1"].map(|node| Puppet::on(&rack, node));
+    [&mut first, &mut second].into_iter().for_each(prepare);
+    create(&mut first);
+    first.run(&format!("{SYNCFS}; db.execute('insert into t values (2)')"));
+    let (session, _ballast) = overfill(&rack).await;
+    assert_eq!([first.ask(COUNT), first.ask(SYNCFS)], ["[(2,)]", "0"]);
+    session.close().await;
+    sk_testkit::wait_until("there is room", || {
+        first.ask("Path('probe').write_bytes(bytes(1 << 20))") == "1048576"
+    });
+    first.run("db.execute('insert into t values (3)')");
+    second.run("db = connect('db')");
+    assert_eq!(second.ask(COUNT), "None");
+    rack.kill("compute-0");
+    sk_testkit::wait_until("the second has its turn", || second.ask(COUNT) != "None");
+    assert_eq!(second.ask(ROWS), "[(1,), (2,), (3,)]");
+}
+
+/// These are the calls and the first word of an LMDB's lock file. Dropping its pages shows what the file client has.
+#[test]
+fn an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere() {
+    let rack = Rack::up("");
+    rack.cli("quota set --user 1001 --bytes 100K").succeeded();
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("f = open('index', O_CREAT | O_RDWR); fchown(f, 1001, 0); lockf(f, LOCK_EX, 1)");
+    job.run("ftruncate(f, 5000000); m = mmap.mmap(f, 0); lockf(f, LOCK_SH, 1)");
+    job.run("m[:4] = bytes.fromhex('dec0efbe'); fsync(f)");
+    job.run("m[4:] = b'x' * 4999996; fsync(f); pwrite(f, b'y', 5000000); m[4] = 0; fsync(f)");
+    job.run("m.madvise(mmap.MADV_DONTNEED); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
+    let seen = job.ask("m[:5].hex(), m[:].count(b'x'), pread(f, 9, 4999999)");
+    assert_eq!(seen, "('dec0efbe00', 4999995, b'xy')");
+    assert_eq!(std::fs::read(rack.files().join("index")).unwrap()[..4096], [0; 4096]);
+    assert_eq!(job.ask("ftruncate(f, 2); ftruncate(f, 4); pread(f, 9, 0).hex()"), "'dec00000'");
+    job.0.finish().succeeded();
+}
+
 /// SQLite's first user, with its log and its index in a new folder.
 fn founder_in(rack: &Rack, folder: &str) -> Puppet {
     let mut user = user_in(rack.files());
@@ -237,25 +327,5 @@ fn a_lock_files_unlock_publishes_the_stores_to_a_file_that_passes_for_an_index()
     for digit in 1..=9 {
         job.run(&format!("flock(lock, LOCK_EX); m[:] = b'{digit}'; flock(lock, LOCK_UN)"));
         assert_eq!(reader.ask("int(Path('file').read_text())"), digit.to_string());
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    /// The first query after a change stores to the index.
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn a_database_on_a_full_rack_answers_a_query() {
-        let rack = Rack::up("--node-disk 140M");
-        let mut job = Puppet::on(&rack, "compute-0");
-        prepare(&mut job);
-        create(&mut job);
-        job.run("db.executescript('insert into t values (2); insert into t values (3)')");
-        let _ballast = overfill(&rack).await;
-        job.begin(ROWS);
-        let ended = job.0.finish();
-        sk_testkit::must_fail_with("it was killed", || {
-            assert!(ended.status.success(), "it was killed: {}", ended.stderr)
-        });
     }
 }
