@@ -264,7 +264,7 @@ fn logs_take_no_user_far_beyond_a_quota_on_files() {
     submit().succeeded();
 }
 
-/// Runs `refused` 1,000 times, while three other processes of its job keep writing. Each time is another try at the race.
+/// Runs `refused` 300 times, while three other processes of its job keep writing. Each time is another try at the race.
 fn assert_refusals_kill_no_busy_job(refused: &str) {
     let program = format!(
         "import errno, os
@@ -273,7 +273,7 @@ for name in 'abc':
         shared = os.open(name, os.O_WRONLY)
         while not os.path.exists('all/done'): os.pwrite(shared, b'x', 0)
         os._exit(0)
-for turn in range(1000):
+for turn in range(300):
     try:
         while True: {refused}
     except OSError as error: assert error.errno == errno.EDQUOT

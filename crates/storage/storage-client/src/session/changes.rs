@@ -89,8 +89,11 @@ impl Session {
         if change.new_name() == Some((InodeId::FILES, SNAPSHOTS_NAME.as_bytes())) {
             return Err(FileError::ReadOnly);
         }
-        let may_free_room =
-            matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_) | Change::SetAttributes { .. });
+        let may_free_room = match &change {
+            Change::SetAttributes { changes, .. } => changes.size.is_some() || changes.uid.is_some(),
+            Change::Punch { length, .. } => *length > 0,
+            change => matches!(change, Change::Unlink { .. } | Change::RemoveScratch(_)),
+        };
         if may_free_room {
             self.0.client.expect_room();
         }
