@@ -408,7 +408,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [running-program-can-be-overwritten](bugs/running-program-can-be-overwritten.md): only its own machine refuses a write to a running program (open)
 - [inotify-sees-one-machine](bugs/inotify-sees-one-machine.md): `inotify` misses other machines' changes, and shows the file client's opens (open)
 - [offset-after-an-append](bugs/offset-after-an-append.md): the offset after an append leaves out other nodes' appends (open)
-- [fallocate-reserves-nothing](bugs/fallocate-reserves-nothing.md): `fallocate` now refuses more than is free, but reserves nothing (open)
+- [fallocate-reserves-nothing](bugs/fallocate-reserves-nothing.md): `fallocate` promised the same room to everybody
+- [lost-stores-went-unheard](bugs/lost-stores-went-unheard.md): a login program that only exited lost its stores, and readers got the old bytes
 - [cached-file-got-a-late-time](bugs/cached-file-got-a-late-time.md): an unused lease gave a write the time of its commit
 - [shared-unlock-kept-stores](bugs/shared-unlock-kept-stores.md): giving up a shared lock published no stores to a mapping
 - [truncation-within-a-write](bugs/truncation-within-a-write.md): a `write` was seen and then unseen, or a read failed, when another node truncated the file

@@ -1,6 +1,6 @@
 # A rack that a test had filled had room again
 
-**Found by.** A run of the whole suite, in which `a_database_on_a_full_rack_answers_a_query` did not show [its bug](full-rack-killed-sqlite.md). Alone, it did not in 1 of 13 runs.
+**Found by.** A run of the whole suite, in which the test of a database on a full rack did not show [its bug](full-rack-killed-sqlite.md). Alone, it did not in 1 of 13 runs.
 
 **How it showed.** The job's stores were saved 0.7 s after the rack had refused a chunk of one byte.
 

@@ -17,6 +17,6 @@ That has had a fix of its own since, which a kept index obeys too. The attempt a
 **Not chosen.** Never saving an index, which would be faster but changes every database's ordinary path. Keeping room for indexes on the storage nodes, which any user could take.
 Serving the older index and failing all locks, which gives wrong rows within a transaction that has begun.
 
-**Tests.** `a_database_on_a_full_rack_answers_queries`, `a_database_at_a_quota_answers_queries_and_refuses_changes`, `rows_that_were_committed_after_a_rack_was_full_outlive_their_node` and `an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere`. All failed before.
+**Tests.** `a_database_on_a_full_rack_answers_queries`, `a_database_at_a_quota_answers_queries_and_refuses_changes`, `rows_that_were_committed_after_a_rack_was_full_outlive_their_node` and `an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere`. All but the second failed before.
 
 **Cost.** Up to 8 MiB of a machine's memory for each owner of such indexes. Beyond that, or if SQLite is still building the index and has not stored its first word, the stores are lost as before.

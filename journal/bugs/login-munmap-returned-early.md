@@ -16,8 +16,8 @@ Then only the file's latest write-back waited. But that can be another process's
 **Cost.** A store to a page that is being written back waits for that commit, and `munmap` waits for the storage nodes. On a busy host, filling 256 MiB took 4.9 to 5.7 s before, and 5.1 to 7.9 after.
 The kernel sends 32 write-backs at a time, so those scattered stores take 3.0 to 3.5 s. With the second wrong fix they took 0.5 to 0.7.
 
-**Left.** `munmap` cannot report a loss: the kernel only records the error for a later `fsync` or `close`, and a store makes no request that could be refused (`fuse_page_mkwrite` in `fs/fuse/file.c` only waits for the page's write-back). A program that calls neither is not told, as on NFS or a full local disk.
-`a_login_program_that_only_exits_hears_that_its_stores_are_lost` shows it, and is expected to fail. These ways out were considered, and the last was built:
+**Left.** `munmap` cannot report a loss: the kernel only records the error for a later `fsync` or `close`, and a store makes no request that could be refused (`fuse_page_mkwrite` in `fs/fuse/file.c` only waits for the page's write-back). A program that calls neither is not told, so [the file's readers are](lost-stores-went-unheard.md).
+Before that, these ways out were considered, and the last was built:
 
 | Way | Why not |
 |---|---|
@@ -25,4 +25,4 @@ The kernel sends 32 write-backs at a time, so those scattered stores take 3.0 to
 | Send the mapper `SIGBUS` | Its stores can reach us only as it exits, when its status is already fixed |
 | Keep the stores until there is room | The exit would wait without end, or else other machines would read the old bytes meanwhile, as they do now |
 | Refuse writable shared mappings while room is short | That is decided at the `open`, and the room can run out at any later time |
-| Fail later readers, until a sync has reported the loss | With [this patch](../patches/failing-readers-after-lost-stores.patch), a program stored 4 MiB at a quota of 1M. It still exited with 0, and a job still read the incomplete file with no error. Only a reader on the same machine got `EIO`, also for the saved part. Telling other machines needs a mark in the stored inode, and was not tried |
+| Fail later readers, until a sync has reported the loss | With [this patch](../patches/failing-readers-after-lost-stores.patch), a program stored 4 MiB at a quota of 1M. It still exited with 0, and a job still read the incomplete file with no error. Only a reader on the same machine got `EIO`, also for the saved part. Telling other machines needs a mark in the stored inode |

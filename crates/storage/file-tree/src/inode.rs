@@ -9,6 +9,7 @@ use sk_protocol::storage::{
 
 use crate::Outcome;
 use crate::extents::Extents;
+use crate::ranges::Ranges;
 
 pub const MODE_BITS: u16 = 0o7777;
 pub const SET_GROUP_ID: u16 = 0o2000;
@@ -35,6 +36,24 @@ pub struct File {
     pub extents: Extents,
     /// The whole length of its chunks, overwritten parts included.
     pub chunk_bytes: u64,
+    /// Few files have any.
+    pub flagged: Option<Box<FlaggedRanges>>,
+}
+
+#[derive(Clone, Default)]
+pub struct FlaggedRanges {
+    /// Holes, whose first write has room set aside for it. They read as zeros.
+    pub reserved: Ranges,
+    /// That room is for a scratch file's fewer copies.
+    pub is_scratch: bool,
+    /// They cannot be read. They lie within the file's size.
+    pub lost: Ranges,
+}
+
+impl FlaggedRanges {
+    pub fn count(&self) -> usize {
+        self.reserved.count() + self.lost.count()
+    }
 }
 
 #[derive(Clone)]
@@ -63,6 +82,7 @@ impl Inode {
             device: new.device,
             size,
             stored_bytes: 0,
+            reserved_bytes: 0,
             accessed: now,
             modified: now,
             changed: now,

@@ -17,6 +17,7 @@ pub fn saved_bytes(inode: &Inode) -> u64 {
     INODE_BYTES
         + text_bytes(inode)
         + inode.file().map_or(0, |file| file.extents.count() as u64 * EXTENT_BYTES)
+        + inode.flagged_count() * EXTENT_BYTES
 }
 
 pub fn text_bytes(inode: &Inode) -> u64 {
@@ -34,7 +35,12 @@ const FREE_RECORD_BYTES: u64 = 1024;
 /// What inodes count towards their owner's quota.
 #[derive(Clone, Copy, Default, Debug, PartialEq)]
 pub struct Charge {
+    /// Stored or reserved.
     pub data_bytes: u64,
+    /// The part of those that is only reserved, and the part of that which is in scratch files.
+    pub reserved_bytes: u64,
+    pub reserved_scratch_bytes: u64,
+    pub flagged_ranges: u64,
     /// Extended attributes, the targets of links, and extents that take more than their data.
     pub record_bytes: u64,
     /// The part of those that is due to extents.
@@ -51,11 +57,16 @@ impl Charge {
             _ => (0, 0),
         };
         let files = if inode.is_directory() { 1 } else { inode.attributes.links.max(1).into() };
+        let (reserved_bytes, flagged_ranges) = (inode.attributes.reserved_bytes, inode.flagged_count());
+        let is_scratch = inode.flagged().is_some_and(|flagged| flagged.is_scratch);
         Self {
             files,
+            reserved_bytes,
+            reserved_scratch_bytes: if is_scratch { reserved_bytes } else { 0 },
+            flagged_ranges,
             ..Self::of_parts(
-                inode.attributes.stored_bytes,
-                extents as u64,
+                inode.attributes.allocated_bytes(),
+                extents as u64 + flagged_ranges,
                 xattr_bytes(&inode.xattrs) + target as u64,
             )
         }
@@ -64,7 +75,7 @@ impl Charge {
     pub fn of_parts(data_bytes: u64, extents: u64, text_bytes: u64) -> Self {
         let excess = (extents * EXTENT_BYTES).saturating_sub(data_bytes);
         let record_bytes = (text_bytes + excess).saturating_sub(FREE_RECORD_BYTES);
-        Self { data_bytes, record_bytes, extent_bytes: excess.min(record_bytes), files: 1 }
+        Self { data_bytes, record_bytes, extent_bytes: excess.min(record_bytes), files: 1, ..Self::default() }
     }
 
     pub fn bytes(self) -> u64 {
@@ -82,6 +93,9 @@ impl Charge {
     fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
         Self {
             data_bytes: by(self.data_bytes, other.data_bytes),
+            reserved_bytes: by(self.reserved_bytes, other.reserved_bytes),
+            reserved_scratch_bytes: by(self.reserved_scratch_bytes, other.reserved_scratch_bytes),
+            flagged_ranges: by(self.flagged_ranges, other.flagged_ranges),
             record_bytes: by(self.record_bytes, other.record_bytes),
             extent_bytes: by(self.extent_bytes, other.extent_bytes),
             files: by(self.files, other.files),

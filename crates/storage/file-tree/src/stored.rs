@@ -16,7 +16,7 @@ use sk_protocol::storage::{
 
 use crate::history::{History, Pruning};
 use crate::sizes::entry_bytes;
-use crate::{Body, Directory, File, Inode, Tree};
+use crate::{Body, Directory, File, FlaggedRanges, Inode, Ranges, Tree};
 
 /// It shares its inodes with the tree, and each becomes a row only as it is written.
 #[derive(Serialize, Deserialize)]
@@ -59,9 +59,13 @@ type Time = (i64, u32);
 /// The variants are stored under the letters that `find -type` has for them.
 #[derive(Serialize, Deserialize)]
 enum StoredBody<'a> {
-    /// The extents, and the whole length of their chunks.
+    /// The extents, the whole length of their chunks, and any flagged ranges.
     #[serde(rename = "f")]
-    File(Vec<ExtentRow>, u64),
+    File(
+        Vec<ExtentRow>,
+        u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")] Option<StoredFlagged>,
+    ),
     #[serde(rename = "d")]
     Directory(Cow<'a, BTreeMap<Name, InodeId>>),
     #[serde(rename = "l")]
@@ -79,6 +83,28 @@ enum StoredBody<'a> {
 /// The offset in the file, the length, the chunk's session and sequence number, and the offset in the chunk.
 #[derive(Serialize, Deserialize)]
 struct ExtentRow(u64, u32, SessionId, u64, u32);
+
+/// See [`FlaggedRanges`]. Each range is its start and its end. Since version 15.
+#[derive(Serialize, Deserialize)]
+struct StoredFlagged {
+    reserved: Vec<(u64, u64)>,
+    is_scratch: bool,
+    lost: Vec<(u64, u64)>,
+}
+
+impl From<&FlaggedRanges> for StoredFlagged {
+    fn from(FlaggedRanges { reserved, is_scratch, lost }: &FlaggedRanges) -> Self {
+        let rows = |ranges: &Ranges| ranges.iter().map(|range| (range.start, range.end)).collect();
+        Self { reserved: rows(reserved), is_scratch: *is_scratch, lost: rows(lost) }
+    }
+}
+
+impl From<StoredFlagged> for FlaggedRanges {
+    fn from(StoredFlagged { reserved, is_scratch, lost }: StoredFlagged) -> Self {
+        let ranges = |rows: Vec<(u64, u64)>| rows.into_iter().map(|(start, end)| start..end).collect();
+        Self { reserved: ranges(reserved), is_scratch, lost: ranges(lost) }
+    }
+}
 
 /// See [`History`].
 #[derive(Serialize, Deserialize)]
@@ -172,6 +198,7 @@ impl<'a> From<&'a Inode> for InodeRow<'a> {
             device,
             size,
             stored_bytes,
+            reserved_bytes: _,
             accessed,
             modified,
             changed,
@@ -183,9 +210,11 @@ impl<'a> From<&'a Inode> for InodeRow<'a> {
             ExtentRow(offset, length, chunk.session, chunk.sequence, chunk_offset)
         };
         let body = match (body, kind) {
-            (Body::File(File { extents, chunk_bytes }), _) => {
-                StoredBody::File(extents.iter().map(row).collect(), *chunk_bytes)
-            }
+            (Body::File(File { extents, chunk_bytes, flagged }), _) => StoredBody::File(
+                extents.iter().map(row).collect(),
+                *chunk_bytes,
+                flagged.as_deref().map(Into::into),
+            ),
             (Body::Directory(Directory { entries }), _) => StoredBody::Directory(Cow::Borrowed(entries)),
             (Body::Symlink(target), _) => StoredBody::Symlink(target.clone()),
             (Body::Special, FileKind::Socket) => StoredBody::Socket,
@@ -230,9 +259,10 @@ impl From<InodeRow<'_>> for Inode {
             chunk_offset,
         };
         let (kind, body) = match body {
-            StoredBody::File(rows, chunk_bytes) => {
+            StoredBody::File(rows, chunk_bytes, flagged) => {
+                let flagged = flagged.map(|stored| Box::new(stored.into()));
                 let extents = rows.into_iter().map(extent).collect();
-                (FileKind::Regular, Body::File(File { extents, chunk_bytes }))
+                (FileKind::Regular, Body::File(File { extents, chunk_bytes, flagged }))
             }
             StoredBody::Directory(entries) => {
                 (FileKind::Directory, Body::Directory(Directory { entries: entries.into_owned() }))
@@ -256,6 +286,7 @@ impl From<InodeRow<'_>> for Inode {
             device,
             size,
             stored_bytes,
+            reserved_bytes: 0,
             accessed,
             modified,
             changed,
@@ -263,6 +294,8 @@ impl From<InodeRow<'_>> for Inode {
             has_xattrs: !xattrs.is_empty(),
             shown_changed: shown_changed.map(|(seconds, nanoseconds)| FileTime { seconds, nanoseconds }),
         };
-        Self { attributes, body, xattrs: xattrs.into_owned() }
+        let mut inode = Self { attributes, body, xattrs: xattrs.into_owned() };
+        inode.attributes.reserved_bytes = inode.reserved_bytes_in(0..u64::MAX);
+        inode
     }
 }

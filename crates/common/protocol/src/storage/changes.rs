@@ -115,6 +115,20 @@ pub enum Change {
         inode: InodeId,
         size: u64,
     },
+    /// Sets room aside for the first write to each hole in the range, until that is punched out or cut off. The size stays. Since version 15.
+    Reserve {
+        inode: InodeId,
+        offset: u64,
+        length: u64,
+        /// The file's chunks have fewer copies.
+        is_scratch: bool,
+    },
+    /// Stores to these ranges were lost, and their program may never hear of it. Nobody can read them until they are overwritten,
+    /// punched out or cut off. Since version 15.
+    MarkLost {
+        inode: InodeId,
+        ranges: Vec<Range<u64>>,
+    },
     /// Fails with `Locked`, and never waits: see [`NamesRequest::AwaitLock`].
     SetLock {
         inode: InodeId,
@@ -151,7 +165,7 @@ impl Change {
     /// Whether it may change a file's bytes or size.
     pub fn writes_data(&self) -> bool {
         match self {
-            Self::Commit(_) | Self::Punch { .. } | Self::Extend { .. } => true,
+            Self::Commit(_) | Self::Punch { .. } | Self::Extend { .. } | Self::MarkLost { .. } => true,
             Self::SetAttributes { changes, .. } => changes.size.is_some(),
             _ => false,
         }
@@ -196,6 +210,8 @@ impl Change {
             | Self::SetXattr { inode, .. }
             | Self::Punch { inode, .. }
             | Self::Extend { inode, .. }
+            | Self::Reserve { inode, .. }
+            | Self::MarkLost { inode, .. }
             | Self::SetLock { inode, .. } => *inode,
             Self::MakeScratch { .. } | Self::ShareScratch(_) | Self::RemoveScratch(_) => InodeId::SCRATCH,
         }
@@ -238,6 +254,8 @@ impl Change {
             Self::Commit(commit) => matches!(commit.mode, CommitMode::Overwrite | CommitMode::Append),
             Self::SetAttributes { changes, .. } => changes.if_printed_by.is_none(),
             Self::Rewrite { .. }
+            | Self::Reserve { .. }
+            | Self::MarkLost { .. }
             | Self::SetLock { .. }
             | Self::CreateUnnamed { .. }
             | Self::LinkUnnamed { .. }

@@ -60,6 +60,9 @@ pub enum FileError {
     ReadOnly,
     #[error("the user's disk quota is used up; see `splitkernel quota`")]
     OverQuota,
+    /// The metadata service refuses, though the disks may have room. Since version 15.
+    #[error("the free room is too small, or is reserved for other files")]
+    RoomTaken,
 }
 
 impl FileError {
@@ -83,7 +86,7 @@ impl FileError {
             Self::IsDirectory => libc::EISDIR,
             Self::Invalid => libc::EINVAL,
             Self::TooLarge => libc::EFBIG,
-            Self::NoSpace => libc::ENOSPC,
+            Self::NoSpace | Self::RoomTaken => libc::ENOSPC,
             Self::NameTooLong => libc::ENAMETOOLONG,
             Self::NotEmpty => libc::ENOTEMPTY,
             Self::InodeGone => libc::ESTALE,

@@ -1,6 +1,7 @@
 //! Inodes and their contents.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,9 @@ pub struct Attributes {
     pub size: u64,
     /// The size without holes.
     pub stored_bytes: u64,
+    /// The holes for which room is [reserved](super::Change::Reserve), also beyond the size.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub reserved_bytes: u64,
     /// Reading does not change it, as with `noatime`.
     pub accessed: FileTime,
     pub modified: FileTime,
@@ -121,6 +125,11 @@ pub struct Attributes {
 }
 
 impl Attributes {
+    /// What counts as used, for `du`, `df` and quotas.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.stored_bytes.saturating_add(self.reserved_bytes)
+    }
+
     /// The mode that is left after a change of owner, or a write without `CAP_FSETID`, as `chmod(2)` describes.
     pub fn mode_without_set_id(&self) -> u16 {
         match self.kind {
@@ -227,7 +236,10 @@ pub struct Layout {
     pub extents: Vec<Extent>,
     /// The chunks that `extents` name, ascending by id.
     pub chunks: Vec<ChunkLocation>,
-    /// `extents` is complete from the offset asked for up to here: `u64::MAX` if no more follow. It is a multiple
+    /// The ranges that are [lost](super::Change::MarkLost), whatever extents lie there. Ascending and disjoint.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub lost: Vec<Range<u64>>,
+    /// The lists are complete from the offset asked for up to here: `u64::MAX` if no more follow. It is a multiple
     /// of [`WORD_BYTES`] if it can be, since the next layout may be of a later version.
     pub complete_until: u64,
 }
@@ -238,7 +250,13 @@ pub const WORD_BYTES: u64 = 8;
 impl Layout {
     /// Of a file that has no extents.
     pub fn empty(attributes: Attributes) -> Self {
-        Self { attributes, extents: Vec::new(), chunks: Vec::new(), complete_until: u64::MAX }
+        Self {
+            attributes,
+            extents: Vec::new(),
+            chunks: Vec::new(),
+            lost: Vec::new(),
+            complete_until: u64::MAX,
+        }
     }
 
     pub fn location(&self, chunk: ChunkId) -> Option<&ChunkLocation> {

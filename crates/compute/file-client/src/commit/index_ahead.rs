@@ -51,10 +51,9 @@ impl Committer {
     }
 
     async fn header_of(&self, index: &Inode) -> Result<Vec<u8>> {
-        Ok(RangeReader::with_pending(&self.session, index)
-            .read(0..SQLITE_IS_SET_UP as u64 + 1)
-            .await?
-            .concat())
+        // Unlike `read`, this is not stopped by a mark of lost stores, which must not keep the next user out.
+        let reader = RangeReader::with_pending(&self.session, index);
+        Ok(reader.read_with_sources(0..SQLITE_IS_SET_UP as u64 + 1).await?.0)
     }
 
     /// It needs no room on the disks.

@@ -4,6 +4,7 @@ pub mod announcements;
 mod appends;
 mod index_ahead;
 mod kept_index;
+mod lost_stores;
 mod merge;
 mod patch;
 mod uploads;
@@ -18,7 +19,7 @@ use tokio::runtime::Handle;
 
 use self::appends::{await_turn, end_turn};
 use self::patch::commit_patch;
-use self::uploads::take_upload;
+use self::uploads::{claim_reserved_room, store, take_upload};
 use crate::Result;
 use crate::inode::batch::{Batch, BatchKind};
 use crate::inode::handles::OpenFile;
@@ -72,9 +73,8 @@ impl Committer {
         batch: &Batch,
         written_at: FileTime,
     ) -> bool {
-        let is_next = state.pending.sealed().is_empty()
-            && !state.pending.has_part()
-            && state.mapping.kept_index().is_none();
+        let is_next =
+            state.pending.is_idle() && !state.pending.has_part() && state.mapping.kept_index().is_none();
         let is_small = batch.len() <= CREDITED_BYTES_MAX && self.can_be_a_step(inode, batch);
         let Some(mode) = batch.kind.commit_mode().filter(|_| is_next && is_small && inode.is_shared()) else {
             return false;
@@ -168,16 +168,16 @@ impl Committer {
             if outcome.is_err() && inode.state.lock().pending.has_appends() {
                 end_turn(&self.session, inode.id).await;
             }
-            let mut state = inode.state.lock();
             match outcome {
-                Ok(count) => state.pending.note_committed(count),
-                Err(error) => lose_pending(&inode, &mut state, error),
+                Ok(count) => inode.state.lock().pending.note_committed(count),
+                Err(error) => self.lose_pending(&inode, error).await,
             }
+            let mut state = inode.state.lock();
             if state.losses.count() > losses {
                 self.kernel_cache.drop_lost_bytes(&inode, &mut state);
             }
             inode.settled_batches.send_replace(state.pending.settled_count());
-            if state.pending.sealed().is_empty() {
+            if !state.pending.keeps_its_task() {
                 return;
             }
         }
@@ -214,7 +214,9 @@ impl Committer {
             if matches!(stored, Err(FileError::NoSpace)) && self.upload_again_in_order(inode, chunks.len()) {
                 continue;
             }
-            let chunk = stored?;
+            let again = || store(&self.session, inode, batch.data.clone());
+            let chunk =
+                claim_reserved_room(&self.session, (inode, batch.len() as u64), stored, again).await?;
             extents.extend(batch.extents(chunk.id(), bytes));
             bytes += batch.len() as u64;
             chunks.push(chunk);
@@ -280,21 +282,13 @@ async fn commit(
         inode.state.lock().pending.sealed().iter().take(chunks.len()).map(|it| &it.batch),
         written_at,
     );
-    let attributes = session.commit(inode.id, mode, extents, chunks, authorship).await?;
+    let bytes = extents.iter().map(|extent| u64::from(extent.length)).sum();
+    // A commit stores its chunks too, if they were inline or a holder has left.
+    let commit = || session.commit(inode.id, mode.clone(), extents.clone(), chunks, authorship);
+    let attributes = match claim_reserved_room(session, (inode, bytes), commit().await, commit).await {
+        Err(FileError::RoomTaken) => Err(FileError::NoSpace),
+        outcome => outcome,
+    }?;
     inode.state.lock().learn_own_commit(attributes, asked_at);
     Ok(())
-}
-
-/// Later writes go too, so that the file never has a hole where its writer put data.
-fn lose_pending(inode: &Inode, state: &mut State, error: FileError) {
-    let (settled, has_stores) = (state.pending.settled_count(), state.pending.has_patches());
-    state.pending.lose_all();
-    state.distrust_cache();
-    if error == FileError::InodeGone && !state.handles.is_open() {
-        return;
-    }
-    if error != FileError::SessionEnded {
-        tracing::warn!(inode = %inode.id, %error, "writes were lost; their job gets the error, or fails");
-    }
-    state.losses.add_batches(settled, error, has_stores);
 }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{CommitMode, Extent, FileError};
@@ -13,6 +14,7 @@ use sk_storage_client::Session;
 
 use super::commit;
 use super::merge::{Merged, covered_ranges, is_scattered};
+use super::uploads::claim_reserved_room;
 use crate::Result;
 use crate::inode::batch::Batch;
 use crate::inode::range_reader::{RangeReader, clip};
@@ -135,7 +137,9 @@ async fn commit_runs(session: &Session, inode: &Inode, mode: CommitMode, parts: 
     if data.is_empty() {
         return Ok(());
     }
-    let chunk = session.store(data.into()).await?;
+    let data = Bytes::from(data);
+    let store = || session.store(data.clone());
+    let chunk = claim_reserved_room(session, (inode, data.len() as u64), store().await, store).await?;
     let extent = |(offset, length, chunk_offset)| Extent { offset, length, chunk: chunk.id(), chunk_offset };
     let extents = places.into_iter().map(extent).collect();
     let written_at = inode.state.lock().pending.sealed()[0].written_at;

@@ -1,6 +1,10 @@
 //! Stores a file's sealed batches as chunks: all at once, or one after another if the disks are too full for that.
 
-use sk_storage_client::StoredChunk;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use sk_protocol::storage::FileError;
+use sk_storage_client::{Session, StoredChunk};
 
 use super::Committer;
 use crate::Result;
@@ -9,6 +13,8 @@ use crate::inode::batch::{Batch, BatchKind};
 
 /// Keeps a commit's extents well within what the storage monitors accept.
 const BATCHES_PER_COMMIT_MAX: usize = 16;
+const RESERVED_ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
+const RESERVED_ROOM_PAUSE: Duration = Duration::from_millis(200);
 
 type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
 
@@ -51,6 +57,32 @@ impl Committer {
         self.session.expect_room();
         true
     }
+}
+
+/// Tries again while so many bytes meet full disks although their file has reserved room. Others' chunks can take that for a
+/// while, until their commits have been refused and they are deleted.
+pub(super) async fn claim_reserved_room<T, Attempt: Future<Output = Result<T>>>(
+    session: &Session,
+    (inode, bytes): (&Inode, u64),
+    mut outcome: Result<T>,
+    attempt: impl Fn() -> Attempt,
+) -> Result<T> {
+    let began = Instant::now();
+    // A file's last batch may overwrite a little besides.
+    let has_reserved = || inode.state.lock().attributes().reserved_bytes >= bytes.div_ceil(2);
+    while matches!(outcome, Err(FileError::NoSpace))
+        && has_reserved()
+        && began.elapsed() < RESERVED_ROOM_WAIT_MAX
+    {
+        tokio::time::sleep(RESERVED_ROOM_PAUSE).await;
+        session.expect_room();
+        outcome = attempt().await;
+    }
+    outcome
+}
+
+pub(super) async fn store(session: &Session, inode: &Inode, data: Bytes) -> Result<StoredChunk> {
+    if inode.is_shared() { session.store(data).await } else { session.store_scratch(data).await }
 }
 
 pub(super) fn take_upload(inode: &Inode, index: usize, sort: (BatchKind, bool)) -> Option<(Batch, Upload)> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use sk_file_tree::Ranges;
 use sk_protocol::storage::FileError;
 use sk_storage_client::Session;
 use tokio::sync::{RwLock, RwLockWriteGuard, Semaphore};
@@ -224,15 +225,17 @@ impl Reader {
             if start >= size {
                 return Ok(None);
             }
-            for extent in layout.extents.iter().filter(|extent| extent.end() > searched_until) {
-                let first_page = extent.offset / PAGE_BYTES * PAGE_BYTES;
+            let stored = layout.extents.iter().map(|extent| extent.offset..extent.end());
+            let data: Ranges = stored.chain(layout.lost.iter().cloned()).collect();
+            for part in data.within(searched_until..layout.complete_until) {
+                let first_page = part.start / PAGE_BYTES * PAGE_BYTES;
                 if for_data {
                     return Ok(Some(first_page.max(start)));
                 }
                 if first_page > data_until {
                     return Ok(Some(data_until.clamp(start, size)));
                 }
-                data_until = extent.end().next_multiple_of(PAGE_BYTES);
+                data_until = part.end.next_multiple_of(PAGE_BYTES);
             }
             searched_until = layout.complete_until;
             if searched_until == u64::MAX {

@@ -31,13 +31,15 @@ pub fn by_page(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
         .map(move |page| start.max(page * PAGE_BYTES)..end.min((page + 1) * PAGE_BYTES))
 }
 
-/// Gives the numbers of the pages in `range` whose twins differ from the file. Pages with no twin are left out.
+/// Gives the numbers of the pages in `range` that have lost bytes, or whose twins differ from the file.
 pub async fn find(session: &Session, inode: &Inode, mut range: Range<u64>) -> Result<Vec<u64>> {
     let (reader, mut changed, mut attempts) = (RangeReader::with_pending(session, inode), Vec::new(), 0);
     let window =
         |range: &Range<u64>| range.start..range.end.min((range.start / WINDOW_BYTES + 1) * WINDOW_BYTES);
     while let Some((mut plan, doubtful)) = reader.plan(window(&range), doubtful_pages).await? {
         let (end, mut contents) = (plan.range.end, Vec::new());
+        changed
+            .extend(plan.lost().iter().flat_map(|lost| by_page(&lost)).map(|part| part.start / PAGE_BYTES));
         if let (Some(first), Some(last)) = (doubtful.first(), doubtful.last()) {
             if plan.pending.is_empty() {
                 plan.range = first.range.start..last.range.end;

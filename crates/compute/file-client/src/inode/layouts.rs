@@ -28,7 +28,11 @@ impl Layouts {
 
     /// Roughly.
     pub fn bytes(&self) -> u64 {
-        let bytes = |layout: &Layout| size_of_val(&layout.extents[..]) + 3 * size_of_val(&layout.chunks[..]);
+        let bytes = |layout: &Layout| {
+            size_of_val(&layout.extents[..])
+                + size_of_val(&layout.lost[..])
+                + 3 * size_of_val(&layout.chunks[..])
+        };
         self.windows.iter().map(|(_, layout)| bytes(layout) as u64).sum()
     }
 

@@ -177,8 +177,13 @@ impl Losses {
         self.note_lost_stores();
     }
 
+    /// No job answers for the file's stores, as on a login machine.
+    pub fn has_no_job(&self) -> bool {
+        self.writers.is_empty()
+    }
+
     fn note_lost_stores(&mut self) {
-        if self.writers.is_empty() {
+        if self.has_no_job() {
             self.last_of_unsupervised_stores = self.count;
         }
     }

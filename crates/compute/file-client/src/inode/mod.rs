@@ -426,6 +426,7 @@ impl State {
         let mut attributes = Attributes { size: self.size(), ..self.attributes };
         if let Some(written_at) = self.written_at.filter(|_| !self.pending.is_empty()) {
             attributes.stored_bytes = attributes.size.min(attributes.stored_bytes + self.pending.bytes());
+            attributes.reserved_bytes = attributes.reserved_bytes.saturating_sub(self.pending.bytes());
             attributes.modified = written_at;
             attributes.changed = attributes.changed.max(written_at);
         }
@@ -496,6 +497,7 @@ pub fn directory(inode: InodeId, mode: u16) -> Attributes {
         device: 0,
         size: 0,
         stored_bytes: 0,
+        reserved_bytes: 0,
         accessed: FileTime::default(),
         modified: FileTime::default(),
         changed: FileTime::default(),

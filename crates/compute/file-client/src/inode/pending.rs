@@ -41,6 +41,8 @@ pub struct Pending {
     refused_at: Option<Instant>,
     /// Until no sealed batch is left, each is stored only when it is the oldest.
     stores_in_order: bool,
+    /// A task is committing the sealed batches, or is still recording the loss of the last ones.
+    has_task: bool,
 }
 
 impl Pending {
@@ -108,14 +110,25 @@ impl Pending {
         self.open.take().map(|(batch, _)| batch)
     }
 
-    /// Says whether it is the only sealed batch, so that no task is committing yet.
+    /// Says whether a task must be started to commit it.
     pub fn enqueue(&mut self, sealed: Sealed) -> bool {
         if sealed.batch.kind == BatchKind::Append {
             self.has_part = sealed.is_part;
         }
         self.sealed.push_back(sealed);
         self.sealed_count += 1;
-        self.sealed.len() == 1
+        !std::mem::replace(&mut self.has_task, true)
+    }
+
+    /// Ends the task, unless batches are left for it.
+    pub fn keeps_its_task(&mut self) -> bool {
+        self.has_task = !self.sealed.is_empty();
+        self.has_task
+    }
+
+    /// Whether all that was sealed is settled.
+    pub fn is_idle(&self) -> bool {
+        !self.has_task
     }
 
     pub fn note_committed_at_once(&mut self) {
@@ -225,6 +238,12 @@ impl Pending {
 
     pub fn has_appends(&self) -> bool {
         self.outlines().any(|(kind, ..)| kind == BatchKind::Append)
+    }
+
+    pub fn patches(&self) -> impl Iterator<Item = Segment<&[u8]>> {
+        let sealed = self.sealed.iter().flat_map(|sealed| sealed.batch.segments(0..u64::MAX));
+        let open = self.open.iter().flat_map(|(batch, _)| batch.segments(0..u64::MAX));
+        sealed.chain(open).filter(|segment| segment.before.is_some())
     }
 
     /// Copies of what is written in `range`, in order. Appends have no place yet, and are left out.

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use sk_file_tree::Ranges;
 use sk_protocol::storage::{BLOCK_BYTES, Extent, FileError, Layout};
 use sk_storage_client::Session;
 
@@ -32,6 +33,16 @@ pub(super) struct Plan {
     pub pending: Vec<Segment<Bytes>>,
 }
 
+impl Plan {
+    /// The parts of the range that are marked as lost, and that no pending write has replaced.
+    pub fn lost(&self) -> Ranges {
+        let within = |lost: &Range<u64>| lost.start.max(self.range.start)..lost.end.min(self.range.end);
+        let mut lost: Ranges = self.layout.lost.iter().map(within).collect();
+        self.pending.iter().filter(|it| it.before.is_none()).for_each(|write| lost.cut(write.range()));
+        lost
+    }
+}
+
 impl<'a> RangeReader<'a> {
     pub fn committed(session: &'a Session, inode: &'a Inode) -> Self {
         Self { session, inode, with_pending: false }
@@ -41,15 +52,17 @@ impl<'a> RangeReader<'a> {
         Self { session, inode, with_pending: true }
     }
 
+    /// Fails with `Unreadable` if a byte is marked as lost.
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>> {
-        self.read_noting(range, |_, _| ()).await
+        let check = |plan: &Plan| if plan.lost().count() > 0 { Err(FileError::Unreadable) } else { Ok(()) };
+        self.read_noting(range, check, |_, _| ()).await
     }
 
-    /// Also gives the extents from which the bytes came.
+    /// Also gives the extents from which the bytes came. Where bytes are marked as lost, it gives those from before.
     pub async fn read_with_sources(&self, range: Range<u64>) -> Result<(Vec<u8>, Vec<Extent>)> {
         let mut sources = Vec::new();
         let note = |layout: &Layout, part| sources.extend(clip(&layout.extents, &part));
-        let contents = self.read_noting(range, note).await?;
+        let contents = self.read_noting(range, |_| Ok(()), note).await?;
         Ok((contents.concat(), sources))
     }
 
@@ -57,11 +70,13 @@ impl<'a> RangeReader<'a> {
     async fn read_noting(
         &self,
         mut range: Range<u64>,
+        check: impl Fn(&Plan) -> Result<()>,
         mut note: impl FnMut(&Layout, Range<u64>),
     ) -> Result<Vec<Bytes>> {
         let mut contents = Vec::new();
         let mut attempts = 0;
         while let Some((plan, ())) = self.plan(range.clone(), |_, _| ()).await? {
+            check(&plan)?;
             let (end, layout) = (plan.range.end, plan.layout.clone());
             if self.carry_out(plan, &mut attempts, &mut contents).await? {
                 note(&layout, range.start..end);

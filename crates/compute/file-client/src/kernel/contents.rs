@@ -32,8 +32,6 @@ use crate::kernel_cache::gate::{Gate, Paused};
 const SMALL_WRITE_BYTES: u32 = 128 << 10;
 /// Such a file may have been fetched ahead, and then needs no other thread.
 const SMALL_FILE_BYTES: u64 = 128 << 10;
-/// A larger `fallocate` is worth a round trip, to learn whether it can fit.
-const UNCHECKED_ALLOCATION_BYTES: u64 = 1 << 20;
 
 /// A write, with the two duties that the kernel leaves to us if it is direct.
 pub struct IncomingWrite {
@@ -352,6 +350,7 @@ impl Volume {
         let clears_set_id = is_by_ordinary_user(request);
         let punches =
             mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE);
+        let reserves = !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE);
         let growth = Growth { size: range.end, thread: caller.thread, cached_from: None };
         let growth = (!mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE)).then_some(growth);
         let work = async move |client: Arc<Client>| {
@@ -363,16 +362,18 @@ impl Volume {
                 clear_set_id(&client, &file.inode).await?;
             }
             let allocation = async {
-                let known = file.inode.state.lock().visible_attributes();
-                let within_file = range.end.min(known.size).saturating_sub(range.start);
-                let needed = range.end - range.start - known.stored_bytes.min(within_file);
-                // Free space is counted for three copies, and a scratch file has two.
-                let needed = if file.inode.is_shared() { needed } else { needed / 3 * 2 };
-                if needed > UNCHECKED_ALLOCATION_BYTES && !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE)
-                {
-                    client.session.check_room_for(needed).await?;
+                // Zeroing reserves before its punch too, so that it erases nothing if it is going to fail.
+                if reserves {
+                    client.namespace.reserve(&file.inode, range.clone()).await?;
                 }
-                if punches { client.writer.punch(&file, range.clone()).await } else { Ok(()) }
+                if punches {
+                    client.writer.punch(&file, range.clone()).await?;
+                }
+                if punches && reserves {
+                    client.namespace.reserve(&file.inode, range.clone()).await
+                } else {
+                    Ok(())
+                }
             };
             if growth.is_some() {
                 let extension = async {

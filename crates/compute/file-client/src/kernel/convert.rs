@@ -40,7 +40,7 @@ pub fn file_attr(ino: INodeNo, attributes: &Attributes) -> FileAttr {
         ino,
         size: attributes.size,
         // The kernel may have bytes that we have not seen. `tar` takes a file with no block for one hole, unasked.
-        blocks: attributes.stored_bytes.div_ceil(512).max((attributes.kind == FileKind::Regular).into()),
+        blocks: attributes.allocated_bytes().div_ceil(512).max((attributes.kind == FileKind::Regular).into()),
         atime: attributes.accessed.into(),
         mtime: attributes.modified.into(),
         ctime: attributes.shown_changed.unwrap_or(attributes.changed).into(),

@@ -1,5 +1,6 @@
 //! Operations on names and attributes.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -227,7 +228,8 @@ impl Namespace {
             changed: changes.shown_changed.or(old.shown_changed),
         });
         self.inodes.mark_unsettled(inode);
-        let size = changes.size.filter(|&size| size != old.size || state.losses.has_any());
+        let size =
+            changes.size.filter(|&size| size != old.size || old.reserved_bytes > 0 || state.losses.has_any());
         let others =
             AttributeChanges { accessed: None, modified: None, shown_changed: None, size, ..changes };
         (others == AttributeChanges::default()).then(|| state.visible_attributes())
@@ -364,6 +366,15 @@ impl Namespace {
         }
         // Programs publish a file by a rename, and many never sync the directory.
         self.session.flush().await
+    }
+
+    /// Sets room aside for the holes in the range.
+    pub async fn reserve(&self, inode: &Inode, range: Range<u64>) -> Result<()> {
+        let (file, asked_at) = (inode.state.lock().visible_attributes(), Instant::now());
+        if let Some(attributes) = self.session.reserve(file, range, !inode.is_shared()).await? {
+            inode.learn(attributes, asked_at);
+        }
+        Ok(())
     }
 
     /// Makes the file at least this long.

@@ -39,16 +39,6 @@ fn inotify_reports_no_open_that_no_program_has_made() {
 }
 
 #[test]
-fn fallocate_never_promises_the_same_room_twice() {
-    let rack = Rack::up("");
-    let mut job = Puppet::on(&rack, "compute-0");
-    job.run("space = statvfs('.'); quarter = space.f_bfree * space.f_frsize // 4");
-    let outcome =
-        job.ask("{posix_fallocate(open(name, O_CREAT | O_WRONLY), 0, quarter) for name in 'abcdefgh'}");
-    must_fail_with("{None}", || assert_eq!(outcome, "ENOSPC"));
-}
-
-#[test]
 fn a_program_that_runs_on_another_node_cannot_be_opened_for_writing() {
     let (_rack, mut runner, mut writer) = Puppet::pair();
     runner.run("import shutil; shutil.copy('/bin/sleep', '.'); child = subprocess.Popen(['./sleep', '99'])");

@@ -5,9 +5,9 @@ use std::fs;
 use sk_testkit::procfs::Signal;
 use sk_testkit::{Rack, wait_until};
 
-use super::SecondMount;
 use super::full_rack::fill;
 use super::mapped_turns::mapper;
+use super::{Puppet, SecondMount};
 
 const SYNCFS: &str = "checked(libc.syncfs(open('.', O_RDONLY)))";
 /// The calls with which LMDB's first user opens its lock file.
@@ -214,6 +214,70 @@ fn a_stat_on_a_login_machine_breaks_no_write_lease() {
     }
 }
 
+/// A program on the login machine stores to pages 2 and 3 of `file`, which are holes, at a quota. It only exits, and hears nothing.
+fn lose_stores_unheard(rack: &Rack) {
+    rack.shell("", "cd /rack; yes | head -c 8192 > file; truncate -s 32768 file; chown 1001 file");
+    rack.cli("quota set --user 1001 --bytes 8K").succeeded();
+    let mut user = mapper(rack, "files");
+    user.run("m = mapped('file', 32768); m[8192:16384] = b'x' * 8192");
+    user.0.finish().succeeded();
+}
+
+/// For each page of the open file `f`, its first byte or the error.
+fn first_bytes(reader: &mut Puppet, pages: u32) -> Vec<String> {
+    (0..pages).map(|page| reader.ask(&format!("pread(f, 1, {page} * 4096)[0]"))).collect()
+}
+
+#[test]
+fn stores_that_a_login_program_has_lost_cannot_be_read_on_any_machine() {
+    let rack = Rack::up("");
+    let mut readers = ["compute-0", "files"].map(|place| mapper(&rack, place));
+    readers[0].run("f = open('file', O_CREAT | O_RDONLY)");
+    lose_stores_unheard(&rack);
+    rack.cli("snapshot create after").succeeded();
+    for name in ["file", ".snapshots/after/file"] {
+        for reader in &mut readers {
+            reader.run(&format!("f = open('{name}', O_RDONLY)"));
+            assert_eq!(first_bytes(reader, 5), ["121", "121", "EIO", "EIO", "0"], "{name}");
+            assert_eq!(reader.ask("lseek(f, 0, SEEK_HOLE)"), "16384", "a copy must not skip them");
+        }
+    }
+}
+
+#[test]
+fn lost_stores_can_be_overwritten_punched_out_or_cut_off() {
+    let rack = Rack::up("");
+    lose_stores_unheard(&rack);
+    rack.cli("quota set --user 1001 --bytes none").succeeded();
+    let [mut job, mut user] = ["compute-0", "files"].map(|place| mapper(&rack, place));
+    job.run("f = open('file', O_RDWR); pwrite(f, b'z' * 2048, 8192); fsync(f)");
+    assert_eq!(job.ask("pread(f, 1, 12287)"), "EIO");
+    job.run("punch(f, 10240, 2048)");
+    assert_eq!(first_bytes(&mut job, 4), ["121", "121", "122", "EIO"]);
+    job.run("ftruncate(f, 12288); ftruncate(f, 16384)");
+    user.run("f = open('file', O_RDONLY)");
+    assert_eq!(first_bytes(&mut user, 4), ["121", "121", "122", "0"]);
+}
+
+#[test]
+fn another_machines_mapping_does_not_go_on_showing_what_lost_stores_replaced() {
+    let rack = Rack::up("");
+    rack.shell(
+        "",
+        "cd /rack; truncate -s 8192 file; chown 1001 file; head -c 4096 /dev/zero > full; chown 1001 full",
+    );
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    let [mut job, mut user] = ["compute-0", "files"].map(|place| mapper(&rack, place));
+    // A system call gives EFAULT where a load would give SIGBUS.
+    job.run(
+        "m = mapped('file'); m.raw; out = pipe()[1]; copy = lambda at: libc.write(out, c.byref(m, at), 1)",
+    );
+    user.run("m = mapped('file'); m[4096] = b'x'; unmap(m)");
+    wait_until("the page is gone", || job.ask("copy(4096)") == "-1");
+    assert_eq!(job.ask("copy(0)"), "1");
+    job.0.finish().succeeded();
+}
+
 mod known_issues {
     use sk_testkit::must_fail_with;
 
@@ -243,23 +307,10 @@ mod known_issues {
             let program = format!("import mmap; m = mmap.mmap(0, 0); m[0] = {byte}; m.flush()");
             user.shell(&format!("/usr/bin/python3 -c '{program}' <> /rack/all/array"))
         };
-        user.shell("cd /rack/all; head -c 1M /dev/urandom > other; fallocate -l 4096 array").succeeded();
+        user.shell("cd /rack/all; head -c 1M /dev/urandom > other; truncate -s 4096 array").succeeded();
         store(0).succeeded();
         rack.cli("quota set --user 1001 --bytes 1M").succeeded();
         let ended = store(1);
         must_fail_with("quota exceeded", || assert!(ended.status.success(), "{}", ended.stderr));
-    }
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    async fn a_login_program_that_only_exits_hears_that_its_stores_are_lost() {
-        let rack = Rack::up("--node-disk 32M");
-        rack.shell("", "truncate -s 600000 /rack/file");
-        let mut user = mapper(&rack, "files");
-        user.run("m = mapped('file', 600000); m.raw");
-        let _ballast = fill(&rack).await;
-        user.run("m.raw = b'x' * 600000");
-        let has_heard = !user.0.finish().status.success();
-        let is_saved = rack.shell("", "tail -c 1 /rack/file") == "x";
-        must_fail_with("unheard", || assert!(has_heard || is_saved, "the loss went unheard"));
     }
 }

@@ -27,6 +27,7 @@ mod racing_names;
 mod racing_resizes;
 mod remount;
 mod removed;
+mod reservations;
 mod scratch;
 mod sharing;
 mod small_files;

@@ -25,7 +25,7 @@ use self::leader::Router;
 use self::node::Node;
 use self::seen::Seen;
 pub use self::store::StoredChunk;
-pub(crate) use self::store::{COMPACTION_PAUSE, RECLAIMING_TAKES};
+pub(crate) use self::store::{COMPACTION_PAUSE, COMPACTION_WAIT_MAX, RECLAIMING_TAKES};
 
 #[derive(Clone)]
 pub struct StorageClient(pub(crate) Arc<Shared>);

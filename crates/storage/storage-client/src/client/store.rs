@@ -19,7 +19,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(40);
 /// Deleted files give their space back within this time, so a full rack is not believed sooner.
 pub(crate) const RECLAIMING_TAKES: Duration = Duration::from_secs(4);
 /// The longest that a chunk waits while compaction frees room which others take first.
-const COMPACTION_WAIT_MAX: Duration = Duration::from_secs(120);
+pub(crate) const COMPACTION_WAIT_MAX: Duration = Duration::from_secs(120);
 /// Compaction frees room in bursts this far apart, and each offer sends the whole chunk again.
 pub(crate) const COMPACTION_PAUSE: Duration = Duration::from_millis(200);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
@@ -73,7 +73,12 @@ impl StorageClient {
         let (location, inline) = (chunk.location(), chunk.inline.lock().take());
         chunk.copies.begin_under(&self.map());
         if let Some(blocks) = inline {
-            return self.make_durable(&chunk.copies, ChunkRequest::Put { chunk: chunk.id(), blocks }).await;
+            let put = ChunkRequest::Put { chunk: chunk.id(), blocks: blocks.clone() };
+            // It is the only copy, and the caller may try again.
+            return self
+                .make_durable(&chunk.copies, put)
+                .await
+                .inspect_err(|_| *chunk.inline.lock() = Some(blocks));
         }
         let holders_stay_away = async {
             let mut last_hope = Instant::now();

@@ -1,11 +1,14 @@
 //! Changes to names and attributes. Each is made in a scratch folder's local copy, under a delegation, or by the names group.
 
+use std::time::Instant;
+
 use sk_protocol::storage::{
     AdminChange, Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest, NewInode,
     SNAPSHOTS_NAME, SessionHolder,
 };
 use sk_protocol::version::Version;
 
+use super::quotas::Limit;
 use super::{Session, expect_reply};
 use crate::Hold;
 use crate::client::StorageClient;
@@ -96,11 +99,12 @@ impl Session {
         };
         if may_free_room {
             self.0.client.expect_room();
+            self.0.quotas.expect_room(Limit::Rack);
         }
         let may_free_quota = may_free_room || matches!(change, Change::RemoveDirectory { .. });
         let finish = |changed: Changed| {
             if may_free_quota && self.is_near_quota(changed.attributes.uid) {
-                self.0.quotas.expect_room(changed.attributes.uid);
+                self.0.quotas.expect_room(Limit::QuotaOf(changed.attributes.uid));
             }
             finish(changed)
         };
@@ -120,7 +124,7 @@ impl Session {
         user: Option<&Identity>,
         finish: impl FnOnce(Changed) -> T,
     ) -> Result<T, FileError> {
-        let mut refused = None;
+        let (mut refused, mut lacks_room_since) = (None, None);
         loop {
             let under_way = self.0.ledger.begin_change();
             match self.ask(NamesRequest::Change(under_way.id, change.clone(), user.cloned())).await {
@@ -137,6 +141,15 @@ impl Session {
                     };
                     if !self.wait_for_quota(refused).await? {
                         return Err(FileError::OverQuota);
+                    }
+                }
+                Err(FileError::RoomTaken) => {
+                    drop(under_way);
+                    if !self
+                        .wait_for_unreserved_room(*lacks_room_since.get_or_insert_with(Instant::now))
+                        .await
+                    {
+                        return Err(FileError::RoomTaken);
                     }
                 }
                 reply => {

@@ -9,6 +9,7 @@ mod prefetch;
 mod queries;
 mod quotas;
 mod read;
+mod reservations;
 mod snapshots;
 mod write;
 

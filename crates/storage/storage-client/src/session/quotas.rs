@@ -16,13 +16,21 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 pub(super) const UNSAVED_DATA_BYTES_MAX: u64 = 128 << 20;
 pub(super) const UNSAVED_FILES_MAX: u64 = 8192;
 
+/// What can refuse a change at the metadata service, and may make room once deleted files are destroyed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Limit {
+    QuotaOf(u32),
+    /// The room that is not reserved.
+    Rack,
+}
+
 #[derive(Default)]
 pub(super) struct Quotas {
     /// The users, and when we last heard of them.
     near: Mutex<(BTreeSet<u32>, Option<Instant>)>,
-    /// When each user's change was last refused, unless that user has deleted something here since. Only the first of a series
+    /// When each limit last refused a change, unless something under it has been deleted here since. Only the first of a series
     /// waits for deleted files, since a waiting call may have a folder locked that other users need.
-    refused_at: Mutex<BTreeMap<u32, Instant>>,
+    refused_at: Mutex<BTreeMap<Limit, Instant>>,
 }
 
 impl Quotas {
@@ -35,16 +43,19 @@ impl Quotas {
         near.extend(uids);
     }
 
-    pub fn expect_room(&self, uid: u32) {
-        self.refused_at.lock().remove(&uid);
+    pub fn expect_room(&self, limit: Limit) {
+        self.refused_at.lock().remove(&limit);
     }
 
     /// Says whether a change that was first refused at `since` should be tried again, and waits if so.
-    async fn wait_for_room(&self, uid: u32, since: Instant) -> bool {
-        let has_waited =
-            self.refused_at.lock().get(&uid).is_some_and(|&at| at < since && at.elapsed() < RECLAIMING_TAKES);
+    pub async fn wait_for_room(&self, limit: Limit, since: Instant) -> bool {
+        let has_waited = self
+            .refused_at
+            .lock()
+            .get(&limit)
+            .is_some_and(|&at| at < since && at.elapsed() < RECLAIMING_TAKES);
         if has_waited || since.elapsed() > RECLAIMING_TAKES {
-            self.refused_at.lock().insert(uid, Instant::now());
+            self.refused_at.lock().insert(limit, Instant::now());
             return false;
         }
         tokio::time::sleep(RETRY_AFTER).await;
@@ -89,7 +100,8 @@ impl Session {
             tokio::time::sleep(RETRY_AFTER).await;
             return Ok(true);
         }
-        Ok(std::mem::take(&mut refused.was_reclaiming) || self.0.quotas.wait_for_room(uid, since).await)
+        Ok(std::mem::take(&mut refused.was_reclaiming)
+            || self.0.quotas.wait_for_room(Limit::QuotaOf(uid), since).await)
     }
 
     pub async fn usage_of(&self, uid: u32) -> Result<DiskUsage, FileError> {

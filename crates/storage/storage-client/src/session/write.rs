@@ -1,6 +1,6 @@
 //! Storing new chunks, and committing them to files.
 
-use std::time::Instant;
+use std::ops::Range;
 
 use bytes::Bytes;
 use sk_protocol::ids::JobId;
@@ -12,7 +12,6 @@ use sk_protocol::version::Version;
 
 use super::Session;
 use crate::StoredChunk;
-use crate::client::{COMPACTION_PAUSE, RECLAIMING_TAKES};
 use crate::ledger::Uncommitted;
 
 /// Who has written a commit's bytes, and when. [`Commit`] explains the fields.
@@ -30,24 +29,6 @@ impl Authorship {
 }
 
 impl Session {
-    /// Fails unless the rack has this many bytes free. Deleted files count for a while, so it waits as long as the free space grows.
-    pub async fn check_room_for(&self, bytes: u64) -> Result<(), FileError> {
-        let (mut most_free, mut grown_at) = (0, Instant::now());
-        loop {
-            let space = self.space().await?;
-            if bytes <= space.free_bytes {
-                return Ok(());
-            }
-            if space.free_bytes > most_free {
-                (most_free, grown_at) = (space.free_bytes, Instant::now());
-            }
-            if bytes > space.total_bytes || grown_at.elapsed() > RECLAIMING_TAKES {
-                return Err(FileError::NoSpace);
-            }
-            tokio::time::sleep(COMPACTION_PAUSE).await;
-        }
-    }
-
     /// For a writer that has given chunks up. The next full disk is waited out again.
     pub fn expect_room(&self) {
         self.0.client.expect_room();
@@ -116,6 +97,12 @@ impl Session {
             Err(FileError::Unsupported) => Ok(false),
             outcome => outcome.map(|()| true),
         }
+    }
+
+    /// See [`Change::MarkLost`].
+    pub async fn mark_lost(&self, inode: InodeId, ranges: Vec<Range<u64>>) -> Result<Attributes, FileError> {
+        self.require_version(Version(15)).await?;
+        Ok(self.change(Change::MarkLost { inode, ranges }).await?.attributes)
     }
 
     /// See [`Change::Rewrite`].

@@ -95,7 +95,7 @@ pub fn room_awaits_a_silent_session(replica: &Replica) -> bool {
     is_any_silent
         && replica.group.read_local(|names| {
             closed_orphans(replica, names)
-                .any(|(_, file)| file.stored_bytes > 0 && !names.is_held_by_a_checkpoint(file.inode))
+                .any(|(_, file)| file.allocated_bytes() > 0 && !names.is_held_by_a_checkpoint(file.inode))
         })
 }
 

@@ -21,6 +21,7 @@ pub struct Catalog {
     map: DiskMap,
     records: BTreeMap<Disk, DiskRecord>,
     chunks: OrdMap<ChunkId, Chunk>,
+    chunk_bytes: ChunkBytes,
     /// How many saved extents name each chunk. Such a chunk stays though no file uses it.
     pins: OrdMap<ChunkId, Pins>,
     kept_bytes: BTreeMap<u32, u64>,
@@ -35,6 +36,19 @@ pub struct Catalog {
     trashed_ever: u64,
     /// Above every life of earlier eras, and below all of this one.
     life_before_era: Life,
+}
+
+/// The length of all chunks, each counted once.
+#[derive(Clone, Copy, Default)]
+pub struct ChunkBytes {
+    pub shared: u64,
+    pub scratch: u64,
+}
+
+impl ChunkBytes {
+    fn of_kind(&mut self, id: ChunkId) -> &mut u64 {
+        if id.is_scratch() { &mut self.scratch } else { &mut self.shared }
+    }
 }
 
 impl DiskRecord {
@@ -86,6 +100,10 @@ impl Catalog {
 
     pub fn chunk_count(&self) -> usize {
         self.chunks.len()
+    }
+
+    pub fn chunk_bytes(&self) -> ChunkBytes {
+        self.chunk_bytes
     }
 
     pub fn losses(&self) -> u64 {
@@ -156,6 +174,7 @@ impl Catalog {
 
     pub(super) fn insert(&mut self, new: &NewChunk, used_bytes: u64) {
         self.chunks.insert(new.id, Chunk { length: new.length, used_bytes, holders: Holders::default() });
+        *self.chunk_bytes.of_kind(new.id) += u64::from(new.length);
         match &new.inline {
             Some(blocks) => self.inline.insert(new.id, blocks.clone()),
             None => self.count_receipts(new),
@@ -255,6 +274,7 @@ impl Catalog {
             self.records.entry(disk).and_modify(|record| record.held_bytes -= u64::from(length));
         }
         self.chunks.remove(&id);
+        *self.chunk_bytes.of_kind(id) -= u64::from(length);
         self.inline.remove(id);
         if self.trash.len() == TRASH_MAX {
             self.trash.pop_front();
@@ -428,6 +448,7 @@ impl From<Catalog> for stored::Catalog {
             records,
             chunks,
             inline,
+            chunk_bytes: _,
             pins: _,
             kept_bytes: _,
             copysets: _,
@@ -454,6 +475,7 @@ impl From<stored::Catalog> for Catalog {
             if !catalog.inline.contains(id) {
                 holders = catalog.copysets.insert(&catalog.map, id, holders);
             }
+            *catalog.chunk_bytes.of_kind(id) += u64::from(length);
             catalog.chunks.insert(id, Chunk { length, used_bytes, holders });
         }
         catalog

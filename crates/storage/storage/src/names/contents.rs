@@ -16,6 +16,8 @@ use super::{Names, Outcome};
 const WASTED_BYTES_ALLOWED: u64 = 64 << 10;
 const EXTENTS_ALLOWED: u64 = 64;
 const BYTES_PER_FURTHER_EXTENT: u64 = 32 << 10;
+/// For one file.
+const LOST_RANGES_MAX: usize = 1 << 16;
 
 impl Names {
     pub(super) fn commit(
@@ -56,6 +58,13 @@ impl Names {
         }
         let inode = self.tree.inode_mut(id)?;
         self.printers.note_commit(&inode.attributes, printed_by);
+        for extent in &extents {
+            inode.unreserve(extent.offset..extent.end());
+            // The others come from a mapping, and may repeat the file's own bytes between its stores.
+            if mode == CommitMode::Overwrite {
+                inode.unmark_lost(extent.offset..extent.end());
+            }
+        }
         inode.attributes.size = size;
         inode.mark_written(written_at, clears_set_id, now);
         Ok(id)
@@ -86,8 +95,33 @@ impl Names {
 
     pub(super) fn punch(&mut self, id: InodeId, range: Range<u64>, now: FileTime) -> Outcome<InodeId> {
         self.tree.inode(id)?.file()?;
-        self.edit_extents(id, |extents| extents.cut(range));
-        self.tree.inode_mut(id)?.mark_modified(now);
+        self.erase(id, range.clone(), now)?.unreserve(range);
+        Ok(id)
+    }
+
+    /// Makes a hole in a regular file, and leaves its reservations.
+    fn erase(&mut self, id: InodeId, range: Range<u64>, now: FileTime) -> Outcome<&mut Inode> {
+        self.edit_extents(id, |extents| extents.cut(range.clone()));
+        let inode = self.tree.inode_mut(id)?;
+        inode.unmark_lost(range);
+        inode.mark_modified(now);
+        Ok(inode)
+    }
+
+    /// No limit refuses it. Where the names or the owner's quota have no room for more ranges, the file's are made wider instead.
+    pub(super) fn mark_lost(
+        &mut self,
+        id: InodeId,
+        ranges: &[Range<u64>],
+        now: FileTime,
+    ) -> Outcome<InodeId> {
+        let inode = self.tree.inode(id)?;
+        inode.file()?;
+        let may_add_ranges =
+            self.takes_new_names() && !self.has_filled_quota_with_ranges(inode.attributes.uid);
+        let inode = self.tree.inode_mut(id)?;
+        inode.mark_lost(ranges, if may_add_ranges { LOST_RANGES_MAX } else { 1 });
+        inode.mark_modified(now);
         Ok(id)
     }
 
@@ -119,7 +153,8 @@ impl Names {
 
     /// Gives a file the contents and times of its saved copy, under a new version.
     pub(super) fn undo_writes(&mut self, before: &Inode, now: FileTime) {
-        let Attributes { inode: id, size, stored_bytes, accessed, modified, .. } = before.attributes;
+        let Attributes { inode: id, size, stored_bytes, reserved_bytes, accessed, modified, .. } =
+            before.attributes;
         if self.punch(id, 0..u64::MAX, now).is_err() {
             // Somebody has removed it.
             return;
@@ -128,7 +163,15 @@ impl Names {
         let changed = self.has_revised_rules().then_some(before.attributes.changed);
         let inode = self.tree.inode_mut(id).expect("it was just changed");
         let changed = changed.unwrap_or(inode.attributes.changed);
-        inode.attributes = Attributes { size, stored_bytes, accessed, modified, changed, ..inode.attributes };
+        inode.attributes = Attributes {
+            size,
+            stored_bytes,
+            reserved_bytes,
+            accessed,
+            modified,
+            changed,
+            ..inode.attributes
+        };
         inode.body = before.body.clone();
         self.feed.record(SessionId::default(), (id, inode.attributes.version));
         self.count_extents(id);
@@ -139,8 +182,12 @@ impl Names {
         if size > FILE_BYTES_MAX {
             return Err(FileError::TooLarge);
         }
-        self.punch(id, size..u64::MAX, now)?;
-        self.tree.inode_mut(id)?.attributes.size = size;
+        let inode = self.erase(id, size..u64::MAX, now)?;
+        // As on ext4, a file that grows keeps what is reserved beyond its end.
+        if size <= inode.attributes.size {
+            inode.unreserve(size..u64::MAX);
+        }
+        inode.attributes.size = size;
         Ok(())
     }
 

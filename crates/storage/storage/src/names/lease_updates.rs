@@ -102,6 +102,10 @@ impl Names {
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {
         let (mut found, mut bytes) = (self.covered_by(want), 0);
         found.retain(|candidate| xattr_bytes(&candidate.inode.xattrs) <= LEASED_XATTR_BYTES_MAX);
+        // A grant does not tell of flagged ranges, so the holder must ask for the layout, and take no steps.
+        for candidate in found.iter_mut().filter(|candidate| candidate.inode.flagged().is_some()) {
+            (candidate.mode, candidate.with_contents) = (LeaseMode::Shared, false);
+        }
         let fitting = found.iter().skip(1).take_while(|candidate| {
             bytes += candidate.grant_bytes();
             bytes <= COMPANY_BYTES_MAX

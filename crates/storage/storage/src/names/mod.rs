@@ -16,6 +16,7 @@ mod printers;
 mod queries;
 mod quotas;
 mod relocation;
+mod reservations;
 mod room;
 mod sessions;
 mod snapshots;
@@ -277,7 +278,7 @@ impl StateMachine for Names {
     }
 
     fn estimated_bytes(&self) -> u64 {
-        self.tree.bytes() + self.extents * sk_file_tree::EXTENT_BYTES
+        self.tree.bytes() + self.range_count() * sk_file_tree::EXTENT_BYTES
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
@@ -405,6 +406,7 @@ impl Names {
             names.change_beside_checkpoints(id.session, change, |names, change| {
                 let foreign_link = user.and_then(|user| names.as_foreign_link(&change, user.uid));
                 names.check_quota(&change, foreign_link.as_ref())?;
+                names.check_unreserved_room(&change)?;
                 if let Change::SetAttributes { inode, changes } = &change
                     && let Some(size) = changes.size
                     && size < names.tree.inode(*inode)?.attributes.size
@@ -492,6 +494,10 @@ impl Names {
                 self.punch(inode, offset..offset.saturating_add(length), now)?
             }
             Change::Extend { inode, size } => self.extend(inode, size, now)?,
+            Change::Reserve { inode, offset, length, is_scratch } => {
+                self.reserve(inode, offset..offset.saturating_add(length), is_scratch, now)?
+            }
+            Change::MarkLost { inode, ranges } => self.mark_lost(inode, &ranges, now)?,
             Change::SetLock { inode, lock } => {
                 self.tree.any_inode(inode)?;
                 self.locks.set(inode, session, lock)?;

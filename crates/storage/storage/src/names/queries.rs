@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use sk_protocol::storage::{
-    COPIES, ChunkId, ChunkLocation, Disk, DiskState, Extent, FileError, InodeId, Layout, NamesReply,
-    PAGE_ITEMS_MAX, Query, SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
+    COPIES, ChunkId, ChunkLocation, Disk, DiskState, FileError, InodeId, Layout, NamesReply, PAGE_ITEMS_MAX,
+    Query, SessionHolder, SessionId, Space, Verdicts, WORD_BYTES,
 };
 
 use super::{Names, Outcome};
@@ -40,7 +40,7 @@ impl Names {
                 let location = self.catalog.locate(id).or_else(uncommitted).ok_or(FileError::ChunkGone)?;
                 NamesReply::Location(location, self.catalog.map().clone())
             }
-            Query::Space => NamesReply::Space(self.shown_space()),
+            Query::Space => NamesReply::Space(self.unreserved_space().unwrap_or_else(|| self.disks_space())),
         })
     }
 
@@ -56,15 +56,20 @@ impl Names {
         let mut rest = inode.file()?.extents.ending_after(offset);
         let extents: Vec<_> = rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
         let chunks: BTreeSet<_> = extents.iter().map(|extent| extent.chunk).collect();
-        let end_before = |next: Extent| match next.offset / WORD_BYTES * WORD_BYTES {
+        let mut more_lost = inode.flagged().into_iter().flat_map(|it| it.lost.within(offset..u64::MAX));
+        let lost = more_lost.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
+        let next =
+            rest.next().map(|it| it.offset).into_iter().chain(more_lost.next().map(|it| it.start)).min();
+        let end_before = |next: u64| match next / WORD_BYTES * WORD_BYTES {
             aligned if aligned > offset => aligned,
-            _ => next.offset.max(offset),
+            _ => next.max(offset),
         };
         Ok(Layout {
             attributes: self.tree.attributes(id)?,
             extents,
             chunks: chunks.into_iter().filter_map(|chunk| self.catalog.locate(chunk)).collect(),
-            complete_until: rest.next().map_or(u64::MAX, end_before),
+            lost,
+            complete_until: next.map_or(u64::MAX, end_before),
         })
     }
 
@@ -72,10 +77,15 @@ impl Names {
         self.space_with(self.catalog.map().copies())
     }
 
-    fn shown_space(&self) -> Space {
+    /// While fewer nodes are up than files have copies, each of those has them all.
+    pub(super) fn copies_on_disks_that_are_up(&self) -> usize {
+        self.catalog.records_of_those_up().count().clamp(1, self.catalog.map().copies())
+    }
+
+    /// What `df` shows, but for reservations.
+    pub(super) fn disks_space(&self) -> Space {
         let map = self.catalog.map();
-        // While fewer nodes are up than files have copies, each of those has them all.
-        let space = self.space_with(self.catalog.records_of_those_up().count().clamp(1, map.copies()));
+        let space = self.space_with(self.copies_on_disks_that_are_up());
         let up = map.disks.iter().filter(|(_, info)| info.state == DiskState::Up);
         let free = up.filter_map(|(&disk, _)| Some((disk.name(), self.catalog.record(disk)?.free_bytes())));
         let sum = |bytes: &[u64]| bytes.iter().copied().fold(0, u64::saturating_add);
@@ -89,7 +99,7 @@ impl Names {
         Space { total_bytes: space.total_bytes - unusable, free_bytes: space.free_bytes - unusable, ..space }
     }
 
-    fn space_with(&self, copies: usize) -> Space {
+    pub(super) fn space_with(&self, copies: usize) -> Space {
         let mut space = Space {
             inodes: self.inode_count() as u64,
             rack_version: Some(self.rack_version()),
@@ -109,7 +119,8 @@ impl Names {
         free.sort_unstable();
         let beside_the_emptiest =
             free.into_iter().rev().skip(map.durable_copies() - 1).fold(0, u64::saturating_add);
-        self.space().free_bytes.min(beside_the_emptiest)
+        let unreserved = self.unreserved_space().map_or(u64::MAX, |space| space.free_bytes);
+        self.space().free_bytes.min(beside_the_emptiest).min(unreserved)
     }
 
     /// Tells a node what to do with its copies of these chunks.

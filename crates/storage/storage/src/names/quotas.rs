@@ -4,6 +4,7 @@
 //! take no more steps for those.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use sk_file_tree::{Charge, Extents, Inode, xattr_bytes};
 use sk_protocol::storage::{
@@ -11,6 +12,7 @@ use sk_protocol::storage::{
 };
 
 use super::foreign_links::ForeignLink;
+use super::reservations::{bytes_in, only_overwrites, written_ranges};
 use super::{Names, Outcome};
 
 /// About what a node accepts between two messages from the names group.
@@ -22,7 +24,10 @@ const NEAR_FILES: std::ops::RangeInclusive<u64> = 1000..=20_000;
 const OVERDRAFT_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Usage(BTreeMap<u32, Charge>);
+pub struct Usage {
+    by_user: BTreeMap<u32, Charge>,
+    total: Charge,
+}
 
 impl Default for Usage {
     fn default() -> Self {
@@ -32,7 +37,7 @@ impl Default for Usage {
 
 impl Usage {
     pub fn of(tree: &sk_file_tree::Tree) -> Self {
-        let mut usage = Self(BTreeMap::new());
+        let mut usage = Self { by_user: BTreeMap::new(), total: Charge::default() };
         tree.inodes().for_each(|inode| usage.add(inode));
         usage
     }
@@ -43,12 +48,17 @@ impl Usage {
     }
 
     fn set(&mut self, uid: u32, charge: Charge) {
-        self.0.remove(&uid);
-        self.0.extend((charge.files > 0).then_some((uid, charge)));
+        let old = self.by_user.remove(&uid).unwrap_or_default();
+        self.by_user.extend((charge.files > 0).then_some((uid, charge)));
+        self.total = self.total.minus(old).plus(self.get(uid));
     }
 
     fn get(&self, uid: u32) -> Charge {
-        self.0.get(&uid).copied().unwrap_or_default()
+        self.by_user.get(&uid).copied().unwrap_or_default()
+    }
+
+    pub fn total(&self) -> Charge {
+        self.total
     }
 }
 
@@ -154,7 +164,7 @@ impl Names {
                     file.links == 0 || may_add_file(foreign_link.map_or(file.uid, |&(.., maker)| maker))
                 })
             }
-            Change::Commit(_) | Change::Punch { .. } | Change::SetXattr { .. } => {
+            Change::Commit(_) | Change::Punch { .. } | Change::Reserve { .. } | Change::SetXattr { .. } => {
                 let inode = self.tree.inode(change.subject())?;
                 let uid = inode.attributes.uid;
                 may_grow(uid)
@@ -169,9 +179,13 @@ impl Names {
     fn growth(&self, change: &Change) -> Option<u64> {
         let inode = self.tree.inode(change.subject()).ok()?;
         let (none, mut data, mut text) =
-            (Extents::default(), inode.attributes.stored_bytes, xattr_bytes(&inode.xattrs));
+            (Extents::default(), inode.attributes.allocated_bytes(), xattr_bytes(&inode.xattrs));
         let extents = inode.file().map_or(&none, |file| &file.extents);
-        let mut count = extents.count() as u64;
+        let mut count = extents.count() as u64 + inode.flagged_count();
+        let splits = |range: &Range<u64>| {
+            let sets = inode.flagged().into_iter().flat_map(|flagged| [&flagged.reserved, &flagged.lost]);
+            sets.map(|set| set.growth_by_cut(range.clone()).max(0) as u64).sum::<u64>()
+        };
         match change {
             Change::Commit(commit) => {
                 let met = if matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart) {
@@ -184,6 +198,10 @@ impl Names {
                     data += u64::from(new.length) - bytes_in(met, range.clone());
                     count += 1u64.saturating_add_signed(met.growth_by_cut(range));
                 }
+                for range in written_ranges(commit, inode.attributes.size) {
+                    data = data.saturating_sub(inode.reserved_bytes_in(range.clone()));
+                    count += splits(&range);
+                }
                 if !self.has_version_14() {
                     return Some(data - inode.attributes.stored_bytes);
                 }
@@ -191,8 +209,13 @@ impl Names {
             _ if !self.has_version_14() => return None,
             Change::Punch { offset, length, .. } => {
                 let range = *offset..offset.saturating_add(*length);
-                data -= bytes_in(extents, range.clone());
-                count = count.saturating_add_signed(extents.growth_by_cut(range));
+                data -= bytes_in(extents, range.clone()) + inode.reserved_bytes_in(range.clone());
+                count = (count + splits(&range)).saturating_add_signed(extents.growth_by_cut(range));
+            }
+            Change::Reserve { offset, length, .. } => {
+                let holes = inode.unallocated(*offset..offset.saturating_add(*length));
+                data = data.saturating_add(holes.bytes_in(0..u64::MAX));
+                count += holes.count() as u64;
             }
             Change::SetXattr { change, .. } => {
                 let mut xattrs = inode.xattrs.clone();
@@ -217,6 +240,12 @@ impl Names {
         most.is_some_and(|most| charge.bytes().saturating_sub(most).min(joinable_bytes) >= OVERDRAFT_BYTES)
     }
 
+    /// Whether the user's extents and flagged ranges alone take all of the quota, and more than an overdraft.
+    pub(super) fn has_filled_quota_with_ranges(&self, uid: u32) -> bool {
+        let most = self.quotas.get(&uid).and_then(|quota| quota.bytes);
+        most.is_some_and(|most| self.charge_to(uid).extent_bytes >= most.max(OVERDRAFT_BYTES))
+    }
+
     pub fn excused_extent_bytes(&self, uid: u32) -> u64 {
         self.excused_extent_bytes.get(&uid).copied().unwrap_or(0)
     }
@@ -232,8 +261,9 @@ impl Names {
         let mut end = None;
         let runs =
             inode.file().ok()?.extents.ending_after(0).filter(|it| end.replace(it.end()) != Some(it.offset));
+        let count = runs.count() as u64 + inode.flagged_count();
         Some(
-            Charge::of_parts(inode.attributes.stored_bytes, runs.count() as u64, xattr_bytes(&inode.xattrs))
+            Charge::of_parts(inode.attributes.allocated_bytes(), count, xattr_bytes(&inode.xattrs))
                 .extent_bytes,
         )
     }
@@ -278,7 +308,7 @@ impl Names {
         let kept = self.catalog.kept_bytes();
         let uids: BTreeSet<_> = self
             .usage
-            .0
+            .by_user
             .keys()
             .chain(self.quotas.keys())
             .chain(kept.keys())
@@ -288,29 +318,17 @@ impl Names {
         let describe = |uid| {
             let charge = self.charge_to(uid);
             let (kept_bytes, quota) = (kept.get(&uid).copied(), self.quotas.get(&uid).copied());
+            let suspended = charge.minus(self.usage.get(uid));
             DiskUsage {
                 uid,
                 bytes: charge.bytes(),
                 files: charge.files,
                 kept_bytes: kept_bytes
                     .unwrap_or(0)
-                    .saturating_sub(charge.data_bytes - self.usage.get(uid).data_bytes),
+                    .saturating_sub(suspended.data_bytes.saturating_sub(suspended.reserved_bytes)),
                 quota: quota.unwrap_or_default(),
             }
         };
         Inventory { snapshots: self.snapshots().into(), users: uids.into_iter().map(describe).collect() }
     }
-}
-
-fn bytes_in(extents: &Extents, range: std::ops::Range<u64>) -> u64 {
-    extents.within(range).map(|part| u64::from(part.length)).sum()
-}
-
-fn only_overwrites(change: &Change, inode: &Inode) -> bool {
-    let (Change::Commit(commit), Ok(file)) = (change, inode.file()) else { return false };
-    !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart)
-        && commit.extents.iter().all(|new| {
-            let length = u64::from(new.length);
-            bytes_in(&file.extents, new.offset..new.offset.saturating_add(length)) == length
-        })
 }

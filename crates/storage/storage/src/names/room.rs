@@ -34,11 +34,16 @@ impl Names {
             + self.sessions.item_count() as u64 * SESSION_ITEM_BYTES
             + (inline.weight() - inline.excess());
         self.tree.bytes()
-            + self.extents * EXTENT_BYTES
+            + self.range_count() * EXTENT_BYTES
             + self.catalog.chunk_count() as u64 * CHUNK_BYTES
             + self.leases.count() as u64 * LEASE_BYTES
             + self.checkpoints.bytes()
             + if self.has_version_14() { since_version_14 } else { 0 }
+    }
+
+    /// All files' extents and flagged ranges.
+    pub(super) fn range_count(&self) -> u64 {
+        self.extents + self.usage.total().flagged_ranges
     }
 
     /// Whether clients may show changes to programs before they are saved.
@@ -73,7 +78,9 @@ impl Names {
             Change::CreateUnnamed { .. } | Change::LinkUnnamed { .. } => self.takes_new_names(),
             Change::SetXattr { change, .. } => change.value.is_none() || self.takes_new_names(),
             Change::Rename { name, new_name, .. } if new_name.len() <= name.len() => true,
-            Change::Rename { .. } | Change::Commit(_) | Change::Punch { .. } => self.free_bytes() > 0,
+            Change::Rename { .. } | Change::Commit(_) | Change::Punch { .. } | Change::Reserve { .. } => {
+                self.free_bytes() > 0
+            }
             Change::SetLock { inode, lock } if self.has_version_14() && lock.family.is_for_programs() => {
                 let (hoard, free) = (self.locks.count() as u64 * LOCK_BYTES, self.free_bytes());
                 let is_assured = self.is_next_lock_assured(*inode, hoard);

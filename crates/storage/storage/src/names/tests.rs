@@ -1,5 +1,6 @@
 mod checkpoints;
 mod copies;
+mod flagged;
 mod grants;
 mod inline;
 mod quotas;
@@ -342,6 +343,11 @@ fn any_change() -> impl Strategy<Value = Change> {
             offset,
             length
         }),
+        (inode(), offset(), offset(), any::<bool>()).prop_map(|(inode, offset, length, is_scratch)| {
+            Change::Reserve { inode, offset, length, is_scratch }
+        }),
+        (inode(), prop::collection::vec((offset(), offset()).prop_map(|(start, end)| start..end), 0..3))
+            .prop_map(|(inode, ranges)| Change::MarkLost { inode, ranges }),
         (inode(), offset()).prop_map(|(inode, size)| Change::SetAttributes {
             inode,
             changes: AttributeChanges { size: Some(size), ..Default::default() }

@@ -48,7 +48,7 @@ impl Draft {
         let orphans = self.tree.orphans_ever();
         let inode = self.tree.change(step.change.clone(), number, step.at)?;
         if let Some(orphan) = self.tree.orphan(orphans) {
-            self.orphaned_bytes += self.tree.inode(orphan)?.attributes.stored_bytes;
+            self.orphaned_bytes += self.tree.inode(orphan)?.attributes.allocated_bytes();
         }
         let attributes = self.tree.inode(inode)?.attributes;
         let changed = self.tree.changed(attributes, step.change.directory());
@@ -98,13 +98,17 @@ impl Draft {
     /// The names group knows best about a file's contents, and the draft about the rest. Gives both together.
     pub fn merge(&mut self, stored: Attributes) -> Attributes {
         let Ok(Inode { attributes: ours, .. }) = self.tree.inode_mut(stored.inode) else { return stored };
-        let Attributes { size, stored_bytes, version, modified, .. } = stored;
+        let Attributes { size, stored_bytes, reserved_bytes, version, modified, .. } = stored;
         // It never passes the names group's own, which takes over if the draft ends.
         ours.changed = ours.changed.max(stored.changed);
         if version > ours.version {
             *ours = Attributes { size, stored_bytes, version, modified, ..*ours };
         }
-        Attributes { size, stored_bytes, version, ..*ours }
+        // A reservation makes no new version.
+        if version == ours.version {
+            ours.reserved_bytes = reserved_bytes;
+        }
+        Attributes { size, stored_bytes, reserved_bytes, version, ..*ours }
     }
 }
 

@@ -131,6 +131,24 @@ fn a_claim_restores_tmp_under_the_same_numbers_and_undoes_guarded_writes() {
 }
 
 #[test]
+fn a_claim_gives_back_the_reserved_room_that_undone_writes_had_spent() {
+    let mut scene = Scene::new();
+    let files = [scene.private, scene.shared];
+    for inode in files {
+        let change = Change::Reserve { inode, offset: 0, length: 200, is_scratch: inode == scene.private };
+        scene.rack.change(scene.holder, change).unwrap();
+    }
+    scene.save();
+    scene.guard().unwrap();
+    files.into_iter().for_each(|file| _ = scene.write(file, 100));
+    scene.crash();
+    scene.claim().unwrap();
+    assert_eq!(files.map(|file| scene.rack.names.tree.attributes(file).unwrap().reserved_bytes), [190; 2]);
+    assert_eq!(scene.rack.names.usage.total().reserved_bytes, 380);
+    assert_eq!(scene.rack.usage_of(0).bytes, 400);
+}
+
+#[test]
 fn removed_files_that_the_job_has_open_outlive_its_node() {
     let mut scene = Scene::new();
     let Scene { holder, other, tmp, private, shared, .. } = scene;

@@ -189,10 +189,9 @@ impl Cache {
     fn layout(&self, id: InodeId) -> Result<Layout> {
         let inode = self.tree.inode(id)?;
         Ok(Layout {
-            attributes: inode.attributes,
             extents: inode.file()?.extents.ending_after(0).collect(),
             chunks: self.leases[&id].chunks.clone(),
-            complete_until: u64::MAX,
+            ..Layout::empty(inode.attributes)
         })
     }
 

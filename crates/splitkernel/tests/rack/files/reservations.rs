@@ -1,0 +1,120 @@
+//! `fallocate` sets room aside, which nobody else can take.
+
+use sk_testkit::{Rack, wait_until};
+
+use super::Puppet;
+use super::full_rack::overfill;
+use super::mapped_turns::mapper;
+
+const FREE_MIB: &str = "(space := statvfs('.')).f_bfree * space.f_frsize >> 20";
+/// Writes to `f` until it is refused.
+const FILL: &str = "[(write(f, bytes(1 << 20)), fsync(f)) for _ in range(999)]";
+
+fn free_mib(puppet: &mut Puppet) -> u32 {
+    puppet.ask(FREE_MIB).parse().unwrap()
+}
+
+#[test]
+fn fallocate_never_promises_the_same_room_twice() {
+    let rack = Rack::up("--node-disk 64M");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("reserve = lambda name: posix_fallocate(open(name, O_CREAT | O_WRONLY), 0, 24 << 20)");
+    let outcomes = ["a", "a", "b", "c"].map(|name| job.ask(&format!("reserve('{name}')")));
+    assert_eq!(outcomes, ["None", "None", "None", "ENOSPC"]);
+    assert_eq!(job.ask("[stat(name).st_blocks >> 11 for name in 'abc']"), "[24, 24, 0]");
+    assert_eq!(free_mib(&mut job), 14);
+}
+
+/// Gives a job that has reserved 12 MiB in each of the `files` that it has open, on a rack that another job has filled since.
+fn reserve_and_fill(rack: &Rack, names: &str) -> Puppet {
+    let [mut owner, mut other] = ["compute-0", "compute-1"].map(|node| mapper(rack, node));
+    owner.run(&format!("files = [open(name, O_CREAT | O_RDWR) for name in {names}]"));
+    owner.run("[posix_fallocate(file, 0, 12 << 20) for file in files]; data = urandom(12 << 20)");
+    rack.cli("snapshot create before").succeeded();
+    assert_eq!(other.ask(&format!("f = open('ballast', O_CREAT | O_WRONLY); {FILL}")), "ENOSPC");
+    other.0.finish().succeeded();
+    owner
+}
+
+#[test]
+fn reserved_room_is_there_after_others_have_filled_the_rack_and_a_storage_node_has_died() {
+    let rack = Rack::up("--compute 2 --node-disk 64M");
+    let mut owner = reserve_and_fill(&rack, "('written', 'mapped')");
+    owner.run("write(files[0], data); fsync(files[0])");
+    rack.kill("storage-0");
+    owner.run("m = mmap.mmap(files[1], 0); m[:] = data; m.flush()");
+    owner.0.finish().succeeded();
+    let [written, mapped] = ["written", "mapped"].map(|name| std::fs::read(rack.files().join(name)).unwrap());
+    assert!(written == mapped && written.iter().any(|&byte| byte != 0));
+}
+
+#[test]
+fn reserved_room_in_tmp_is_there_after_others_have_filled_the_rack() {
+    let rack = Rack::up("--compute 2 --node-disk 64M");
+    let mut owner = reserve_and_fill(&rack, "['/tmp/file']");
+    owner.run("write(files[0], data); fsync(files[0])");
+    owner.0.finish().succeeded();
+}
+
+/// The ballast stands for chunks whose commits will be refused. An ordinary write gives up within 8 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reserved_write_outwaits_chunks_that_no_file_will_have() {
+    let rack = Rack::up("--node-disk 32M");
+    let writes = [
+        "write(f, urandom(65536))",
+        "write(f, urandom(1 << 20))",
+        "m = mmap.mmap(f, 0); m[:] = urandom(1 << 20)",
+    ];
+    let mut owners = writes.map(|_| Puppet::on(&rack, "compute-0"));
+    owners
+        .iter_mut()
+        .for_each(|it| it.run("f = open('.', O_TMPFILE | O_RDWR); posix_fallocate(f, 0, 1 << 20)"));
+    let (session, mut ballast) = overfill(&rack).await;
+    while let Ok(chunk) = session.store(vec![7; 60_000].into()).await {
+        ballast.push(chunk);
+    }
+    owners.iter_mut().zip(writes).for_each(|(owner, write)| owner.begin(&format!("{write}; fsync(f)")));
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    session.close().await;
+    assert_eq!(owners.each_mut().map(Puppet::outcome), ["None"; 3]);
+}
+
+#[test]
+fn reserved_room_is_given_back_by_a_punch_a_cut_a_removal_and_a_jobs_end() {
+    let rack = Rack::up("--node-disk 64M");
+    let [mut job, mut user] = ["compute-0", "files"].map(|place| mapper(&rack, place));
+    let mut await_free = |mib: u32| wait_until(&format!("{mib} MiB are free"), || free_mib(&mut user) == mib);
+    job.run(
+        "f = open('file', O_CREAT | O_RDWR); checked(libc.fallocate(f, 1, c.c_long(0), c.c_long(32 << 20)))",
+    );
+    await_free(30);
+    assert_eq!(job.ask("fstat(f).st_size"), "0");
+    for (step, mib) in [
+        ("ftruncate(f, 16 << 20); ftruncate(f, 16 << 20)", 47),
+        ("punch(f, 0, 8 << 20)", 55),
+        ("zero(f, 0, 16 << 20)", 47),
+        ("close(f); unlink('file')", 63),
+        ("f = open('/tmp/file', O_CREAT | O_RDWR); posix_fallocate(f, 0, 48 << 20)", 30),
+        ("close(f); unlink('/tmp/file')", 63),
+        ("posix_fallocate(open('/tmp/file', O_CREAT | O_RDWR), 0, 48 << 20)", 30),
+    ] {
+        job.run(step);
+        await_free(mib);
+    }
+    job.0.finish().succeeded();
+    await_free(63);
+}
+
+#[test]
+fn reserved_room_counts_towards_a_quota_and_can_be_written_beyond_a_lower_one() {
+    let rack = Rack::up("");
+    rack.shell("", "mkdir -m 777 /rack/all");
+    let user = rack.account(1001);
+    rack.cli("quota set --user 1001 --bytes 10M").succeeded();
+    user.shell("fallocate -l 8M /rack/all/file").succeeded();
+    for script in ["fallocate -l 3M /rack/all/more", "dd if=/dev/zero of=/rack/all/more bs=3M count=1"] {
+        assert!(user.shell(script).stderr.contains("quota"), "{script}");
+    }
+    rack.cli("quota set --user 1001 --bytes 1M").succeeded();
+    user.shell("dd if=/dev/urandom of=/rack/all/file bs=1M count=8 conv=notrunc,fsync").succeeded();
+}

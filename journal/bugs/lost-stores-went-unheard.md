@@ -1,0 +1,27 @@
+# A login program's lost stores went unheard
+
+**Found by.** A review of the manual's limits, by a model.
+
+**How it showed.** A program on a login machine filled a mapped file at a quota, or on a full rack, and exited with 0. Every machine then read the file's old bytes, with no error.
+
+**Cause.** [`munmap` cannot fail](login-munmap-returned-early.md), and a login machine has no job to kill. Only that machine's file client knew of the loss.
+
+**Fix.** The client marks the lost ranges in the inode, which needs no chunk, before it answers the write-backs. A layout lists them, so reads fail everywhere. They count as data for `SEEK_DATA`, or `cp` would copy them as holes.
+A `write`, a punch or a truncation clears them. A mapping's commit does not, since it may repeat old bytes between its stores, and neither does compaction.
+
+No limit refuses the mark. If the names or the owner's quota have no room for more ranges, or the file has 65,536, the nearest are joined, and the bytes between them cannot be read either.
+
+**Not chosen.**
+
+| Way | Why not |
+|---|---|
+| Marking a job's losses too | The job hears of them or fails. A database that has heard goes back to its old pages, which must stay readable |
+| Marking a store that has lost a race | The word has the winner's value, which was confirmed |
+| Marking whole pages | Writing the lost record again would not clear the mark, and its neighbours would be lost with it |
+| Clearing the mark when `msync` reports the loss | The kernel does not say whose stores it writes back, so another mapper's call could hide the loss |
+| Marking a database's index | Its next user maps it in order to set it up anew, and would get `SIGBUS` |
+
+**Tests.** `stores_that_a_login_program_has_lost_cannot_be_read_on_any_machine`, `lost_stores_can_be_overwritten_punched_out_or_cut_off` and `another_machines_mapping_does_not_go_on_showing_what_lost_stores_replaced`. All failed before.
+
+**Cost.** A program that has heard of the loss from `msync`, and maps the file again to repeat its stores, gets `SIGBUS` until the range is cleared. A marked file is not delegated.
+Nothing is marked before version 15, or if a snapshot shows the file and there is no room at all for names.
