@@ -621,6 +621,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [data-dirs-hide-folders](bugs/data-dirs-hide-folders.md): a compute machine's folder was hidden from jobs if its path was another machine's `data_dir`
 - [batches-beyond-the-mtu](bugs/batches-beyond-the-mtu.md): answers of several pages were dropped once a path's MTU had fallen
 - [tree-removal-counted-pauses](bugs/tree-removal-counted-pauses.md): a test's count of log entries depended on the host's pauses
+- [full-racks-were-slow](bugs/full-racks-were-slow.md): what seemed a hang was thousands of commits in a row, and setting a file's times made each refusal wait again
 - [refusal-kills-a-busy-job](bugs/refusal-kills-a-busy-job.md): a refused `write` or `fsync` killed a job whose other threads were changing files
 - [link-failed-every-job](bugs/link-failed-every-job.md): a link in the place of a folder in `[mounts]` failed every job at its start
 - [frozen-nodes-still-answered](bugs/frozen-nodes-still-answered.md): a test could go on before the nodes that it had frozen had stopped

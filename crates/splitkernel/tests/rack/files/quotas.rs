@@ -3,7 +3,7 @@
 use serde_json::Value;
 use sk_testkit::{Account, Rack, start, wait_until};
 
-use super::Puppet;
+use super::{Puppet, names_requests};
 
 const MIB: u64 = 1 << 20;
 
@@ -302,6 +302,25 @@ fn a_refused_sync_kills_no_job_whose_other_processes_are_changing_files() {
     assert_refusals_kill_no_busy_job(
         "os.write(file := os.open(f'/tmp/{turn}', os.O_WRONLY | os.O_CREAT), os.urandom(4096)); os.fsync(file)",
     );
+}
+
+/// A refusal that waits for deleted files asks a dozen times.
+#[test]
+fn setting_a_files_times_does_not_make_the_next_refusal_wait_again() {
+    let rack = open_rack("");
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("close(open('file', O_CREAT | O_WRONLY)); chown('file', 1001, 0); sync()");
+    let mut requests_for = |step: &str| {
+        let before = names_requests(&rack);
+        for _ in 0..10 {
+            let refused = format!("{step}; f = open('file', O_WRONLY); write(f, bytes(4096)); fsync(f)");
+            assert_eq!(job.ask(&refused), "EDQUOT");
+        }
+        names_requests(&rack) - before
+    };
+    let (plain, with_times) = (requests_for("pass"), requests_for("utime('file')"));
+    assert!(with_times < plain + 100, "{with_times} requests against {plain}");
 }
 
 mod known_issues {
