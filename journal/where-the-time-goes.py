@@ -103,11 +103,11 @@ def quantiles(values: list[float]) -> str:
     return " | ".join(f"{ordered[min(len(ordered) - 1, int(len(ordered) * share))]:.2f}" for share in (0.5, 0.9, 1))
 
 
-def read_job(folder: Path) -> Record:
+def read_job(folder: Path, rate: float) -> Record:
     job: Record = json.loads((folder / "run.json").read_text())
-    job |= {name: json.loads((folder / f"{name}.json").read_text()) for name in ("native", "link", "report")}
+    job |= {name: json.loads((folder / f"{name}.json").read_text()) for name in ("native", "report")}
     report = job["report"]
-    job["limit"] = max(job["native"]["seconds"], max(report["fetched_bytes"], report["written_back_bytes"]) / job["link"]["rate"])
+    job["limit"] = max(job["native"]["seconds"], max(report["fetched_bytes"], report["written_back_bytes"]) / rate)
     return job
 
 
@@ -147,9 +147,11 @@ def print_machines(records: Path, start: float, ninety: float) -> None:
 
 
 def table(records: Path) -> None:
-    jobs = [read_job(path.parent) for path in records.glob("*/run.json")]
-    print("Round trip, ms:", quantiles([job["link"]["trip"] * 1e3 for job in jobs]))
-    print("MB/s each way:", quantiles([job["link"]["rate"] / 1e6 for job in jobs]))
+    links = [json.loads(path.read_text()) for path in records.glob("*/link.json")]
+    rate = statistics.median(link["rate"] for link in links)
+    jobs = [read_job(path.parent, rate) for path in records.glob("*/run.json")]
+    print("Round trip, ms:", quantiles([link["trip"] * 1e3 for link in links]))
+    print("MB/s each way:", quantiles([link["rate"] / 1e6 for link in links]))
     print("| Phase | Half | 90% | Last |")
     print("| Started |", quantiles([job["marks"][0] for job in jobs]))
     print("| Ended |", quantiles([job["ended"] for job in jobs]))
@@ -159,8 +161,24 @@ def table(records: Path) -> None:
     print_machines(records, jobs[0]["start"], sorted(job["ended"] for job in jobs)[int(len(jobs) * 0.9)])
 
 
+def host_table(files: list[str]) -> None:
+    """From `sk-bench slowdown --time-budget --json FILE`. Times are in seconds, but for faults, in microseconds."""
+    print("job cache verdict native rack Mpages kmisses p50 p99 stalled cpu-job cpu-compute of-it-steps cpu-memory files")
+    slowdowns = defaultdict(list)
+    for run in (run for file in files for run in json.loads(Path(file).read_text())["runs"]):
+        native, rack, cache = run["native"]["seconds"], run["measured"], run["cache"]["percent"]
+        report, cpu = rack["report"], rack["cpu_seconds"]
+        steps = sum(row["nanoseconds"] for row in rack.get("time_budget", []) if not row["step"].startswith("wait"))
+        slowdowns[cache].append(rack["seconds"] / native)
+        print(run["job"], cache, rack["verdict"], f"{native:.1f} {rack['seconds']:.1f}", end=" ")
+        print(f"{report['fetched_bytes'] / 4096e6:.2f}", report["misses"] // 1000, report["fault_p50_us"], report["fault_p99_us"], end=" ")
+        times = report["stall_seconds"], cpu["job"], cpu["compute"], steps / 1e9, cpu["memory"], report["file_wait_seconds"]
+        print(*(f"{it:.1f}" for it in times))
+    print(*(f"mean at {cache}: {statistics.geometric_mean(them):.2f}" for cache, them in slowdowns.items()), sep="\n")
+
+
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("step", choices=["prepare", "run", "sample", "echo", "link", "table"])
+parser.add_argument("step", choices=["prepare", "run", "sample", "echo", "link", "table", "host"])
 parser.add_argument("words", nargs="*")
 arguments = parser.parse_args()
 match arguments.step, *arguments.words:
@@ -176,5 +194,7 @@ match arguments.step, *arguments.words:
         measure_link(hosts, float(start))
     case "table", records:
         table(Path(records))
+    case "host", *files:
+        host_table(files)
     case _:
         parser.error("wrong number of words for this step")
