@@ -130,7 +130,7 @@ fn a_jobs_host_is_its_node_and_the_names_of_nodes_resolve() {
     assert_ne!(boot_ids[0], boot_ids[1]);
 }
 
-mod known_issues {
+mod limits {
     use super::*;
 
     #[test]

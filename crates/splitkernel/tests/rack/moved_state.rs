@@ -166,7 +166,7 @@ mod known_issues {
 
     use super::*;
 
-    fn is_lost(case: &str, reason: &str) {
+    pub(super) fn is_lost(case: &str, reason: &str) {
         let rack = Rack::up("--compute 2");
         must_fail_with(reason, || {
             holds_across(&rack, case, |id| _ = rack.cli(&format!("move {id}")).succeeded())
@@ -177,6 +177,10 @@ mod known_issues {
     fn a_move_keeps_a_segments_times() {
         is_lost("segment_times", "AssertionError: its times are new");
     }
+}
+
+mod limits {
+    use super::known_issues::is_lost;
 
     #[test]
     fn a_move_repeats_no_edge_in_a_set_with_events_due() {

@@ -95,10 +95,33 @@ fn forked_workers_that_each_fetch_a_table_count_it_once_in_their_jobs_peak() {
 mod known_issues {
     use super::*;
 
-    fn fails(options: &str, main: &str) {
+    pub(super) fn fails(options: &str, main: &str) {
         let rack = Rack::up("");
         must_fail_with("exit status: 77", || _ = succeeds(&rack, options, main));
     }
+
+    #[test]
+    fn a_job_that_locks_pages_stays_within_its_cache() {
+        const MAIN: &str = "return mlock(malloc(6 << 20), 6 << 20);";
+        let report = succeeds(&Rack::up(""), "--cache 4M", MAIN);
+        let peak = report["peak_cache_bytes"].as_u64().unwrap();
+        must_fail_with("it held", || assert!(peak <= 4 << 20, "it held {peak} bytes"));
+    }
+
+    #[test]
+    fn a_jobs_peak_counts_only_the_pages_that_it_has_touched() {
+        const MAIN: &str = "
+            volatile char *rows = malloc(256 << 20);
+            for (long at = 0; at < 256 << 20; at += 4096) if (at % (64 << 10) < 48 << 10) rows[at] = 1;";
+        let peak = succeeds(&Rack::up(""), "--cache 512M", MAIN)["peak_memory_bytes"].as_u64().unwrap();
+        must_fail_with("its peak was", || {
+            assert!(peak < 210 << 20, "it touched 192M, and its peak was {peak}")
+        });
+    }
+}
+
+mod limits {
+    use super::known_issues::fails;
 
     #[test]
     fn a_store_to_a_page_that_is_lent_to_a_pipe_shows_there() {
@@ -115,14 +138,6 @@ mod known_issues {
     }
 
     #[test]
-    fn a_job_that_locks_pages_stays_within_its_cache() {
-        const MAIN: &str = "return mlock(malloc(6 << 20), 6 << 20);";
-        let report = succeeds(&Rack::up(""), "--cache 4M", MAIN);
-        let peak = report["peak_cache_bytes"].as_u64().unwrap();
-        must_fail_with("it held", || assert!(peak <= 4 << 20, "it held {peak} bytes"));
-    }
-
-    #[test]
     fn a_process_counts_an_evicted_shared_page_that_another_had_brought_in() {
         const MAIN: &str = r#"
             enum { BYTES = 64 << 20, STEP = 1 << 20 };
@@ -136,16 +151,5 @@ mod known_issues {
             read(open("/proc/self/statm", O_RDONLY), text, 199), strtol(text, &second, 10);
             if (atol(second) * 4096 < BYTES) return 77;"#;
         fails("--cache 16M", MAIN);
-    }
-
-    #[test]
-    fn a_jobs_peak_counts_only_the_pages_that_it_has_touched() {
-        const MAIN: &str = "
-            volatile char *rows = malloc(256 << 20);
-            for (long at = 0; at < 256 << 20; at += 4096) if (at % (64 << 10) < 48 << 10) rows[at] = 1;";
-        let peak = succeeds(&Rack::up(""), "--cache 512M", MAIN)["peak_memory_bytes"].as_u64().unwrap();
-        must_fail_with("its peak was", || {
-            assert!(peak < 210 << 20, "it touched 192M, and its peak was {peak}")
-        });
     }
 }

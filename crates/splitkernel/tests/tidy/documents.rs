@@ -134,7 +134,10 @@ fn the_known_issues_name_every_test_of_an_open_bug() {
 
 #[test]
 fn the_manual_names_every_test_of_a_limit() {
-    assert_none(&tests_left_out("limits", &["docs/differences.md", "docs/files.md", "docs/operating.md"]));
+    assert_none(&tests_left_out(
+        "limits",
+        &["docs/differences.md", "docs/files.md", "docs/operating.md", "docs/suspending.md"],
+    ));
 }
 
 #[test]

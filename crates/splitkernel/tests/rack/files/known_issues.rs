@@ -7,9 +7,6 @@ use sk_testkit::{Rack, must_fail_with, start};
 
 use super::{Puppet, SecondMount};
 
-const WATCH: &str = "import ctypes, select; libc = ctypes.CDLL(None); events = libc.inotify_init(); \
-                     has_event = lambda seconds: select.select([events], [], [], seconds)[0] != []";
-
 #[test]
 fn the_offset_after_an_append_is_the_end_of_its_bytes() {
     let (_rack, mut first, mut second) = Puppet::pair();
@@ -17,25 +14,6 @@ fn the_offset_after_an_append_is_the_end_of_its_bytes() {
     second.run("f = open('log', O_WRONLY | O_APPEND); write(f, b'12345'); close(f)");
     let offset = first.ask("write(f, b'6'); lseek(f, 0, SEEK_CUR)");
     must_fail_with(r#"left: "1""#, || assert_eq!(offset, "6"));
-}
-
-#[test]
-fn inotify_reports_another_nodes_new_file() {
-    let (_rack, mut watcher, mut other) = Puppet::pair();
-    watcher.run(&format!("{WATCH}; assert libc.inotify_add_watch(events, b'.', {}) > 0", libc::IN_CREATE));
-    other.run("Path('file').touch()");
-    let has_event = watcher.ask("has_event(1.5)");
-    must_fail_with(r#"left: "False""#, || assert_eq!(has_event, "True"));
-}
-
-#[test]
-fn inotify_reports_no_open_that_no_program_has_made() {
-    let rack = Rack::up("");
-    let mut job = Puppet::on(&rack, "compute-0");
-    job.run("f = open('file', O_CREAT | O_RDWR); ftruncate(f, 1); m = mmap.mmap(f, 1); m[0] = 1");
-    job.run(&format!("{WATCH}; assert libc.inotify_add_watch(events, b'file', {}) > 0", libc::IN_OPEN));
-    let has_event = job.ask("stat('file'); has_event(0)");
-    must_fail_with(r#"left: "True""#, || assert_eq!(has_event, "False"));
 }
 
 #[test]

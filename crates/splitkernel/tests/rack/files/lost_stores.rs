@@ -284,21 +284,6 @@ mod known_issues {
     use super::*;
 
     #[test]
-    fn a_stat_on_a_login_machine_finds_a_store_by_a_descriptor_that_another_process_opened() {
-        let rack = Rack::up("");
-        let [mut opener, mut user] = [(); 2].map(|()| mapper(&rack, "files"));
-        let descriptor = opener.ask("f = open('file', O_CREAT | O_RDWR); write(f, b'-'); f");
-        let (call, pid) = (libc::SYS_pidfd_getfd, opener.ask("getpid()"));
-        user.run(&format!(
-            "f = libc.syscall({call}, pidfd_open({pid}), {descriptor}, 0); m = mmap.mmap(f, 0)"
-        ));
-        // Anybody's `sync` can give one of them its time.
-        let times = [1, 2, 3, 4, 5]
-            .map(|byte| user.ask(&format!("utime(f, (0, 0)); m[0] = {byte}; fstat(f).st_mtime_ns")));
-        must_fail_with("old time", || assert!(times.iter().all(|time| time != "0"), "it has its old time"));
-    }
-
-    #[test]
     fn zeros_that_were_stored_to_a_mapping_can_be_overwritten_at_a_quota() {
         let rack = Rack::up("");
         rack.shell("", "mkdir -m 777 /rack/all");
@@ -312,5 +297,26 @@ mod known_issues {
         rack.cli("quota set --user 1001 --bytes 1M").succeeded();
         let ended = store(1);
         must_fail_with("quota exceeded", || assert!(ended.status.success(), "{}", ended.stderr));
+    }
+}
+
+mod limits {
+    use sk_testkit::must_fail_with;
+
+    use super::*;
+
+    #[test]
+    fn a_stat_on_a_login_machine_finds_a_store_by_a_descriptor_that_another_process_opened() {
+        let rack = Rack::up("");
+        let [mut opener, mut user] = [(); 2].map(|()| mapper(&rack, "files"));
+        let descriptor = opener.ask("f = open('file', O_CREAT | O_RDWR); write(f, b'-'); f");
+        let (call, pid) = (libc::SYS_pidfd_getfd, opener.ask("getpid()"));
+        user.run(&format!(
+            "f = libc.syscall({call}, pidfd_open({pid}), {descriptor}, 0); m = mmap.mmap(f, 0)"
+        ));
+        // Anybody's `sync` can give one of them its time.
+        let times = [1, 2, 3, 4, 5]
+            .map(|byte| user.ask(&format!("utime(f, (0, 0)); m[0] = {byte}; fstat(f).st_mtime_ns")));
+        must_fail_with("old time", || assert!(times.iter().all(|time| time != "0"), "it has its old time"));
     }
 }

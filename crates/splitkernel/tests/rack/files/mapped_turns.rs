@@ -193,20 +193,6 @@ fn a_store_in_a_job_gives_its_file_a_new_time_at_once_and_only_once() {
 mod known_issues {
     use super::*;
 
-    #[test]
-    fn an_asynchronous_msync_publishes_its_stores() {
-        let (rack, mut job, mut reader) = pair();
-        fs::write(rack.files().join("file"), "0").unwrap();
-        job.run("m = mapped('file', 1)");
-        let flag = libc::MS_ASYNC;
-        // Anybody's `sync` can publish one of them.
-        let are_published = (1..=9).all(|digit| {
-            job.run(&format!("m[0] = b'{digit}'; checked(libc.msync(m, 1, {flag}))"));
-            reader.ask("int(Path('file').read_text())") == digit.to_string()
-        });
-        sk_testkit::must_fail_with("an old byte", || assert!(are_published, "an old byte was read"));
-    }
-
     /// To a twin, this looks just like stores to two neighbouring bytes, which must both be kept.
     #[test]
     fn racing_stores_to_one_word_leave_one_of_their_numbers_or_give_an_error() {
@@ -223,5 +209,23 @@ mod known_issues {
         };
         let is_torn = (0..10).any(is_torn_unnoticed);
         sk_testkit::must_fail_with("nobody stored 257", || assert!(!is_torn, "nobody stored 257"));
+    }
+}
+
+mod limits {
+    use super::*;
+
+    #[test]
+    fn an_asynchronous_msync_publishes_its_stores() {
+        let (rack, mut job, mut reader) = pair();
+        fs::write(rack.files().join("file"), "0").unwrap();
+        job.run("m = mapped('file', 1)");
+        let flag = libc::MS_ASYNC;
+        // Anybody's `sync` can publish one of them.
+        let are_published = (1..=9).all(|digit| {
+            job.run(&format!("m[0] = b'{digit}'; checked(libc.msync(m, 1, {flag}))"));
+            reader.ask("int(Path('file').read_text())") == digit.to_string()
+        });
+        sk_testkit::must_fail_with("an old byte", || assert!(are_published, "an old byte was read"));
     }
 }

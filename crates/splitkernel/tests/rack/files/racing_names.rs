@@ -116,7 +116,7 @@ fn dot_dot_is_right_after_a_rename_has_raced_a_swap() {
     }
 }
 
-mod known_issues {
+mod limits {
     use super::*;
 
     #[test]

@@ -70,7 +70,7 @@ fn a_removed_file_in_tmp_can_be_opened_through_a_descriptor_of_its_path() {
     assert_eq!(job.ask("Path(f'/proc/self/fd/{held}').read_bytes() == data"), "True");
 }
 
-mod known_issues {
+mod limits {
     use super::*;
 
     #[test]
