@@ -15,6 +15,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [naming-the-fields](naming-the-fields.md): the encoding of messages, and what names cost
 - [upgrading-a-running-rack](upgrading-a-running-rack.md): ranges of versions, and when the rack's own may rise
 - [failure-domains](failure-domains.md): keeping copies apart when machines fail together
+- [where-the-time-goes](where-the-time-goes.md): the main job on 128 machines and on one, beside its limit
 
 ## The pager
 

@@ -42,3 +42,16 @@ rack's version for good. So the range lies behind a mark in the binary, and the 
 
 The audit's upgrade starts from a real earlier commit. Its workers end when their node is drained, and their successors queue for that node across its restart. In its record, an upgrade excuses no job's death.
 Its first run, on four CPUs and between two builds that differed only in their range, took 23 restarts in 140 s. No worker died, the longest round of loads and stores took 3.7 s, and the longest file operation 2.1 s.
+
+## Dropping old versions
+
+About a hundred places asked whether the rack had version 12, 13 or 14. Once the handshake refuses every build before 14, those questions have one answer, except in two cases: a new log, which begins at 11, and a stopped rack of an earlier release.
+
+| Option | Why |
+|---|---|
+| Begin new logs at 14 | Old logs are replayed from the same default, so their entries would get the wrong rules |
+| Hold requests until the version has risen | A new wait in every service, for a state that lasts one entry |
+| **The manager's leader raises the version to the oldest that it speaks, in its first entry** | Chosen. No build that could misread anything can connect |
+
+Only the rules that apply entries still ask. The metadata service hears of the rise a moment later, and until then it applies the looser rules of its old version, as it did in any upgrade.
+Three tests and five scripts went with this, since each needed a running rack of version 13.
