@@ -29,3 +29,12 @@ We [tried that](../patches/commit-within-each-write.patch), and the test passed.
 
 **A time that has been shown now stays.** POSIX lets a write's time be set as late as the next `stat` or the `close`, but not after. So a `stat` on the writer's machine commits the file first, as on NFS.
 `a_time_that_its_writer_has_seen_stays_though_another_node_looks_at_the_file` failed before. Such a `stat` costs a commit, which under a delegation is a local step for a small write.
+
+**Two flaws in that,** which an independent test, by a model, found.
+
+- The commit waits behind another machine's append, so a `stat` hung for as long as that writer was stuck on its buffer. It now gives up after a second if another machine has the turn, whose append moves the time in any case.
+  `a_stat_of_a_log_does_not_wait_for_another_machines_stuck_append` failed before.
+- Loggers that watch for rotation `stat` their file at each line. On a crowded host, 80 bytes and an `fstat` fell from 24,000 a second to about 250. Such commits now earn the file a delegation, as opens for appending do.
+  `a_logger_that_stats_its_file_after_each_line_shares_log_entries` failed before.
+
+Writes without `O_APPEND` stay that slow, even under a delegation, and so do all writes on a login machine, which takes none. Leaving out the commit for a program that keeps doing this would bring the moving time back for its last write.

@@ -18,6 +18,8 @@ use crate::inode::batch::{Batch, BatchKind};
 use crate::inode::{Inode, Sealed, State};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(20);
+/// A commit of appends that takes this long may be waiting for a `write` that is stuck.
+const STUCK_PERIOD: Duration = Duration::from_secs(1);
 
 impl Committer {
     /// Like [`Committer::seal`], for when nobody waits. It spares other nodes the wait for a part's rest.
@@ -64,6 +66,24 @@ impl Committer {
             tokio::time::sleep(LOOK_PERIOD).await;
         }
         Ok(())
+    }
+
+    /// Like [`Committer::commit_all`], but gives up behind another machine's append, whose writer can be stuck for good.
+    pub async fn commit_unless_held_up(self: &Arc<Self>, inode: &Arc<Inode>) {
+        let held_up = async {
+            let turn = append_lock(APPENDING, APPENDING, LockMode::Exclusive);
+            loop {
+                tokio::time::sleep(STUCK_PERIOD).await;
+                let has_appends = inode.state.lock().pending.has_appends();
+                if has_appends && matches!(self.session.test_lock(inode.id, turn).await, Ok(Some(_))) {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            () = self.commit_all(inode) => {}
+            () = held_up => {}
+        }
     }
 
     fn end_write(self: &Arc<Self>, inode: &Arc<Inode>, state: &mut State) {

@@ -116,8 +116,17 @@ impl OpenFiles {
         if may_have_stores {
             self.collect_stores_for_stat(inode).await;
         }
+        let is_log = {
+            let state = inode.state.lock();
+            has_writes && state.pending.has_appends() && state.handles.readers() == 0
+        };
         self.committer.note_other_call(inode, thread);
-        self.committer.commit_all(inode).await;
+        // Another machine's append that is under way moves the time in any case.
+        self.committer.commit_unless_held_up(inode).await;
+        if is_log && inode.state.lock().pending.is_empty() {
+            // Loggers look at their file for each line. This fails only if the session is gone, which the next write reports.
+            _ = self.session.note_appender(inode.id).await;
+        }
     }
 
     /// The kernel does not tell of a store to a mapping, so a `stat` has it written back to show its time.

@@ -1,10 +1,11 @@
 //! Each `write` that appends lands once and in one piece, and is never seen anywhere else.
 
 use sk_protocol::storage::{APPENDING, Change, InodeId, Lock, LockFamily, LockMode};
-use sk_testkit::Rack;
+use sk_testkit::procfs::Signal;
+use sk_testkit::{Rack, wait_until};
 
-use super::Puppet;
 use super::coherence::keep_doing;
+use super::{Puppet, SecondMount};
 
 /// Two nodes append lines of these lengths at once, each line with one `call`.
 fn assert_lines_stay_whole(
@@ -103,6 +104,29 @@ async fn a_rename_that_waits_for_one_logs_turn_keeps_nobody_from_appending_to_it
     appender.run("write(own, b'y'); fsync(own)");
     other_node.close().await;
     assert_eq!(job.outcome(), "None");
+}
+
+/// The rest of the user's buffer is a mapping whose own mount is stopped.
+#[test]
+fn a_stat_of_a_log_does_not_wait_for_another_machines_stuck_append() {
+    let (rack, mut user) = (Rack::up(""), Puppet::on_login_machine());
+    let (source, mut job) = (SecondMount::of(&rack), Puppet::on(&rack, "compute-0"));
+    user.run(&format!("chdir({:?}); Path('source').write_bytes(b'u' * (1 << 20))", rack.files()));
+    user.run(&format!(
+        "m = mmap.mmap(open({:?}, O_RDONLY), 0, prot=mmap.PROT_READ)",
+        source.folder.join("source")
+    ));
+    user.run("f = open('log', O_CREAT | O_WRONLY | O_APPEND)");
+    source.signal(Signal::STOP);
+    user.begin("writev(f, [b'u' * (3 << 20), m]), close(f)");
+    wait_until("a part is committed", || job.ask("stat('log').st_size > 0") == "True");
+    job.run("import threading; f = open('log', O_WRONLY | O_APPEND); write(f, b'j')");
+    let waits = job
+        .ask("look = threading.Thread(None, fstat, None, [f]); look.start(); look.join(20); look.is_alive()");
+    source.signal(Signal::CONT);
+    assert_eq!(waits, "False");
+    assert_eq!(user.outcome(), "(4194304, None)");
+    assert_eq!(job.ask("close(f); Path('log').read_bytes() == b'u' * (4 << 20) + b'j'"), "True");
 }
 
 #[test]

@@ -132,6 +132,18 @@ fn lines_that_are_appended_to_another_nodes_long_log_share_log_entries_too() {
     assert_eq!([writer.ask(check), other.ask(check)], ["(b'y', 199, True)"; 2]);
 }
 
+#[test]
+fn a_logger_that_stats_its_file_after_each_line_shares_log_entries() {
+    let (rack, mut writer, mut other) = Puppet::pair();
+    other.run("f = open('log', O_CREAT | O_WRONLY); fsync(f); close(f)");
+    writer.run(r"f = open('log', O_APPEND | O_WRONLY); log = lambda n: (write(f, b'%d\n' % n), fstat(f).st_mtime_ns)[1]");
+    let entries = log_entries_for(&rack, &mut writer, "[log(n) for n in range(2000)]");
+    assert!(entries < 1000, "{entries} log entries for 2,000 appends");
+    let shown = writer.ask("[log(n) for n in range(2000, 2100)][-1]");
+    assert_eq!(other.ask("stat('log').st_mtime_ns"), shown);
+    assert_eq!(other.ask("list(map(int, Path('log').read_text().split())) == list(range(2100))"), "True");
+}
+
 /// Chunks that no file names yet fill the disks without the names group knowing, so it goes on granting credit.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn files_that_were_closed_on_credit_are_saved_although_no_disk_has_room() {

@@ -24,7 +24,7 @@ const WANTS_TO_EARN_LISTING: u32 = 3;
 const LISTING_TIME_SHARE: u32 = 10;
 /// Thousands of neighbours come with a name, and are wasted on a program that goes through a directory in no order.
 const USES_TO_EARN_NEIGHBOURS: u64 = 2048;
-/// A file is delegated once it is opened for appending so often within this time. Many jobs that add a line each gain nothing.
+/// A file is delegated once an appender needs so many commits within this time. Many jobs that add a line each gain nothing.
 const APPENDS_TO_EARN: u32 = 8;
 const APPENDS_TIME: Duration = Duration::from_millis(500);
 
@@ -43,7 +43,7 @@ pub struct Demand {
     next_listing_at: Option<Instant>,
     /// The count of uses from which a file's neighbours may be wanted again, shared and exclusively.
     next_neighbours_at: [u64; 2],
-    /// How often each file has been opened for appending, and since when.
+    /// How many commits each file's appenders have needed, and since when.
     appends: HashMap<InodeId, (u32, Instant)>,
 }
 
@@ -121,7 +121,7 @@ impl Demand {
         is_earned
     }
 
-    /// Counts an `open` for appending of a file that is not delegated, and says whether to ask for that now.
+    /// Counts a call that costs an appender a commit unless its file is delegated, and says whether to ask for that now.
     pub fn earns_by_appending(&mut self, file: InodeId, now: Instant) -> bool {
         if self.appends.len() >= RECORDS_MAX {
             self.appends.clear();

@@ -181,7 +181,8 @@ impl Session {
         });
     }
 
-    /// The same for a file that is being opened for appending. It waits for the delegation, which a `close` that came first would end.
+    /// The same for an `open` for appending, or a `stat` that has committed an append. It waits for the delegation, which a
+    /// commit that came first would end.
     pub async fn note_appender(&self, file: InodeId) -> Result<()> {
         let Some(leases) = self.leases().filter(|_| !self.is_delegated(file)) else { return Ok(()) };
         let ticket = self
