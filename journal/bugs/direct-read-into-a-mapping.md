@@ -78,6 +78,9 @@ A direct reader can get a needless error, if it stores to the page all the time,
 
 ## What remains
 
+The error can be needless. Reclaim passes over a page that is locked, or that two processes map, or that is stored to all the time, and an idle `O_DIRECT` descriptor for any file makes a process a suspect.
+An independent test, by a model, so got `EIO` or `SIGBUS` from a local append, a local cut and another machine's write (`an_idle_direct_descriptor_costs_no_mapping_that_two_processes_share`, expected to fail).
+
 We look at the processes that opened the file and at their descendants, and at all processes only if an opener has gone. So a reader is missed if it got the mapped file by a socket, or is an orphan of a live opener.
 A descriptor that is opened and closed between our two looks is missed too.
 

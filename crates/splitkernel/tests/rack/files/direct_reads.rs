@@ -313,6 +313,17 @@ fn a_mapping_whose_page_was_dropped_though_a_direct_read_may_have_held_it_gives_
 mod known_issues {
     use super::*;
 
+    #[test]
+    fn an_idle_direct_descriptor_costs_no_mapping_that_two_processes_share() {
+        let rack = Rack::up("");
+        let (mut user, mut job) = mapper_with_direct_descriptor(&rack);
+        user.run("(r, w), (ended, alive) = pipe(), pipe(); m[0]");
+        user.run("fork() or (close(alive), write(w, m[:1]), read(ended, 1), _exit(0)); read(r, 1)");
+        job.run("pwrite(f, b'x', 0); fsync(f)");
+        let outcome = user.ask("pread(f, 1, 0)");
+        sk_testkit::must_fail_with("EIO", || assert_eq!(outcome, "b'x'"));
+    }
+
     /// The orphan holds the page until the puppet ends.
     #[test]
     fn a_page_that_an_orphans_direct_read_may_hold_is_not_dropped_in_silence() {
