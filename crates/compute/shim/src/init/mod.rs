@@ -133,7 +133,7 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         program::link_files_alias(&launch.program);
         warnings.extend(program::enter_directory(&launch.program)?);
         if let Some(batch) = &launch.batch {
-            let (streams, outputs) = Outputs::open(batch, &launch, earlier)?;
+            let (streams, outputs) = Outputs::open(batch, &launch.user, earlier)?;
             return Ok((streams, outputs, None));
         }
         let streams = attached_streams.context("no streams were sent")?;

@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind, PipeReader, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use sk_protocol::job::User;
@@ -18,7 +18,7 @@ use sk_sandbox::output::check_outlasts_job;
 use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
 
 use super::log::Log;
-use crate::control::{BatchOutput, Launch, OutputMark, OutputSpan};
+use crate::control::{BatchOutput, OutputMark, OutputSpan};
 use crate::lines::ready_bytes;
 
 /// How far `logs --follow` may lag.
@@ -28,8 +28,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(20);
 const COPY_BYTES: usize = 64 << 10;
 /// How long the start of a line waits for its rest.
 const LINE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A file's time is by its writer's clock, and a job's by a manager's.
-const CLOCK_SKEW_MAX: Duration = Duration::from_secs(60);
 const WRITE_FAILED: &str = "its output could not be saved";
 
 /// None for an attached job. Otherwise standard error is the last.
@@ -106,23 +104,17 @@ impl Outputs {
     /// A job that goes on from a checkpoint has its `earlier` files, so none is made for it.
     pub fn open(
         batch: &BatchOutput,
-        Launch { user, submitted, .. }: &Launch,
+        user: &User,
         earlier: Option<EarlierFiles>,
     ) -> anyhow::Result<([OwnedFd; 3], Self)> {
         let has_two = earlier.as_ref().map_or(batch.error != batch.output, |files| files.len() > 1);
         let mut outputs = Self { notice: batch.notice.clone(), ..Self::default() };
         let mut earlier = earlier.into_iter().flatten();
-        // The first attempt may have died before it emptied a file, or had another name for it.
-        let predates_job = |path: &Path| {
-            let modified = std::fs::metadata(path).and_then(|found| found.modified());
-            let (time, submitted) = modified.ok().zip(submitted.filter(|_| batch.notice.is_some()))?;
-            Some(time < UNIX_EPOCH + Duration::from_millis(submitted.0).saturating_sub(CLOCK_SKEW_MAX))
-        };
         let mut add = |path: Option<&Path>, append: bool| match (path, earlier.next().flatten()) {
             (None, _) => anyhow::Ok(outputs.add(None, None, user)?),
             (_, Some((file, span))) => Ok(outputs.add(Some(file), Some(span), user)?),
             (Some(path), None) => {
-                let file = create(path, append && predates_job(path) != Some(true))
+                let file = create(path, append)
                     .with_context(|| format!("cannot create the output file {}", path.display()))?;
                 let span = first_span(&file)?;
                 Ok(outputs.add(Some(file), span, user)?)

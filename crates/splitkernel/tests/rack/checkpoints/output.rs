@@ -69,8 +69,12 @@ fn words_with_bars(rack: &Rack, name: &str, id: &str) -> String {
 #[test]
 fn by_default_a_job_that_begins_again_empties_its_own_files_and_marks_those_that_others_have_written() {
     let rack = Rack::up("--compute 2");
-    let cases =
-        [("neighbours", "1 other | 1 2"), ("moved", "1 2"), ("remote", "1 other | 1 2"), ("older", "1 2")];
+    let cases = [
+        ("neighbours", "1 other | 1 2"),
+        ("moved", "1 2"),
+        ("remote", "1 other | 1 2"),
+        ("restored", "kept | 1 2"),
+    ];
     let ids = cases.map(|(name, _)| {
         let script = format!("{AT}; echo 1; echo error >> /rack/{name}.err; at go; echo 2");
         let id =
@@ -86,7 +90,7 @@ fn by_default_a_job_that_begins_again_empties_its_own_files_and_marks_those_that
         }
         id
     });
-    let by_a_login_machine = "echo other >> remote; echo stale > older; touch -d yesterday older";
+    let by_a_login_machine = "echo other >> remote; echo kept > old; touch -d yesterday old; mv old restored";
     sk_testkit::finish(
         std::process::Command::new("sh").args(["-ec", by_a_login_machine]).current_dir(rack.files()),
     )
