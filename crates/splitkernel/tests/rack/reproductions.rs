@@ -427,6 +427,11 @@ fn a_suspended_array_leaves_its_users_quota_to_a_running_job() {
 }
 
 #[test]
+fn a_job_that_is_cancelled_as_it_begins_again_keeps_others_lines() {
+    assert_holds("cancelling_a_requeued_job_empties_a_shared_file");
+}
+
+#[test]
 fn a_resume_keeps_output_that_another_machine_has_synced() {
     assert_holds("resume_cuts_output_that_another_machine_synced");
 }

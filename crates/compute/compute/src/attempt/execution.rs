@@ -187,10 +187,8 @@ impl Attempt {
         if is_printer {
             files.print_as(launch.attempt.job);
         }
-        if !launch.resumes && launch.batch.as_ref().is_some_and(|batch| batch.notice.is_some()) {
-            files.sparing_others_lines(init.begin_again(is_printer)).await?;
-        }
-        _ = self.job.running.set(Running {
+        let begins_again = !launch.resumes && launch.batch.as_ref().is_some_and(|it| it.notice.is_some());
+        let running = self.job.running.get_or_init(|| Running {
             shim: shim.clone(),
             since,
             clock: self.job.clock.clone(),
@@ -199,6 +197,10 @@ impl Attempt {
             launch,
             files,
         });
+        // The job must own its `files` by now. If it is stopped meanwhile, they keep pid 1's truncation conditional until it dies.
+        if begins_again {
+            running.files.sparing_others_lines(init.begin_again(is_printer)).await?;
+        }
         self.monitor.jobs_started.inc();
         Ok(init)
     }
