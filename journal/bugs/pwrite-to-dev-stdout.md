@@ -8,6 +8,7 @@
 
 **Fix.** DuckDB opens the file for writing with neither `O_TRUNC` nor `O_APPEND`, which says that it places its writes itself. Such an open stays seekable and does not get `O_APPEND`, so the file client sees the program's own offsets.
 It appends each write that begins where that descriptor's last one ended, and refuses any other with `ESPIPE`. A checkpoint saves that offset.
+At first we wanted the first write at offset 0. That broke programs which append by seeking to the end, as Python's `open(descriptor, 'a')` does. So it may also begin anywhere between the file's size at the open and its size now.
 
 | Other ways | Why not |
 |---|---|
@@ -16,7 +17,7 @@ It appends each write that begins where that descriptor's last one ended, and re
 | The same rule for every open | Programs that open with `O_TRUNC` test for seeking, and go back to a header if they can. They work now, and would fail |
 | Stop each `pwrite` in the supervisor | A filter cannot tell descriptors apart, so every database would pay for it |
 
-**Test.** `a_program_may_place_its_writes_to_a_standard_stream_if_they_come_in_order_also_after_a_move`, which fails on the last release.
+**Test.** `a_program_may_place_its_writes_to_a_standard_stream_if_they_come_in_order_also_after_a_move`, which fails on the last release, and `a_program_may_append_to_a_standard_stream_by_seeking_to_its_end`.
 
 **Cost.** A program that opens the file in that way, tests for seeking and then goes back now gets `ESPIPE` from that write. One that opens it with `O_TRUNC` still cannot use `pwrite`. Until the rack has version 15, a job with such a descriptor cannot be saved.
 

@@ -28,6 +28,7 @@ pub const OUTPUT_FILE_FLAGS: i32 = libc::O_APPEND | libc::O_ASYNC;
 pub const REOPENED_OUTPUT_FLAGS: i32 = OUTPUT_FILE_FLAGS | libc::O_NONBLOCK;
 /// It has these instead if the program has asked neither to empty it nor to append, and so may place its writes with `pwrite`.
 /// The file client appends each write that begins where the descriptor's last one ended, and refuses any other.
+/// The first may begin at the file's start or at its end.
 pub const SEQUENTIAL_OUTPUT_FLAGS: i32 = REOPENED_OUTPUT_FLAGS & !libc::O_APPEND;
 /// The file client gives this error for such an open that lacks those flags. The supervisor then repeats it with them.
 pub const MUST_APPEND: i32 = libc::ESPIPE;

@@ -34,6 +34,7 @@ pub struct OpenFile {
     pub is_output: AtomicBool,
     /// For an output file that has been opened with `SEQUENTIAL_OUTPUT_FLAGS`: where its next write must begin.
     pub next_offset: Mutex<Option<u64>>,
+    size_at_open: u64,
     /// One of this process's threads has opened it, and will tell nobody what it reads.
     pub is_ours: AtomicBool,
     pub reads: watch::Sender<Reads>,
@@ -52,6 +53,7 @@ impl OpenFile {
             Sharing::Shared => inode.state.lock().losses.count(),
             Sharing::Scratch(_) => 0,
         };
+        let size_at_open = inode.state.lock().size();
         let (
             read_pattern,
             job,
@@ -77,9 +79,15 @@ impl OpenFile {
             reads,
             is_ours: false.into(),
             next_offset: Mutex::default(),
+            size_at_open,
             opening_thread: OnceLock::new(),
             _hold: hold,
         }
+    }
+
+    /// Whether a seek to the file's end can have given this offset, at some time since the open.
+    pub fn may_have_ended_at(&self, offset: u64) -> bool {
+        (self.size_at_open..=self.inode.state.lock().size()).contains(&offset)
     }
 
     /// The first job to use it. A job's output is opened before the job is known.

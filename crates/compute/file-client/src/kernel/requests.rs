@@ -288,8 +288,11 @@ impl Filesystem for Volume {
         let (caller, file) = (self.saving(request), self.file(handle));
         let next_offset = file.next_offset.lock().filter(|_| flags.0 & libc::O_APPEND == 0);
         let flags = match next_offset {
-            Some(next) if offset != next => return reply.error(Errno::ESPIPE),
-            Some(_) => OpenFlags(flags.0 | libc::O_APPEND),
+            // Some programs append by seeking to the end before their first write.
+            Some(next) if offset == next || (next == 0 && file.may_have_ended_at(offset)) => {
+                OpenFlags(flags.0 | libc::O_APPEND)
+            }
+            Some(_) => return reply.error(Errno::ESPIPE),
             None => flags,
         };
         let incoming = IncomingWrite::new(request, offset, write_flags, flags, owner);

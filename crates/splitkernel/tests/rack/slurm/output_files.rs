@@ -177,6 +177,18 @@ fn a_program_that_opens_a_standard_stream_by_name_cannot_seek_in_it() {
 }
 
 #[test]
+fn a_program_may_append_to_a_standard_stream_by_seeking_to_its_end() {
+    let script = r#"echo one; /usr/bin/python3 -c "import os
+file = os.open('/dev/stdout', os.O_WRONLY)
+for offset in 3, 5:
+    try: os.pwrite(file, b'misplaced', offset)
+    except OSError: pass
+with open(file, 'a', buffering=1) as stream:
+    os.write(1, b'two\n'); print('three', file=stream); print('four', file=stream)""#;
+    assert_eq!(Login::up("").output_of("", script), "one\ntwo\nthree\nfour\n");
+}
+
+#[test]
 fn a_program_may_place_its_writes_to_a_standard_stream_if_they_come_in_order_also_after_a_move() {
     const WRITE: &str = "import os, time
 def refusal(offset):
