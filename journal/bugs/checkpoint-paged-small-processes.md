@@ -23,6 +23,9 @@ The two sizes are estimates, and were not tuned.
 But the loader of every new program has the C library open for a moment, and one checkpoint of a shell loop paged 20 processes. A light process is now lent the file itself.
 Closing that would drop its `fcntl` locks, so one that has any, or has no free descriptor, is still paged in that case.
 
+**Found afterwards.** A rebuild wrote the saved pages before it restored `PR_SET_THP_DISABLE`. Where huge pages are allowed, each scattered page then brought 2 MiB, and a job that held a few MiB outgrew its `--mem` as it arrived. Its move was refused, or it was killed just after.
+A light process now has no huge pages until its pages are written: `a_small_process_with_scattered_pages_gets_no_huge_ones_when_it_is_rebuilt`. One that had some gets them back only from khugepaged.
+
 **Test.** `small_processes_stay_without_agents_however_their_job_is_saved`, `a_suspension_in_place_leaves_small_processes_without_agents`, `a_small_process_is_saved_though_its_limits_leave_no_room_for_an_agent`,
 `a_script_can_fork_within_its_limit_on_processes_after_a_checkpoint_or_a_move` and `a_script_with_an_unlimited_stack_can_limit_its_addresses_after_a_checkpoint_or_a_move`. All fail on 396d2f9b.
 The promises in `rebuilding.rs` now run twice, once with their programs paged.

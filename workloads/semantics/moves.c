@@ -92,10 +92,12 @@ static void use_stack(long bytes) {
 
 PROMISE(a_move_keeps_the_memory_of_a_small_process_and_lets_it_grow) {
     char *hidden = map(4 * PAGE, MAP_PRIVATE), *only_read = map(64 * PAGE, MAP_PRIVATE), *heap = sbrk(8 * PAGE + 8), stack[PAGE];
+    int huge_page_setting = prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0);
     fill(hidden, 4 * PAGE, 1), fill(heap, 8 * PAGE, 2), fill(stack, PAGE, 3);
     CHECK(is_zero(only_read, 64 * PAGE) && mprotect(hidden, 4 * PAGE, PROT_NONE) == 0);
     await_moves();
 
+    CHECK(prctl(PR_GET_THP_DISABLE, 0, 0, 0, 0) == huge_page_setting);
     CHECK(!on_rack() || getenv("PAGED") || resident_bytes(only_read, 64 * PAGE) == 0);
     CHECK(mprotect(hidden, 4 * PAGE, PROT_READ) == 0 && holds(hidden, 4 * PAGE, 1) && is_zero(only_read, 64 * PAGE));
     CHECK(syscall(SYS_brk, 0) == (long)heap + 8 * PAGE + 8 && sbrk(-4 * PAGE) != (void *)-1 && sbrk(64 * PAGE) != (void *)-1);

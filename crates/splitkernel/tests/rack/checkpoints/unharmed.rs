@@ -1,5 +1,6 @@
 //! Saving a job takes memory, processes and other machines. If it cannot have them it is refused, and the job runs on.
 
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
 use sk_testkit::{Rack, procfs, wait_until};
 
 use super::{AWAIT_GO, crash_node_of, finish, has_checkpoint};
@@ -16,6 +17,12 @@ fn count_agents(rack: &Rack) -> usize {
     let processes =
         ["compute-0", "compute-1"].into_iter().flat_map(|node| procfs::descendants(rack.pid(node)));
     processes.filter(|&pid| procfs::is_alive(pid) && procfs::name_of(pid) == "sk-agent").count()
+}
+
+/// Its monitors lack `CAP_SYS_RESOURCE`, with which they would lift a job's hard limits whenever those are in their way.
+fn rack_bound_by_hard_limits() -> Rack {
+    remove_capability_from_bounding_set(CapabilitySet::SYS_RESOURCE).unwrap();
+    Rack::up("--compute 2")
 }
 
 fn start_with_limit(rack: &Rack, limit: &str) -> String {
@@ -57,7 +64,7 @@ fn a_suspension_in_place_leaves_small_processes_without_agents() {
 
 #[test]
 fn a_small_process_is_saved_though_its_limits_leave_no_room_for_an_agent() {
-    let rack = Rack::up("--compute 2");
+    let rack = rack_bound_by_hard_limits();
     let ids = ["-v 50000", "-d 20000", "-n 2"].map(|limit| start_with_limit(&rack, limit));
     for id in &ids {
         for order in ["checkpoint", "move", "suspend", "resume"] {
@@ -68,8 +75,29 @@ fn a_small_process_is_saved_though_its_limits_leave_no_room_for_an_agent() {
 }
 
 #[test]
+fn a_small_process_with_scattered_pages_gets_no_huge_ones_when_it_is_rebuilt() {
+    let rack = rack_bound_by_hard_limits();
+    // The advice stands in for a node that always gives huge pages. It would have the process paged, but for its limit.
+    let python = r#"exec /usr/bin/python3 -uc 'import ctypes, mmap, os, resource, time
+SET_THP_DISABLE, GET_THP_DISABLE, prctl = 41, 42, ctypes.CDLL(None).prctl
+assert prctl(SET_THP_DISABLE, 1, 0, 0, 0) == 0
+resource.setrlimit(resource.RLIMIT_NOFILE, (2, 2))
+table = mmap.mmap(-1, 512 << 20, mmap.MAP_PRIVATE); table.madvise(mmap.MADV_HUGEPAGE)
+table[::2 << 20] = marks = bytes(range(256)); print("ready")
+while not os.path.exists("/rack/go"): time.sleep(0.05)
+assert table[::2 << 20] == marks and prctl(GET_THP_DISABLE, 0, 0, 0, 0) == 1
+print("done")'"#;
+    let id = start(&rack, "--mem 64M", python);
+    for order in ["move", "suspend", "resume"] {
+        rack.cli(&format!("{order} {id}")).succeeded();
+    }
+    assert_eq!(count_agents(&rack), 0);
+    assert_unharmed(&rack, &id);
+}
+
+#[test]
 fn a_job_whose_limits_leave_no_room_to_save_it_is_refused_and_runs_on() {
-    let rack = Rack::up("--compute 2");
+    let rack = rack_bound_by_hard_limits();
     // This one is worth paging, and its socket keeps it on its node.
     let python = r#"exec /usr/bin/python3 -uc 'import os, resource, socket, time
 held = socket.socket(type=socket.SOCK_DGRAM)
@@ -81,10 +109,8 @@ print("done")'"#;
     for (order, id, limit) in
         [("checkpoint", &tightest, "-d"), ("move", &tightest, "-d"), ("suspend", &in_place, "-v")]
     {
-        let outcome = rack.cli(&format!("{order} {id}"));
-        // A monitor with `CAP_SYS_RESOURCE` lifts a hard limit for as long as it maps the workspace.
-        let is_lifted = id == &tightest && outcome.status.success();
-        assert!(is_lifted || outcome.refusal().contains(&format!("ulimit {limit}")), "{order}: {outcome:?}");
+        let refusal = rack.cli(&format!("{order} {id}")).refusal().to_owned();
+        assert!(refusal.contains(&format!("ulimit {limit}")), "{order}: {refusal}");
     }
     [tightest, in_place].iter().for_each(|id| assert_unharmed(&rack, id));
 }

@@ -28,6 +28,8 @@ pub fn map_all(
     kept: &RangeSet<u64>,
 ) -> Result<()> {
     let (workspace, mut batch) = (leader.workspace.range(), leader.batch());
+    // Until the process gets its own setting back. Writing one saved page must not give it the 2 MiB around that as well.
+    batch.prctl(PR_SET_THP_DISABLE, &[space.is_light.into()]);
     let (mut parked, mut next) = (HashMap::new(), workspace.end - PARKING_BYTES);
     for own in procfs::mappings(leader.tracee.0)?.into_iter().filter(|it| it.name.starts_with("[v")) {
         move_mapping(&mut batch, own.range.start, own.bytes(), next);
