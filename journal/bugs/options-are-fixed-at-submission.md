@@ -13,4 +13,15 @@ A requeued job is laid out anew, unless it has a checkpoint, whose processes hav
 
 **Test.** `a_job_keeps_to_its_listed_nodes_when_one_is_added`, `an_exclusive_job_has_all_of_its_larger_node`, `a_hold_outlasts_the_continuation_of_a_stopped_srun` and `a_range_of_nodes_gets_the_most_that_are_free`, which fail with 0.4.0, and the manager's `tests/layouts.rs`.
 
-**Cost.** A pass tries a waiting range once for each of its counts that does not exceed the nodes with a free CPU. An exclusive job is refused at submission only if it would exceed a limit with every node as small as the smallest. One that exceeds it only on its real nodes waits.
+**Cost.** A pass tries a waiting range once for each of its counts that does not exceed the nodes with a free CPU.
+An exclusive job that moves or resumes on a larger node takes all of that, even beyond its user's limit.
+
+## What an independent test found
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `srun -N 1-2` held two nodes and ran tasks on one. `srun -N 1 -w a,b` ran its task on `a`, though its job had `b` | `srun` planned its step before its job had nodes | The step takes the tasks and nodes that the job got |
+| An exclusive job waited for ever if its real nodes exceeded a limit, or the rack's memory | Admission took every node to be as small as the first | The manager stores the job's size on the smallest nodes that it could have |
+| One that fitted its limit only as 4 + 8 CPUs waited for ever, or was refused | A node was passed over if all the job's nodes could not be that large | Such a job takes the smallest nodes |
+
+The tests are `the_tasks_of_an_srun_that_starts_a_job_run_on_the_nodes_that_the_job_got`, `an_exclusive_job_is_refused_if_its_smallest_nodes_exceed_a_limit_or_the_racks_memory` and `an_exclusive_job_starts_if_some_choice_of_nodes_is_within_its_users_limit`.

@@ -42,9 +42,7 @@ impl Size {
         // Most jobs are one task, and need not ask what the rack is like.
         let mut nodes = if is_plain { Vec::new() } else { queue.compute_nodes().await? };
         nodes.retain(|node| !resources.excluded.contains(&node.name));
-        let sizes: Vec<_> =
-            nodes.iter().filter(|it| resources.may_begin_on(it.name)).map(|it| it.cpus).collect();
-        let largest = sizes.iter().copied().max();
+        let largest = nodes.iter().filter(|it| resources.may_begin_on(it.name)).map(|it| it.cpus).max();
         if !is_plain {
             ensure!(
                 largest != Some(0),
@@ -72,9 +70,6 @@ impl Size {
         if needs_layouts && queue.while_rack_is_up(queue.manager.view()).await??.version < LAYOUTS_SINCE {
             settle_for_version_14(&mut resources, tasks, &nodes);
         } else if needs_layouts {
-            // An exclusive job is never smaller than this, so it is refused at once if this exceeds a limit.
-            let smallest = sizes.iter().copied().filter(|&cpus| cpus >= resources.cpus).min();
-            resources.cpus = smallest.filter(|_| is_exclusive).unwrap_or(resources.cpus);
             let tasks_per_node = options.ntasks.is_none().then(|| options.ntasks_per_node.unwrap_or(1));
             sizing = Sizing { more_nodes, tasks_per_node, memory };
         }

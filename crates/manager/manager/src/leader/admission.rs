@@ -9,7 +9,7 @@ use sk_protocol::storage::{self, DURABLE_COPIES};
 use sk_protocol::view::{Member, MemberState};
 
 use super::Submit;
-use super::capacity::{are_enough, reservable_bytes, suits, suits_steps};
+use super::capacity::{are_enough, least_whole_nodes, reservable_bytes, suits, suits_steps};
 use crate::state::queue::{Priority, Queue, Usage};
 use crate::state::sizes::{charged_bytes, environment_bytes, summary};
 use crate::state::stored::Kind;
@@ -52,6 +52,11 @@ pub fn admit(
     }
     if spec.resources.is_exclusive || !spec.resources.listed.is_empty() || spec.sizing != Sizing::default() {
         members.view.version.require(LAYOUTS_SINCE, "this choice of nodes")?;
+    }
+    // From here on, the limits and the rack's memory are judged against what an exclusive job would really take.
+    spec.resources.other_cpus.clear();
+    if let Some(least) = spec.resources.is_exclusive.then(|| least_whole_nodes(&spec, members)).flatten() {
+        *spec = spec.with_layout(&least);
     }
     if all_nodes_known {
         check_could_ever_fit(&spec, members)?;
@@ -216,8 +221,7 @@ fn has_sound_sizing(spec: &JobSpec) -> bool {
         let layout = spec.spread_over(nodes);
         nodes > spec.nodes() && layout.tasks.count >= nodes && layout.cpus > 0
     };
-    spec.resources.other_cpus.is_empty()
-        && spec.sizing.memory.size(1, spec.tasks.map_or(1, |tasks| tasks.count)) != Some(ByteSize(0))
+    spec.sizing.memory.size(1, spec.tasks.map_or(1, |tasks| tasks.count)) != Some(ByteSize(0))
         && spec.sizing.more_nodes.iter().all(is_sound)
 }
 

@@ -1,7 +1,7 @@
 //! How much memory the rack may promise, and what a job takes of a compute node.
 
-use sk_protocol::ids::{NodeId, NodeName};
-use sk_protocol::job::{JobSpec, Resources};
+use sk_protocol::ids::{NodeId, NodeName, Role};
+use sk_protocol::job::{JobSpec, Layout, Resources};
 use sk_protocol::size::MIB;
 use sk_protocol::view::Member;
 
@@ -91,6 +91,19 @@ pub fn are_enough(spec: &JobSpec, nodes: impl Iterator<Item = NodeName> + Clone)
     let (listed, wanted) = (&spec.resources.listed, spec.nodes() as usize);
     nodes.clone().count() >= wanted
         && nodes.filter(|name| listed.contains(name)).count() >= wanted.min(listed.len())
+}
+
+/// The size of an exclusive job on the smallest nodes that it could have, counting those that are down.
+pub fn least_whole_nodes(spec: &JobSpec, members: &Members) -> Option<Layout> {
+    let nodes = || members.of_role(Role::Compute).map(|(node, member)| (node.name, member));
+    let firsts = nodes().filter(|&(name, member)| suits(&spec.resources, name, member));
+    let (first, cpus) = firsts.map(|(name, member)| (name, member.cpus)).min_by_key(|&(_, cpus)| cpus)?;
+    let others = nodes().filter(|&(name, member)| name != first && suits_steps(spec, name, member));
+    let mut others: Vec<_> =
+        others.map(|(name, member)| (!spec.resources.listed.contains(&name), member.cpus)).collect();
+    others.sort_unstable();
+    let others = others.get(..spec.nodes() as usize - 1)?;
+    Some(spec.on_whole_nodes(cpus, others.iter().map(|&(_, cpus)| cpus).collect()))
 }
 
 #[cfg(test)]

@@ -170,11 +170,15 @@ impl<'a> Pass<'a> {
         let job = &queue.jobs[&id];
         let (resources, expected, priority) = (&spec.resources, queue.expectation(job), Priority::of(spec));
         let takes_nodes_size = resources.is_exclusive && job.layout.is_none();
-        // Such a job passes over the nodes that would make it too large, unless it must have them.
+        let affords_all_of = |cpus| self.may_grow_to(candidate, &spec.on_whole_nodes(cpus, Vec::new()));
+        // Such a job passes over the nodes that would make it too large. If it needs one of those, it can afford that
+        // only beside the smallest others.
+        let needs_smallest = takes_nodes_size && !resources.cpus_by_node(spec.nodes()).all(affords_all_of);
         let is_affordable = |room: &Room| {
             !takes_nodes_size
+                || needs_smallest
                 || (resources.node.is_some() && resources.listed.contains(&room.node.name))
-                || self.may_grow_to(candidate, &spec.on_whole_nodes(room.member.cpus, Vec::new()))
+                || affords_all_of(room.member.cpus)
         };
         // A job on several nodes borrows no CPUs, since those that it would find on one might be gone before it had the rest.
         let end = deadline(self.now, queue.terms_of(job).time_limit_seconds).filter(|_| spec.nodes() == 1);
@@ -186,6 +190,8 @@ impl<'a> Pass<'a> {
         let suitable = || {
             self.rooms.iter().enumerate().filter(|(_, room)| queue.suits(room, spec) && is_affordable(room))
         };
+        let smallest = needs_smallest.then(|| suitable().map(|(_, room)| room.member.cpus).min()).flatten();
+        let suitable = || suitable().filter(|(_, room)| smallest.is_none_or(|cpus| room.member.cpus == cpus));
         let is_in_reach = |room: &Room| !job.out_of_reach.contains(&room.node.name);
         let any_is_in_reach = job.out_of_reach.is_empty() || suitable().any(|(_, room)| is_in_reach(room));
         let suitable = || suitable().filter(|(_, room)| is_in_reach(room) || !any_is_in_reach);
@@ -204,7 +210,7 @@ impl<'a> Pass<'a> {
             })
         };
         let Some((first, room)) = fitting.or_else(awaited) else { return Verdict::PASSED_OVER };
-        let Some(others) = self.other_rooms(first, spec, class, is_affordable) else {
+        let Some(others) = self.other_rooms(first, spec, class, needs_smallest, is_affordable) else {
             return Verdict::PASSED_OVER;
         };
         let other_cpus = others.iter().map(|&other| self.rooms[other].member.cpus);
@@ -330,6 +336,7 @@ impl<'a> Pass<'a> {
         first: usize,
         spec: &JobSpec,
         class: Class,
+        needs_smallest: bool,
         is_affordable: impl Fn(&Room) -> bool,
     ) -> Option<Vec<usize>> {
         let wanted = spec.nodes() as usize - 1;
@@ -345,7 +352,9 @@ impl<'a> Pass<'a> {
             let need = room.share_for_steps(spec);
             let (is_listed, has_room) =
                 (spec.resources.listed.contains(&room.node.name), room.free.covers(need));
-            (Reverse((is_listed, has_room, self.prospect(room, need, class), room.free.cpus)), room.jobs)
+            let smallness = Reverse(needs_smallest.then_some(room.member.cpus));
+            let prospect = self.prospect(room, need, class);
+            (Reverse((is_listed, smallness, has_room, prospect, room.free.cpus)), room.jobs)
         });
         places.truncate(wanted);
         places.sort_unstable();

@@ -81,6 +81,34 @@ fn a_job_grows_only_within_its_users_limit() {
 }
 
 #[test]
+fn an_exclusive_job_is_refused_if_its_smallest_nodes_exceed_a_limit_or_the_racks_memory() {
+    let mut rack = Rack::new(1, &[4, 4, 4]);
+    rack.join_with_cpus("compute-1", 1, 8);
+    let named = exclusive(on("compute-0", on_nodes(2, &["compute-0", "compute-1"])));
+    let mut hungry = named.clone();
+    hungry.sizing.memory = MemoryRule::PerCpu(ByteSize(GIB / 2));
+    assert!(rack.try_submit(hungry).unwrap_err().contains("can never fit"));
+    rack.allow(Holder::User(UID), Setting::CpusMax(Some(11)));
+    for spec in [named, exclusive(on_nodes(2, &[]))] {
+        assert!(rack.try_submit(spec).unwrap_err().contains("limited to 11 CPUs"));
+    }
+}
+
+#[test]
+fn an_exclusive_job_starts_if_some_choice_of_nodes_is_within_its_users_limit() {
+    for (spec, cpus) in [(on_nodes(2, &[]), [4, 8]), (on("compute-1", on_nodes(2, &[])), [8, 4])] {
+        let mut rack = Rack::new(1, &[4, 4, 4]);
+        ["compute-1", "compute-2"].iter().for_each(|node| _ = rack.join_with_cpus(node, 1, 8));
+        rack.allow(Holder::User(UID), Setting::CpusMax(Some(12)));
+        let blocker = rack.submit(on("compute-0", job_of(UID + 1, 1)));
+        let job = rack.submit(exclusive(spec));
+        assert_eq!(rack.state_of(job), Pending);
+        rack.end(blocker, Completed);
+        assert_eq!((rack.state_of(job), rack.cpus_of(job)), (Running, cpus.into()));
+    }
+}
+
+#[test]
 fn a_range_waits_only_for_its_least_and_is_settled_anew_after_a_failure() {
     let mut rack = Rack::new(4, &[4, 4, 4]);
     let blockers = [(); 3].map(|()| rack.submit(job_of(UID, 4)));

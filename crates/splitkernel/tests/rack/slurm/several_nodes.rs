@@ -82,6 +82,17 @@ fn a_range_of_nodes_gets_the_most_that_are_free() {
 }
 
 #[test]
+fn the_tasks_of_an_srun_that_starts_a_job_run_on_the_nodes_that_the_job_got() {
+    let login = Login::up("--compute 2");
+    let nodes_for = |options| login.shell(&format!("srun --mem 64M {options} hostname | sort | xargs"));
+    assert_eq!(nodes_for("-N 1-2"), "compute-0 compute-1");
+    assert_eq!(nodes_for("-N 1-2 -n 2"), "compute-0 compute-1");
+    login.sbatch("--mem 64M --exclusive -w compute-0", "sleep 1000");
+    assert_eq!(nodes_for("-N 1-2"), "compute-1");
+    assert_eq!(nodes_for("-N 1 -w compute-0,compute-1"), "compute-1");
+}
+
+#[test]
 fn a_range_or_a_part_of_the_nodes_may_be_named_and_steps_take_turns_on_each() {
     let login = Login::up("--compute 3");
     for (options, nodes) in

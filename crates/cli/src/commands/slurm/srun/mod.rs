@@ -143,7 +143,7 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
     // If an `srun` outside the job has started us, our end is recorded as the job's.
     let stands_for_its_tasks = arguments.planned_step.as_ref().is_some_and(|step| step.part.is_none());
     let step = match arguments.planned_step.take() {
-        Some(step) => step,
+        Some(step) => step.settled_in(&job),
         None => arguments.step_within(&job)?,
     };
     if arguments.pty {
@@ -166,7 +166,9 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
         return queue.test(spec).await.map(|()| ExitCode::SUCCESS);
     }
     let tasks = spec.tasks.expect("it was laid out");
-    let program = arguments.program(&paths, Step { seconds: None, ..arguments.step(tasks)? })?;
+    let mut step = Step { seconds: None, fills_job: true, ..arguments.step(tasks)? };
+    step.binds_tasks |= !spec.sizing.more_nodes.is_empty() && arguments.may_bind();
+    let program = arguments.program(&paths, step)?;
     let outcome = run::attach(queue, spec, program, *pty, options.report.as_deref()).await?;
     Ok(run::end_as(if *pty || outcome.reason.is_some() { outcome.exit } else { as_code(outcome.exit) }))
 }
@@ -301,6 +303,7 @@ impl Arguments {
             listed_nodes: self.options.listed_nodes().into(),
             excluded_nodes: self.options.exclude.clone().map(|list| list.0).unwrap_or_default(),
             may_crowd: false,
+            fills_job: false,
             memory: self
                 .options
                 .memory_for(tasks.count.div_ceil(tasks.nodes).saturating_mul(tasks.cpus_each)),

@@ -47,6 +47,9 @@ pub struct Step {
     pub excluded_nodes: Vec<NodeName>,
     /// Nobody asked for that number of nodes, so with fewer at hand the tasks share CPUs.
     pub may_crowd: bool,
+    /// It was planned before its job had nodes, and is to have all the tasks and nodes that the job then got.
+    #[serde(default)]
+    pub fills_job: bool,
     /// For each node outside the job's own. The default is the job's own.
     pub memory: Option<ByteSize>,
     pub binds_tasks: bool,
@@ -151,6 +154,16 @@ impl ThisJob {
 }
 
 impl Step {
+    /// Gives a step that is to fill its job the size and the nodes that the job has.
+    pub fn settled_in(mut self, job: &ThisJob) -> Self {
+        if std::mem::take(&mut self.fills_job) {
+            (self.tasks, self.memory) = (job.tasks, None);
+            self.binds_tasks &= job.tasks.count > 1;
+            self.listed_nodes.retain(|node| job.nodes.contains(node));
+        }
+        self
+    }
+
     /// Whether its first task may simply take our place.
     pub fn is_plain_on(&self, job: &ThisJob) -> bool {
         self.seconds.is_none()
