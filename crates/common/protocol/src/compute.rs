@@ -148,6 +148,10 @@ impl Rpc for ComputeRpc {
     type Request = Request;
     /// An error is a refusal, in plain words.
     type Response = Result<Response, String>;
+
+    fn has_large_response(request: &Request) -> bool {
+        matches!(request, Request::ReadLog { .. })
+    }
 }
 
 /// Users may ask only about their own jobs.

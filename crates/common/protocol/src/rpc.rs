@@ -48,6 +48,11 @@ pub trait Rpc: 'static {
     fn held_for(_: &Self::Request) -> Duration {
         Duration::ZERO
     }
+
+    /// Whether the response may be far larger than this request. A server makes those only as fast as they are read.
+    fn has_large_response(_: &Self::Request) -> bool {
+        false
+    }
 }
 
 /// Large data in a request or response, which travels behind the message and is never copied into it.

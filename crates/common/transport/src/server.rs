@@ -11,6 +11,8 @@ use crate::frame::{Frame, MAX_FRAME_BYTES};
 use crate::{CallError, Endpoint, Link, Peer};
 
 const QUEUED_RESPONSES: usize = 32;
+/// Of a connection's requests with large responses, so many are being answered or sent at once.
+const LARGE_RESPONSES: usize = 4;
 
 pub(crate) async fn answer_calls<R, H, F>(
     endpoint: &Endpoint,
@@ -29,6 +31,7 @@ where
     let (responses, mut queue) = mpsc::channel(QUEUED_RESPONSES);
     // Room for the largest request, or for the 4,096 small ones that long polls need.
     let budget = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
+    let large_responses = Arc::new(Semaphore::new(LARGE_RESPONSES));
     let receive = async {
         while let Some(frame) = reader.receive_frame().await? {
             if frame.is_nudge() {
@@ -44,9 +47,15 @@ where
             // A client that does not read its responses gets no more work done.
             drop(responses.reserve().await);
             let charge = budget.clone().acquire_many_owned(frame.charge()).await;
-            let response = frame.decode().map(|request| handler(peer.clone(), request));
+            let request = frame.decode();
+            let turns = request.as_ref().is_ok_and(R::has_large_response).then(|| large_responses.clone());
+            let response = request.map(|request| handler(peer.clone(), request));
             let (call, drawn, responses) = (frame.call(), frame.drawn, responses.clone());
             tokio::spawn(async move {
+                let turn = match turns {
+                    Some(turns) => turns.acquire_owned().await.ok(),
+                    None => None,
+                };
                 let encoded = match response {
                     Ok(response) => Frame::encode(call, &response.await),
                     Err(CallError::Malformed(cause)) => Ok(Frame::not_understood(call, &cause)),
@@ -57,7 +66,7 @@ where
                     encoded => encoded,
                 };
                 let frame = frame.and_then(|frame| frame.in_place_of(drawn));
-                let _ = responses.send(frame).await;
+                let _ = responses.send((frame, turn)).await;
                 drop(charge);
             });
         }
@@ -66,7 +75,8 @@ where
     let send = async {
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, QUEUED_RESPONSES).await > 0 {
-            let frames = batch.drain(..).collect::<io::Result<Vec<_>>>()?;
+            let (frames, _turns): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+            let frames = frames.into_iter().collect::<io::Result<Vec<_>>>()?;
             Frame::write_all(&frames, &mut writer).await?;
         }
         Ok(())

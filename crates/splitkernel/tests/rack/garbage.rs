@@ -21,6 +21,12 @@ use sk_transport::{MetricsRpc, Packet, Payload, Peer, Rpc, Service};
 /// A request that is held or ignored has still been delivered.
 const BRIEFLY: Duration = Duration::from_millis(200);
 
+/// A request as a connection carries it.
+fn frame_of(request: &impl Serialize) -> Vec<u8> {
+    let request = codec::encode(request);
+    [&[0; 8], &(request.len() as u64).to_le_bytes()[..], &request].concat()
+}
+
 pub fn services_of(role: Role) -> Vec<Service> {
     let consensus = Service::new("consensus");
     let mut services = match role {
@@ -172,9 +178,7 @@ fn a_user_who_asks_much_and_reads_nothing_ties_up_bounded_memory() {
         let path = "x/".repeat(2000);
         let first = user.cli("submit --parsable -- sleep 1000").succeeded();
         user.cli(&format!("submit -d afterok:{first} --array 1-500 -o {path} -e {path} -- true")).succeeded();
-        let request = manager::Request::Jobs { filter: Default::default(), uid: 0 };
-        let request = codec::encode(&request);
-        let frame = [&[0; 8], &(request.len() as u64).to_le_bytes()[..], &request].concat();
+        let frame = frame_of(&manager::Request::Jobs { filter: Default::default(), uid: 0 });
 
         let leader = rack.leader();
         let (name, service) = (leader.parse().unwrap(), Service::of::<ManagerRpc>());
@@ -197,15 +201,20 @@ fn a_user_who_asks_for_a_log_thousands_of_times_at_once_ties_up_bounded_memory()
     let write = "for _ in 1 2 3 4; do head -c 256K /dev/urandom; sleep 0.4; done";
     finish(user.command("submit --wait -- sh -c").arg(write)).succeeded();
     let (compute, attempt) = (NodeName::new(Role::Compute, 0), AttemptId { job: JobId(1), attempt: 0 });
-    let node = user.endpoint().client::<ComputeRpc>(compute, &config.nodes[&compute].address);
+    let (address, request) =
+        (&config.nodes[&compute].address, || compute::Request::ReadLog { attempt, offset: 0 });
+    // One connection reads none of its answers, and the other all.
+    let link = user.endpoint().connect_blocking(compute, address, Service::of::<ComputeRpc>(), TIMEOUT);
+    let mut unread = link.unwrap().into_sync().unwrap();
+    unread.write_all(&frame_of(&request()).repeat(1500)).unwrap();
+    let node = user.endpoint().client::<ComputeRpc>(compute, address);
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let read =
-            |_| async { _ = node.call(compute::Request::ReadLog { attempt, offset: 0 }, TIMEOUT).await };
+        let read = |_| async { _ = node.call(request(), TIMEOUT).await };
         futures::future::join_all((0..1500).map(read)).await;
     });
     let status = std::fs::read_to_string(format!("/proc/{}/status", rack.pid("compute-0"))).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
-    assert!(peak.trim().parse::<u64>().unwrap() < 512 << 10, "the monitor held {peak} KiB");
+    assert!(peak.trim().parse::<u64>().unwrap() < 256 << 10, "the monitor held {peak} KiB");
 }
 
 #[test]
