@@ -138,6 +138,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [a-days-work](a-days-work.md): why a day of short jobs ran at half speed, and what `/tmp` does without consensus
 - [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU
 - [checking-the-new-formats](checking-the-new-formats.md): what independent reading, and clients' records under faults, found in the conversion, the archive and the new leader
+- [checking-tests-that-got-easier](checking-tests-that-got-easier.md): which loosened tests were put back, and why the others are as strict
 - [checking-moves-and-lent-names](checking-moves-and-lent-names.md): the same for moves, preemption, held frames and the faster file client
 - [checking-checkpoints-and-snapshots](checking-checkpoints-and-snapshots.md): the same for checkpoints, guards, snapshots, login leases and images
 - [the-mix-under-checkpoints](the-mix-under-checkpoints.md): the nine jobs with a checkpoint every 3 s, and little memory to spare

@@ -42,6 +42,6 @@ A fault of a random compute node often met no such job: the first run struck eig
 ## Snapshots of the files
 
 With `--file-snapshots` a mount reads 24 of the load's registers in each snapshot. Those count as reads that lasted as long as `snapshot create`, so the usual check of reads judges them.
-It reads them again six seconds later, and they must not have changed. A snapshot voids the checkpoint of every job that has written since, so at first the two options excluded each other. Now they run together, and a job that writes to `/rack` is excused for beginning again if a snapshot came after its checkpoint.
+It reads them again six seconds later, and they must not have changed. A snapshot voids the checkpoint of every job that has written since, so at first the two options excluded each other. Now they run together, and a job that writes to `/rack` is excused for beginning again if a snapshot came [between its checkpoint and its next attempt](checking-tests-that-got-easier.md).
 
 `--quota` has the second user try to exceed a quota at each visit. And after a memory node's fault, the audit reads the memory nodes' RAM, and counts the copies of the pages of the workers that only load. It cannot do that once pages have been compressed or spilled, and a freed frame that still has its bytes counts as a copy.

@@ -11,4 +11,4 @@ The removal also raced the maker's node as that gave its leases back, and paid f
 Then it times each step of `rm`, and judges the first run in which no two steps in a row have taken 0.1 s. The count does not decide which run that is, and the limit is unchanged. In 24 runs it was 14 to 96.
 Leaving out paused runs was not enough alone: 1 of 27 still failed.
 
-**Cost.** The count no longer includes the entries that recall the maker's leases. A paused run takes another rack.
+**Cost.** A paused run takes another rack. The entries that recall the maker's leases were left out at first, and [count again](../checking-tests-that-got-easier.md).

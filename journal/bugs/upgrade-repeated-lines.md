@@ -12,7 +12,7 @@ A new node voids its checkpoint when the job prints to such a file, so the resum
 **Why it cannot resume.** The checkpoint has one number: the bytes that were counted twice, less those that are not part of the job's one run. A job that was resumed once after 100 bytes, and has the file to itself, gives 100. So does one that was resumed after 120, beside another writer's 20.
 So does one that the old release has resumed a second time, and whose lines it has repeated itself. Copying the output is right only in the first case, and going on without a copy in none.
 
-**Test.** A test on a rack of version 13, which can no longer run, repeated a line on a build without the fix. `upgrade_from_the_last_release.py` demanded a resume after every crash. It now lets that one job begin again, for this reason only, and holds with `HOW=crash SEED=1799514411`.
+**Test.** A test on a rack of version 13, which can no longer run, repeated a line on a build without the fix. `upgrade_from_the_last_release.py` demanded a resume after every crash. From 547c64a2 it had to let that one job begin again. From 396d2f9b it demands every resume.
 
 **Cost.** Until the rack has version 14, a job that shares its output file, or that an old node has resumed before, can begin again after a crash.
 

@@ -11,7 +11,8 @@ static struct {
 } promises[100];
 static int promise_count;
 const char *argument;
-// With MOVES in its environment, a promise waits for one move before it begins, and for another at its first eviction.
+// With MOVES in its environment, a promise waits for two moves before it begins, so that a rebuilt job is saved too,
+// and for another at its first eviction.
 static atomic_bool owes_move;
 
 void add_promise(const char *name, void (*check)(void)) {
@@ -19,7 +20,7 @@ void add_promise(const char *name, void (*check)(void)) {
     promises[promise_count++].check = check;
 }
 
-// The test makes /rack/refused if the job cannot be moved.
+// The test makes /rack/refused if the promise holds something that no move can take along.
 static void await_other_host(const char *announcement) {
     struct utsname before, after;
     CHECK(uname(&before) == 0 && write(2, announcement, strlen(announcement)) > 0);
@@ -33,7 +34,7 @@ int main(int count, char **arguments) {
             puts(promises[i].name);
         } else if (strcmp(arguments[1], promises[i].name) == 0) {
             argument = arguments[2];
-            if ((owes_move = getenv("MOVES"))) unsetenv("MOVES"), await_other_host("ready\n");
+            if ((owes_move = getenv("MOVES"))) unsetenv("MOVES"), await_other_host("ready\n"), await_other_host("moved\n");
             promises[i].check();
             return 0;
         }

@@ -56,6 +56,7 @@ mod own_disks;
 mod paged_processes;
 mod pager_limits;
 mod rebuilding;
+mod repeated_moves;
 mod reproductions;
 mod resuming;
 mod revocations;

@@ -1,4 +1,5 @@
-//! `scripts/copy-old-rack`, with the real binaries of the releases that wrote disks of formats 3 and 4.
+//! With the real binaries of earlier releases: an upgrade from the last, and `scripts/copy-old-rack` for those that wrote
+//! disks of formats 3 and 4.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -75,4 +76,27 @@ fn the_files_of_a_rack_of_format_3_are_copied_whole() {
 #[test]
 fn the_files_of_a_rack_of_format_4_are_copied_whole() {
     assert_is_copied_whole("4", "fec2033");
+}
+
+/// The script explains the ways. Its seed fixes the order of the nodes.
+fn assert_is_upgraded(how: &str, seed: &str) {
+    let release = include_str!("../../../dev/audit/tests/upgrade-from").trim();
+    let binary = finish(script("build-commit").arg(release)).succeeded();
+    let variables = [("OLD_SPLITKERNEL", binary.trim()), ("HOW", how), ("SEED", seed)];
+    crate::reproductions::assert_holds_with("upgrade_from_the_last_release", &variables);
+}
+
+#[test]
+fn running_and_suspended_jobs_outlive_an_upgrade_from_the_last_release() {
+    assert_is_upgraded("rolling", "1");
+}
+
+#[test]
+fn every_job_resumes_when_compute_nodes_are_killed_during_an_upgrade_from_the_last_release() {
+    assert_is_upgraded("crash", "2");
+}
+
+#[test]
+fn a_killed_rack_of_the_last_release_keeps_its_files_and_its_queue() {
+    assert_is_upgraded("stopped", "3");
 }

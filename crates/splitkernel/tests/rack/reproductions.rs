@@ -9,7 +9,7 @@ fn assert_holds(script: &str) {
     assert_holds_with(script, &[]);
 }
 
-fn assert_holds_with(script: &str, environment: &[(&str, &str)]) {
+pub fn assert_holds_with(script: &str, environment: &[(&str, &str)]) {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/reproductions/{script}.py"));
     let mut python = Command::new("/usr/bin/python3");
     python.arg("-B").arg(script).env("SPLITKERNEL", binary()).envs(environment.iter().copied());

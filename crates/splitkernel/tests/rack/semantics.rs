@@ -2,17 +2,12 @@
 //!
 //! Each test runs the function of the same name in `workloads/semantics`.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use sk_testkit::procfs::{self, Signal};
 use sk_testkit::{Finished, Rack, Running, finish, start, wait_until};
 use tempfile::TempDir;
-
-use crate::batch::{field, submit};
-use crate::suspending::log;
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/semantics");
 const OPTIONS: &str = "-c 2 --mem 1G --cache 16M";
@@ -62,39 +57,7 @@ fn holds_while_freezing(file: &str, promise: &str) {
 
 fn holds_while_moving(file: &str, promise: &str) {
     let rack = Rack::up("--compute 2");
-    let script = format!("MOVES=1 exec {} {promise}", rack.install(build(file).1));
-    let id = submit(&rack, &format!("{} --private-network", options_for(file)), &script);
-    wait_until("it is ready", || log(&rack, &id).starts_with("ready"));
-    let (mut moves, mut pause, mut refusals) = (0, Duration::ZERO, BTreeSet::new());
-    let mut move_and_wait = || {
-        let began = Instant::now();
-        let moved = rack.cli(&format!("move {id}"));
-        if moved.status.success() {
-            moves += 1;
-        } else if moves > 0 && refusals.insert(moved.stderr) {
-            std::fs::write(rack.files().join("refused"), "").unwrap();
-        }
-        // Each move empties the cache, so a large job gets to its end only if it has ever more time in between.
-        pause += began.elapsed();
-        let (next, has_ended) = (Instant::now() + pause, || field(&rack, &id, "state") != "RUNNING");
-        wait_until("the next move is due", || Instant::now() >= next || has_ended());
-        has_ended()
-    };
-    // A long promise prints as it gets on.
-    let mut has_ended = false;
-    while !has_ended {
-        let printed = log(&rack, &id).len();
-        wait_until("the job ends or prints", || {
-            has_ended = move_and_wait();
-            has_ended || log(&rack, &id).len() > printed
-        });
-    }
-    let output = log(&rack, &id);
-    eprintln!("{promise}: {moves} moves, {refusals:?} {output:?}");
-    rack.cli(&format!("wait {id}")).succeeded();
-    assert!(moves >= 1);
-    // A promise may hold what no move can take along. But whatever has been saved must be rebuilt.
-    assert!(!refusals.iter().any(|it| it.contains("on compute-")));
+    crate::repeated_moves::run_while_moving(&rack, options_for(file), &rack.install(build(file).1), promise);
 }
 
 fn options_for(file: &str) -> &'static str {

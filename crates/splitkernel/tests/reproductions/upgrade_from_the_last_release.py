@@ -18,6 +18,7 @@ import random
 import signal
 import struct
 import time
+from functools import partial
 
 import rack as harness
 from rack import Rack, need, verdict, within
@@ -65,7 +66,7 @@ def finish(name):
     code, lines = rack.attempt("wait", workers[name])[0], output(name).splitlines()
     expect(code == 0, f"{name} failed: {info(workers[name])['reason']}: {lines[-3:]}")
     numbers = [str(number + 1) for number in range(int(lines[-2]))]
-    whole_run = lines[-len(numbers) - 1 :] if HOW == "crash" else lines
+    whole_run = lines[-len(numbers) - 1 :] if HOW == "crash" and name == "checkpointed" else lines
     expect(whole_run == [*numbers, "done"], f"{name} has a wrong output")
     if name.startswith("writer"):
         expect((rack.files / f"ledger-{name}").read_text().split() == numbers, f"{name} has a wrong ledger")
@@ -127,7 +128,9 @@ def make_files():
 def settings():
     quotas = [line.split()[:3] for line in must("quota").splitlines() if "/" in line]
     accounts = must("sacct", "-nP", "-j", ",".join(ended), "-o", "JobID,State,ExitCode,Start,End,NodeList")
-    return [[cell.split("/")[-1] for cell in line if "/" in cell] for line in quotas], accounts, [must("logs", job) for job in ended]
+    # The order of `quota` follows the use, which changes.
+    limits = sorted([line[0], *(cell.split("/")[-1] for cell in line if "/" in cell)] for line in quotas)
+    return limits, accounts, [must("logs", job) for job in ended]
 
 
 def stop(pid, how=signal.SIGTERM):
@@ -140,23 +143,19 @@ def mount_pid():
     return int((rack.dir / "run/mount.pid").read_text().split()[0])
 
 
-def has_recovered(job):
-    """After a resume, the last release miscounts the bytes that a job has appended to its output file. At the next
-    failure, nothing can tell those from another writer's, so that job may begin again."""
+def has_resumed(job, attempt):
     found = info(job)
-    was_miscounted = job == workers["checkpointed"] and found["attempt"] > 1
-    if was_miscounted and "may have printed" in (found.get("began_again") or ""):
-        return found["state"] == "RUNNING"
-    return found["resumed"] and found["checkpoint"]
+    return found["attempt"] == attempt + 1 and found["resumed"] and found["checkpoint"]
 
 
 def install(node, binary):
     print(f"{time.monotonic() - began:.0f} s: {node} gets the {'old' if binary == OLD else 'new'} build", flush=True)
-    is_compute, victims = node.startswith("compute"), []
+    is_compute, victims = node.startswith("compute"), {}
     if is_compute:
         finish_mapper(node)
         if HOW == "crash":
-            victims = [job for name, job in workers.items() if info(job)["node"] == node and "suspended" not in name]
+            running = [info(job) for name, job in workers.items() if "suspended" not in name]
+            victims = {it["id"]: it["attempt"] for it in running if it["node"] == node}
             for job in victims:
                 must("checkpoint", job)
         else:
@@ -166,8 +165,8 @@ def install(node, binary):
     must("start", node)
     harness.SK = NEW
     expect(rack.whole(120), f"the rack is not whole after {node}: {rack.status()['problems']}")
-    for job in victims:
-        expect(within(90, lambda job=job: has_recovered(job)), f"no resume: {info(job)}")
+    for job, attempt in victims.items():
+        expect(within(90, partial(has_resumed, job, attempt)), f"no resume: {info(job)}")
     if is_compute:
         begin_mapper(node)
     probes.append(f"{len(probes)}")

@@ -193,10 +193,12 @@ impl Ended<'_> {
             // A job's end voids its checkpoint, and so does a second death before it has a new one.
             let is_void =
                 self.attempts[number].marks().len() == STEPS || self.attempts[number + 1].run().is_none();
-            // A snapshot that shows what the job has since written to `/rack` voids it too.
+            // A snapshot that shows what the job has since written to `/rack` voids it too, until the next attempt has begun.
+            let later = self.job.orders.iter().find(|order| order.attempt > number && order.is_within_run);
+            let has_begun_by = later.map_or(self.job.ended, |order| order.began);
             let is_in_a_snapshot = |since| {
                 self.job.program != Program::Scratch
-                    && snapshots.iter().any(|it| it.ended > since && it.began < self.job.ended)
+                    && snapshots.iter().any(|it| it.ended > since && it.began < has_begun_by)
             };
             if let Some(order) = order.filter(|order| !is_void && !is_in_a_snapshot(order.began)) {
                 add(Promise::KeptCheckpoint, order.ended, format!("it began again in spite of {order:?}"));

@@ -85,7 +85,7 @@ pub fn print(records: &[Record]) {
         total(|record| copies::due(record).len()),
         total(|record| copies::pages_due(record).len()),
         total(|record| record.visits.len()),
-        total(|record| record.file_snapshots.len()),
+        total(|record| record.file_snapshots.iter().filter(|it| !it.reads.is_empty()).count()),
     );
     print_movable_jobs(records.iter().flat_map(|record| &record.movable_jobs).collect());
 }

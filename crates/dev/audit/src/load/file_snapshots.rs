@@ -14,6 +14,9 @@ use crate::worker::files::{Answer, CLIENTS, Register};
 
 /// Most of a snapshot's data is overwritten in this time, and a fault often falls within it.
 const LIFETIME_SECONDS: f64 = 6.0;
+/// Each snapshot excuses lost checkpoints. So with those, every second one is followed by none for long enough that a job
+/// can take a checkpoint, die and resume.
+const RESPITE_SECONDS: f64 = 30.0;
 const REGISTERS_READ: usize = 24;
 
 /// `mount` is the top of the rack's files.
@@ -44,6 +47,12 @@ pub fn take_until_stopped(shared: &Shared, mount: &Path, seed: u64) {
                 .ok()
                 .filter(|list| !list.contains(&name))
         });
+        if !is_taken {
+            shared.events.note(&Event::FileSnapshot(FileSnapshot { began, ended: now(), reads: Vec::new() }));
+        }
+        if shared.options.checkpoints && number % 2 == 1 {
+            poll(|| (!shared.goes_on() || now() > ended + RESPITE_SECONDS).then_some(()));
+        }
         sleep(Duration::from_millis(200));
     }
 }

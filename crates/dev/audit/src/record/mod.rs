@@ -189,7 +189,7 @@ pub struct FileRequest {
     pub answer: Option<Answer>,
 }
 
-/// One `splitkernel snapshot create` that succeeded.
+/// One `splitkernel snapshot create`. One that failed may still have had its effect, and has no reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileSnapshot {
     pub began: Time,

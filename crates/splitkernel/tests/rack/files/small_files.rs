@@ -199,13 +199,14 @@ fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
         let (rack, mut maker, mut remover) = Puppet::pair();
         maker.run("[(makedirs(d := f'top/{n // 20}/{n}'), Path(d, 'file').touch()) for n in range(200)]");
         drop(maker.0.finish());
+        let mut entries = 0;
         let has_given_up = (0..10).any(|n| {
-            remover.run(&format!("utime('top/{n}/{}'); utime('top/{n}')", 20 * n + 10));
-            names_requests(&rack);
+            let touch = format!("utime('top/{n}/{}'); utime('top/{n}')", 20 * n + 10);
+            entries = log_entries_for(&rack, &mut remover, &touch);
             names_detail(&rack, "leased_inodes") < 100
         });
         assert!(has_given_up, "the maker's node keeps its leases");
-        let entries = log_entries_for(&rack, &mut remover, REMOVE);
+        entries += log_entries_for(&rack, &mut remover, REMOVE);
         assert!(!rack.files().join("top").exists());
         (remover.ask("max(b - a for a, b in zip(times, times[2:])) < 0.1") == "True").then_some(entries)
     });

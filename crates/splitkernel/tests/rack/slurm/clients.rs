@@ -72,8 +72,14 @@ fn batchtools_maps_a_function_over_jobs_and_kills_one() {
 #[test]
 fn cromwell_runs_a_workflow_with_its_slurm_backend() {
     let login = Login::up("--compute 1");
-    // Its own settings for logs name services elsewhere.
-    fs::write(login.path("quiet.xml"), "<configuration/>").unwrap();
+    // Its own settings for logs name services elsewhere. These only show why a workflow has failed.
+    let logging = r#"<configuration>
+        <appender name="errors" class="ch.qos.logback.core.ConsoleAppender">
+            <target>System.err</target> <encoder><pattern>%d %m%n</pattern></encoder>
+        </appender>
+        <root level="INFO"><appender-ref ref="errors"/></root>
+    </configuration>"#;
+    fs::write(login.path("quiet.xml"), logging).unwrap();
     fs::write(login.path("slurm.conf"), include_str!("cromwell.conf")).unwrap();
     let line = format!(
         "java -XX:TieredStopAtLevel=1 -Dlogback.configurationFile=quiet.xml -Dconfig.file=slurm.conf -jar {CROMWELL} run workflow.wdl"

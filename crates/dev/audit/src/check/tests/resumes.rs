@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{broken, fault, quiet};
 use crate::check::Promise::{self, *};
 use crate::record::movable::*;
-use crate::record::{Kind, Listing, Record};
+use crate::record::{FileSnapshot, Kind, Listing, Record};
 use crate::worker::movable::{Contents, Line, Mark, Program, RunId, STEPS};
 
 /// The marks that one attempt draws for these steps.
@@ -158,6 +158,20 @@ fn beginning_again_in_spite_of_a_checkpoint_is_caught() {
     ];
     for void in voids {
         assert_eq!(broken_after(|job| [begin_again, void].iter().for_each(|change| change(job))), []);
+    }
+}
+
+#[test]
+fn only_a_snapshot_between_a_checkpoint_and_the_next_attempt_excuses_beginning_again() {
+    for (began, expected) in
+        [(1.0, &[KeptCheckpoint][..]), (7.0, &[]), (15.0, &[]), (21.0, &[KeptCheckpoint])]
+    {
+        let mut job = resumed();
+        begin_again(&mut job);
+        job.orders.push(Order { began: 20.0, ended: 20.5, attempt: 1, ..job.orders[0].clone() });
+        let faults = vec![fault(Kind::Crash, "compute-0", 10.0, 12.0)];
+        let file_snapshots = vec![FileSnapshot { began, ended: began + 1.0, reads: Vec::new() }];
+        assert_eq!(broken(&Record { faults, file_snapshots, movable_jobs: vec![job], ..quiet() }), expected);
     }
 }
 
