@@ -129,6 +129,12 @@ pub enum Change {
         inode: InodeId,
         ranges: Vec<Range<u64>>,
     },
+    /// The program has heard of the loss after all, so the earlier bytes can be read again. A marked range that reaches beyond
+    /// these stays whole. Since version 15.
+    UnmarkLost {
+        inode: InodeId,
+        ranges: Vec<Range<u64>>,
+    },
     /// Fails with `Locked`, and never waits: see [`NamesRequest::AwaitLock`].
     SetLock {
         inode: InodeId,
@@ -165,7 +171,11 @@ impl Change {
     /// Whether it may change a file's bytes or size.
     pub fn writes_data(&self) -> bool {
         match self {
-            Self::Commit(_) | Self::Punch { .. } | Self::Extend { .. } | Self::MarkLost { .. } => true,
+            Self::Commit(_)
+            | Self::Punch { .. }
+            | Self::Extend { .. }
+            | Self::MarkLost { .. }
+            | Self::UnmarkLost { .. } => true,
             Self::SetAttributes { changes, .. } => changes.size.is_some(),
             _ => false,
         }
@@ -212,6 +222,7 @@ impl Change {
             | Self::Extend { inode, .. }
             | Self::Reserve { inode, .. }
             | Self::MarkLost { inode, .. }
+            | Self::UnmarkLost { inode, .. }
             | Self::SetLock { inode, .. } => *inode,
             Self::MakeScratch { .. } | Self::ShareScratch(_) | Self::RemoveScratch(_) => InodeId::SCRATCH,
         }
@@ -256,6 +267,7 @@ impl Change {
             Self::Rewrite { .. }
             | Self::Reserve { .. }
             | Self::MarkLost { .. }
+            | Self::UnmarkLost { .. }
             | Self::SetLock { .. }
             | Self::CreateUnnamed { .. }
             | Self::LinkUnnamed { .. }

@@ -2,8 +2,11 @@
 //!
 //! A job hears of a loss or fails, and a `write` is followed by a `close` that can fail. But on a login machine nothing need
 //! follow a store to a mapping. The file would then pass for what its program has made, on every machine.
+//!
+//! If `msync` or `fsync` does report the loss, the mark is taken back. No mapping could ever store to a marked page again.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Instant;
 
 use sk_file_tree::Ranges;
@@ -23,6 +26,7 @@ impl Committer {
             let state = &mut *inode.state.lock();
             let patches = state.pending.patches().filter(|_| may_mark && state.losses.has_no_job());
             let ranges: Ranges = patches.flat_map(stored_ranges).collect();
+            state.lost_marks.add(&ranges, state.handles.mappable_ids());
             give_up(inode, state, error);
             ranges
         };
@@ -34,6 +38,17 @@ impl Committer {
                     tracing::warn!(inode = %inode.id, %error, "cannot mark lost stores in their file")
                 }
             }
+        }
+    }
+
+    /// For ranges whose loss has been reported to all who may have stored to them.
+    pub(super) async fn unmark_lost(self: &Arc<Self>, inode: &Arc<Inode>, ranges: Vec<Range<u64>>) {
+        // The last mark may still be on its way.
+        self.commit_all(inode).await;
+        let asked_at = Instant::now();
+        match self.session.unmark_lost(inode.id, ranges).await {
+            Ok(attributes) => _ = inode.learn(attributes, asked_at),
+            Err(error) => tracing::warn!(inode = %inode.id, %error, "cannot take back a mark of lost stores"),
         }
     }
 }

@@ -152,8 +152,15 @@ impl Committer {
         if file.inode.is_shared() {
             self.session.flush().await?;
         }
-        let losses = &mut file.inode.state.lock().losses;
-        losses.report_since(file.losses_at_open.min(losses.reported()), Some(file))
+        let (outcome, heard) = {
+            let State { losses, lost_marks, .. } = &mut *file.inode.state.lock();
+            let outcome = losses.report_since(file.losses_at_open.min(losses.reported()), Some(file));
+            (outcome, if outcome.is_err() { lost_marks.note_heard(file.id) } else { Vec::new() })
+        };
+        if !heard.is_empty() {
+            self.unmark_lost(&file.inode, heard).await;
+        }
+        outcome
     }
 
     async fn commit_sealed(self: Arc<Self>, inode: Arc<Inode>) {

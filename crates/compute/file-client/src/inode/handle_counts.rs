@@ -1,6 +1,6 @@
 //! How many handles of each kind the kernel has for one file, and what follows when they come and go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fuser::OpenAccMode;
 
@@ -15,8 +15,8 @@ pub struct HandleCounts {
     reading: usize,
     writing: usize,
     appending: usize,
-    /// Those that could back a writable shared mapping.
-    mappable: usize,
+    /// The ids of those that could back a writable shared mapping.
+    mappable: BTreeSet<u64>,
     /// A descriptor of one of those has been closed, so a mapping may have outlived the last.
     may_be_mapped_after_close: bool,
     /// On a login machine, by the id of each of those handles, the process that opened it.
@@ -47,7 +47,11 @@ impl HandleCounts {
 
     /// Whether the file could have a writable shared mapping.
     pub fn may_be_mapped(&self) -> bool {
-        self.mappable > 0
+        !self.mappable.is_empty()
+    }
+
+    pub fn mappable_ids(&self) -> &BTreeSet<u64> {
+        &self.mappable
     }
 
     pub fn may_be_mapped_after_close(&self) -> bool {
@@ -79,7 +83,7 @@ impl State {
         handles.ids ^= file.id;
         handles.reading += usize::from(file.access != OpenAccMode::O_WRONLY);
         handles.writing += usize::from(file.access != OpenAccMode::O_RDONLY);
-        handles.mappable += usize::from(file.is_mappable());
+        handles.mappable.extend(file.is_mappable().then_some(file.id));
         if file.is_mappable() && std::mem::take(&mut self.lacks_twins) {
             self.distrust_cache();
             self.twins.mark_incomplete();
@@ -94,7 +98,7 @@ impl State {
         handles.reading -= usize::from(file.access != OpenAccMode::O_WRONLY);
         handles.writing -= usize::from(file.access != OpenAccMode::O_RDONLY);
         handles.appending -= usize::from(file.has_appended());
-        handles.mappable -= usize::from(file.is_mappable());
+        handles.mappable.remove(&file.id);
         if !self.handles.has_writer() {
             self.guard.forget_cached_writes();
         }
@@ -102,6 +106,7 @@ impl State {
             self.guard.end_note();
         }
         self.losses.end_handle(file);
+        self.lost_marks.end_handle(file.id);
         if let Some(job) = file.job().filter(|_| file.is_mappable()) {
             self.losses.remove_mappable_handle(&job, file.inode.id);
         }

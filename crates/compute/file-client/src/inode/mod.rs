@@ -17,6 +17,7 @@ mod layouts;
 pub mod lease_state;
 mod locks;
 mod losses;
+mod lost_marks;
 mod mapping;
 mod pending;
 pub mod range_reader;
@@ -58,6 +59,7 @@ use self::locks::LockOwners;
 pub use self::locks::{IndexSign, LockOwner, NotedLocks};
 pub use self::losses::Listener;
 use self::losses::Losses;
+use self::lost_marks::LostMarks;
 use self::mapping::Mapping;
 use self::pending::Pending;
 pub use self::pending::Sealed;
@@ -223,6 +225,7 @@ pub struct State {
     pub layouts: Layouts,
     pub pending: Pending,
     pub losses: Losses,
+    pub lost_marks: LostMarks,
     pub unsaved_times: UnsavedTimes,
     pub mapping: Mapping,
     pub guard: SizeGuard,
@@ -259,6 +262,7 @@ impl State {
             layouts: Layouts::default(),
             pending: Pending::default(),
             losses: Losses::default(),
+            lost_marks: LostMarks::default(),
             unsaved_times: UnsavedTimes::default(),
             mapping: Mapping::default(),
             guard: SizeGuard::default(),

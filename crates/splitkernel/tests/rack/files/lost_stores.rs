@@ -259,6 +259,48 @@ fn lost_stores_can_be_overwritten_punched_out_or_cut_off() {
     assert_eq!(first_bytes(&mut user, 4), ["121", "121", "122", "0"]);
 }
 
+/// As LMDB does with `MDB_WRITEMAP`, whose next transaction takes the same free pages.
+#[test]
+fn stores_whose_loss_msync_has_reported_can_be_made_again_once_there_is_room() {
+    let rack = Rack::up("");
+    rack.shell("", "cd /rack; yes | head -c 8192 > file; truncate -s 16384 file; chown 1001 file");
+    rack.cli("quota set --user 1001 --bytes 8K").succeeded();
+    let mut user = mapper(&rack, "files");
+    user.run("m = mapped('file', 16384); m[8192:] = b'x' * 8192");
+    assert_eq!(user.ask("msync(m)"), "EDQUOT");
+    user.0.finish().succeeded();
+    rack.cli("quota set --user 1001 --bytes none").succeeded();
+    for (place, page) in [("files", 2), ("compute-0", 3)] {
+        let mut next = mapper(&rack, place);
+        assert_eq!(next.ask(&format!("pread(open('file', O_RDONLY), 1, {page} * 4096)[0]")), "0", "{place}");
+        next.run(&format!("m = mapped('file', 16384); m[{page} * 4096] = b'z'; msync(m)"));
+        next.0.finish().succeeded();
+    }
+    assert_eq!(rack.shell("", "tail -c 8192 /rack/file | tr -dc xz"), "zz");
+}
+
+/// On the login machine. Each has `file` mapped as `m`, of which pages 2 and 3 are holes.
+fn two_mappers_at_a_quota(rack: &Rack) -> [Puppet; 2] {
+    rack.shell("", "cd /rack; yes | head -c 8192 > file; truncate -s 16384 file; chown 1001 file");
+    rack.cli("quota set --user 1001 --bytes 8K").succeeded();
+    let mut mappers = ["files"; 2].map(|place| mapper(rack, place));
+    mappers.iter_mut().for_each(|it| it.run("m = mapped('file', 16384)"));
+    mappers
+}
+
+#[test]
+fn lost_stores_stay_marked_if_only_another_mapper_hears_of_them() {
+    let rack = Rack::up("");
+    let [mut storer, mut other] = two_mappers_at_a_quota(&rack);
+    storer.run("m[8192] = b'x'");
+    assert_eq!(other.ask("msync(m)"), "EDQUOT");
+    storer.0.finish().succeeded();
+    assert_eq!(other.ask("msync(m)"), "EDQUOT");
+    let mut reader = mapper(&rack, "compute-0");
+    reader.run("f = open('file', O_RDONLY)");
+    assert_eq!(first_bytes(&mut reader, 4), ["121", "121", "EIO", "0"]);
+}
+
 #[test]
 fn another_machines_mapping_does_not_go_on_showing_what_lost_stores_replaced() {
     let rack = Rack::up("");
@@ -282,6 +324,16 @@ mod known_issues {
     use sk_testkit::must_fail_with;
 
     use super::*;
+
+    #[test]
+    fn stores_whose_loss_msync_has_reported_leave_no_mark_beside_an_idle_mapper() {
+        let rack = Rack::up("");
+        let [mut storer, _idle] = two_mappers_at_a_quota(&rack);
+        storer.run("m[8192] = b'x'");
+        assert_eq!(storer.ask("msync(m)"), "EDQUOT");
+        let byte = storer.ask("pread(open('file', O_RDONLY), 1, 8192)[0]");
+        must_fail_with("EIO", || assert_eq!(byte, "0"));
+    }
 
     #[test]
     fn zeros_that_were_stored_to_a_mapping_can_be_overwritten_at_a_quota() {

@@ -105,6 +105,16 @@ impl Session {
         Ok(self.change(Change::MarkLost { inode, ranges }).await?.attributes)
     }
 
+    /// See [`Change::UnmarkLost`].
+    pub async fn unmark_lost(
+        &self,
+        inode: InodeId,
+        ranges: Vec<Range<u64>>,
+    ) -> Result<Attributes, FileError> {
+        self.require_version(Version(15)).await?;
+        Ok(self.change(Change::UnmarkLost { inode, ranges }).await?.attributes)
+    }
+
     /// See [`Change::Rewrite`].
     pub async fn rewrite(
         &self,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use sk_file_tree::{Body, Extents, Inode, lines_up};
+use sk_file_tree::{Body, Extents, Inode, Ranges, lines_up};
 use sk_protocol::storage::{
     Attributes, CHUNK_BYTES_MAX, COMMIT_EXTENTS_MAX, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError,
     FileTime, InodeId, NewChunk, SessionId,
@@ -122,6 +122,26 @@ impl Names {
         let inode = self.tree.inode_mut(id)?;
         inode.mark_lost(ranges, if may_add_ranges { LOST_RANGES_MAX } else { 1 });
         inode.mark_modified(now);
+        Ok(id)
+    }
+
+    /// It splits no range, and so needs no room.
+    pub(super) fn unmark_lost(
+        &mut self,
+        id: InodeId,
+        ranges: Vec<Range<u64>>,
+        now: FileTime,
+    ) -> Outcome<InodeId> {
+        let (inode, heard) = (self.tree.inode(id)?, Ranges::from_iter(ranges));
+        inode.file()?;
+        let marked = inode.flagged().into_iter().flat_map(|flagged| flagged.lost.iter());
+        let covered: Vec<_> =
+            marked.filter(|lost| heard.bytes_in(lost.clone()) == lost.end - lost.start).collect();
+        if !covered.is_empty() {
+            let inode = self.tree.inode_mut(id)?;
+            covered.into_iter().for_each(|range| inode.unmark_lost(range));
+            inode.mark_modified(now);
+        }
         Ok(id)
     }
 

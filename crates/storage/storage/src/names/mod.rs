@@ -498,6 +498,7 @@ impl Names {
                 self.reserve(inode, offset..offset.saturating_add(length), is_scratch, now)?
             }
             Change::MarkLost { inode, ranges } => self.mark_lost(inode, &ranges, now)?,
+            Change::UnmarkLost { inode, ranges } => self.unmark_lost(inode, ranges, now)?,
             Change::SetLock { inode, lock } => {
                 self.tree.any_inode(inode)?;
                 self.locks.set(inode, session, lock)?;

@@ -348,6 +348,8 @@ fn any_change() -> impl Strategy<Value = Change> {
         }),
         (inode(), prop::collection::vec((offset(), offset()).prop_map(|(start, end)| start..end), 0..3))
             .prop_map(|(inode, ranges)| Change::MarkLost { inode, ranges }),
+        (inode(), prop::collection::vec((offset(), offset()).prop_map(|(start, end)| start..end), 0..3))
+            .prop_map(|(inode, ranges)| Change::UnmarkLost { inode, ranges }),
         (inode(), offset()).prop_map(|(inode, size)| Change::SetAttributes {
             inode,
             changes: AttributeChanges { size: Some(size), ..Default::default() }

@@ -213,7 +213,7 @@ impl Names {
                 !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart)
                     && commit.extents.iter().any(|extent| extent.offset < size)
             }
-            _ => matches!(change, Change::Punch { .. } | Change::MarkLost { .. }),
+            _ => matches!(change, Change::Punch { .. } | Change::MarkLost { .. } | Change::UnmarkLost { .. }),
         }
     }
 

@@ -133,6 +133,16 @@ fn a_loss_is_marked_with_no_room_for_names_but_takes_no_more() {
 }
 
 #[test]
+fn a_mark_is_taken_back_with_no_room_for_names_unless_it_has_grown() {
+    let (mut rack, session, inode) = Rack::of_version_14();
+    rack.change(session, resize(inode, 100)).unwrap();
+    rack.change(session, Change::MarkLost { inode, ranges: vec![0..4, 50..52, 60..61] }).unwrap();
+    rack.set_names_limit(0);
+    rack.change(session, Change::UnmarkLost { inode, ranges: vec![0..2, 2..4, 50..51] }).unwrap();
+    assert_eq!(rack.lost(inode), [50, 51, 60].into());
+}
+
+#[test]
 fn a_file_with_flagged_ranges_is_leased_without_its_contents_and_never_delegated() {
     let (mut rack, session, inode) = Rack::of_version_14();
     rack.change(session, reserve(inode, 0..10)).unwrap();
