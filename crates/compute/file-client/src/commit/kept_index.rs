@@ -63,8 +63,8 @@ impl Committer {
 
     /// Whether the file is an index in use here, which its database can set up anew.
     pub(super) async fn is_disposable_index(&self, inode: &Inode) -> bool {
-        let is_own = inode.state.lock().mapping.is_own_index();
-        is_own && self.has_index_format(inode).await == Ok(true)
+        let is_only_here = inode.state.lock().is_index_only_here();
+        is_only_here && self.has_index_format(inode).await == Ok(true)
     }
 
     async fn may_keep(&self, inode: &Inode) -> bool {
@@ -88,7 +88,7 @@ impl Committer {
             RangeReader::committed(&self.session, index).read(known..end.max(known)).await?.concat();
         tail.resize(end.saturating_sub(known) as usize, 0);
         let allowance = self.allowances.of(file.uid);
-        index.state.lock().mapping.keep_in_index(|kept| {
+        index.state.lock().keep_in_index(|kept| {
             kept.grow(known, &tail, |bytes| allowance.charge(bytes)).ok_or(refusal)?;
             kept.apply(batch);
             Ok(())

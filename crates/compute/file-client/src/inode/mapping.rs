@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use sk_protocol::storage::{DataVersion, FileError};
 
-use super::State;
 use super::kept_index::KeptIndex;
+use super::{IndexSign, State};
 
 #[derive(Default)]
 pub struct Mapping {
@@ -103,14 +103,6 @@ impl Mapping {
         self.kept_index.as_ref()
     }
 
-    /// Does nothing if the index's last user has left.
-    pub fn keep_in_index(
-        &mut self,
-        change: impl FnOnce(&mut KeptIndex) -> Result<(), FileError>,
-    ) -> Result<(), FileError> {
-        if self.is_own_index() { change(self.kept_index.get_or_insert_default()) } else { Ok(()) }
-    }
-
     /// A program has asked to have byte 0 to itself, as LMDB does to learn whether it must set the index up.
     pub fn note_founding(&mut self, is_granted: bool) {
         self.has_misled_joiner = !is_granted;
@@ -134,6 +126,22 @@ impl Mapping {
 }
 
 impl State {
+    /// Whether no other machine can be using the file as an index. LMDB's first user fills it in before it is claimed.
+    pub fn is_index_only_here(&self) -> bool {
+        self.mapping.is_own_index()
+            || self.mapping.kept_index.is_some()
+            || self.lock_owners.iter().any(|held| held.index_sign == Some(IndexSign::Founder))
+    }
+
+    /// Does nothing if the index's last user has left.
+    pub fn keep_in_index(
+        &mut self,
+        change: impl FnOnce(&mut KeptIndex) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        let is_in_use = self.is_index_only_here() && self.handles.may_be_mapped();
+        if is_in_use { change(self.mapping.kept_index.get_or_insert_default()) } else { Ok(()) }
+    }
+
     /// No handle is left that could back a mapping.
     pub(super) fn end_use_as_index(&mut self) {
         (self.mapping.own_index_since, self.mapping.has_misled_joiner) = (None, false);

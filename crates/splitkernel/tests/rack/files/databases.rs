@@ -262,6 +262,24 @@ fn an_index_beyond_a_quota_is_whole_on_its_node_and_erased_elsewhere() {
     job.0.finish().succeeded();
 }
 
+/// LMDB's first user fills its lock file in before it shares byte 0, and the kernel may write that back at any time.
+#[test]
+fn an_index_that_is_written_back_while_its_first_user_sets_it_up_at_a_quota_is_kept() {
+    let rack = Rack::up("");
+    rack.shell("", "cd /rack; yes | head -c 4096 > full; truncate -s 8192 index; chown 1001 full index");
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    for place in ["files", "compute-0"] {
+        let mut user = super::mapped_turns::mapper(&rack, place);
+        user.run("f = open('index', O_RDWR); lockf(f, LOCK_EX, 1); m = mmap.mmap(f, 0)");
+        user.run("m[:5] = bytes.fromhex('dec0efbe01')");
+        assert_eq!(user.ask(SYNCFS), "0", "{place}");
+        user.run("lockf(f, LOCK_SH, 1); m[5] = 2; fsync(f)");
+        user.run("m.madvise(mmap.MADV_DONTNEED); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
+        assert_eq!(user.ask("m[:6].hex()"), "'dec0efbe0102'", "{place}");
+        user.0.finish().succeeded();
+    }
+}
+
 /// SQLite's first user, with its log and its index in a new folder.
 fn founder_in(rack: &Rack, folder: &str) -> Puppet {
     let mut user = user_in(rack.files());
