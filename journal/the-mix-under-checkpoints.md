@@ -28,3 +28,26 @@ The times are single runs beside other work, so they show nothing about speed.
 | After | pool | 858098203 | 1491M | 1290M | 9 s | 31 s | 5 |
 
 Both times, `xz` was reported within 1M of its `--mem`. We suspect huge pages that it hardly uses, but did not check.
+
+## At a 25% cache, while nodes are killed
+
+Each job then ran at full scale with 6bcdcc23, as `sbatch -c4 --checkpoint-every 0:03`, with a cache of 25% of its native peak and a `--mem` of 1.5 times that, rounded up to whole GiB.
+It had a new rack of two compute and three memory nodes. One memory node got `SIGKILL` once the job had a checkpoint, or its fourth in the last four rows. The job's compute node got it seconds later. Neither came back.
+`sk-bench survival` kills no memory node, so a script did this, with the data and the native digests that `sk-bench` had made.
+
+All nine completed with the native output, and all nine resumed from a checkpoint. None began again. Two second runs, of `pool` and `matmul`, were stopped unfinished to save CPU time.
+
+| Job | Seed | Native peak | Cache | Memory node killed at | Compute node killed at | Ended at | Checkpoints seen |
+|---|---|---|---|---|---|---|---|
+| sort | 1498353937 | 699M | 174M | 4 s | 7 s | 259 s | 59 |
+| polars | 488005544 | 1904M | 476M | 9 s | 12 s | 113 s | 20 |
+| xz | 4271172290 | 611M | 152M | 5 s | 9 s | 227 s | 55 |
+| sqlite | 2740415716 | 577M | 144M | 4 s | 7 s | 382 s | 92 |
+| pagerank | 1819510864 | 503M | 125M | 4 s | 5 s | 241 s | 55 |
+| matmul | 1568947110 | 856M | 214M | 18 s | 19 s | 174 s | 34 |
+| duckdb | 3602099389 | 2536M | 634M | 26 s | 28 s | 599 s | 77 |
+| jvm | 2975621349 | 973M | 243M | 21 s | 25 s | 802 s | 140 |
+| pool | 1559214494 | 1508M | 377M | 18 s | 19 s | 853 s | 121 |
+
+Up to five of these racks shared eight CPUs, on a host whose load was 170 to 360, so the times show nothing about speed. That also put every kill in the first ninth of its run: no job resumed from a late checkpoint.
+`matmul` was told for a while that fewer than two memory nodes were up. We suspect that a starved one was thought dead, but did not check.
