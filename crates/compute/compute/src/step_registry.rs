@@ -28,6 +28,10 @@ impl Registry {
         self.sandboxes.borrow().clone()
     }
 
+    pub fn has_entered(&self, sandbox: AttemptId) -> bool {
+        self.sandboxes.borrow().values().any(|state| *state == SandboxState::Entered(sandbox))
+    }
+
     pub async fn none_is_opening(&self) {
         let is_done = |all: &BTreeMap<_, _>| all.values().all(|state| *state != SandboxState::Opening);
         _ = self.sandboxes.subscribe().wait_for(is_done).await;

@@ -36,8 +36,10 @@ async fn serve(monitor: Arc<Monitor>, peer: Peer, link: Link, credential: LinkCr
     let mut link = attach::prepare(link)?;
     let attempt: AttemptId = tokio::time::timeout(ATTACH_TIMEOUT, link.receive()).await.ok()?.ok()??;
     let takes_steps = |job: &Job| job.spec.sandbox_of.is_some() || job.registry.get().is_some();
-    let job =
-        monitor.jobs.get(attempt).filter(|it| takes_steps(it) && may_run_steps(&peer, Some(caller), it))?;
+    let job = monitor.jobs.get(attempt).filter(|it| takes_steps(it))?;
+    if !may_run_steps(&peer, Some(caller), &job) && !is_part_of_roots_job(&monitor, caller, &job).await {
+        return None;
+    }
     visits::check_visit_from_job(&monitor.membership, job.node.user.uid, caller.job, job.head().job).await?;
     let user = match peer {
         Peer::User(user) if user.uid != job.node.user.uid => user,
@@ -61,6 +63,16 @@ async fn serve(monitor: Arc<Monitor>, peer: Peer, link: Link, credential: LinkCr
             run(&monitor, &job, user, request, streams, requests).await
         });
     tokio::join!(attachment, visit).1
+}
+
+/// For a caller in one sandbox that has dropped root's rights, and enters another. No sandbox knows of the others, so this
+/// one case needs the managers.
+async fn is_part_of_roots_job(monitor: &Monitor, caller: AttemptId, job: &Job) -> bool {
+    if job.node.user.uid != 0 {
+        return false;
+    }
+    let asked = tokio::time::timeout(ATTACH_TIMEOUT, monitor.membership.manager().job(caller.job)).await;
+    matches!(asked, Ok(Ok(part)) if part.uid == 0 && part.step_of == Some(job.head().job))
 }
 
 async fn run(

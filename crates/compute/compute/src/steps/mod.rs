@@ -54,7 +54,9 @@ fn answer(
 /// Steps are started from inside jobs, by the job's user. A job of root's may have changed to any other.
 fn may_run_steps(peer: &Peer, caller: Option<AttemptId>, job: &Job) -> bool {
     let (Peer::User(user), Some(caller)) = (peer, caller) else { return false };
-    user.uid == job.node.user.uid || caller == job.head()
+    user.uid == job.node.user.uid
+        || [job.head(), job.node.attempt].contains(&caller)
+        || job.registry.get().is_some_and(|registry| registry.has_entered(caller))
 }
 
 fn stop_for_lost_tasks(job: &Job, state: JobState, reason: &str) {

@@ -63,6 +63,14 @@ fn a_task_on_a_second_node_starts_a_step_while_the_managers_are_down() {
     assert_eq!(login.end_of(&job), "COMPLETED");
 }
 
+#[test]
+fn a_task_that_has_dropped_roots_rights_starts_a_step_on_all_its_jobs_nodes() {
+    let script = "srun -N1 -n1 -w compute-1 setpriv --reuid 2001 --regid 2001 --clear-groups \
+        srun -N3 -n3 sh -c 'echo $SLURMD_NODENAME $(id -u)'";
+    let output = Login::up("--compute 3").output_of("-N 3 -w compute-0 --mem 64M", script);
+    assert_eq!(sorted(&output), ["compute-0 2001", "compute-1 2001", "compute-2 2001"]);
+}
+
 /// Real-time signals are queued, so none that came twice could be merged.
 #[test]
 fn each_task_of_overlapping_and_nested_steps_gets_a_signal_once() {
