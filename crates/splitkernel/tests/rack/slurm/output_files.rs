@@ -56,6 +56,16 @@ fn an_output_file_that_would_end_with_its_job_is_refused_by_any_name() {
 }
 
 #[test]
+fn srun_outside_a_job_does_not_write_its_output_through_a_link_to_tmp() {
+    let login = Login::up("--compute 2");
+    login.shell("ln -s /tmp link; ln -s /tmp/out out.1");
+    for options in ["-N 2 -o out.%t", "-o link/out.%t", "-o link/out", "-e link/errors"] {
+        let srun = login.try_shell(&format!("srun --mem 64M {options} echo precious"));
+        assert!(!srun.status.success() && srun.stderr.contains("would be lost"), "{options}: {srun:?}");
+    }
+}
+
+#[test]
 fn a_task_outside_its_jobs_nodes_does_not_write_its_output_to_a_tmp_that_ends_with_it() {
     let login = Login::up("--compute 2");
     let id = login.sbatch("--mem 64M", "srun -N 2 -o /tmp/out.%t echo precious");

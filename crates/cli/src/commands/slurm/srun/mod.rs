@@ -166,7 +166,7 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
         return queue.test(spec).await.map(|()| ExitCode::SUCCESS);
     }
     let tasks = spec.tasks.expect("it was laid out");
-    let mut step = Step { seconds: None, fills_job: true, ..arguments.step(tasks)? };
+    let mut step = Step { seconds: None, fills_job: true, is_whole_job: true, ..arguments.step(tasks)? };
     step.binds_tasks |= !spec.sizing.more_nodes.is_empty() && arguments.may_bind();
     let program = arguments.program(&paths, step)?;
     let outcome = run::attach(queue, spec, program, *pty, options.report.as_deref()).await?;
@@ -317,6 +317,7 @@ impl Arguments {
             labels_lines: self.label,
             is_unbuffered: self.unbuffered,
             ends_on_failure: self.kill_on_bad_exit.is_some_and(|on| on > 0) && !self.spares_others,
+            is_whole_job: false,
             part: None,
         })
     }

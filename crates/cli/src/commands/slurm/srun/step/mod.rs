@@ -65,6 +65,9 @@ pub struct Step {
     pub labels_lines: bool,
     pub is_unbuffered: bool,
     pub ends_on_failure: bool,
+    /// An `srun` outside any job has started it, so its job ends with it.
+    #[serde(default)]
+    pub is_whole_job: bool,
     /// For the `srun` on each other node, which runs only that node's tasks.
     pub part: Option<Part>,
 }
@@ -210,7 +213,7 @@ impl Step {
         let _claims = others.filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
 
         let mut naming = naming_of(&program, job, part.number);
-        let streams = Streams::open(&self, &naming, is_child_job)?;
+        let streams = Streams::open(&self, &naming, is_child_job || self.is_whole_job)?;
         let mut children = Children::new(streams, program.ignored_signals)?;
         for (local, rank) in ranks.enumerate() {
             (naming.node_number, naming.rank) = (own.unwrap_or(0), rank);

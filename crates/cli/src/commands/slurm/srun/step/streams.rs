@@ -37,21 +37,21 @@ pub struct Streams {
     input: File,
     /// Those of tasks that have started, which a later task's start must not empty.
     created: HashSet<PathBuf>,
-    /// Its `/tmp` ends with the step.
-    is_in_child_job: bool,
+    /// No later step could read what this one leaves in `/tmp`.
+    ends_its_job: bool,
 }
 
 impl Streams {
-    pub fn open(step: &Step, naming: &FileNaming, is_in_child_job: bool) -> Result<Self> {
+    pub fn open(step: &Step, naming: &FileNaming, ends_its_job: bool) -> Result<Self> {
         let own = |stream: &dyn AsFd| anyhow::Ok(File::from(stream.as_fd().try_clone_to_owned()?));
         let shared = |pattern: &Option<PathBuf>| pattern.clone().filter(|pattern| !is_for_each(pattern));
         let output = match shared(&step.output) {
-            Some(pattern) => create(&naming.expand(&pattern), step.appends)?,
+            Some(pattern) => create(&naming.expand(&pattern), step.appends, ends_its_job)?,
             None => own(&io::stdout())?,
         };
         let error = match shared(&step.error) {
             Some(pattern) if pattern == Path::new(OWN_ERRORS) => own(&io::stderr())?,
-            Some(pattern) => create(&naming.expand(&pattern), step.appends)?,
+            Some(pattern) => create(&naming.expand(&pattern), step.appends, ends_its_job)?,
             None if step.error.is_none() && shared(&step.output).is_some() => output.try_clone()?,
             None => own(&io::stderr())?,
         };
@@ -59,13 +59,7 @@ impl Streams {
             Some(pattern) => open(&naming.expand(&pattern))?,
             None => own(&io::stdin())?,
         };
-        Ok(Self {
-            step: step.clone(),
-            shared: [output, error],
-            input,
-            created: HashSet::new(),
-            is_in_child_job,
-        })
+        Ok(Self { step: step.clone(), shared: [output, error], input, created: HashSet::new(), ends_its_job })
     }
 
     /// What is shared passes through the relay's own streams.
@@ -99,12 +93,8 @@ impl Streams {
             [0, 1].map(|stream| match patterns[stream].filter(|it| is_for_each(it)).zip(task) {
                 Some((pattern, naming)) => {
                     let path = naming.expand(pattern);
-                    let file = create(&path, !self.created.insert(path.clone()) || self.step.appends)?;
-                    if self.is_in_child_job {
-                        check_outlasts_job(&file)
-                            .with_context(|| format!("{} would be lost", path.display()))?;
-                    }
-                    anyhow::Ok(file)
+                    let keeps_contents = !self.created.insert(path.clone()) || self.step.appends;
+                    create(&path, keeps_contents, self.ends_its_job)
                 }
                 None => Ok(self.shared[stream].try_clone()?),
             });
@@ -195,9 +185,12 @@ fn is_for_each(pattern: &Path) -> bool {
 }
 
 /// Always in append mode, since a node's tasks, or the two streams, may have one file.
-fn create(path: &Path, keeps_contents: bool) -> Result<File> {
+fn create(path: &Path, keeps_contents: bool, must_outlast_job: bool) -> Result<File> {
     let file = File::options().create(true).append(true).custom_flags(OUTPUT_FILE_FLAGS).open(path);
     let file = file.with_context(|| format!("cannot create the output file {}", path.display()))?;
+    if must_outlast_job {
+        check_outlasts_job(&file).with_context(|| format!("{} would be lost", path.display()))?;
+    }
     // A file that has just been made may be read-only, because of the umask.
     let found = file.metadata()?;
     if !keeps_contents && found.is_file() && found.len() > 0 {
