@@ -279,9 +279,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): `-w a,b`, `--exclusive` and `-N 2-4` were settled at submission, and a stopped `srun` used its owner's hold.
 - [slurms-defaults-were-guessed](bugs/slurms-defaults-were-guessed.md): variables, `sacct`'s fields, the wait before `SIGKILL` and contradicting options differed from Slurm's.
 - [advised-cache-was-refused](bugs/advised-cache-was-refused.md): a job was advised more cache than any node has.
-- [each-step-is-a-job](bugs/each-step-is-a-job.md): open: on another node, steps share no `/tmp`, memory or cache.
-- [options-are-fixed-at-submission](bugs/options-are-fixed-at-submission.md): open: `-w a,b`, `--exclusive` and a hold of a stopped `srun`.
 - [each-step-is-a-job](bugs/each-step-is-a-job.md): on another node, steps shared no `/tmp`, memory or cache.
+- [what-sandboxes-missed](bugs/what-sandboxes-missed.md): `srun -o` lost output through a link, and a task that had dropped root's rights could start no step. Open: steps outside their job's nodes.
 - [advice-for-one-node-only](bugs/advice-for-one-node-only.md): a job's peak and its advised `--mem` left out all nodes but its first.
 - [move-switched-an-images-folder](bugs/move-switched-an-images-folder.md): after a move, a job saw a new `/app` of its image, and could write to the old one
 - [move-switched-a-mounted-folder](bugs/move-switched-a-mounted-folder.md): after a move, a job saw the folder that had replaced one of `[mounts]`

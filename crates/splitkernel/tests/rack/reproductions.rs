@@ -508,6 +508,20 @@ fn a_signal_thread_gets_no_sigchld_that_linux_drops() {
 
 mod known_issues {
     #[test]
+    fn overlapping_steps_outside_their_jobs_nodes_do_not_wait_for_each_other() {
+        sk_testkit::must_fail_with("waits for other jobs", || {
+            super::assert_holds("overlapping_steps_outside_their_job_hang")
+        });
+    }
+
+    #[test]
+    fn a_steps_files_in_tmp_on_a_substitute_node_are_there_for_the_next() {
+        sk_testkit::must_fail_with("the tasks counted ['1', '2']", || {
+            super::assert_holds("tmp_on_a_substitute_node_is_lost_between_steps")
+        });
+    }
+
+    #[test]
     fn a_paged_script_can_fork_within_its_limit_on_processes() {
         sk_testkit::must_fail_with("could not be paged", || {
             super::assert_holds_with(
