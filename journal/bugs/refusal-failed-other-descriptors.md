@@ -8,6 +8,9 @@
 
 **Fix.** Such a refusal is kept only by the descriptor that it hit (`inode/losses.rs`). That one still fails until it is closed, so that a program which checks only `close` leaves no gap unnoticed.
 
+**Later.** A login mount's writes [moved into the page cache](direct-read-into-a-mapping.md), and the test failed every time. The kernel follows an `O_SYNC` write through the cache by an `fsync` of its own,
+so we answered the write at once and counted its bytes as accepted. But the program's call still waits, and fails with them. Such a write now counts as awaited, on jobs' descriptors with `O_RDWR` too.
+
 **Test.** `a_refused_append_fails_no_overwrite_through_another_descriptor`, which failed before.
 
 **Cost.** None.

@@ -53,19 +53,21 @@ impl IncomingWrite {
             Some(_) => Source::Direct,
             None => Source::WriteThrough,
         };
+        // The kernel follows such a write through the cache by an `fsync`, whose error the call returns.
+        let is_synchronous = source != Source::WriteBack && flags.0 & libc::O_DSYNC != 0;
         Self {
             write: Write {
                 offset,
                 source,
                 append: flags.0 & libc::O_APPEND != 0,
                 is_committed: false,
-                is_awaited: false,
+                is_awaited: is_synchronous,
                 clears_set_id: source != Source::WriteBack && is_by_ordinary_user(request),
                 printed_by: None,
                 sequence: request.request_id().0,
                 thread: request.pid(),
             },
-            sync: source == Source::Direct && flags.0 & libc::O_DSYNC != 0,
+            sync: source == Source::Direct && is_synchronous,
             clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
         }
     }
@@ -197,7 +199,7 @@ impl Volume {
             && (is_for_snapshot(&self.client)
                 || self.client.session.is_short_of_room()
                 || self.client.session.is_near_quota(known.uid));
-        write.is_awaited = waits || sync;
+        write.is_awaited |= waits;
         // Nobody tells a login machine of a `munmap`, but that waits for its write-backs.
         let saves_stores = write.source == Source::WriteBack
             && self.root.is_unsupervised()
