@@ -20,6 +20,10 @@ It still failed in 1 of 15 runs, and a loop of its case with a lease had the old
 Now a refused `open` also leads to borrowing, and the loop gave 0 of 208. The test has a case that begins the break itself, which failed in 4 of 5 runs before.
 A refused `open` reads the list up to three times, since the kernel gives it out in pieces and skips a line if an earlier lock ends in between. We have not seen that cause a failure.
 
+**On a crowded machine, each such `stat` took 0.1 to 1.2 s,** and two tests in `files/direct_reads.rs` that call it thousands of times timed out. We suspected a new commit in `stat`, but 0.4.0 was as slow beside it.
+`strace` showed single reads of `/proc/locks` taking 20 to 50 ms: each can wait for an RCU grace period, and Rust began with reads of 32 bytes.
+The lease of a file's only handle also shows in its opener's `fdinfo`, so we now look there. The machine's list is read, in large pieces, only if the opener has no descriptor left.
+
 **Left.** A mapper that is no child of the opening thread is not found, nor the descriptor of a lease whose taker has closed it. `a_stat_on_a_login_machine_finds_a_store_by_a_descriptor_that_another_process_opened` is expected to fail.
 The kernel tells of a dirty page only through a descriptor. So each `fstat` of a file that is merely open would have to read `/proc/locks` and open the file, which takes milliseconds and shows in `inotify`.
 

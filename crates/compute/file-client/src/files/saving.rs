@@ -134,9 +134,9 @@ impl OpenFiles {
         // Opening the file ourselves would break a write lease, which the holder of its only handle may have: fcntl(2).
         match self.only_unsupervised_opener(inode) {
             Some(opener) if !self.may_be_mapped_through(opener, inode).await => {}
-            Some(_) => {
+            Some(opener) => {
                 let write_back = |file: &File| sk_sys::write_back::complete(file.as_fd());
-                self.kernel_cache.prober().with_file_sparing_leases(inode.id, write_back).await;
+                self.kernel_cache.prober().with_file_sparing_leases(inode.id, opener, write_back).await;
             }
             None => _ = self.kernel_cache.try_to_write_back(inode).await,
         }

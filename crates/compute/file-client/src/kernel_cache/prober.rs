@@ -159,13 +159,14 @@ impl Prober {
         outcome.await.ok()
     }
 
-    /// The same, but it breaks no write lease, and takes milliseconds longer.
+    /// The same, but it breaks no write lease. The thread `opener` has opened the file's only handle.
     pub async fn with_file_sparing_leases<T: Send + 'static>(
         &self,
         inode: InodeId,
+        opener: u32,
         work: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     ) -> Option<T> {
-        let outcome = self.on_own_thread(move |root| match Leases::on(root, inode)? {
+        let outcome = self.on_own_thread(move |root| match Leases::on_only_handle(root, inode, opener)? {
             leases if leases.has_write_lease() => {
                 work(&*leases.borrow_descriptor().ok_or(io::ErrorKind::WouldBlock)?)
             }

@@ -1,18 +1,20 @@
 //! Reaches a file on which a program has a write lease, so that nobody else can open it: fcntl(2).
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
-use std::path::Path;
 
-use rustix::fs::{AtFlags, Statx, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use sk_protocol::storage::InodeId;
 use sk_sys::file_handle::open_fuse_inode;
+use sk_sys::procfs;
 
 /// The kernel lists its locks a piece at a time, and leaves one out if an earlier one ends in between.
 const LOOKS_MAX: usize = 3;
+/// Each `read` of the machine's list can wait for an RCU grace period (`locks_start` in `fs/locks.c`), so none should be small.
+const LIST_BUFFER_BYTES: usize = 64 << 10;
 
 /// Calls `work` with the file open for reading, or if a lease forbids that, with a [borrowed](Leases::borrow_descriptor) descriptor.
 pub fn open_or_borrow<T>(
@@ -48,16 +50,41 @@ fn name_in_lists(neighbour: &Statx, number: u64) -> String {
     format!("{:02x}:{:02x}:{number}", neighbour.stx_dev_major, neighbour.stx_dev_minor)
 }
 
-fn leases_in(list: impl AsRef<Path>, name: &str) -> Vec<String> {
+fn leases_in(list: &str, name: &str) -> Vec<String> {
     let is_its = |line: &&str| line.contains("LEASE") && line.split(' ').any(|field| field == name);
-    std::fs::read_to_string(list).unwrap_or_default().lines().filter(is_its).map(String::from).collect()
+    list.lines().filter(is_its).map(String::from).collect()
+}
+
+/// What proc_pid_fdinfo(5) says of a descriptor by which the thread has the file open. That includes its handle's lease.
+fn descriptor_info(thread: u32, file: InodeId, name: &str) -> Option<String> {
+    procfs::numbers_in(&format!("/proc/{thread}/fdinfo")).find_map(|number| {
+        let info = procfs::read(thread, &format!("fdinfo/{number}")).ok()?;
+        let flags = i32::from_str_radix(procfs::field(&info, "flags:")?, 8).ok()?;
+        if flags & libc::O_PATH != 0 || procfs::field(&info, "ino:")?.parse() != Ok(file.0) {
+            return None;
+        }
+        let link = format!("/proc/{thread}/fd/{number}");
+        let found = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        (name_in_lists(&found, found.stx_ino) == name).then_some(info)
+    })
 }
 
 impl Leases {
-    /// It can take milliseconds.
+    /// It takes milliseconds, and up to a second on a crowded machine.
     pub fn on(mount: &File, file: InodeId) -> io::Result<Self> {
         let name = name_in_lists(&look_at(mount)?, file.0);
-        Ok(Self { lines: leases_in("/proc/locks", &name), name })
+        let mut list = String::with_capacity(LIST_BUFFER_BYTES);
+        _ = File::open("/proc/locks").and_then(|mut locks| locks.read_to_string(&mut list));
+        Ok(Self { lines: leases_in(&list, &name), name })
+    }
+
+    /// For a file that has just one handle. It is quick for as long as the thread that opened that keeps a descriptor.
+    pub fn on_only_handle(mount: &File, file: InodeId, opener: u32) -> io::Result<Self> {
+        let name = name_in_lists(&look_at(mount)?, file.0);
+        match descriptor_info(opener, file, &name) {
+            Some(info) => Ok(Self { lines: leases_in(&info, &name), name }),
+            None => Self::on(mount, file),
+        }
     }
 
     /// Whether an `open` for reading would begin to break one.
@@ -74,7 +101,7 @@ impl Leases {
             let pid = line.split_ascii_whitespace().nth_back(3)?.parse().ok().filter(|&pid| pid > 0)?;
             let process = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
             std::fs::read_dir(format!("/proc/{pid}/fdinfo")).ok()?.flatten().find_map(|entry| {
-                leases_in(entry.path(), &self.name).first()?;
+                leases_in(&std::fs::read_to_string(entry.path()).ok()?, &self.name).first()?;
                 let number = entry.file_name().to_str()?.parse().ok()?;
                 let copy = pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok()?;
                 // The process may just have given that number to another file.
