@@ -145,6 +145,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [what-the-fixes-cost](what-the-fixes-cost.md): the time of seven small operations before and after the fixes of 0.4.0, and what testing those fixes found
 - [checking-the-last-build](checking-the-last-build.md): what the last independent check found
 - [checking-the-fixed-build](checking-the-fixed-build.md): clients' records through 741 faults and then 160 more, with every run and every missed time limit
+- [checking-the-fixes-of-0-5-0](checking-the-fixes-of-0-5-0.md): clients' records through 83 faults, the scripts of 354 fixed bugs, and which promises changed
 - [ten-times-the-size](ten-times-the-size.md): what would break first
 - [the-full-rack](the-full-rack.md): moves, resumes, lost domains and an upgrade on 128 separate machines, and a job of 200 GB
 
