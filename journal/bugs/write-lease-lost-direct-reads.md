@@ -17,4 +17,5 @@
 
 **Test.** `a_direct_read_into_a_mapping_on_a_login_machine_is_kept_under_a_write_lease`, which failed before. The tests of a mount that is killed while it drops pages now have a child take their lease, and exit.
 
-**Cost.** Under a write lease, each use of the file by the mount reads `/proc/locks` and the taker's `fdinfo`.
+**Cost.** Under a write lease, each use of the file by the mount reads the taker's `fdinfo`. It reads `/proc/locks`, which [is slow on a crowded machine](store-left-the-mtime.md), only if the last lease's taker does not have this file open.
+With ten copies of each running at once, the test under a write lease took 27 s with that shortcut, and 45 s without.

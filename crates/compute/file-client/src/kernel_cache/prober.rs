@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
+use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::Builder;
@@ -44,6 +45,8 @@ pub struct Prober {
     /// The inode that the kernel calls 1.
     top: OnceLock<InodeId>,
     device: OnceLock<u64>,
+    /// See [`open_or_borrow`].
+    last_lease_taker: Arc<AtomicU32>,
     threads: Arc<Mutex<HashMap<u32, Option<Resize>>>>,
 }
 
@@ -152,8 +155,9 @@ impl Prober {
     ) -> Option<T> {
         // Without the file, a login machine would have to drop pages that a direct read may have pinned.
         let may_borrow = self.top.get() == Some(&InodeId::FILES);
+        let last_taker = self.last_lease_taker.clone();
         let outcome = self.on_own_thread(move |root| match may_borrow {
-            true => open_or_borrow(root, inode, work),
+            true => open_or_borrow(root, inode, &last_taker, work),
             false => work(&open_fuse_inode(root.as_fd(), inode.0)?.into()),
         });
         outcome.await.ok()
@@ -166,12 +170,13 @@ impl Prober {
         opener: u32,
         work: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     ) -> Option<T> {
+        let last_taker = self.last_lease_taker.clone();
         let outcome = self.on_own_thread(move |root| match Leases::on_only_handle(root, inode, opener)? {
             leases if leases.has_write_lease() => {
                 work(&*leases.borrow_descriptor().ok_or(io::ErrorKind::WouldBlock)?)
             }
             // One that is being broken is listed as what it will become, but still keeps us out.
-            _ => open_or_borrow(root, inode, work),
+            _ => open_or_borrow(root, inode, &last_taker, work),
         });
         outcome.await.ok()
     }

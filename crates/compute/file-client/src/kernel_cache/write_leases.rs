@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::mem::ManuallyDrop;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
@@ -17,9 +18,11 @@ const LOOKS_MAX: usize = 3;
 const LIST_BUFFER_BYTES: usize = 64 << 10;
 
 /// Calls `work` with the file open for reading, or if a lease forbids that, with a [borrowed](Leases::borrow_descriptor) descriptor.
+/// `last_taker` remembers the process whose lease was last in the way, or 0, since it is quicker to look there first.
 pub fn open_or_borrow<T>(
     mount: &File,
     file: InodeId,
+    last_taker: &AtomicU32,
     work: impl FnOnce(&File) -> io::Result<T>,
 ) -> io::Result<T> {
     for _ in 0..LOOKS_MAX {
@@ -27,7 +30,9 @@ pub fn open_or_borrow<T>(
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             opened => return work(&opened?.into()),
         }
-        if let Some(borrowed) = Leases::on(mount, file)?.borrow_descriptor() {
+        let leases = Leases::on_only_handle(mount, file, last_taker.load(Relaxed))?;
+        last_taker.store(leases.lines.iter().find_map(|line| taker_of(line)).unwrap_or(0), Relaxed);
+        if let Some(borrowed) = leases.borrow_descriptor() {
             return work(&borrowed);
         }
     }
@@ -55,6 +60,10 @@ fn leases_in(list: &str, name: &str) -> Vec<String> {
     list.lines().filter(is_its).map(String::from).collect()
 }
 
+fn taker_of(lease: &str) -> Option<u32> {
+    lease.split_ascii_whitespace().nth_back(3)?.parse().ok().filter(|&pid| pid > 0)
+}
+
 /// What proc_pid_fdinfo(5) says of a descriptor by which the thread has the file open. That includes its handle's lease.
 fn descriptor_info(thread: u32, file: InodeId, name: &str) -> Option<String> {
     procfs::numbers_in(&format!("/proc/{thread}/fdinfo")).find_map(|number| {
@@ -71,17 +80,17 @@ fn descriptor_info(thread: u32, file: InodeId, name: &str) -> Option<String> {
 
 impl Leases {
     /// It takes milliseconds, and up to a second on a crowded machine.
-    pub fn on(mount: &File, file: InodeId) -> io::Result<Self> {
+    fn on(mount: &File, file: InodeId) -> io::Result<Self> {
         let name = name_in_lists(&look_at(mount)?, file.0);
         let mut list = String::with_capacity(LIST_BUFFER_BYTES);
         _ = File::open("/proc/locks").and_then(|mut locks| locks.read_to_string(&mut list));
         Ok(Self { lines: leases_in(&list, &name), name })
     }
 
-    /// For a file that has just one handle. It is quick for as long as the thread that opened that keeps a descriptor.
-    pub fn on_only_handle(mount: &File, file: InodeId, opener: u32) -> io::Result<Self> {
+    /// For a file that has just one handle. It is quick if the thread `user` has a descriptor of that.
+    pub fn on_only_handle(mount: &File, file: InodeId, user: u32) -> io::Result<Self> {
         let name = name_in_lists(&look_at(mount)?, file.0);
-        match descriptor_info(opener, file, &name) {
+        match descriptor_info(user, file, &name) {
             Some(info) => Ok(Self { lines: leases_in(&info, &name), name }),
             None => Self::on(mount, file),
         }
@@ -98,8 +107,8 @@ impl Leases {
     /// descriptors of its own, and whose end closes them.
     pub fn borrow_descriptor(&self) -> Option<ManuallyDrop<File>> {
         self.lines.iter().find_map(|line| {
-            let pid = line.split_ascii_whitespace().nth_back(3)?.parse().ok().filter(|&pid| pid > 0)?;
-            let process = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
+            let pid = taker_of(line)?;
+            let process = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok()?;
             std::fs::read_dir(format!("/proc/{pid}/fdinfo")).ok()?.flatten().find_map(|entry| {
                 leases_in(&std::fs::read_to_string(entry.path()).ok()?, &self.name).first()?;
                 let number = entry.file_name().to_str()?.parse().ok()?;
