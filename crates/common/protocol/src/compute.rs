@@ -26,7 +26,7 @@ pub const ATTACH_SERVICE: Service = Service::new("attach").open_to_users();
 /// For a link that takes the place of one that has gone silent. `run` begins it with a [`Reattach`].
 pub const REATTACH_SERVICE: Service = Service::new("reattach").open_to_users();
 /// As [`ATTACH_SERVICE`], but for a *visitor*: one more program in a job that runs already. Only the job's owner may
-/// start one. It is killed when the link closes, and no other link can take that one's place. Since version 13.
+/// start one. It is killed when the link closes, and no other link can take that one's place.
 pub const VISIT_SERVICE: Service = Service::new("visit").open_to_users();
 pub const ALIVE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// TCP's fifteen tries then last for the default grace time, after which the job of a `run` whose machine has vanished
@@ -178,15 +178,15 @@ pub enum Request {
     Thaw {
         attempt: AttemptId,
     },
-    /// Freezes a job for a moment, to see whether a checkpoint could hold all that it has. Since version 12.
+    /// Freezes a job for a moment, to see whether a checkpoint could hold all that it has.
     Describe {
         attempt: AttemptId,
     },
-    /// Takes a standby checkpoint now. Since version 13.
+    /// Takes a standby checkpoint now.
     Checkpoint {
         attempt: AttemptId,
     },
-    /// The steps that `srun` is running in a job. This and the next two are since version 13.
+    /// The steps that `srun` is running in a job.
     Steps {
         attempt: AttemptId,
     },

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::codec::is_default;
-use sk_protocol::version::Version;
 
 /// A place in [`Manifest::inodes`](crate::Manifest::inodes).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -240,16 +239,6 @@ pub struct SharedInode {
     /// The pages that `fallocate` has promised. From version 14.
     #[serde(default, skip_serializing_if = "is_default")]
     pub allocated: Vec<std::ops::Range<u64>>,
-}
-
-impl SharedTree {
-    /// Leaves out what a rack of this `version` may not know, and a job can do without.
-    pub fn reduced_for_rack(mut self, version: Version) -> Self {
-        if version < Version(14) {
-            self.inodes.iter_mut().for_each(|inode| inode.allocated.clear());
-        }
-        self
-    }
 }
 
 impl Volume {

@@ -103,10 +103,6 @@ impl JobFolder {
         shared.flush(&clean);
     }
 
-    pub fn has_xattrs(&self) -> bool {
-        self.volume.with_tree(|tree| tree.xattr_bytes > 0)
-    }
-
     pub fn files(&self) -> SharedFiles {
         SharedFiles(self.volume.clone())
     }

@@ -161,10 +161,6 @@ impl State {
                 false => saving::describe(&supervisor, scope, hold)
                     .map(|(hold, description)| (Some(hold), description))?,
             };
-            if shared_memory.has_xattrs() {
-                let feature = "saving extended attributes in /dev/shm";
-                version.require(sk_protocol::version::Version(14), feature).map_err(Refusal::Lasting)?;
-            }
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
             saving::write(description, &memory, &shared_memory, &path, version, with_spare_files)

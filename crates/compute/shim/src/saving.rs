@@ -71,7 +71,7 @@ pub fn write(
     super::container_image::describe(&mut description.manifest)?;
     let script_time = fs::metadata(in_image(SCRIPT_PATH)).and_then(|script| script.modified());
     description.manifest.script_time = script_time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    description.manifest.reduce_for_rack(version)?;
+    description.manifest.check_readable_by(version)?;
     let tie_to_node = holdings::tie_to_node(&description.manifest);
     let work = || {
         if with_spare_files && tie_to_node.is_none() {
@@ -82,11 +82,7 @@ pub fn write(
         let flushed = began.elapsed();
         // It has the digest key, which the job must not learn.
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        description.write(
-            memory,
-            &shared_memory.files().save().reduced_for_rack(version),
-            Writer::new(file.try_clone()?)?,
-        )?;
+        description.write(memory, &shared_memory.files().save(), Writer::new(file.try_clone()?)?)?;
         file.sync_all()?;
         let inheritance = memory.pages().inheritance().context("it has lost its memory")?;
         fs::write(inheritance_path(path), codec::encode(&inheritance))?;

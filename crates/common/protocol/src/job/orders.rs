@@ -54,7 +54,7 @@ pub enum Order {
         array_task: Option<ArrayTask>,
         progress: Box<Progress>,
     },
-    /// Like `Rehearse`, but the job has only the checkpoint of the stay `from`. Since version 13.
+    /// Like `Rehearse`, but the job has only the checkpoint of the stay `from`.
     Restore {
         virtual_node: VirtualNode,
         spec: Arc<JobSpec>,
@@ -109,7 +109,7 @@ pub struct Progress {
     pub is_warned: bool,
     pub report: JobReport,
     pub orphans: Orphans,
-    /// It had a standby checkpoint, so it should get another at once. This and the rest need version 13.
+    /// It had a standby checkpoint, so it should get another at once.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub was_protected: bool,
     /// That of its pages. Without one, they are its live spaces.

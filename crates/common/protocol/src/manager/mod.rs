@@ -134,7 +134,7 @@ pub enum Request {
         since: Since,
         spec: Box<JobSpec>,
     },
-    /// Is refused if the submission would be, and queues nothing. Since version 13.
+    /// Is refused if the submission would be, and queues nothing.
     TestSubmission {
         spec: Box<JobSpec>,
     },
@@ -317,13 +317,13 @@ pub enum Request {
         #[serde(default)]
         ticket: Ticketing,
     },
-    /// From the administrator: this node is gone for good. Since version 13.
+    /// From the administrator: this node is gone for good.
     ForgetNode {
         node: NodeName,
         #[serde(default)]
         ticket: Ticketing,
     },
-    /// From the administrator. See [`RackView::revoked`]. Since version 13.
+    /// From the administrator. See [`RackView::revoked`].
     Revoke {
         uid: u32,
         issued_until: Timestamp,

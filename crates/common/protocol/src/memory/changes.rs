@@ -176,7 +176,7 @@ pub enum Edit {
     Inherit {
         from: JobKey,
     },
-    /// Gives a checkpoint a copy of every live space. This and the next two need version 13.
+    /// Gives a checkpoint a copy of every live space.
     Keep(Generation),
     /// Drops the job's checkpoints.
     Forget {

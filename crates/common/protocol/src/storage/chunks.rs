@@ -141,7 +141,7 @@ pub enum ChunkRequest {
     Sweep(Vec<ChunkId>),
     /// From the names group's leader: the node may have missed a `Delete`.
     SweepAll,
-    /// The node offers each chunk to those that rank best for it, for a short while. Answered with `SpreadAll`. Since version 13.
+    /// The node offers each chunk to those that rank best for it, for a short while. Answered with `SpreadAll`.
     SpreadAll { chunks: Vec<(ChunkId, Blocks)> },
     /// Like `Get`, but the node asks the holders, which the reader cannot reach. Since version 14.
     Fetch { chunk: ChunkLocation, blocks: Range<u32> },
