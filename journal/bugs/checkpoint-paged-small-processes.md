@@ -32,3 +32,6 @@ The promises in `rebuilding.rs` now run twice, once with their programs paged.
 
 **Cost.** Every checkpoint writes all the light processes' pages to the storage nodes, changed or not, and forked light relatives each have their own copy after a move. Neither was timed.
 One lasting cost of a standby checkpoint remains: the filter that stops each `open` for reading, in case it gives a FIFO.
+
+**A later find.** On a crowded host, a process with `ulimit -n 2` was once refused a checkpoint. Most likely a new `sleep` beside it had the C library open in its loader, and the process had no descriptor under which to be lent that file.
+That refusal is now tried again for a second, like others that pass (`a_process_with_no_spare_descriptor_is_saved_though_another_has_its_program_open_for_a_moment`).

@@ -33,7 +33,8 @@ impl Tracer {
                 .page_frozen(|job, tracees| paging_orders::require(job, tracees, needing_agents.clone()))?;
             description = match paged {
                 Ok(()) => self.describe_as_it_is(&mut needing_agents)?,
-                Err(obstacle) => Err(Refusal::Lasting(obstacle)),
+                // The other process may have the file open only for a moment, as the loader of any new program has.
+                Err(obstacle) => Err(Refusal::NotNow(obstacle)),
             };
         }
         if description.is_ok() {

@@ -96,6 +96,18 @@ print("done")'"#;
 }
 
 #[test]
+fn a_process_with_no_spare_descriptor_is_saved_though_another_has_its_program_open_for_a_moment() {
+    let rack = rack_bound_by_hard_limits();
+    let script = format!(
+        "sleep 1000 | sh -c 'ulimit -n 2; read line' & sleep 1
+        exec 3< $(command -v sh); echo ready; sleep 0.4; exec 3<&-; {AWAIT_GO}"
+    );
+    let id = start(&rack, "", &script);
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    assert_unharmed(&rack, &id);
+}
+
+#[test]
 fn a_job_whose_limits_leave_no_room_to_save_it_is_refused_and_runs_on() {
     let rack = rack_bound_by_hard_limits();
     // This one is worth paging, and its socket keeps it on its node.
