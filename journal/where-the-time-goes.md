@@ -79,3 +79,12 @@ At the limit the mean would be 1.9x to 2.4x, so the rack takes 2.5 times the low
 | Memory nodes use 27 to 64 µs of CPU time a page in those jobs, polling included | A leaner data path, and polling that stops when it does not pay |
 | The slowest 1% of those jobs' faults take 20 to 60 times the typical one | Find what holds them |
 | SQLite, the JVM and the pool have 0.4 to 1 million misses that nothing foresees | A shorter miss on one host. On a slow network, only foresight helps |
+
+## What the fixes of 0.5.0 cost
+
+Each build was timed alternately with `396d2f9b` on that host, three times. Every output was right. Native times vary by a quarter from run to run, so neither row shows a difference.
+
+| Geometric mean of the nine | `396d2f9b` | With the fixes |
+|---|---|---|
+| At 25%, after the crates were split and about half of the fixes had landed | 4.61, 4.91, 4.91 | 4.90, 4.92, 4.95 |
+| At 125%, with all of them (`cbcf83fd`) | 0.99, 1.01, 1.15 | 1.04, 1.06, 1.12 |
