@@ -13,6 +13,7 @@
 **Managers that do not answer.** `down` went ahead then too, and also if no manager ran. It now asks the memory nodes, which hold every suspended job's pages, and goes ahead only if each that runs says that it has none.
 Always asking for `--force` would have broken every script that stops an idle rack without a quorum. Asking a lone manager would miss a suspension that it had not heard of.
 At first a memory node answered only once it had joined, so `down` refused for a rack that had never had a quorum, which two tests of foreign disks showed.
-The test is `down_spares_a_suspended_job_though_the_managers_do_not_answer`.
+Then checkpoints stopped paging small processes, so a small job that was suspended in place left nothing on the memory nodes, and `down` lost it. So the compute nodes are asked too.
+The test, which caught that, is `down_spares_a_suspended_job_though_the_managers_do_not_answer`.
 
-**Cost.** Stopping a running rack whose settings are broken takes `--force`. So does stopping one without a quorum while a running job has pages on the memory nodes.
+**Cost.** Stopping a running rack whose settings are broken takes `--force`. So does stopping one without a quorum while any job runs.

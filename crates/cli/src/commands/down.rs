@@ -3,20 +3,21 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use sk_protocol::compute::{ComputeRpc, Request, Response};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
 use sk_protocol::job::{JobInfo, JobState};
 use sk_protocol::manager::JobFilter;
 use sk_protocol::memory::{Answer, MemoryRpc, Query};
 use sk_storage_client::StorageClient;
-use sk_transport::Endpoint;
+use sk_transport::{CallError, Endpoint};
 
 use crate::host::Host;
 use crate::rack::{Rack, observer};
 
 /// The storage nodes may have no leader, and the rack must stop all the same.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(2);
-const MEMORY_NODE_TIMEOUT: Duration = Duration::from_secs(10);
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -56,7 +57,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     host.stop_all()
 }
 
-/// A rack whose managers do not answer must be able to stop too, so then its memory nodes are asked.
+/// A rack whose managers do not answer must be able to stop too, so then its other nodes are asked. A job that has left its
+/// node has a checkpoint on the memory nodes, but a small one that is suspended in place has nothing there.
 async fn refuse_if_jobs_may_be_lost(host: &Host<'_>, config: &RackConfig, endpoint: &Endpoint) -> Result<()> {
     let active = JobFilter { active_only: true, ..JobFilter::default() };
     if host.runs_any(Role::Manager)?
@@ -64,11 +66,25 @@ async fn refuse_if_jobs_may_be_lost(host: &Host<'_>, config: &RackConfig, endpoi
     {
         return refuse_if_any_is_suspended(&jobs);
     }
-    for (name, node) in config.nodes_of(Role::Memory).filter(|(name, _)| host.is_running(&name.to_string())) {
-        let answer =
-            endpoint.client::<MemoryRpc>(name, &node.address).call(Query::FindAny, MEMORY_NODE_TIMEOUT).await;
+    let nodes = config.nodes_of(Role::Memory).chain(config.nodes_of(Role::Compute));
+    for (name, node) in nodes.filter(|(name, _)| host.is_running(&name.to_string())) {
+        let holds_nothing = if name.role == Role::Memory {
+            let answer =
+                endpoint.client::<MemoryRpc>(name, &node.address).call(Query::FindAny, NODE_TIMEOUT).await;
+            matches!(answer, Ok(Ok(Answer::IsKept(false))))
+        } else {
+            match endpoint
+                .client::<ComputeRpc>(name, &node.address)
+                .call(Request::LiveJobs, NODE_TIMEOUT)
+                .await
+            {
+                Ok(Ok(Response::LiveJobs(jobs))) => jobs.is_empty(),
+                // A compute node offers this service only once it has joined the rack, and has no job until then.
+                answer => matches!(answer, Err(CallError::Rejected(_) | CallError::Refused)),
+            }
+        };
         ensure!(
-            matches!(answer, Ok(Ok(Answer::IsKept(false)))) || !host.is_running(&name.to_string()),
+            holds_nothing || !host.is_running(&name.to_string()),
             "the managers do not answer, and {name} may hold a suspended job, which would be lost; start them with \
              `splitkernel up`, or run `splitkernel down --force`"
         );
