@@ -14,6 +14,7 @@
 Always asking for `--force` would have broken every script that stops an idle rack without a quorum. Asking a lone manager would miss a suspension that it had not heard of.
 At first a memory node answered only once it had joined, so `down` refused for a rack that had never had a quorum, which two tests of foreign disks showed.
 Then checkpoints stopped paging small processes, so a small job that was suspended in place left nothing on the memory nodes, and `down` lost it. So the compute nodes are asked too.
+A small job that had left its node was missed as well, since its checkpoint went only to the groups of its paged processes. The managers look for it in the job's home group, so after any earlier loss there they would also have failed such a job. A checkpoint now always reaches that group.
 The test, which caught that, is `down_spares_a_suspended_job_though_the_managers_do_not_answer`.
 
 **Cost.** Stopping a running rack whose settings are broken takes `--force`. So does stopping one without a quorum while any job runs.

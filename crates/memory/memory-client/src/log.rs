@@ -362,9 +362,9 @@ impl<D> JobLog<D> {
             Edit::DropSpace { space } => {
                 self.spaces.remove(space).as_ref().map(groups_of).unwrap_or_default()
             }
-            Edit::Inherit { .. } | Edit::Restore { .. } | Edit::Keep(_) => {
-                self.spaces.values().flat_map(groups_of).collect()
-            }
+            Edit::Inherit { .. } | Edit::Restore { .. } => self.spaces.values().flat_map(groups_of).collect(),
+            // The rack looks for a suspended job's checkpoint in its home group, even if the job has no paged process.
+            Edit::Keep(_) => self.spaces.values().flat_map(groups_of).chain([home]).collect(),
             Edit::Forget { .. } => self.groups.keys().copied().collect(),
             Edit::KeepOnly { .. } => unreachable!("no job makes this change"),
             Edit::Close => {
