@@ -72,3 +72,12 @@ Three smaller changes:
 - The linters run beside the build. Clippy needs a target folder of its own for that, and so runs the dependencies' build scripts again.
 
 The tests took 20,800 CPU seconds, which is 11 minutes of 32 CPUs if all are always busy. A quiet machine needs fewer, but 15 minutes with the build probably needs tests that do less work, or more crowding.
+
+## The first whole run
+
+With the new schedule, 2,670 tests took 1,329 s on 32 CPUs, with a build beside them for four minutes. So `.ci/run` takes about 25 minutes, and the goal of 15 is missed.
+
+`a_small_file_is_made_as_tar_does_in_a_dozen_requests_and_a_share_of_a_log_entry` failed in it, with 6,009 requests against a limit of 6,000. The usual count is 5,001.
+With 32 copies at once beside a build, `396d2f9b` passed the limit in 2 runs of 130, and this build in 9. With 12 at once, no run of 48 counted over 5,017.
+Waiting first until the folder was lent to the kernel changed nothing, and the cause is not known. The count is of the FUSE threads' `read` calls, so it may include reads of `/proc`.
+The test keeps its limit and its work, and now has the machine to itself.
