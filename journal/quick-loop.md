@@ -28,7 +28,7 @@ A change in the pager now rebuilds 2,241 in place of 10,246, which was 203 CPU s
 With that on the codec, a crate reuses what a dependency has compiled. That did nothing for the manager's responses, because `membership` had only async functions that it never polled, and so compiled no decoder. Boxing the one function that calls the manager mended that.
 These cost a call for each message and an allocation for each request to the manager. Page reads and writes have headers of their own.
 
-**What did not help.** A table of function pointers in `protocol` had every service's codec compiled there. It generated the least code. But the compiler groups copies by the module that defines the function, so it could not share that work among threads: the crate took 175 s for its 156 CPU seconds, while `storage` took 91 s for 284. Every test binary must wait for it.
+**What did not help.** [A table of function pointers](patches/codecs-in-protocol.patch) in `protocol` had every service's codec compiled there. It generated the least code. But the compiler groups copies by the module that defines the function, so it could not share that work among threads: the crate took 175 s for its 156 CPU seconds, while `storage` took 91 s for 284. Every test binary must wait for it.
 
 **What is left.** `storage` and `manager` still compile a decoder twice for the types that they both receive and store, once plain and once through `Strict`.
 
