@@ -12,12 +12,20 @@
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::{GroupId, LogMark};
 
 use crate::stable::live;
 use crate::{Addresses, LogId, MemberId, Vote, era};
+
+pub const FOUNDERS: usize = 3;
+/// Between questions to one node. It grows to a tenth of the time that the census has taken.
+pub const PAUSE: Duration = Duration::from_millis(50);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Between questions to any of the spares.
+const SPARES_PAUSE: Duration = Duration::from_millis(100);
 
 /// What one replica has, at some time after the asker started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -153,6 +161,26 @@ impl Census {
     /// Whom to ask. One node may have several addresses, of which some are outdated.
     pub fn candidates(&self) -> impl Iterator<Item = (&MemberId, &String)> {
         self.listed().chain(self.answers.values().flat_map(|answer| &answer.voters))
+    }
+
+    /// How long to wait before the next question to a node, when the census has taken this long.
+    ///
+    /// The voters' answers nearly always decide, and those of the spares seldom change. If every spare asked every other
+    /// as eagerly, a large rack's start would be spent on that.
+    pub fn pause_before_asking(&self, member: MemberId, is_first: bool, taken: Duration) -> Duration {
+        let backoff = if is_first { Duration::ZERO } else { backoff(taken) };
+        let may_vote = |node| {
+            self.configured.keys().take(FOUNDERS).any(|founder| *founder == node)
+                || self.answers.values().any(|answer| answer.voters.contains_key(&node))
+        };
+        if may_vote(member) || (may_vote(self.me) && !self.answers.contains_key(&member)) {
+            return backoff;
+        }
+        let spares = self.configured.keys().copied().filter(|&node| node != self.me && !may_vote(node));
+        // Each replica begins with the spare after itself, and goes round.
+        let distance = |node: MemberId| node.wrapping_sub(self.me);
+        let turns = spares.filter(|&node| !is_first || distance(node) < distance(member)).count();
+        backoff.max(SPARES_PAUSE * turns as u32)
     }
 
     pub fn verdict(&self, overrides: &Overrides, unix_seconds: u64) -> Result<Verdict, Obstacle> {
@@ -300,6 +328,10 @@ impl Census {
             .map(|(&member, _)| member)
             .collect()
     }
+}
+
+pub fn backoff(taken: Duration) -> Duration {
+    (taken / 10).clamp(PAUSE, PAUSE_MAX)
 }
 
 fn wait_for(members: BTreeSet<MemberId>) -> Result<(), Obstacle> {

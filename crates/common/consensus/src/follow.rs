@@ -1,14 +1,15 @@
 //! Turns Raft's metrics into a [`GroupStatus`].
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
+use openraft::type_config::alias::SerdeInstantOf;
 use openraft::{ChangeMembers, Raft, RaftMetrics, ServerState};
 
 use crate::census::Obstacle;
 use crate::machine::{Driver, StateMachine};
-use crate::replica::Replica;
+use crate::replica::{LEADERS_LEASE, Replica};
 use crate::status::GroupStatus;
 use crate::{LogId, MemberId, Types};
 
@@ -81,6 +82,7 @@ impl<S: StateMachine> Replica<S> {
         let (mut may_stand, mut trimmed_for) = (false, None);
         let mut applied_lately = [None; (SILENCE.as_millis() / TICK.as_millis()) as usize];
         loop {
+            self.pauses.lock().tick(self.started.elapsed());
             let metrics = metrics.borrow_watched().clone();
             metrics.running_state.clone()?;
             let owed = *self.owed_log.lock();
@@ -121,6 +123,22 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
+    /// Whether the leader's lease has run out only because this replica has not run, or may have done so `since`.
+    pub fn has_slept_through_the_lease(&self, raft: &Raft<Types, Driver<S>>, since: Instant) -> bool {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let contacts = [&metrics.last_leader_contact, &metrics.last_quorum_acked].into_iter().flatten();
+        let silence = contacts.map(|time| openraft::Instant::elapsed(&**time)).min();
+        silence.is_some_and(|silence| {
+            (silence >= LEADERS_LEASE || silence < since.elapsed())
+                && self.running_part(silence) < LEADERS_LEASE
+        })
+    }
+
+    fn running_part(&self, span: Duration) -> Duration {
+        self.pauses.lock().running_part(span, self.started.elapsed())
+    }
+
     /// A voter lags if it lacks `due`, which was applied a while ago.
     fn describe(
         &self,
@@ -128,8 +146,8 @@ impl<S: StateMachine> Replica<S> {
         newest_log: Option<LogId>,
         due: Option<LogId>,
     ) -> GroupStatus {
-        let recent = |time: Option<&openraft::type_config::alias::SerdeInstantOf<Types>>| {
-            time.is_some_and(|time| openraft::Instant::elapsed(&**time) < SILENCE)
+        let recent = |time: Option<&SerdeInstantOf<Types>>| {
+            time.is_some_and(|time| self.running_part(openraft::Instant::elapsed(&**time)) < SILENCE)
         };
         let voters: Vec<_> = metrics.membership_config.voter_ids().collect();
         let applied_this_term =

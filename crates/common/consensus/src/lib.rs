@@ -4,6 +4,7 @@
 //! start it asks the other members what it may have forgotten ([`census`]) before it joins in.
 
 mod census;
+mod commit_notices;
 mod disk;
 mod draft;
 mod era;
@@ -22,6 +23,7 @@ mod network;
 mod operator;
 mod outgrown;
 mod own_links;
+mod pauses;
 mod replica;
 mod sockets;
 pub mod stable;
@@ -31,14 +33,14 @@ mod succession;
 mod tests;
 mod witnesses;
 
+pub use census::FOUNDERS;
 pub use disk::{Disk, Folder};
 pub use error::GroupError;
 pub use group::Group;
 pub use identity::rack_of;
 pub use log_file::{FORMAT as FILE_FORMAT, file_of, intact_records};
-pub use machine::{Predecessor, StateMachine};
+pub use machine::{FromSnapshot, Predecessor, StateMachine};
 pub use operator::{accept_loss, keep_storage_position, proceed_without};
-pub use replica::FOUNDERS;
 pub use status::GroupStatus;
 pub use succession::{Fitness, Succession};
 

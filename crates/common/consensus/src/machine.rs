@@ -33,6 +33,8 @@ const SHRINKAGE_BYTES_MIN: u64 = 1 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 const SNAPSHOT_RETRY_PAUSE: Duration = Duration::from_secs(3);
 
+pub type FromSnapshot<S> = fn(&[u8]) -> anyhow::Result<S>;
+
 /// State that every replica derives from the same commands in the same order. It lives in memory.
 pub trait StateMachine: Sized + Send + Sync + 'static {
     type Command: Clone + Serialize + DeserializeOwned + Send + Sync;
@@ -40,6 +42,10 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
 
     /// Copies the state for the leader's [draft](crate::draft). It may be absent only if proposers try their commands themselves.
     const COPY_FOR_DRAFT: Option<fn(&Self) -> Self>;
+
+    /// Does what [`Self::restore`] does, without the old state. A large state should have it, since readers then need not
+    /// wait while a snapshot from the leader is decoded.
+    const FROM_SNAPSHOT: Option<FromSnapshot<Self>> = None;
 
     /// Must depend on nothing but the state and the command: no clock, no randomness, no hash order. Logs outlive
     /// releases, so what a command does must never change.
@@ -207,12 +213,19 @@ impl<S: StateMachine> Machine<S> {
 
     /// If it fails, it has changed nothing. `what` names the snapshot in the error.
     fn restore(&self, snapshot: &Snapshot, what: &str) -> io::Result<()> {
-        let mut applied = self.applied.write();
         let (state, trailer) =
             Trailer::split_off(&snapshot.snapshot).map_err(|error| undecodable(what, error))?;
-        let predecessor = match trailer.is_old {
-            true => S::predecessor(Some(state)).map(Some),
-            false => applied.state.restore(state).map(|()| None),
+        let decoded = S::FROM_SNAPSHOT.filter(|_| !trailer.is_old).map(|decode| decode(state));
+        // It gets the old state, which is so freed after the lock.
+        let mut decoded = decoded.transpose().map_err(|error| undecodable(what, error))?;
+        let mut applied = self.applied.write();
+        let predecessor = match &mut decoded {
+            Some(decoded) => {
+                std::mem::swap(&mut applied.state, decoded);
+                Ok(None)
+            }
+            None if trailer.is_old => S::predecessor(Some(state)).map(Some),
+            None => applied.state.restore(state).map(|()| None),
         };
         applied.predecessor = predecessor.map_err(|error| undecodable(what, error))?;
         applied.history = trailer.into();

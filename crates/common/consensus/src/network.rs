@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::Stream;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::v2::RaftNetworkV2;
-use openraft::network::{RPCOption, RaftNetworkFactory};
+use openraft::network::{RPCOption, RaftNetworkFactory, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
     VoteRequest, VoteResponse,
@@ -18,6 +20,7 @@ use openraft::{AnyError, BasicNode};
 use parking_lot::Mutex;
 use sk_protocol::ids::GroupId;
 
+use crate::commit_notices;
 use crate::log::Log;
 use crate::messages::{Call, Request, Response, SnapshotPart};
 use crate::{MemberId, Snapshot, Types, Vote};
@@ -163,6 +166,18 @@ impl RaftNetworkV2<Types> for Peer {
             Some(Response::Append(result)) => Ok(result),
             _ => Err(no_answer().into()),
         }
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let requests = commit_notices::hold_back(requests, |request| request.entries.is_empty());
+        stream_append_sequential(self, Box::pin(requests), option)
     }
 
     async fn vote(

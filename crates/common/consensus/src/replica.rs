@@ -16,7 +16,7 @@ use sk_protocol::ids::{GroupId, NodeName, Role};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::census::{Answer, Census, Obstacle, Overrides, Verdict};
+use crate::census::{self, Answer, Census, FOUNDERS, Obstacle, Overrides, Verdict};
 use crate::disk::{Disk, Unfailing};
 use crate::draft::Draft;
 use crate::identity::Identity;
@@ -24,13 +24,12 @@ use crate::log::Log;
 use crate::machine::{Driver, Machine, StateMachine};
 use crate::messages::{Call, Request, Response, SnapshotPart};
 use crate::network::{Connection, Connector, Network};
+use crate::pauses::Pauses;
 use crate::status::GroupStatus;
 use crate::witnesses::{self, Position};
 use crate::{Addresses, Entry, LogId, MemberId, Snapshot, SnapshotMeta, Succession, Types, Vote, era};
 
-pub const FOUNDERS: usize = 3;
 pub const CENSUS_TIMEOUT: Duration = Duration::from_millis(1000);
-const CENSUS_PAUSE: Duration = Duration::from_millis(50);
 /// Without a leader. It is time enough for several elections.
 const CENSUS_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A replica with a foreign disk goes on answering for this long, since the others may be waiting for it.
@@ -39,6 +38,8 @@ const FAREWELL: Duration = Duration::from_secs(1);
 pub const OBSOLETE_FILE: &str = "obsolete";
 const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 15_000 });
 const SCRUBBED_BYTES_PER_SECOND: u64 = 1 << 20;
+/// For this long after it has heard a leader, Raft has a replica vote for no other.
+pub const LEADERS_LEASE: Duration = Duration::from_millis(550);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A follower stands once the leader's lease (the longest timeout) and its own timeout have passed: 0.9 to 1.1 s.
@@ -46,7 +47,7 @@ fn config() -> Config {
     Config {
         heartbeat_interval: 100,
         election_timeout_min: 300,
-        election_timeout_max: 550,
+        election_timeout_max: LEADERS_LEASE.as_millis() as u64,
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
@@ -77,6 +78,7 @@ pub struct Replica<S: StateMachine> {
     pub owed_log: Mutex<Option<LogId>>,
     pub succession: Mutex<Succession>,
     pub started: Instant,
+    pub pauses: Mutex<Pauses>,
     pub connector: OnceLock<Connector>,
     /// The last that it was told of: the old leader's vote, and the successor.
     pub last_handover: Mutex<Option<(Vote, MemberId)>>,
@@ -138,6 +140,7 @@ impl<S: StateMachine> Replica<S> {
             owed_log: Mutex::default(),
             succession: Mutex::default(),
             started: Instant::now(),
+            pauses: Mutex::default(),
             connector: OnceLock::new(),
             last_handover: Mutex::default(),
             roster: Arc::default(),
@@ -257,7 +260,7 @@ impl<S: StateMachine> Replica<S> {
                     }
                     self.owed_log.lock().iter_mut().for_each(|owed| *owed = newest_log.min(*owed));
                 }
-                _ => sleep(CENSUS_PAUSE).await,
+                _ => sleep(census::PAUSE).await,
             }
         }
         std::future::pending().await
@@ -286,7 +289,7 @@ impl<S: StateMachine> Replica<S> {
         configured: Addresses,
     ) -> (Verdict, Option<(u64, u64)>) {
         let mut census = Census::new(configured, self.me, self.answer(false));
-        let mut asked = BTreeSet::new();
+        let (mut asked, began) = (BTreeSet::new(), Instant::now());
         let mut calls = FuturesUnordered::new();
         let ask = |member, connection: Box<dyn Connection>, pause| async move {
             sleep(pause).await;
@@ -319,7 +322,8 @@ impl<S: StateMachine> Replica<S> {
             }
             for (&member, address) in census.candidates() {
                 if member != self.me && asked.insert((member, address.clone())) {
-                    calls.push(ask(member, network.connect(member, address), Duration::ZERO));
+                    let pause = census.pause_before_asking(member, true, began.elapsed());
+                    calls.push(ask(member, network.connect(member, address), pause));
                 }
             }
             tokio::select! {
@@ -330,13 +334,13 @@ impl<S: StateMachine> Replica<S> {
                     } else {
                         self.answering.lock().remove(&member);
                     }
-                    calls.push(ask(member, connection, CENSUS_PAUSE));
+                    calls.push(ask(member, connection, census.pause_before_asking(member, false, began.elapsed())));
                 }
                 Some((index, testimony)) = testimonies.next() => {
                     testimony.inspect(|testimony| census.record_testimony(index, testimony.position));
-                    testimonies.push(question(index, CENSUS_PAUSE));
+                    testimonies.push(question(index, census::backoff(began.elapsed())));
                 }
-                () = sleep(CENSUS_PAUSE) => {}
+                () = sleep(census::PAUSE) => {}
             }
         }
     }
@@ -416,7 +420,10 @@ impl<S: StateMachine> Replica<S> {
                 Some(Response::Done)
             }
             (Request::PreVote(request), Some(raft)) if self.may_vote_for(&request) => {
-                raft.pre_vote(request).await.ok().map(Response::Vote)
+                // A pause can come just before Raft answers, and a heartbeat just after. A pre-vote changes nothing, so
+                // the answer can be dropped.
+                let (asked_at, answer) = (Instant::now(), raft.pre_vote(request).await.ok());
+                answer.filter(|_| !self.has_slept_through_the_lease(raft, asked_at)).map(Response::Vote)
             }
             (Request::Vote(request), Some(raft)) if self.may_vote_for(&request) => {
                 raft.vote(request).await.ok().map(Response::Vote)

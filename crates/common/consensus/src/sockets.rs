@@ -134,12 +134,24 @@ impl<S: StateMachine> Group<S> {
     /// Every node of the role must do this. When all of them prove empty, the first three form the group, and the
     /// others are spares for [`Group::set_voters`].
     pub async fn start(context: &NodeContext, folder: &Path, state: S) -> anyhow::Result<Self> {
-        let name = context.name;
-        let refusal = || format!("cannot use {}", folder.display());
-        let disk = shortage::outlast(|| Folder::open(folder), |advice| tracing::error!("{advice}"));
-        let disk = Arc::new(disk.with_context(refusal)?);
-        let replica = Arc::new(open(context, folder, disk, state).await.with_context(refusal)?);
+        Self::begin_loading(context, folder, state).await?.await
+    }
 
+    /// The first half of [`Self::start`]. It returns once the disk is known to be this node's own, and not another rack's
+    /// or a copy that could reach its original. The future is the rest, which takes as long as the state is large.
+    pub async fn begin_loading(
+        context: &NodeContext,
+        folder: &Path,
+        state: S,
+    ) -> anyhow::Result<BoxFuture<'static, anyhow::Result<Self>>> {
+        let refusal = format!("cannot use {}", folder.display());
+        let loading = begin_loading(context, folder, state).await.context(refusal.clone())?;
+        let context = context.clone();
+        Ok(async move { Ok(Self::serve(&context, loading.await.context(refusal)?)) }.boxed())
+    }
+
+    fn serve(context: &NodeContext, replica: Replica<S>) -> Self {
+        let (name, replica) = (context.name, Arc::new(replica));
         let served = replica.clone();
         context.listener.serve::<ConsensusRpc, _>(move |peer, call| {
             let replica = served.clone();
@@ -180,17 +192,17 @@ impl<S: StateMachine> Group<S> {
             // None can be added, so the rack's file lists them all.
             group.set_roster([]);
         }
-        Ok(group)
+        group
     }
 }
 
 /// Refuses another rack's disk, and one that may be a copy which could reach its original.
-async fn open<S: StateMachine>(
+async fn begin_loading<S: StateMachine>(
     context: &NodeContext,
     folder: &Path,
-    disk: Arc<Folder>,
     state: S,
-) -> anyhow::Result<Replica<S>> {
+) -> anyhow::Result<BoxFuture<'static, anyhow::Result<Replica<S>>>> {
+    let disk = Arc::new(shortage::outlast(|| Folder::open(folder), |advice| tracing::error!("{advice}"))?);
     let (name, node, authority) = (context.name, context.node(), context.credential.authority_key()?);
     let stored = Identity::read(&*disk)?;
     let identity = Identity {
@@ -200,16 +212,20 @@ async fn open<S: StateMachine>(
         copied_at: None,
     };
     identity.check_rack(&stored, context.config.copy_of.as_ref())?;
-    let replica = Replica::open(name, identity.clone(), authority.clone(), disk, state)?;
+    let (own_identity, own_authority) = (identity.clone(), authority.clone());
+    let loading =
+        tokio::task::spawn_blocking(move || Replica::open(name, own_identity, own_authority, disk, state));
+    let loading = async { Ok(loading.await??) };
+    if stored.address.is_empty() || stored.address == node.address {
+        return Ok(loading.boxed());
+    }
+    let replica = loading.await?;
     // With other credentials, a copy can reach nothing of its original's.
-    if !stored.address.is_empty()
-        && stored.address != node.address
-        && replica.log.has_served_under(&authority)
-    {
+    if replica.log.has_served_under(&authority) {
         check_for_a_twin(context, &stored.address).await?;
         identity.check_move(&stored, name, node.moved_from.as_deref())?;
     }
-    Ok(replica)
+    Ok(async { Ok(replica) }.boxed())
 }
 
 /// Fails if a node of this name answers at the disk's last address, whatever the operator has said.

@@ -20,6 +20,8 @@ const FORGIVEN_PER_TICK: Duration = Duration::from_millis(50);
 /// How much of a replica's worst delay is still held against it a tick later: half, after some two seconds.
 const WORST_DELAY_KEPT: f64 = 0.97;
 const WORST_DELAY_MAX: Duration = Duration::from_secs(1);
+/// A replica that has not run for this long, or had such a delay, is starved as far as others can tell.
+const STARVED: Duration = Duration::from_millis(500);
 /// Worth telling an operator.
 const SLOW: Duration = Duration::from_millis(200);
 const REPORT_LIFE: Duration = Duration::from_secs(2);
@@ -31,7 +33,7 @@ pub struct Fitness {
     pub handicap: u32,
     /// Its round trip to the nearest quorum.
     pub delay: Duration,
-    /// The worst that has lately been. A successor is judged by it, since on machines that are all short of CPU
+    /// The worst that has lately been, or its own longest pause. A successor is judged by it, since on machines that are all short of CPU
     /// time, each is the quickest now and then.
     pub worst_delay: Duration,
 }
@@ -42,6 +44,7 @@ pub struct Succession {
     peers: BTreeMap<NodeName, Peer>,
     handicap: u32,
     worst_delay: Duration,
+    last_tick: Option<Duration>,
     is_network_at_fault: bool,
     is_disk_stuck: bool,
     shortcomings: Duration,
@@ -109,7 +112,8 @@ impl Succession {
         delays.sort_unstable();
         let delay = delays[delays.len() / 2];
         let handicap = self.handicap + if self.is_disk_stuck { Self::HANDICAP_OF_THE_SICK } else { 0 };
-        Fitness { handicap, delay, worst_delay: self.worst_delay.max(delay) }
+        let pause = self.last_tick.map(|last| now.saturating_sub(last)).filter(|&pause| pause >= STARVED);
+        Fitness { handicap, delay, worst_delay: self.worst_delay.max(delay).max(pause.unwrap_or_default()) }
     }
 
     /// The peers that answer, but far later than a quorum does.
@@ -124,6 +128,7 @@ impl Succession {
     /// Gives the replica that should take over now, if any.
     pub fn tick(&mut self, now: Duration, is_leader: bool) -> Option<NodeName> {
         self.worst_delay = self.fitness(now).worst_delay.min(WORST_DELAY_MAX).mul_f64(WORST_DELAY_KEPT);
+        self.last_tick = Some(now);
         let best = self.best_successor(now);
         self.shortcomings = match best {
             _ if !is_leader => Duration::ZERO,
@@ -142,9 +147,14 @@ impl Succession {
             let (_, theirs) = peer.report.filter(|(at, _)| now.saturating_sub(*at) < REPORT_LIFE)?;
             let is_in_reach = peer.delay(now) <= 2 * mine.delay + NOISE;
             let to_beat = if self.is_network_at_fault { theirs.delay } else { 2 * theirs.worst_delay };
-            let cost = if mine.delay > to_beat + NOISE {
+            // Replicas that are starved together are each taken for sick now and then, and each is seconds late at times.
+            let are_both_starved = mine.worst_delay.min(theirs.worst_delay) >= STARVED;
+            let cost = if mine.delay > to_beat + NOISE && (self.is_network_at_fault || !are_both_starved) {
                 mine.delay - to_beat
-            } else if theirs.handicap < mine.handicap && theirs.delay <= mine.delay + NOISE {
+            } else if theirs.handicap < mine.handicap
+                && theirs.delay <= mine.delay + NOISE
+                && !are_both_starved
+            {
                 COST_OF_A_HANDICAP.saturating_mul(mine.handicap - theirs.handicap)
             } else {
                 return None;
@@ -199,6 +209,11 @@ mod tests {
         // The leader has more to do, so it waits for longer.
         let delay = |ends: [usize; 2], _| random.random_range(0..if ends.contains(&0) { 400 } else { 250 });
         assert_eq!(handover(|_| false, delay), None);
+    }
+
+    #[test]
+    fn a_leader_keeps_its_seat_while_all_replicas_are_seconds_late() {
+        assert_eq!(handover(|_| false, |ends, _| if ends.contains(&0) { 3600 } else { 1200 }), None);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use crate::ids::{AttemptId, JobId};
 use crate::job::{JobInfo, Timestamp};
 use crate::rpc::Rpc;
 use crate::storage::FileError;
+use crate::version::Version;
 
 /// The most bytes of records in one segment, and so in one message. Even uncompressed they fit in one chunk.
 pub const SEGMENT_BYTES_MAX: usize = 3 << 19;
@@ -39,6 +40,18 @@ pub fn log_path(attempt: AttemptId) -> PathBuf {
 /// An empty file that takes the place of a log which is removed before its attempt has a record, to show that it has run.
 pub fn marker_name(attempt: AttemptId) -> String {
     format!("{}.removed", log_name(attempt))
+}
+
+/// An older manager could not store [`JobReport::log_is_empty`](crate::job::JobReport::log_is_empty), and an older `logs`
+/// would call such a log gone.
+pub const EMPTY_LOGS_GO_SINCE: Version = Version(15);
+
+impl JobInfo {
+    /// Whether the attempt may have printed something to its log, as opposed to nothing or to an output file.
+    pub fn may_have_printed_to_log(&self) -> bool {
+        self.output.as_ref().is_some_and(|files| files.output.is_none())
+            && !self.report.as_ref().is_some_and(|report| report.log_is_empty)
+    }
 }
 
 /// One ended attempt. A storage node goes by these few fields, and passes the job on as it came. So it drops no field
@@ -195,6 +208,10 @@ pub enum Request {
     },
     /// Users cannot ask the names group themselves.
     Inventory,
+    /// From a manager, since [`EMPTY_LOGS_GO_SINCE`]. These attempts' records are stored. It passes over a log that is not empty.
+    RemoveEmptyLogs {
+        attempts: Vec<AttemptId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,8 +14,8 @@ pub const PRIVATE_FOLDERS: [&str; 4] = ["/tmp", "/var/tmp", "/dev/shm", "/run"];
 pub const RELAY_SOCKET: &str = "relay.sock";
 /// Where a job finds its node's binary, as `splitkernel` and under each of Slurm's names.
 pub const JOB_COMMANDS_DIR: &str = "/run/splitkernel-bin";
-pub const SLURM_COMMANDS: [&str; 8] =
-    ["sacct", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun", "sstat"];
+pub const SLURM_COMMANDS: [&str; 10] =
+    ["sacct", "sacctmgr", "salloc", "sbatch", "scancel", "scontrol", "sinfo", "squeue", "srun", "sstat"];
 /// The file in which `srun` counts a job's steps and locks its CPUs.
 pub const STEPS_PATH: &str = "/run/splitkernel-job/steps";
 pub const SCRIPT_PATH: &str = "/run/splitkernel-job/script/slurm_script";
@@ -134,7 +134,7 @@ pub enum FromJob {
     /// Sent every second, so that `run` can tell a quiet job from a cut link.
     Alive,
     /// The job is over and its files are published. Output may follow, until both streams have ended.
-    Ended(Outcome),
+    Ended(Box<Outcome>),
 }
 
 /// The refusal of a signal for a job that is frozen for a move or a checkpoint. The caller is to ask again.
@@ -195,6 +195,11 @@ pub enum Request {
         step: u32,
         signal: i32,
     },
+    /// From another compute node, since version 15: which job has taken this lock.
+    LockHolder {
+        inode: crate::storage::InodeId,
+        lock: crate::storage::Lock,
+    },
     /// Freezes a job while a core file of one process is written to that process's folder. The pid is as the job sees it.
     DumpCore {
         attempt: AttemptId,
@@ -218,6 +223,8 @@ pub enum Response {
     Described,
     Checkpointed,
     Steps(Vec<LiveStep>),
+    /// With its user.
+    LockHolder(Option<(JobId, u32)>),
     /// The file's name.
     CoreFile(String),
 }

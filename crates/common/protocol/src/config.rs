@@ -1,5 +1,7 @@
 //! The rack's one configuration file, `rack.toml`.
 
+mod partitions;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -7,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::partitions::{JobSettings, Partition, PartitionSettings, Partitions, TimeLimit};
 use crate::archive::{Days, Retention};
 use crate::ids::{NodeName, RackId, Role};
 use crate::size::{ByteSize, MIB};
@@ -22,7 +25,7 @@ pub struct RackConfig {
     /// The rack from whose disks this one's were copied. Such a disk is accepted, and is given this rack's id.
     pub copy_of: Option<RackId>,
     // Gains speed: encryption took the nine jobs from 6.64 to 7.00 times native at 25%, and from 2.26 to 2.33 at 50%
-    // (docs/performance.md). Off because whoever can read or alter the traffic could then read or alter pages and
+    // (journal/earlier-figures.md). Off because whoever can read or alter the traffic could then read or alter pages and
     // files. Turn it on only where nobody can. See journal/transport.md.
     /// Links are always authenticated. On a trusted network, pages and files then travel in the clear.
     pub trusted_network: bool,
@@ -32,6 +35,12 @@ pub struct RackConfig {
     pub grace_seconds: u64,
     /// How long a job that was cancelled or ran out of time has between `SIGTERM` and `SIGKILL`, as Slurm's `KillWait`.
     pub kill_wait_seconds: u64,
+    // Gains time for the jobs of a node that keeps paging while another has room, since one of them then gets a whole cache.
+    // That gain has not been measured. Off because the moved job's host name changes though nobody asked for that. Turn it
+    // on where no batch job relies on its host name. See journal/bugs/host-name-changed-unasked.md.
+    /// A compute node that has been short of cache for this long has a batch job moved off it. Without it, none is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub move_jobs_after_seconds: Option<u64>,
     /// The most that a memory node copies from others each second, to repair or rebalance.
     pub repair_rate: ByteSize,
     /// The most that each memory node keeps on its disk. Without it, seven times the node's capacity, if half the
@@ -51,9 +60,26 @@ pub struct RackConfig {
     pub keep_logs_days: Days,
     #[serde(skip_serializing_if = "crate::codec::is_default")]
     pub snapshots: SnapshotSchedule,
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub jobs: JobSettings,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub partitions: Partitions,
     /// Rack folders that jobs also see at other paths: `"/data" = "datasets"`.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
+    /// Folders of the compute machines to which jobs may write, with their users' rights: `"/projects" = "shared"`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub site_folders: BTreeMap<PathBuf, Sharing>,
     pub nodes: BTreeMap<NodeName, NodeConfig>,
+}
+
+/// Whether a site folder has the same files on every compute machine.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Sharing {
+    /// It has, as with NFS or Lustre.
+    Shared,
+    /// Each machine has its own, so a job would miss its files after a move.
+    Local,
 }
 
 /// How many snapshots of each kind the storage nodes take by themselves and keep.
@@ -73,6 +99,7 @@ impl Default for RackConfig {
             silence_ms: 1000,
             grace_seconds: 30,
             kill_wait_seconds: 30,
+            move_jobs_after_seconds: None,
             repair_rate: ByteSize(768 * MIB),
             spill: None,
             compress: true,
@@ -82,7 +109,10 @@ impl Default for RackConfig {
             keep_records_days: Days(1100.0),
             keep_logs_days: Days(180.0),
             snapshots: SnapshotSchedule::default(),
+            jobs: JobSettings::default(),
+            partitions: Partitions::new(),
             mounts: BTreeMap::new(),
+            site_folders: BTreeMap::new(),
             nodes: BTreeMap::new(),
         }
     }

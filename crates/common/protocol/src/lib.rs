@@ -25,4 +25,5 @@ pub mod study;
 mod timestamp;
 pub mod version;
 pub mod view;
+pub mod view_change;
 pub mod word_bytes;

@@ -79,6 +79,8 @@ pub enum JobChange {
     TimeLimitSeconds(Option<u64>),
     /// Whether the `run` or `srun` that waits for the job is stopped, as by Ctrl-Z. This holds the job apart from `Hold`.
     CommandStopped(bool),
+    /// On each of its nodes. A job that has started can only be given more.
+    Memory(ByteSize),
     // The rest are the same for all the tasks of an array.
     ArrayLimit(Option<u32>),
     Name(String),

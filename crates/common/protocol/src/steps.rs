@@ -3,6 +3,9 @@
 //! A job on several nodes has a *sandbox* on each node but its first: a child job with no program of its own, which has
 //! the job's `/tmp`, `/dev/shm`, memory and cache there until the job ends. The monitor of the first node keeps the list of
 //! sandboxes, and numbers the steps.
+//!
+//! It also keeps the job's *lineup*: the nodes that steps take, in order. At first those are the job's own. One that fails
+//! before any step has run there may lose its place, also to a *stand-in* from outside the job, which then gets a sandbox.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +52,11 @@ pub enum Request {
         state: JobState,
         reason: String,
     },
+    /// A `change` is the lineup that a step has seen, and the one that it wants. It is ignored if the lineup is no longer
+    /// the first, or if the second lacks a stand-in or a node that has had a step.
+    Lineup {
+        change: Option<(Vec<NodeName>, Vec<NodeName>)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +64,7 @@ pub enum Response {
     Number(u32),
     Sandboxes(BTreeMap<NodeName, SandboxState>),
     Killed,
+    Lineup(Vec<NodeName>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -42,6 +42,7 @@ pub struct RackView {
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub domains: Domains,
     /// The stays that may have [checkpoints](crate::checkpoints). A key that has left this list never returns.
+    /// A node is told only of those that it owns, and of those whose owner is fenced.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub checkpoints: BTreeSet<JobKey>,
     /// The members that are gone for good, and are no longer listed. They stay members, since that is what fences them.

@@ -15,17 +15,16 @@ pub fn file_time() -> SystemTime {
     let open = || memfd_create("clock", MemfdFlags::CLOEXEC).map(|new| FILE.get_or_init(|| new));
     let stamp = FILE.get().map_or_else(open, Ok).and_then(|file| {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-        // The first stamp is a coarse one if the coarse clock has passed the file's last.
-        for _ in 0..2 {
-            fstat(file)?;
+        let stamp = || {
             futimens(file, &Timestamps { last_access: now, last_modification: now })?;
-        }
-        fstat(file)
+            let found = fstat(file)?;
+            Ok(SystemTime::UNIX_EPOCH + Duration::new(found.st_mtime as u64, found.st_mtime_nsec as u32))
+        };
+        // The first stamp is a coarse one if the coarse clock has passed the file's last.
+        let began = SystemTime::now();
+        stamp().and_then(|first| if first >= began { Ok(first) } else { stamp() })
     });
-    stamp.map_or_else(
-        |_| SystemTime::now(),
-        |stamp| SystemTime::UNIX_EPOCH + Duration::new(stamp.st_mtime as u64, stamp.st_mtime_nsec as u32),
-    )
+    stamp.unwrap_or_else(|_| SystemTime::now())
 }
 
 /// What times(2) returns: hundredths of a second since a moment that differs between machines.

@@ -49,6 +49,8 @@ pub enum Resume {
     Freely,
     /// Until the next entry to or exit from a call.
     ToSyscall,
+    /// For one instruction, after which it gets `SIGTRAP`.
+    OneStep,
     /// Not at all, until `SIGCONT`.
     WhenContinued,
 }
@@ -153,6 +155,7 @@ impl Tracee {
         let request = match how {
             Resume::Freely => libc::PTRACE_CONT,
             Resume::ToSyscall => libc::PTRACE_SYSCALL,
+            Resume::OneStep => libc::PTRACE_SINGLESTEP,
             Resume::WhenContinued => libc::PTRACE_LISTEN,
         };
         self.command(request, signal as usize)
@@ -201,6 +204,39 @@ impl Tracee {
         check(unsafe { libc::ptrace(libc::PTRACE_GETREGSET, self.0, kind as usize, &raw mut vector) })?;
         bytes.truncate(vector.iov_len);
         Ok(bytes)
+    }
+
+    pub fn set_register_set(self, kind: u32, bytes: &[u8]) -> io::Result<()> {
+        let mut vector = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        // SAFETY: this request only reads the vector's bytes, and then sets its length to what it read.
+        check(unsafe { libc::ptrace(libc::PTRACE_SETREGSET, self.0, kind as usize, &raw mut vector) })
+            .map(drop)
+    }
+
+    /// The word at this offset in its `struct user`.
+    pub fn user_word(self, offset: usize) -> io::Result<u64> {
+        let mut word = 0u64;
+        // SAFETY: made directly, this request fills one word.
+        check(unsafe {
+            libc::syscall(
+                libc::SYS_ptrace,
+                libc::PTRACE_PEEKUSER as u64,
+                self.0 as i64,
+                offset,
+                &raw mut word,
+            )
+        })?;
+        Ok(word)
+    }
+
+    pub fn set_user_word(self, offset: usize, word: u64) -> io::Result<()> {
+        // SAFETY: this request takes plain numbers.
+        check(unsafe { libc::ptrace(libc::PTRACE_POKEUSER, self.0, offset, word) }).map(drop)
+    }
+
+    /// At a [`Stop::Syscall`]: whether that is the entry.
+    pub fn is_entering_call(self) -> io::Result<bool> {
+        self.event_message().map(|it| it == linux_raw_sys::ptrace::PTRACE_EVENTMSG_SYSCALL_ENTRY.into())
     }
 
     /// At a [`Stop::Exiting`]: its status, as `waitpid` will give it.

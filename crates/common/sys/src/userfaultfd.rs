@@ -6,6 +6,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::sync::LazyLock;
 
 use linux_raw_sys::general;
 
@@ -96,6 +97,22 @@ impl Userfaultfd {
         let mut copy = [address, pages.as_ptr() as u64, pages.len() as u64, mode, 0];
         self.control(COPY, &mut copy)
             .map_err(|error| Incomplete { bytes: (copy[4] as i64).max(0) as usize, error })
+    }
+
+    /// Has the kernel make the page table for `address`, and installs nothing.
+    ///
+    /// There is no call for that. But a copy makes the table first, and this one then finds its source unreadable.
+    pub fn make_page_table(&self, address: u64) {
+        static UNREADABLE: LazyLock<Option<u64>> = LazyLock::new(|| {
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+            // SAFETY: a new mapping at an address of the kernel's choice changes no memory that is in use.
+            let start = unsafe { libc::mmap(std::ptr::null_mut(), 1, libc::PROT_NONE, flags, -1, 0) };
+            (start != libc::MAP_FAILED).then_some(start as u64)
+        });
+        if let Some(source) = *UNREADABLE {
+            let outcome = self.control(COPY, &mut [address, source, 4096, COPY_WITHOUT_WAKING, 0]);
+            assert!(outcome.is_err(), "the kernel has copied an unreadable page");
+        }
     }
 
     /// When this returns, no thread can store to the pages that `range` has.

@@ -71,8 +71,12 @@ struct Calls {
 
 impl Calls {
     /// Notes an answer, and says whether they have all been slow for a while.
-    fn stay_slow(&mut self, asked: Instant) -> bool {
+    fn stay_slow(&mut self, asked: Instant, held_for: Duration) -> bool {
         let now = Instant::now();
+        // A long poll that took its time says nothing either way.
+        if (SLOW_CALL..held_for + SLOW_CALL).contains(&(now - asked)) {
+            return false;
+        }
         self.slow_since = (now - asked > SLOW_CALL).then(|| self.slow_since.unwrap_or(now));
         self.slow_since.is_some_and(|since| now - since > TROUBLE_AFTER)
     }
@@ -136,7 +140,7 @@ impl<R: Rpc> Client<R> {
         let asked = Instant::now();
         let mut exchange = std::pin::pin!(connection.exchange(frame, asked + held_for + OVERDUE_AFTER));
         let mut outcome = tokio::time::timeout(timeout.min(TROUBLE_AFTER), &mut exchange).await;
-        if !matches!(outcome, Ok(Ok(_))) || connection.calls.lock().stay_slow(asked) {
+        if !matches!(outcome, Ok(Ok(_))) || connection.calls.lock().stay_slow(asked, held_for) {
             self.target.endpoint.had_trouble_with(self.target.name);
         }
         if outcome.is_err() && timeout > TROUBLE_AFTER {

@@ -192,3 +192,21 @@ fn a_copy_takes_the_originals_disks_only_as_they_were_when_it_was_made() {
         assert_eq!(joined(&census_at(1, 3, &answers), &[]), (OURS, 7));
     }
 }
+
+#[test]
+fn the_first_census_of_64_nodes_costs_a_spare_a_few_questions_a_second_and_delays_no_founder() {
+    let configured: Addresses = (0..64).map(|member| (member, String::new())).collect();
+    let mut spare = Census::new(configured.clone(), 30, Answer::default());
+    let mut questions = 0;
+    for member in (0..64).filter(|&member| member != 30) {
+        let mut at = spare.pause_before_asking(member, true, Duration::ZERO);
+        spare.record(member, Answer::default());
+        while at < Duration::from_secs(10) {
+            questions += 1;
+            at += spare.pause_before_asking(member, false, at);
+        }
+    }
+    assert!(questions < 300, "{questions}");
+    let founder = Census::new(configured, 0, Answer::default());
+    assert!((1..64).all(|member| founder.pause_before_asking(member, true, Duration::ZERO).is_zero()));
+}

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::outcome::{Exit, JobState};
+use super::exit::Exit;
 use super::report::JobReport;
 use super::spec::{ArrayTask, Labels, Resources, Tasks};
+use super::state::JobState;
 use crate::checkpoints::Protection;
 use crate::ids::{AttemptId, JobId, NodeId, NodeName};
 use crate::sharing::{HeldBy, Limited, Queueing};

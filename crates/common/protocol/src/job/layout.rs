@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::spec::{JobSpec, Resources, Tasks};
+use super::spec::{JobSpec, MemoryRule, Resources, Tasks};
 use crate::size::ByteSize;
 use crate::version::Version;
 
@@ -34,6 +34,11 @@ impl Layout {
 impl JobSpec {
     pub fn with_layout(&self, layout: &Layout) -> Self {
         Self { tasks: Some(layout.tasks), resources: layout.applied_to(&self.resources), ..self.clone() }
+    }
+
+    /// It then has so much on each node, whatever its layout.
+    pub fn set_memory(&mut self, memory: ByteSize) {
+        (self.resources.memory, self.sizing.memory) = (memory, MemoryRule::Fixed);
     }
 
     /// Its tasks, spread over so many nodes.

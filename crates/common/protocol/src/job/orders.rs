@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::outcome::JobState;
 use super::report::JobReport;
 use super::spec::{ArrayTask, JobSpec, Recipients, Resources, User};
+use super::state::JobState;
 use crate::checkpoints::Generation;
 use crate::ids::{AttemptId, NodeId, NodeName};
 use crate::memory::JobKey;
+use crate::size::ByteSize;
 use crate::storage::{CodeFile, MadeNames};
 use crate::timestamp::Timestamp;
 
@@ -46,7 +47,13 @@ pub enum Order {
     Resume { attempt: AttemptId },
     /// Freeze and save the attempt, so that another node can begin this stay of it. The node answers with
     /// [`Saved`](crate::manager::Request::Saved).
-    Save { attempt: AttemptId, stay: u16 },
+    Save {
+        attempt: AttemptId,
+        stay: u16,
+        /// No user or operator wants this move, so the node refuses if others may be relying on where the job is.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        is_unasked: bool,
+    },
     /// Rebuild a saved attempt, and run none of it unless [`Rehearsed`](crate::manager::Request::Rehearsed) is granted.
     Rehearse {
         virtual_node: VirtualNode,
@@ -65,6 +72,8 @@ pub enum Order {
     },
     /// Replaces the time limit that the attempt was started with.
     LimitTime { attempt: AttemptId, seconds: Option<u64> },
+    /// The attempt has been given this much memory on each of its nodes, which is never less than before.
+    RaiseMemory { attempt: AttemptId, memory: ByteSize },
 }
 
 /// The slice of the rack that the manager assembled for one attempt.
@@ -76,7 +85,7 @@ pub struct VirtualNode {
     pub other_nodes: Vec<NodeName>,
     pub user: User,
     pub resources: Resources,
-    /// Earlier runs have shown how much cache it needs, so its node need not find out.
+    /// Earlier runs have shown how much cache it needs, so a node of version 14 need not find out. Later ones ignore it.
     pub is_need_known: bool,
     /// A *stay* is an attempt's time on one node. The first is 0, and each move takes a new number, even if it fails.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]

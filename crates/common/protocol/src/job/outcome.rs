@@ -1,67 +1,17 @@
-//! The states of a job, and how an attempt ends.
+//! How an attempt ends.
 
-use std::fmt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::exit::Exit;
 use super::report::JobReport;
+use super::state::JobState;
 use crate::ids::JobId;
 use crate::reason::shortened;
 
-pub const OVER_ITS_TIME: &str = "it reached its time limit; ask for more with --time";
-
-/// Slurm's states, under Slurm's names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
-pub enum JobState {
-    Pending,
-    Running,
-    /// It has given up its CPUs and cache, and keeps its memory. The manager's own record says `Running` meanwhile.
-    Suspended,
-    /// Told to stop, and not yet gone.
-    Completing,
-    Completed,
-    Failed,
-    Cancelled,
-    Timeout,
-    NodeFail,
-    OutOfMemory,
-}
-
-impl JobState {
-    pub fn has_ended(self) -> bool {
-        !matches!(self, Self::Pending | Self::Running | Self::Suspended | Self::Completing)
-    }
-}
-
-impl fmt::Display for JobState {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Pending => "PENDING",
-            Self::Running => "RUNNING",
-            Self::Suspended => "SUSPENDED",
-            Self::Completing => "COMPLETING",
-            Self::Completed => "COMPLETED",
-            Self::Failed => "FAILED",
-            Self::Cancelled => "CANCELLED",
-            Self::Timeout => "TIMEOUT",
-            Self::NodeFail => "NODE_FAIL",
-            Self::OutOfMemory => "OUT_OF_MEMORY",
-        })
-    }
-}
-
-/// How a job's first process ended, as `waitpid` tells it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Exit {
-    Code(i32),
-    Signal(i32),
-}
-
-impl Exit {
-    pub const KILLED: Exit = Exit::Signal(libc::SIGKILL);
-}
+const LOST_A_PROCESS: &str =
+    "it outgrew its reservation, and lost its largest process; ask for more with --mem";
 
 /// How one attempt ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,5 +40,18 @@ pub fn unseen_directory_warning(directory: &Path) -> String {
 impl Outcome {
     pub fn killed(state: JobState, reason: impl Into<String>) -> Self {
         Self { state, exit: Exit::KILLED, reason: Some(shortened(reason.into())), report: None }
+    }
+
+    /// Call it whenever the report has changed. As under Slurm, a job that has lost a process for want of memory has failed,
+    /// whatever its script made of that. `reason` is the one that was given for the latest kill.
+    pub fn account_for_oom_kills(&mut self, reason: Option<String>) {
+        let has_ended_by_itself =
+            matches!(self.state, JobState::Completed | JobState::Failed) && self.reason.is_none();
+        if has_ended_by_itself && self.report.as_ref().is_some_and(|report| report.oom_kills > 0) {
+            self.state = JobState::OutOfMemory;
+            self.reason = Some(reason.map_or_else(|| LOST_A_PROCESS.into(), shortened));
+            // A pipeline can succeed without its first stage, and its output must not be taken for an answer.
+            self.exit = if self.exit == Exit::Code(0) { Exit::Code(1) } else { self.exit };
+        }
     }
 }

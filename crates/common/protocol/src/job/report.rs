@@ -2,7 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::step_records::StepRecords;
+use crate::ids::{JobId, NodeName};
 use crate::miss_curve::{MissPoint, TOLERABLE_DELAY};
+use crate::version::Version;
+
+pub const OVER_ITS_TIME: &str = "it reached its time limit; ask for more with --time";
+/// A wait that has taken more than this share of a job's time is named as a cause of its reaching its limit.
+const LONG_WAIT_SHARE: f64 = 0.2;
 
 /// What a job's memory cost. These names are the `--report` file's.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +40,45 @@ pub struct JobReport {
     /// Builds before version 13 did not measure this.
     #[serde(skip_serializing_if = "crate::codec::is_default")]
     pub usage: Option<Usage>,
+    /// How many of its processes were killed because the job had outgrown its reservation.
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub oom_kills: u32,
+    /// The job has ended, and nothing was written to its log, so the rack need not keep that.
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub log_is_empty: bool,
+    /// The time during which one or more of its threads waited for another's lock on one of the rack's files.
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub lock_wait_seconds: f64,
+    /// Who had the last lock for which it waited for over a second.
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub lock_holder: Option<Box<LockHolder>>,
+    /// How much sooner it would have ended if no thread that could run had waited for a CPU. Brief threads are missed.
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub cpu_wait_seconds: f64,
+    /// Only a job that has run a step has this. It goes on from that of the job's earlier nodes.
+    #[serde(skip_serializing_if = "crate::codec::is_default")]
+    pub steps: Option<Box<StepRecords>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LockHolder {
+    /// Of the locked file.
+    pub inode: u64,
+    /// `None` for a login machine.
+    pub node: Option<NodeName>,
+    /// The job and its user, if its node has said.
+    pub job: Option<(JobId, u32)>,
+}
+
+/// A job's time, divided among what it did. The parts are in seconds, and add up to the whole.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct TimeSpent {
+    /// Computing, and whatever it would also have waited for on any machine, such as a timer or a socket.
+    pub running: f64,
+    pub paging: f64,
+    pub files: f64,
+    pub locks: f64,
+    pub awaiting_cpu: f64,
 }
 
 /// What all of a job's processes have used, for the accounts.
@@ -57,6 +103,9 @@ impl Usage {
 }
 
 impl JobReport {
+    /// An older manager could not read a stored report that has steps, or waits for locks and CPUs.
+    pub const DETAILS_SINCE: Version = Version(15);
+
     /// Adds what the job did on earlier nodes. The fault latencies, but for the longest, are those of the last node.
     pub fn after(self, earlier: &Self) -> Self {
         let seconds_before = earlier.wall_seconds.min(self.wall_seconds);
@@ -75,7 +124,11 @@ impl JobReport {
             stall_seconds: self.stall_seconds + earlier.stall_seconds,
             delay_seconds: self.delay_seconds + earlier.delay_seconds,
             file_wait_seconds: self.file_wait_seconds + earlier.file_wait_seconds,
+            lock_wait_seconds: self.lock_wait_seconds + earlier.lock_wait_seconds,
+            lock_holder: self.lock_holder.clone().or(earlier.lock_holder.clone()),
+            cpu_wait_seconds: self.cpu_wait_seconds + earlier.cpu_wait_seconds,
             usage: self.usage.zip(earlier.usage).map(|(here, earlier)| here.plus(earlier)),
+            oom_kills: self.oom_kills.saturating_add(earlier.oom_kills),
             ..self
         }
     }
@@ -88,6 +141,37 @@ impl JobReport {
         self.peak_memory_bytes = self.peak_memory_bytes.max(other.peak_memory_bytes);
         self.peak_cache_bytes = self.peak_cache_bytes.max(other.peak_cache_bytes);
         self.peak_unpaged_bytes = self.peak_unpaged_bytes.max(other.peak_unpaged_bytes);
+        self.oom_kills = self.oom_kills.saturating_add(other.oom_kills);
+    }
+
+    /// Different threads can wait for different things at once. Such time goes to the first of paging, locks, files and
+    /// CPUs, since the earlier waits can cause the later: the pager takes CPU time, and a write may wait for a page.
+    pub fn time_spent(&self) -> TimeSpent {
+        let mut left = self.wall_seconds;
+        let waits =
+            [self.delay_seconds, self.lock_wait_seconds, self.file_wait_seconds, self.cpu_wait_seconds];
+        let [paging, locks, files, awaiting_cpu] = waits.map(|wait| {
+            let part = wait.min(left).max(0.0);
+            left -= part;
+            part
+        });
+        TimeSpent { running: left, paging, files, locks, awaiting_cpu }
+    }
+
+    /// For a job that has reached its time limit. More time is the wrong advice for one that has mostly waited.
+    pub fn why_overdue(&self) -> String {
+        let TimeSpent { paging, locks, .. } = self.time_spent();
+        let (seconds, cause, advice) = match paging >= locks {
+            true => (paging, "paging", "ask for a larger --cache, or for more --time"),
+            false => (locks, "waiting for locks on files", "`splitkernel jobs ID` says who held them"),
+        };
+        if seconds <= LONG_WAIT_SHARE * self.wall_seconds {
+            return OVER_ITS_TIME.into();
+        }
+        format!(
+            "it reached its time limit, and {cause} took {:.0}% of that time; {advice}",
+            100.0 * seconds / self.wall_seconds
+        )
     }
 
     /// Whether paging cost this run under a fifth.
@@ -107,5 +191,38 @@ impl JobReport {
     fn tolerable_seconds(&self) -> f64 {
         // Stalls and background work overlap, so in a job that does little else they add up to more than its time.
         TOLERABLE_DELAY * (self.wall_seconds - self.delay_seconds).max(0.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after_ten_seconds(delay_seconds: f64, lock_wait_seconds: f64, cpu_wait_seconds: f64) -> JobReport {
+        let (wall_seconds, file_wait_seconds) = (10.0, 1.0);
+        JobReport {
+            wall_seconds,
+            delay_seconds,
+            lock_wait_seconds,
+            file_wait_seconds,
+            cpu_wait_seconds,
+            ..JobReport::default()
+        }
+    }
+
+    #[test]
+    fn waits_that_overlap_still_add_up_to_the_jobs_time() {
+        let apart = TimeSpent { running: 3.0, paging: 1.0, files: 1.0, locks: 2.0, awaiting_cpu: 3.0 };
+        assert_eq!(after_ten_seconds(1.0, 2.0, 3.0).time_spent(), apart);
+        let overlapping = TimeSpent { running: 0.0, paging: 8.0, files: 1.0, locks: 0.0, awaiting_cpu: 1.0 };
+        assert_eq!(after_ten_seconds(8.0, 0.0, 9.0).time_spent(), overlapping);
+    }
+
+    #[test]
+    fn a_time_limit_is_blamed_on_a_wait_only_if_that_was_long() {
+        assert_eq!(JobReport::default().why_overdue(), OVER_ITS_TIME);
+        assert_eq!(after_ten_seconds(1.0, 1.0, 8.0).why_overdue(), OVER_ITS_TIME);
+        assert!(after_ten_seconds(7.0, 1.0, 0.0).why_overdue().contains("paging took 70% of that time"));
+        assert!(after_ten_seconds(1.0, 6.0, 0.0).why_overdue().contains("locks on files took 60%"));
     }
 }

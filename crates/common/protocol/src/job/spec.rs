@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::mail::Mail;
 use crate::checkpoints::Schedule;
 use crate::ids::{AttemptId, JobId, NodeName};
 use crate::sharing::Queueing;
@@ -29,6 +30,9 @@ pub struct Resources {
     pub cpus: u32,
     /// The reservation, and the RAM that the job sees.
     pub memory: ByteSize,
+    /// The reservation grows by itself up to this, as the job needs it and the rack has room.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub memory_max: Option<ByteSize>,
     /// Pins the most that the compute node holds. Without it the node decides.
     pub cache: Option<ByteSize>,
     /// The node that must run its program.
@@ -47,6 +51,9 @@ pub struct Resources {
 }
 
 impl Resources {
+    /// From this version on, a job's memory can be changed, and running out of it need not end the job.
+    pub const GROWTH_SINCE: Version = Version(15);
+
     /// Whether the job's program may run on this node.
     pub fn may_begin_on(&self, name: NodeName) -> bool {
         let is_listed = || self.listed.is_empty() || self.listed.contains(&name);
@@ -339,17 +346,33 @@ impl MemoryRule {
     }
 }
 
-/// The rack is one partition, whatever name a job gives.
+/// The partition of a job that names none, unless the operator has chosen another.
 pub const DEFAULT_PARTITION: &str = "rack";
 /// The name that Slurm's commands and variables give the rack.
 pub const CLUSTER_NAME: &str = "splitkernel";
 
-/// Words that are kept and shown. Only an account that the operator has set up decides anything.
+/// Words that are kept and shown. Only an account or a partition that the operator has set up decides anything.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Labels {
     pub partition: Option<String>,
     pub account: Option<String>,
     pub comment: Option<String>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub mail: Option<Box<Mail>>,
+    /// The command that has submitted the job, cut to [`Labels::SUBMIT_LINE_BYTES_MAX`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub submit_line: Option<String>,
+}
+
+impl Labels {
+    pub const SUBMIT_LINE_SINCE: Version = Version(15);
+    pub const SUBMIT_LINE_BYTES_MAX: usize = 512;
+}
+
+impl Labels {
+    pub fn partition(&self) -> &str {
+        self.partition.as_deref().unwrap_or(DEFAULT_PARTITION)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

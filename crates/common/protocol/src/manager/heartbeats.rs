@@ -1,15 +1,19 @@
 //! How a node shows that it is alive, and hears of new views.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::OrderNumber;
+use crate::codec::{self, DecodeError};
 use crate::ids::{AttemptId, Epoch, NodeId, NodeName};
+use crate::memory::JobKey;
 use crate::placement::{Filled, Room};
 use crate::rpc::{Payload, Service};
 use crate::version::Version;
+use crate::view::RackView;
+use crate::view_change::{ViewChange, ViewDigest};
 
 /// Every node keeps such a link to each replica of the manager. It sends [`Heartbeat`]s, and gets [`Echo`]es.
 pub const HEARTBEATS: Service = Service::new("heartbeats");
@@ -25,13 +29,41 @@ pub struct ProbeReport {
     pub waited_for_cpus: Duration,
 }
 
-/// Shows that the link works, and may bring a newer [view](crate::view::RackView), which is encoded once for all nodes.
+/// Shows that the link works, and may bring a newer [view](RackView), which is encoded once for all nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Echo {
+    /// The whole view, for a node of version 14.
     pub view: Option<Payload>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub update: Option<ViewUpdate>,
     /// The addresses of the replicas that the sender hears, which may have moved since the node read the rack's file.
     #[serde(default)]
     pub managers: Vec<(NodeName, String)>,
+}
+
+/// A newer view, for a node whose heartbeats have a [digest](Heartbeat::view_digest).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ViewUpdate {
+    /// The view that it changes, or else the empty one. A node that has another ignores it, and its next beat shows that.
+    pub base: Option<ViewDigest>,
+    /// A [`ViewChange`].
+    pub change: Payload,
+    /// Those that concern this node.
+    pub checkpoints: BTreeSet<JobKey>,
+    /// Of the new view, as the manager has it.
+    pub digest: ViewDigest,
+}
+
+impl ViewUpdate {
+    /// Gives nothing if it was made for another view than the `known` one, which has that digest.
+    pub fn apply(&self, known: &RackView, digest: ViewDigest) -> Result<Option<RackView>, DecodeError> {
+        let old = match self.base {
+            Some(base) if base == digest => known,
+            Some(_) => return Ok(None),
+            None => &RackView::default(),
+        };
+        Ok(Some(codec::decode::<ViewChange>(&self.change)?.apply(old, self.checkpoints.clone())))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +71,9 @@ pub struct Heartbeat {
     pub node: NodeId,
     /// The newest view that the node has.
     pub epoch: Epoch,
+    /// Of that view. A node of version 14 gives none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub view_digest: Option<ViewDigest>,
     pub status: NodeStatus,
     /// The peers that it failed to reach, and has not reached since.
     pub unreachable: Vec<(NodeId, Unreachable)>,
@@ -82,6 +117,9 @@ pub struct NodeStatus {
     /// A compute node's jobs that have hardly used their CPUs for a while.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub idle_jobs: Vec<AttemptId>,
+    /// A compute node's.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub cache_use: CacheUse,
     /// A manager's. The heartbeat thread fills in this and the rest.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub address: Option<String>,
@@ -94,6 +132,51 @@ pub struct NodeStatus {
     pub version: Version,
     /// The oldest command or mount that is connected to it with an older build, and who runs that where.
     pub older_client: Option<(Version, String)>,
+}
+
+/// What a compute node's jobs use of its cache now.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CacheUse {
+    pub shortage: Shortage,
+    /// Up to [`Self::JOBS_MAX`] of them, those with the largest reservations.
+    pub jobs: Vec<JobUse>,
+}
+
+impl CacheUse {
+    pub const JOBS_MAX: usize = 64;
+}
+
+/// Whether the jobs that have no `--cache` lose a twentieth of the node's CPU time to paging.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortage {
+    #[default]
+    None,
+    Recent,
+    /// They have for the node's `move_jobs_after_seconds`, if it has any, and no large job has left meanwhile.
+    Lasting,
+}
+
+/// Sizes are rounded down, so that the figures of a steady job do not change.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobUse {
+    pub attempt: AttemptId,
+    pub cached_bytes: u64,
+    /// What is only on the memory nodes.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub evicted_bytes: u64,
+    /// What it has locked in memory, so that no other job can have it.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub locked_bytes: u64,
+    /// Its memory has not grown for a while.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub has_settled: bool,
+}
+
+impl JobUse {
+    /// Whether its leaving would make a difference to a node with this cache.
+    pub fn is_large_for(&self, cache_bytes: u64) -> bool {
+        self.cached_bytes >= cache_bytes / 16
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

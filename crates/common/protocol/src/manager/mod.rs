@@ -1,11 +1,13 @@
 //! What nodes and users say to the manager.
 
 mod heartbeats;
+mod job_filter;
 mod status;
 
 use std::time::Duration;
 
 pub use heartbeats::*;
+pub use job_filter::*;
 use serde::{Deserialize, Serialize};
 pub use status::*;
 
@@ -30,6 +32,8 @@ typed_number! {
 
 /// The most jobs that one request may name.
 pub const JOBS_AT_ONCE_MAX: usize = 100_000;
+
+pub const SCRIPTS_SINCE: crate::version::Version = crate::version::Version(15);
 
 /// The longest that the manager holds a request that waits for news.
 pub const LONG_POLL: Duration = Duration::from_millis(1000);
@@ -102,7 +106,7 @@ pub enum Request {
     Ended {
         node: NodeId,
         attempt: AttemptId,
-        outcome: Outcome,
+        outcome: Box<Outcome>,
         /// A job may have come back to the node since this was sent.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         stay: u16,
@@ -124,6 +128,13 @@ pub enum Request {
         /// The limit that the node knows. The request is refused if the job has been given more since.
         #[serde(default)]
         limit_seconds: Option<u64>,
+    },
+    /// The job has outgrown its reservation, and has a `--mem-max`. It gets up to `wanted`, and the answer is the job as
+    /// it then is. A refusal says why there is no more room for now.
+    GrowMemory {
+        node: NodeId,
+        attempt: AttemptId,
+        wanted: crate::size::ByteSize,
     },
     /// The manager remembers tokens only as long as their jobs. `since` shows whether it may have forgotten this one.
     /// Builds of version 11 go by `age`, which is the time since the first try.
@@ -189,6 +200,11 @@ pub enum Request {
     },
     /// Only root is told of other users, and of accounts that are closed to the asker.
     Shares {
+        uid: u32,
+    },
+    /// The script of a batch job that has not ended. Since [`SCRIPTS_SINCE`].
+    Script {
+        job: JobId,
         uid: u32,
     },
     /// Stops this attempt of a batch job, and queues the next.
@@ -411,19 +427,6 @@ impl From<&JobInfo> for Seen {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct JobFilter {
-    /// Only this job, or if it is an array's id, the array's tasks.
-    pub job: Option<JobId>,
-    /// Leave out the jobs that have ended.
-    pub active_only: bool,
-    /// Only later jobs. Long lists come a page at a time.
-    pub after: JobId,
-    /// Also list jobs' [sandboxes](crate::steps), which are otherwise given only by their ids.
-    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub with_sandboxes: bool,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Response {
     Done,
@@ -444,6 +447,7 @@ pub enum Response {
         more: bool,
     },
     Shares(Vec<ShareInfo>),
+    Script(bytes::Bytes),
     Status(RackStatus),
     /// Why it cannot be said that the chunks committed so far have all their copies.
     Shortfall(Option<String>),

@@ -18,6 +18,9 @@ pub struct RackStatus {
     /// Why either of the two is false, and what else needs an operator, in plain words.
     pub problems: Vec<String>,
     pub pending_jobs: u64,
+    /// What the first waiting jobs lack, in plain words, each with the number of those jobs. The commonest comes first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting_for: Vec<(String, u64)>,
     pub running_jobs: u64,
     /// The sum of the running jobs' `--mem`, and the most that it may be.
     pub reserved_bytes: u64,

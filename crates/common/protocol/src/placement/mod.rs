@@ -14,10 +14,13 @@ use serde::{Deserialize, Serialize};
 use crate::domains::Domains;
 use crate::ids::{AttemptId, Epoch, NodeId, NodeName};
 use crate::typed_number;
+use crate::version::Version;
 
 /// Enough that 48 nodes' shares differ by 5% at most, and few enough that a view stays small.
 pub const GROUP_COUNT: u16 = 512;
 pub const COPIES: usize = 2;
+/// The first version whose chains may have a [returning](Group::returning) node.
+pub const RETURNS_SINCE: Version = Version(15);
 
 typed_number! {
     /// A set of regions that share their memory nodes.
@@ -48,7 +51,7 @@ fn mix(mut value: u64) -> u64 {
     value ^ (value >> 31)
 }
 
-/// Where one group lives. Changes pass along its chain: the holders in order, then the incoming node.
+/// Where one group lives. Changes pass along its chain: the holders in order, the incoming node, and the returning one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Group {
     /// When the chain last changed. Nodes refuse changes that were sent under an earlier map.
@@ -70,11 +73,29 @@ pub struct Group {
     pub lost_with: Vec<NodeName>,
     /// When that was.
     pub lost: Epoch,
+    /// A former holder that is back before the incoming node has replaced it, and fetches only what it has missed.
+    ///
+    /// The incoming node stays in the chain until then, since it has the second copies of those very pages.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub returning: Option<NodeId>,
 }
 
 impl Group {
     pub fn chain(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.holders.iter().copied().chain(self.incoming)
+        self.holders.iter().copied().chain(self.incoming).chain(self.returning)
+    }
+
+    /// Whether the node is in the chain, and has yet to get all of the group.
+    pub fn is_joining(&self, node: NodeId) -> bool {
+        [self.incoming, self.returning].contains(&Some(node))
+    }
+
+    /// The former holders that had all of the group when they were left out, unless one of them is the incoming node.
+    pub fn absent_holders(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let was_holder = |node: &NodeId| self.former.contains(node) && self.failed.contains(&node.name);
+        let is_being_replaced =
+            self.holders.len() < COPIES && self.incoming.is_some_and(|node| !was_holder(&node));
+        self.former.iter().copied().filter(move |node| is_being_replaced && was_holder(node))
     }
 
     pub fn head(&self) -> Option<NodeId> {
@@ -93,7 +114,7 @@ impl Group {
 
     /// Whether the node has a region's first copy, or will once it has come in.
     pub fn keeps_first_copy(&self, node: NodeId, region: u64) -> bool {
-        if self.incoming == Some(node) {
+        if self.is_joining(node) {
             self.lacks_first_for_even() == region.is_multiple_of(2)
         } else {
             self.first_copy(region) == Some(node)
@@ -134,11 +155,11 @@ impl Group {
 
     /// Every node that may have some of its pages, the likeliest first.
     pub fn keepers(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.chain().chain(self.former.iter().copied().filter(|&node| Some(node) != self.incoming))
+        self.chain().chain(self.former.iter().copied().filter(|&node| !self.is_joining(node)))
     }
 }
 
-/// An incoming node's word that it now has all of a group, as the chain stood at `changed`.
+/// A joining node's word that it now has all of a group, as the chain stood at `changed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Filled {
     pub group: GroupId,
@@ -246,10 +267,10 @@ impl PlacementMap {
     /// Whether `record_filled` would act on this report.
     pub fn awaits(&self, node: NodeId, filled: Filled) -> bool {
         let group = self.groups.get(filled.group.index());
-        group.is_some_and(|group| group.incoming == Some(node) && group.changed == filled.changed)
+        group.is_some_and(|group| group.is_joining(node) && group.changed == filled.changed)
     }
 
-    /// Makes an incoming node a holder, in the view numbered `epoch`. Call `reconcile` next.
+    /// Makes an incoming or returning node a holder, in the view numbered `epoch`. Call `reconcile` next.
     ///
     /// Returns whether anything changed: old and repeated reports are ignored.
     pub fn record_filled(&mut self, epoch: Epoch, node: NodeId, reports: &[Filled]) -> bool {
@@ -262,7 +283,10 @@ impl PlacementMap {
                 }
                 let leaving = group.leaving.take();
                 group.holders.retain(|&holder| Some(holder) != leaving);
-                group.holders.extend(group.incoming.take());
+                group.holders.push(node);
+                // A returning node that has lost the race still takes its place back, since balance would cost a whole copy.
+                group.incoming = group.returning.take().filter(|&returning| returning != node);
+                group.leaving = group.incoming.map(|_| node);
                 group.former.clear();
                 group.failed.clear();
                 group.changed = epoch;

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{COPIES, Group, GroupId, PlacementMap, Pressure, Room, mix};
+use super::{COPIES, Group, GroupId, PlacementMap, Pressure, RETURNS_SINCE, Room, mix};
 use crate::domains::Domains;
 use crate::ids::{Epoch, NodeId, NodeName, Role};
 use crate::member::{Member, MemberState};
+use crate::version::Version;
 
 /// A full node gives away this many groups at a time, until it is full no more.
 const SHED_AT_ONCE: u64 = 4;
@@ -20,10 +21,12 @@ impl PlacementMap {
         epoch: Epoch,
         members: &BTreeMap<NodeName, Member>,
         domains: &Domains,
+        version: Version,
     ) -> bool {
         let before = self.groups.clone();
         let mut rack = Rack::new(members, self, domains);
         for group in &mut self.groups {
+            group.returning = None;
             rack.remove_failed(group, epoch);
             rack.cancel_crowding_move(group);
             rack.count(group);
@@ -33,6 +36,9 @@ impl PlacementMap {
             rack.repair(id, group);
             rack.relieve_holder(id, group);
             rack.choose_head(group);
+            if version >= RETURNS_SINCE {
+                group.returning = rack.returning_holder(group, before[id.index()].returning);
+            }
         }
         if self.fully_replicated() {
             for (id, group) in (0..).map(GroupId).zip(&mut self.groups) {
@@ -41,7 +47,7 @@ impl PlacementMap {
         }
         let mut changed = false;
         for (group, old) in self.groups.iter_mut().zip(&before).filter(|(group, old)| **group != **old) {
-            if group.holders != old.holders || group.incoming != old.incoming {
+            if group.holders != old.holders || !group.chain().eq(old.chain()) {
                 group.changed = epoch;
             }
             self.epoch = epoch;
@@ -254,10 +260,8 @@ impl<'a> Rack<'a> {
     fn repair(&mut self, id: GroupId, group: &mut Group) {
         while group.holders.len() < COPIES && group.incoming.is_none() {
             // A former holder that has come back has little to copy.
-            let is_back =
-                |&node: &NodeId| self.state(node) == MemberState::Up && self.pressure(node) < Pressure::Full;
-            let returned =
-                group.former.iter().copied().find(is_back).filter(|&node| self.is_in_reach(group, node));
+            let returned = group.former.iter().copied().find(|&node| self.is_back(node));
+            let returned = returned.filter(|&node| self.is_in_reach(group, node));
             let choices = returned.into_iter().chain(self.roomiest(id, group, None));
             let crowds =
                 |&node: &NodeId| (self.pressure(node) >= Pressure::Full, self.would_crowd(group, None, node));
@@ -269,6 +273,23 @@ impl<'a> Rack<'a> {
                 group.incoming = Some(node);
             }
         }
+    }
+
+    fn is_back(&self, node: NodeId) -> bool {
+        self.state(node) == MemberState::Up && self.pressure(node) < Pressure::Full
+    }
+
+    /// One that was full lately does not begin to return. It would fill again, and restart the incoming node's copy each time.
+    fn returning_holder(&self, group: &Group, until_now: Option<NodeId>) -> Option<NodeId> {
+        let has_room = |node| until_now == Some(node) || self.pressure(node) < Pressure::High;
+        let crowds = |node| self.would_crowd(group, None, node);
+        let incoming_crowds = crowds(group.incoming?);
+        group.absent_holders().find(|&node| {
+            self.is_back(node)
+                && has_room(node)
+                && self.is_in_reach(group, node)
+                && crowds(node) <= incoming_crowds
+        })
     }
 
     fn rebalance(&mut self, id: GroupId, group: &mut Group) {

@@ -10,6 +10,7 @@ struct Rack {
     members: BTreeMap<NodeName, Member>,
     map: PlacementMap,
     domains: Domains,
+    is_being_upgraded: bool,
 }
 
 fn node(index: u16) -> NodeId {
@@ -35,7 +36,7 @@ impl Rack {
         };
         self.members.insert(node(index).name, member);
         self.epoch += 1;
-        self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains);
+        self.reconcile();
     }
 
     /// Deals the nodes out to this many failure domains, after they have been given their groups.
@@ -47,6 +48,27 @@ impl Rack {
         rack
     }
 
+    fn reconcile(&mut self) {
+        let version = if self.is_being_upgraded { Version(14) } else { RETURNS_SINCE };
+        self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains, version);
+    }
+
+    /// Every node that `choose` gives for a group reports that it has all of that.
+    fn fill(&mut self, choose: impl Fn(&Group) -> Option<NodeId>) {
+        self.epoch += 1;
+        for (id, group) in self.map.clone().iter() {
+            if let Some(node) = choose(group) {
+                let filled = Filled { group: id, changed: group.changed };
+                self.map.record_filled(Epoch(self.epoch), node, &[filled]);
+            }
+        }
+        self.reconcile();
+    }
+
+    fn holders(&self) -> Vec<Vec<NodeId>> {
+        self.map.groups.iter().map(|group| group.holders.clone()).collect()
+    }
+
     fn crowded(&self) -> usize {
         self.map.in_one_domain(&self.domains).count()
     }
@@ -54,7 +76,7 @@ impl Rack {
     fn press(&mut self, index: u16, pressure: Pressure) {
         self.map.rooms.insert(node(index).name, Room { space_bytes: 1, pressure });
         self.epoch += 1;
-        self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains);
+        self.reconcile();
     }
 
     fn incoming(&self, index: u16) -> usize {
@@ -63,14 +85,7 @@ impl Rack {
 
     fn settle(&mut self) {
         while !self.map.is_settled() {
-            self.epoch += 1;
-            for (id, group) in self.map.clone().iter() {
-                if let Some(incoming) = group.incoming {
-                    let filled = Filled { group: id, changed: group.changed };
-                    self.map.record_filled(Epoch(self.epoch), incoming, &[filled]);
-                }
-            }
-            self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains);
+            self.fill(|group| group.incoming);
         }
     }
 
@@ -282,4 +297,58 @@ fn a_late_node_keeps_its_copies_though_its_links_seem_to_be_cut() {
         rack.set(3, MemberState::Suspected);
         assert!(rack.map.protects_writes(), "{peer}");
     }
+}
+
+#[test]
+fn a_holder_that_returns_gets_its_own_groups_back_and_no_other_is_moved() {
+    for is_newcomer_first in [false, true] {
+        let mut rack = Rack::of(6);
+        let before = rack.holders();
+        rack.set(0, MemberState::Suspected);
+        let newcomers: Vec<_> = rack.map.groups.iter().map(|group| group.incoming).collect();
+        rack.set(0, MemberState::Up);
+        assert!(rack.map.groups.iter().map(|group| group.incoming).eq(newcomers));
+        if is_newcomer_first {
+            rack.fill(|group| group.incoming);
+            assert!(rack.map.fully_replicated());
+        }
+        rack.fill(|group| group.is_joining(node(0)).then_some(node(0)));
+        assert!(rack.map.is_settled() && rack.holders() == before);
+    }
+}
+
+#[test]
+fn a_returning_holder_that_fails_again_costs_the_newcomer_nothing() {
+    let mut rack = Rack::of(6);
+    rack.set(0, MemberState::Suspected);
+    let chains =
+        |rack: &Rack| Vec::from_iter(rack.map.groups.iter().map(|group| Vec::from_iter(group.chain())));
+    let before = chains(&rack);
+    rack.set(0, MemberState::Up);
+    assert_ne!(chains(&rack), before);
+    rack.set(0, MemberState::Suspected);
+    assert_eq!(chains(&rack), before);
+}
+
+#[test]
+fn no_chain_has_a_returning_node_while_an_older_release_may_be_in_it() {
+    let mut rack = Rack { is_being_upgraded: true, ..Rack::of(6) };
+    rack.set(0, MemberState::Suspected);
+    rack.set(0, MemberState::Up);
+    assert!(rack.map.groups.iter().all(|group| group.returning.is_none()));
+}
+
+#[test]
+fn a_returning_holder_that_has_run_out_of_room_leaves_the_newcomer_in_peace() {
+    let mut rack = Rack::of(6);
+    rack.set(0, MemberState::Suspected);
+    rack.set(0, MemberState::Up);
+    let mut returns_under = |pressure| {
+        rack.press(0, pressure);
+        rack.map.groups.iter().any(|group| group.returning.is_some())
+    };
+    assert_eq!(
+        [Pressure::High, Pressure::Full, Pressure::High].map(&mut returns_under),
+        [true, false, false]
+    );
 }

@@ -121,6 +121,18 @@ pub enum NamesRequest {
         session: SessionId,
         cursor: Option<FeedCursor>,
     },
+    /// Since version 15. A `Replay` and then each `Change`, in one log entry. Answered with `Outcomes`, unless a step fails.
+    ReplayAndChange {
+        id: ChangeId,
+        steps: Vec<Step>,
+        changes: Vec<(ChangeId, Change)>,
+    },
+    /// Since version 15. A `Change` that makes a file, which is delegated to its maker if it can be. Answered with `Created`.
+    CreateAndDelegate {
+        id: ChangeId,
+        change: Change,
+        user: Option<Identity>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,6 +201,8 @@ impl NamesRequest {
             Self::Change(id, ..)
             | Self::UpdateLeases(id, _)
             | Self::Replay(id, _)
+            | Self::ReplayAndChange { id, .. }
+            | Self::CreateAndDelegate { id, .. }
             | Self::AdministerOnce { id, .. }
             | Self::ChangeCheckpoint(id, _) => Some(id.session),
             Self::OpenSession { .. }
@@ -249,6 +263,7 @@ pub enum NamesReply {
     Xattrs(Xattrs),
     Target(Vec<u8>),
     Conflict(Option<Lock>),
+    LockHolder(Option<(SessionHolder, Lock)>),
     Recalled(Vec<InodeId>),
     Grants(Grants),
     Location(ChunkLocation, DiskMap),
@@ -301,6 +316,14 @@ pub enum NamesReply {
         /// The folders that other sessions have renamed since the poll's cursor. Absent if any may have been.
         folders: Option<Vec<InodeId>>,
     },
+    /// For each change, the attributes of its inode.
+    Outcomes {
+        outcomes: Vec<Result<Attributes, FileError>>,
+    },
+    Created {
+        changed: Changed,
+        grant: Option<Box<Grant>>,
+    },
 }
 
 /// The service of the names group. Every storage node offers it, if only to point at the leader.
@@ -312,7 +335,7 @@ impl Rpc for NamesRpc {
     type Response = NamesResponse;
 
     fn held_for(call: &NamesCall) -> Duration {
-        call.request.held_for()
+        call.request.held_for() + call.awaits_leader.unwrap_or_default()
     }
 }
 
@@ -323,6 +346,17 @@ pub struct NamesCall {
     pub relay: bool,
     /// What earlier answers rested on.
     pub seen: Vec<LogMark>,
+    /// Set in a search for the leader. A node that does not lead waits this long for a change of leader, [`LONG_POLL`] at
+    /// most, and then answers [`NamesResponse::Candidates`]. A node of version 14 ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaits_leader: Option<Duration>,
+}
+
+impl NamesCall {
+    /// For the node that gets it, from a caller that has seen nothing.
+    pub fn direct(request: NamesRequest) -> Self {
+        Self { request, relay: false, seen: Vec::new(), awaits_leader: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -332,4 +366,6 @@ pub enum NamesResponse {
     Answer(Result<NamesReply, FileError>, Option<LogMark>),
     /// Ask again, at this node and address if one is given. A change may or may not have been made.
     NotLeader(Option<(Disk, String)>),
+    /// The nodes that lead or may be elected, as far as this one knows, with their addresses.
+    Candidates { nodes: Vec<(Disk, String)> },
 }

@@ -31,6 +31,11 @@ pub enum Query {
         inode: InodeId,
         lock: Lock,
     },
+    /// Like `TestLock`, but only for telling a user, so it recalls no lease and voids no checkpoint. Since version 15.
+    LockHolder {
+        inode: InodeId,
+        lock: Lock,
+    },
     Locate(ChunkId),
     Space,
 }
@@ -45,7 +50,8 @@ impl Query {
             | Self::List { directory: inode, .. }
             | Self::ReadLink(inode)
             | Self::Xattrs(inode)
-            | Self::TestLock { inode, .. } => *inode,
+            | Self::TestLock { inode, .. }
+            | Self::LockHolder { inode, .. } => *inode,
             Self::Locate(_) | Self::Space => InodeId::ROOT,
         }
     }

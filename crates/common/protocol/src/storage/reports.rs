@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChunkId, DiskMap, Life};
+use super::{ChunkId, Disk, DiskMap, Life};
 use crate::ids::{Epoch, GroupId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,9 @@ pub struct Standing {
     pub missed: bool,
     /// It is a member of the names group.
     pub voter: bool,
+    /// All the members, so that a spare can tell a client whom to ask.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub voters: Vec<Disk>,
     /// What the names take in memory. A spare too keeps room for them.
     pub names_bytes: u64,
     pub map: DiskMap,

@@ -13,6 +13,8 @@ pub(super) const MAX_CALLS: usize = 512;
 pub(super) const CALL_BYTES: usize = 56;
 /// A request is the number of calls, the padded length of the data, the data, and the calls.
 pub(super) const HEADER_BYTES: usize = 16;
+/// A call that the agent carries out itself. It replaces each address in an array, which is not empty, with the word there.
+pub(super) const LOAD_WORDS: i64 = -1;
 
 const REQUEST: u64 = PAGE;
 const REQUEST_BYTES: u64 = 68 << 10;
@@ -78,6 +80,18 @@ impl Area {
         self.0 + REQUEST + HEADER_BYTES as u64
     }
 
+    /// A request that loads words leaves this part of its buffer unused.
+    pub(super) fn signal_stack(self) -> Range<u64> {
+        self.data() + MAX_DATA as u64..self.0 + RESULTS
+    }
+
+    pub(super) fn fault_handler(self) -> u64 {
+        unsafe extern "C" {
+            static sk_agent_fault_handler: u8;
+        }
+        self.0 + (&raw const sk_agent_fault_handler as u64 - code().as_ptr() as u64)
+    }
+
     pub(super) fn staging(self) -> Range<u64> {
         self.0 + STAGING..self.0 + Self::BYTES
     }
@@ -105,8 +119,8 @@ pub fn code() -> &'static [u8] {
 std::arch::global_asm!(
     r#"
     .pushsection .rodata.sk_agent_code, "a"
-    .globl sk_agent_code_start, sk_agent_code_end
-    .hidden sk_agent_code_start, sk_agent_code_end
+    .globl sk_agent_code_start, sk_agent_fault_handler, sk_agent_code_end
+    .hidden sk_agent_code_start, sk_agent_fault_handler, sk_agent_code_end
 sk_agent_code_start:
 .Lsk_entry:
     lea rbx, [rip + .Lsk_entry]
@@ -225,18 +239,10 @@ sk_agent_code_start:
     mov r10, [r13 + 32]
     mov r8, [r13 + 40]
     mov r9, [r13 + 48]
-    // The kernel would wait for each part of a `writev` in turn. Prefetches overlap those cache misses, and never fault.
-    cmp eax, {SYS_writev}
-    jne .Lsk_call
-    imul rcx, rdx, 16
-.Lsk_prefetch:
-    sub rcx, 16
-    js .Lsk_call
-    mov r11, [rsi + rcx]
-    prefetcht0 [r11]
-    jmp .Lsk_prefetch
-.Lsk_call:
+    cmp rax, {LOAD_WORDS}
+    je .Lsk_load
     syscall
+.Lsk_result:
     mov [rbx + r14 * 8 + {RESULTS}], rax
     inc r14
     add r13, {CALL_BYTES}
@@ -248,6 +254,24 @@ sk_agent_code_start:
     lea rdx, [r14 * 8]
     syscall
     jmp .Lsk_serve
+
+.Lsk_load:
+    mov rax, [rdi]
+    mov rax, [rax]
+    mov [rdi], rax
+    add rdi, 8
+    dec rsi
+    jnz .Lsk_load
+    xor eax, eax
+    jmp .Lsk_result
+
+// It never returns, so its signals stay blocked. It leaves the signal stack, and ends the request with one result.
+sk_agent_fault_handler:
+    xor esp, esp
+    xor r12d, r12d
+    xor r14d, r14d
+    mov rax, -{EFAULT}
+    jmp .Lsk_result
 
 .Lsk_name:
     .asciz "sk-agent"
@@ -287,5 +311,6 @@ sk_agent_code_end:
     SYS_exit = const libc::SYS_exit,
     SYS_read = const libc::SYS_read,
     SYS_write = const libc::SYS_write,
-    SYS_writev = const libc::SYS_writev,
+    LOAD_WORDS = const LOAD_WORDS,
+    EFAULT = const libc::EFAULT,
 );

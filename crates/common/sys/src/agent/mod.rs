@@ -6,6 +6,7 @@
 
 mod code;
 mod setup;
+mod words;
 
 use std::fs::File;
 use std::io::{self, PipeReader, Write};
@@ -23,6 +24,7 @@ use rustix::process::{Signal, pidfd_send_signal};
 pub use self::code::{Area, FINAL_CALL, code};
 use self::code::{CALL_BYTES, HEADER_BYTES, MAX_CALLS, MAX_DATA};
 pub use self::setup::{AgentResources, Source};
+pub use self::words::{MAX_WORDS, MIN_WORDS};
 use crate::frame_pipe::{self, FramePipe};
 
 /// The agent's descriptors.
@@ -33,8 +35,6 @@ const OWN_PIDFD: u64 = 2;
 pub const PIPE: u64 = 4;
 /// An agent that is idle at so many timeouts in a row has never had the request. It can look so just after a freeze.
 const MOST_IDLE_TIMEOUTS: u32 = 10;
-/// The kernel's limit for one `writev`.
-pub const MAX_WORDS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Syscall {
@@ -70,6 +70,7 @@ struct Task {
     channel: Mutex<Channel>,
     pipe: OnceLock<PipeReader>,
     has_staging: AtomicBool,
+    catches_faults: OnceLock<bool>,
 }
 
 struct Channel {
@@ -168,27 +169,6 @@ impl Agent {
         let mut channel = self.channel();
         channel.send(calls, data)?;
         channel.receive(calls.len(), self)
-    }
-
-    /// Reads the eight bytes at each of 2 to 1,024 addresses, in a fifth of the time that it takes from outside.
-    ///
-    /// The agent would wait for a page that is absent. The words are the job's to forge, and none if one is unreadable.
-    pub fn read_words(&self, addresses: &[u64]) -> io::Result<Vec<u64>> {
-        assert!((2..=MAX_WORDS).contains(&addresses.len()));
-        let vectors: Vec<u8> =
-            addresses.iter().flat_map(|&address| [address, 8]).flat_map(u64::to_ne_bytes).collect();
-        let mut channel = self.channel();
-        channel.send(
-            &[Syscall::new(libc::SYS_writev, &[SOCKET, self.data_address(), addresses.len() as u64])],
-            &vectors,
-        )?;
-        // The words come as a message of their own, before the call's result, unless that is an error.
-        let words = channel.receive_up_to(addresses.len(), self)?;
-        if words.len() < addresses.len() {
-            return Ok(Vec::new());
-        }
-        channel.receive(1, self)?;
-        Ok(words.into_iter().map(|word| word as u64).collect())
     }
 
     /// Puts references to the frames of `ranges` into an empty pipe. The agent would wait for a page that is absent.

@@ -68,6 +68,7 @@ impl Agent {
             channel,
             pipe: OnceLock::new(),
             has_staging: false.into(),
+            catches_faults: OnceLock::new(),
         })))
     }
 
