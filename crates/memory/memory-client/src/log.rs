@@ -93,6 +93,11 @@ impl<D> ChangeLog<D> {
         Self { is_monitors: false, ..Self::new(me, view) }
     }
 
+    /// Memory nodes learn of it with the job's next changes.
+    pub fn set_reservation(&mut self, attempt: AttemptId, bytes: u64) {
+        self.jobs.get_mut(&attempt).into_iter().for_each(|job| job.reservation_bytes = bytes);
+    }
+
     pub fn open(&mut self, attempt: AttemptId, digest_key: DigestKey, reservation_bytes: u64) {
         let (spaces, groups) = (BTreeMap::new(), BTreeMap::new());
         let job = JobLog {

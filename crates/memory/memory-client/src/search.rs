@@ -32,14 +32,14 @@ pub enum Next {
 }
 
 impl Search {
-    /// `page` is the page's place in the read, and `is_slow` what earlier reads have learned.
-    pub fn next(
+    /// `page` is the page's place in the read, and `cost` ranks nodes by what the caller knows of them.
+    pub fn next<Cost: Ord>(
         &mut self,
         view: &RackView,
         group: &Group,
         page: usize,
         number: PageNumber,
-        is_slow: impl Fn(NodeId) -> bool,
+        cost: impl Fn(NodeId) -> Cost,
     ) -> Next {
         let map = &view.placement;
         if map.epoch > self.map_epoch {
@@ -67,7 +67,7 @@ impl Search {
             let turn = position as u64 + number.region() + number.slot() as u64;
             // However slow the first copy's node has lately been, the other's disk is likely to be slower.
             let may_be_on_disk = first_copy.is_some_and(|first| first != node);
-            (strikes, is_partial, may_be_on_disk, is_slow(node), turn % holders.max(1) as u64)
+            (strikes, is_partial, may_be_on_disk, cost(node), turn % holders.max(1) as u64)
         };
         let candidates =
             group.keepers().enumerate().filter(|&(_, node)| !self.denials.contains(&(page, node)));
@@ -77,7 +77,7 @@ impl Search {
             None => {
                 self.denials.clear();
                 self.is_last_pass = true;
-                self.next(view, group, page, number, is_slow)
+                self.next(view, group, page, number, cost)
             }
         }
     }

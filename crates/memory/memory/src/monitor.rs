@@ -48,6 +48,8 @@ pub struct Monitor {
     pub handover_due: Notify,
     pub repair_due: Notify,
     pub report_due: Notify,
+    /// Pages have been written, which changes only figures.
+    pub figures_due: Notify,
     pub read_bytes: Counter,
     pub read_nanoseconds: Counter,
     pub written_bytes: Counter,
@@ -110,6 +112,7 @@ impl Monitor {
             handover_due: Notify::new(),
             repair_due: Notify::new(),
             report_due: Notify::new(),
+            figures_due: Notify::new(),
             read_bytes: metrics.counter("memory_read_bytes", "Pages sent to compute nodes"),
             read_nanoseconds: metrics.counter("memory_read_nanoseconds", "Spent serving reads, not polling"),
             written_bytes: metrics.counter("memory_written_bytes", "Pages received in writes"),

@@ -17,6 +17,8 @@ use crate::store::Form;
 const QUIET_SPELL: Duration = Duration::from_millis(500);
 /// The least time between reports.
 const REPORT_DELAY: Duration = Duration::from_millis(20);
+/// Figures travel only with heartbeats, and each report takes a poller's CPU for a moment.
+const FIGURES_DELAY: Duration = Duration::from_millis(100);
 
 pub async fn keep_reporting(monitor: Arc<Monitor>) {
     loop {
@@ -24,16 +26,27 @@ pub async fn keep_reporting(monitor: Arc<Monitor>) {
         let used_bytes = status.used_bytes;
         monitor.membership.report(status);
         sleep(REPORT_DELAY).await;
-        // Nothing announces that frames in transit have been freed, as when their link fails.
-        while timeout(QUIET_SPELL, monitor.report_due.notified()).await.is_err()
-            && monitor.pool.frames_bytes() == used_bytes
-        {}
+        loop {
+            tokio::select! {
+                () = monitor.report_due.notified() => break,
+                () = monitor.figures_due.notified() => {
+                    let _ = timeout(FIGURES_DELAY, monitor.report_due.notified()).await;
+                    break;
+                }
+                // Nothing announces that frames in transit have been freed, as when their link fails.
+                () = sleep(QUIET_SPELL) => if monitor.pool.frames_bytes() != used_bytes {
+                    break;
+                }
+            }
+        }
     }
 }
 
 fn describe(monitor: &Monitor) -> NodeStatus {
     let (me, view, filled) = monitor.act(|node| (node.id(), node.view().clone(), node.filled()));
-    let mine = || view.placement.iter().filter(|(_, group)| group.chain().any(|node| node == me));
+    let mine =
+        Vec::from_iter(view.placement.iter().filter(|(_, group)| group.chain().any(|node| node == me)));
+    let mine = || mine.iter().copied();
     let wanted = |(id, _)| monitor.store.wanted_count(id);
     let is_draining = view.members.get(&me.name).is_some_and(|member| member.state == MemberState::Draining);
     let room = *monitor.room.lock();
@@ -50,7 +63,9 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         ))
     } else if mine().any(|(_, group)| group.holders.len() < COPIES) {
         Some("rebuilding second copies".into())
-    } else if mine().filter(|(_, group)| group.holders.contains(&me)).map(wanted).any(|pages| pages > 0) {
+    } else if lacking.0 > 0
+        && mine().filter(|(_, group)| group.holders.contains(&me)).map(wanted).any(|pages| pages > 0)
+    {
         Some("replacing damaged pages".into())
     } else if is_draining && view.placement.uses(me.name) {
         Some("giving its pages away".into())

@@ -4,7 +4,8 @@ use std::ops::DerefMut;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Instant;
 
-use sk_protocol::page::PageVersion;
+use sk_protocol::ids::NodeId;
+use sk_protocol::page::{PageNumber, PageVersion};
 
 use super::fetch::{Buffers, Driver, ReadId};
 use crate::{JobPages, LinkEstimate, MemoryLost, Urgency};
@@ -38,6 +39,18 @@ impl<B: DerefMut<Target = [u8]>> Fetcher<B> {
             self.buffers.resize_with(index + 1, || None);
         }
         self.buffers[index] = Some(into);
+    }
+
+    /// Asks for a few pages of one region that the next demand read will probably want, if that can be done at once.
+    ///
+    /// Submit that read before the next poll, or this was wasted. A wrong guess does no other harm.
+    pub fn ask_early(&mut self, job: &JobPages, pages: &[PageVersion]) {
+        self.driver.ask_early(job, pages);
+    }
+
+    /// The node that a large prefetch would ask for this page, while all nodes are well. Pages that share it share a request.
+    pub fn source_of(&self, job: &JobPages, number: PageNumber) -> Option<NodeId> {
+        self.driver.source_of(job, number)
     }
 
     /// While this is set, requests by TCP are kept back, so that they share a system call. Unset it before polling.

@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -52,7 +52,7 @@ pub(crate) struct Job {
     client: Arc<Shared>,
     pub attempt: AttemptId,
     pub digest_key: DigestKey,
-    pub reservation_bytes: u64,
+    pub reservation_bytes: AtomicU64,
     pub failure: OnceLock<MemoryLost>,
     on_failure: Mutex<Option<Tell>>,
     pages_in_flight: Mutex<usize>,
@@ -104,7 +104,7 @@ impl JobPages {
             client,
             attempt,
             digest_key,
-            reservation_bytes,
+            reservation_bytes: reservation_bytes.into(),
             failure: OnceLock::new(),
             on_failure: Mutex::default(),
             pages_in_flight: Mutex::new(0),
@@ -113,6 +113,11 @@ impl JobPages {
         });
         job.client.jobs.lock().insert(attempt, Arc::downgrade(&job));
         Self(job)
+    }
+
+    pub fn set_reservation(&self, bytes: u64) {
+        self.0.reservation_bytes.store(bytes, Relaxed);
+        self.0.client.change(|log| log.set_reservation(self.0.attempt, bytes));
     }
 
     /// A job can fail while none of its calls is under way. Call this before any of them; `tell` runs as [`Done`] does.

@@ -59,6 +59,7 @@ impl MemoryClient {
         let standby = Standby::start(&runtime).expect("a compute node can open two descriptors as it starts");
         let (callbacks, mut due) = mpsc::unbounded_channel();
         let (me, mut views) = (membership.id(), membership.watch());
+        let view = views.borrow_and_update().clone();
         let shared = Arc::new_cyclic(|owner: &Weak<Shared>| Shared {
             dialer: Dialer::new(
                 endpoint.clone(),
@@ -68,7 +69,7 @@ impl MemoryClient {
                 owner.clone(),
             ),
             standby,
-            log: Mutex::new(new_log(me, views.borrow_and_update().clone())),
+            log: Mutex::new(new_log(me, view)),
             connector: Connector::start(endpoint, membership, config),
             me,
             acknowledged: Condvar::new(),
@@ -165,7 +166,8 @@ impl LinkOwner for Shared {
         {
             let job = self.jobs.lock().get(&job.attempt).and_then(Weak::upgrade);
             if let Some(job) = job {
-                let (node, reservation) = (from.name, ByteSize(job.reservation_bytes));
+                let (node, reservation) =
+                    (from.name, ByteSize(job.reservation_bytes.load(std::sync::atomic::Ordering::Relaxed)));
                 job.fail(match message {
                     Upstream::Damaged { .. } => MemoryLost::Damaged { from: self.me.name, to: node },
                     Upstream::NoRoom { node, overdraft: Some(overdraft), .. } => {

@@ -111,7 +111,9 @@ impl<F: Page> Node<F> {
             _ => *job == change.job,
         };
         if let Edit::Close | Edit::KeepOnly { .. } = change.edit {
-            let _freed: Vec<_> = shards.extract_if(.., |job, _| is_over(job)).collect();
+            // An earlier stay may have the pages of tables that are yet to come. The last of those frees what has ended.
+            let may_free = self.has_all_tables(step.group);
+            let _freed: Vec<_> = shards.extract_if(.., |job, _| may_free && is_over(job)).collect();
             drop(shards);
             return true;
         }

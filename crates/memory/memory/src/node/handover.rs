@@ -6,6 +6,8 @@
 //!
 //! Forks can make a shard's tables as large as they like, so those go in parts, between other jobs' changes. The
 //! shard takes no change until the last part has gone, and its writer is then asked to send them again.
+//!
+//! An incoming node passes the tables on to a returning one in the same way.
 
 use std::collections::BTreeMap;
 
@@ -49,7 +51,9 @@ impl<F: Page> Node<F> {
             self.hand_over_part(group, job);
             return true;
         }
-        let Some(&(group, to, _)) = due.first() else { return false };
+        let Some(&(group, to, _)) = due.iter().find(|&&(group, ..)| self.has_all_tables(group)) else {
+            return false;
+        };
         let jobs: Vec<JobKey> = self.store.shards(group).keys().copied().collect();
         if jobs.iter().all(|&job| self.hand_over_part(group, job)) {
             self.handovers.remove(&group);
@@ -69,9 +73,17 @@ impl<F: Page> Node<F> {
 
     pub(super) fn restart_handover(&mut self, group: GroupId) {
         self.handovers.remove(&group);
-        if self.next_in(group).is_some_and(|next| self.view.placement.group(group).incoming == Some(next)) {
-            self.handovers.entry(group).or_default();
-        }
+        self.reopen_handover(group);
+    }
+
+    /// Does nothing unless the next node is joining the group.
+    fn reopen_handover(&mut self, group: GroupId) -> Option<&mut Handover> {
+        let is_joining = self.view.placement.group(group).is_joining(self.next_in(group)?);
+        is_joining.then(|| self.handovers.entry(group).or_default())
+    }
+
+    pub(super) fn has_all_tables(&self, group: GroupId) -> bool {
+        self.described.contains(&group) || !self.view.placement.group(group).is_joining(self.me)
     }
 
     pub(super) fn is_half_sent(&self, group: GroupId, job: JobKey) -> bool {
@@ -107,7 +119,7 @@ impl<F: Page> Node<F> {
 
     pub(super) fn is_handed_over(&self, from: NodeId, group: GroupId, epoch: Epoch) -> bool {
         self.group(group).is_some_and(|group| {
-            group.incoming == Some(self.me) && group.before(self.me) == Some(from) && group.changed <= epoch
+            group.is_joining(self.me) && group.before(self.me) == Some(from) && group.changed <= epoch
         })
     }
 
@@ -134,6 +146,11 @@ impl<F: Page> Node<F> {
                 .for_each(|(_, stay)| shard.fill_from(stay));
             let _freed = shards.insert(job, shard);
             drop(shards);
+            // Whatever a returning node has got from here is outdated, and changes that waited for it must come again.
+            if let Some(Progress::Sending(_)) = self.reopen_handover(group).and_then(|jobs| jobs.remove(&job))
+            {
+                self.ask_to_resend(vec![group]);
+            }
         } else {
             self.arriving.insert((group, job), Arriving { shard, next_part });
         }
@@ -144,6 +161,7 @@ impl<F: Page> Node<F> {
         self.arriving.retain(|&(other, _), _| other != group);
         self.store.shards_mut(group).retain(|job, _| jobs.contains(job));
         self.described.insert(group);
+        self.reopen_handover(group);
     }
 
     fn send(&mut self, to: NodeId, message: Downstream) {

@@ -8,6 +8,7 @@
 //! A node applies a change, passes it on and forgets it. The last of the chain acknowledges it, and the others
 //! pass that back. After any failure the compute node sends again, and sequence numbers weed out repeats.
 
+mod absences;
 mod apply;
 mod checkpoints;
 mod handover;
@@ -29,6 +30,7 @@ use sk_protocol::page::{Digest, PageVersion};
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::view::RackView;
 
+use self::absences::Absences;
 use self::handover::{Arriving, Handover, PART_BYTES};
 use self::writers::Writers;
 use crate::store::{Holding, Page, Store};
@@ -44,8 +46,9 @@ pub struct Node<F> {
     handovers: BTreeMap<GroupId, Handover>,
     part_bytes: usize,
     arriving: BTreeMap<(GroupId, JobKey), Arriving<F>>,
-    /// The groups in which we are the incoming node and have all the tables.
+    /// The groups in which we are joining and have all the tables.
     described: BTreeSet<GroupId>,
+    absences: Absences,
     /// The latest versions that arrived damaged though they were copied.
     rejected: VecDeque<Digest>,
     /// While DRAM is short, what each job has here.
@@ -72,6 +75,7 @@ impl<F: Page> Node<F> {
             part_bytes: PART_BYTES,
             arriving: BTreeMap::new(),
             described: BTreeSet::new(),
+            absences: Absences::default(),
             rejected: VecDeque::new(),
             holdings: BTreeMap::new(),
             shortage: Shortage::default(),

@@ -29,7 +29,7 @@ pub struct Pull {
 impl<F: Page> Node<F> {
     /// The regions of a group that lack contents.
     pub fn wanting_regions(&self, group: GroupId) -> Vec<(JobKey, u64)> {
-        if !self.is_in_chain(group) {
+        if !self.is_in_chain(group) || self.waits_for_a_holder(group) {
             return Vec::new();
         }
         let shards = self.store.shards(group);
@@ -48,6 +48,10 @@ impl<F: Page> Node<F> {
         let mut sources: Vec<_> =
             self.view.placement.group(group).keepers().filter(|&node| node != self.me).collect();
         sources.reverse();
+        // The incoming node ahead of a returning one lacks most pages, so it cannot tell which are about to be replaced.
+        let chain = self.view.placement.group(group);
+        let previous =
+            if chain.is_joining(self.me) { chain.holders.last().copied() } else { self.previous_in(group) };
         Some(Pull {
             job,
             pages,
@@ -55,7 +59,7 @@ impl<F: Page> Node<F> {
             view_epoch: self.view.epoch,
             digest_key,
             sources,
-            previous: self.previous_in(group),
+            previous,
             everyone_answered: true,
         })
     }
@@ -63,6 +67,7 @@ impl<F: Page> Node<F> {
     /// The groups of which this node, coming in, now has everything.
     pub fn filled(&self) -> Vec<Filled> {
         let complete = self.described.iter().filter(|&&group| self.store.wanted_count(group) == 0);
+        let complete = complete.filter(|&&group| !self.waits_for_a_holder(group));
         complete.map(|&group| Filled { group, changed: self.view.placement.group(group).changed }).collect()
     }
 

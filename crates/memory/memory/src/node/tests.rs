@@ -7,8 +7,9 @@ use std::time::Duration;
 use sk_protocol::ids::{AttemptId, Epoch, Incarnation, JobId, NodeName};
 use sk_protocol::memory::{Edit, Session, Step};
 use sk_protocol::page::{DigestKey, PAGE_BYTES, PageNumber, SpaceId};
-use sk_protocol::placement::{PlacementMap, Pressure, Room};
+use sk_protocol::placement::{PlacementMap, Pressure, RETURNS_SINCE, Room};
 use sk_protocol::size::MIB;
+use sk_protocol::view::{Member, MemberState};
 
 use super::*;
 
@@ -196,4 +197,76 @@ fn a_filled_node_stays_filled_when_it_is_sent_the_tables_of_a_jobs_next_stay() {
     let next_stay = JobKey { attempt: AttemptId { job: JobId(1), attempt: 1 << 16 }, owner: COMPUTE };
     node.install_tables(GroupId(0), next_stay, heir.image_part(&mut heir.begin_image(), usize::MAX));
     assert_eq!((node.store.frame_count(next_stay), node.store.wanted_count(GroupId(0))), (1, 0));
+}
+
+/// An incoming node that has all of an empty group, and the holder that it replaces.
+fn newcomer_after(state: MemberState) -> TestNode {
+    let id = |index| NodeId { name: NodeName::new(Role::Memory, index), incarnation: Incarnation(1) };
+    let (me, holder, absent) = (id(0), id(1), id(2));
+    let mut view = RackView { version: RETURNS_SINCE, ..RackView::clone(&lone_holder().view) };
+    let (incarnation, address, cut_from) = (absent.incarnation, String::new(), BTreeSet::new());
+    let member = Member { incarnation, address, state, capacity_bytes: 1, cpus: 0, cut_from };
+    view.members.insert(absent.name, member);
+    view.placement.groups[0] = Group {
+        holders: vec![holder],
+        incoming: Some(me),
+        former: Vec::from_iter((state != MemberState::Fenced).then_some(absent)),
+        failed: vec![absent.name],
+        ..Group::default()
+    };
+    let mut node = TestNode::new(me, Arc::new(view), Arc::new(Store::on_the_heap()));
+    node.finish_tables(GroupId(0), &[]);
+    node
+}
+
+#[test]
+fn a_silent_holder_is_replaced_after_three_seconds_and_a_crashed_one_at_once() {
+    let is_replaced_after = |node: &mut TestNode, milliseconds| {
+        node.review_absences(Duration::from_millis(milliseconds));
+        !node.filled().is_empty()
+    };
+    assert!(is_replaced_after(&mut newcomer_after(MemberState::Fenced), 0));
+    let mut node = newcomer_after(MemberState::Suspected);
+    assert_eq!([0, 2999, 3000, 9000].map(|at| is_replaced_after(&mut node, at)), [false, false, true, true]);
+}
+
+#[test]
+fn a_silent_holder_is_replaced_at_once_if_a_compute_node_is_cut_from_the_other() {
+    let mut node = newcomer_after(MemberState::Suspected);
+    let (view, cut_from) = (Arc::make_mut(&mut node.view), BTreeSet::from([COMPUTE.name]));
+    let absent = view.members.values().next().unwrap().clone();
+    let holder = Member { state: MemberState::Up, cut_from, ..absent };
+    view.members.insert(view.placement.groups[0].holders[0].name, holder);
+    assert_eq!(node.review_absences(Duration::ZERO), None);
+    assert_eq!(node.filled().len(), 1);
+}
+
+#[test]
+fn a_node_that_has_missed_a_move_gives_the_jobs_later_stay_its_pages_and_no_other_job() {
+    let (mut node, own) = (lone_holder(), link(Some(job(1))));
+    assert!(node.greet(own));
+    send(&mut node, own, job(1), write());
+    let owner = NodeId { name: NodeName::new(Role::Compute, 1), ..COMPUTE };
+    let finds = |attempt| {
+        let (job, write) = (JobKey { attempt, owner }, write());
+        let is_read = node.store.read(job, write.pages()).unwrap()[0].is_some();
+        [is_read, node.store.read_checked(job, write.pages()).all(|page| page.is_ok())]
+    };
+    assert_eq!(finds(job(1).attempt.at_stay(2)), [true; 2]);
+    assert_eq!(finds(job(1).attempt), [false; 2]);
+    assert_eq!(finds(job(2).attempt.at_stay(2)), [false; 2]);
+    assert_eq!(finds(AttemptId { attempt: 1, ..job(1).attempt }), [false; 2]);
+}
+
+#[test]
+fn a_joining_node_keeps_an_ended_stay_until_it_has_the_tables_that_may_name_its_pages() {
+    let mut node = newcomer_after(MemberState::Fenced);
+    node.described.clear();
+    let holder = Hello { node: node.previous_in(GroupId(0)).unwrap(), job: None, session: Session(0) };
+    assert!(node.greet(holder));
+    send(&mut node, holder, job(1), write());
+    send(&mut node, holder, job(0), Edit::KeepOnly { jobs: Vec::new() });
+    assert_eq!(node.store.frame_count(job(1)), 1);
+    node.finish_tables(GroupId(0), &[]);
+    assert_eq!(node.store.frame_count(job(1)), 0);
 }

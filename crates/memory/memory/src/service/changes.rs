@@ -111,6 +111,8 @@ async fn listen(monitor: Arc<Monitor>, from: Hello, mut receiver: Receiver) -> i
             Downstream::TablesDone { .. }
                 | Downstream::Change(Change { edit: Edit::Inherit { .. } | Edit::Restore { .. }, .. })
         );
+        let is_first_write =
+            matches!(message, Downstream::Change(Change { edit: Edit::Write { .. }, is_repeat: false, .. }));
         let is_current = monitor
             .act_without_blocking(is_brief(&message), move |_, node| node.handle(from, message, frames));
         if !is_current.await? {
@@ -119,7 +121,7 @@ async fn listen(monitor: Arc<Monitor>, from: Hello, mut receiver: Receiver) -> i
         if brings_work {
             monitor.repair_due.notify_one();
         }
-        monitor.report_due.notify_one();
+        if is_first_write { &monitor.figures_due } else { &monitor.report_due }.notify_one();
     }
 }
 

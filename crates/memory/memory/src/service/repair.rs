@@ -14,7 +14,7 @@ use sk_protocol::size::ByteSize;
 use sk_protocol::view::MemberState;
 use sk_sys::frames::Frame;
 use sk_transport::Client;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::pull_size::PullSize;
 use crate::frames::SharedFrame;
@@ -61,6 +61,9 @@ pub async fn pull_pages(monitor: Arc<Monitor>, rate: ByteSize) {
     });
     let monitor = &repair.monitor;
     loop {
+        let next_review = monitor.act(|node| node.review_absences(monitor.now()));
+        // New tables may have come, which a returning node needs too.
+        monitor.handover_due.notify_one();
         let of_group = |group| monitor.act(|node| node.wanting_regions(group)).into_iter().enumerate();
         let mut regions: Vec<_> = monitor.store.groups().flat_map(of_group).collect();
         // Groups take turns. One at a time, all pulls would share one source's disk and connection.
@@ -68,7 +71,8 @@ pub async fn pull_pages(monitor: Arc<Monitor>, rate: ByteSize) {
         monitor.report_due.notify_one();
         if regions.is_empty() {
             repair.clients.lock().clear();
-            monitor.repair_due.notified().await;
+            let pause = next_review.map_or(Duration::MAX, |at| at.saturating_sub(monitor.now()));
+            _ = timeout(pause, monitor.repair_due.notified()).await;
             continue;
         }
         let pulls =
@@ -156,14 +160,16 @@ impl Repair {
         )
     }
 
-    /// A suspected node is asked only if it has the last copy: waiting for it would hold up the pages that others have.
+    /// A suspected node is asked only if it may have the last copy: waiting for it would hold up the pages that others have.
     fn client(&self, node: NodeId, group: GroupId) -> Option<Client<MemoryRpc>> {
         let view = self.monitor.membership.view();
-        let is_holder = view.placement.group(group).holders.contains(&node);
+        let holders = &view.placement.group(group).holders;
+        // A lone holder that lacks pages has inherited the group from a node that failed before it had sent them.
+        let is_needed = holders.contains(&node) || holders[..] == [self.monitor.membership.id()];
         let member = view
             .members
             .get(&node.name)
-            .filter(|member| is_holder || member.state != MemberState::Suspected)?;
+            .filter(|member| is_needed || member.state != MemberState::Suspected)?;
         let connect = || self.monitor.endpoint.client(node.name, &member.address);
         (!view.is_fenced(node)).then(|| self.clients.lock().entry(node.name).or_insert_with(connect).clone())
     }

@@ -8,7 +8,7 @@ use sk_protocol::page::PageVersion;
 
 use super::contents::Contents;
 use super::region::Region;
-use super::{Page, Store, in_one_region};
+use super::{Page, Shard, Shards, Store, in_one_region};
 
 /// Frames for cold pages are short only while other answers that hold some are being sent.
 const FRAMES_RETRY: Duration = Duration::from_micros(200);
@@ -56,10 +56,11 @@ impl<F: Page> Store<F> {
 
     fn check_run(&self, job: JobKey, pages: &[PageVersion]) -> Vec<Result<F, Found>> {
         let group = self.group_of(job.attempt, pages[0].number.region());
-        let look_up = |shard: &super::Shard<F>| {
-            (shard.digest_key, pages.iter().map(|&page| shard.contents(page).cloned()).collect::<Vec<_>>())
+        let look_up = |(&stay, shard): (&JobKey, &Shard<F>)| {
+            let found = pages.iter().map(|&page| shard.contents(page).cloned());
+            (stay, shard.digest_key, found.collect::<Vec<_>>())
         };
-        let Some((digest_key, found)) = self.shards(group).get(&job).map(look_up) else {
+        let Some((job, digest_key, found)) = shard_to_read(&self.shards(group), job).map(look_up) else {
             return pages.iter().map(|_| Err(Found::Absent)).collect();
         };
         let mut frames = retry(|| self.load(found.iter().flatten())).into_iter();
@@ -150,7 +151,7 @@ impl<F: Page> Store<F> {
             // A writer holds one lock and waits for no other, and these do not queue behind one that waits.
             let lock = |number| self.groups[self.group_of(job.attempt, number).index()].read_recursive();
             let groups = step(numbers.clone().map(lock).map(Some));
-            let shards = step(groups.iter().map(|group| group.as_ref()?.get(&job)));
+            let shards = step(groups.iter().map(|group| Some(shard_to_read(group.as_ref()?, job)?.1)));
             visit(runs, step(shards.iter().zip(numbers).map(|(shard, number)| (*shard)?.region(number))));
         }
     }
@@ -198,6 +199,15 @@ impl<F: Page> Store<F> {
         }
         Some(frames)
     }
+}
+
+/// A node that was away while the job moved or resumed has its pages under an earlier stay, and that may be their last
+/// copy. A read names each page by its digest, so it can get no stale one, and only what `Inherit` would give it.
+fn shard_to_read<F>(shards: &Shards<F>, job: JobKey) -> Option<(&JobKey, &Shard<F>)> {
+    shards.get_key_value(&job).or_else(|| {
+        let mut earlier = shards.range(..job).rev().take_while(|(key, _)| key.attempt.job == job.attempt.job);
+        earlier.find(|(key, _)| key.attempt < job.attempt && key.attempt.at_stay(0) == job.attempt.at_stay(0))
+    })
 }
 
 fn step<T>(mut results: impl Iterator<Item = Option<T>>) -> [Option<T>; REGIONS_AT_ONCE] {

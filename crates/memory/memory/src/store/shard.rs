@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sk_protocol::checkpoints::Generation;
@@ -40,6 +41,8 @@ pub struct Shard<F> {
     layouts: BTreeMap<SpaceId, Arc<[Mapping]>>,
     /// Boxed, since a tree takes room for eleven and most shards have one or two.
     regions: BTreeMap<u64, Box<Region<F>>>,
+    /// No region lacks any contents, which spares each report a look at all of them.
+    is_known_whole: AtomicBool,
 }
 
 impl<F: Page> Shard<F> {
@@ -51,6 +54,7 @@ impl<F: Page> Shard<F> {
             has_gaps: false,
             layouts: BTreeMap::new(),
             regions: BTreeMap::new(),
+            is_known_whole: false.into(),
         }
     }
 
@@ -88,6 +92,7 @@ impl<F: Page> Shard<F> {
     pub(super) fn change(&mut self, page: PageVersion, change: impl FnOnce(&mut Version<F>)) {
         if let Some(region) = self.regions.get_mut(&page.number.region()) {
             region.change(page, change);
+            *self.is_known_whole.get_mut() &= region.counts().wanted == 0;
         }
     }
 
@@ -178,7 +183,12 @@ impl<F: Page> Shard<F> {
     }
 
     pub fn wanted_count(&self) -> usize {
-        self.regions.values().map(|region| region.counts().wanted as usize).sum()
+        if self.is_known_whole.load(Relaxed) {
+            return 0;
+        }
+        let count = self.regions.values().map(|region| region.counts().wanted as usize).sum();
+        self.is_known_whole.store(count == 0, Relaxed);
+        count
     }
 
     /// The regions that lack some contents.
@@ -285,6 +295,7 @@ impl<F: Page> Shard<F> {
 
     /// Keeps whatever contents of `old` the image still names, and wants the rest.
     pub fn add_image_part(&mut self, image: ShardImage, old: Option<&Self>) {
+        *self.is_known_whole.get_mut() = false;
         (self.reservation_bytes, self.applied, self.has_gaps) =
             (image.reservation_bytes, image.applied, image.has_gaps);
         for (spaces, layout) in image.layouts {

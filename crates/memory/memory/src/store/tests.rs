@@ -187,5 +187,6 @@ fn pages_that_went_bad_on_disk_are_wanted_and_not_brought_back() {
     let (store, _) = full_store();
     move_all(&store, Form::Spilled);
     store.media.write(0, &[&[0xba; PAGE_BYTES][..]; 3]).unwrap();
+    assert_eq!(store.wanted_count(GroupId(0)), 0);
     assert_eq!((move_all(&store, Form::Plain), store.wanted_count(GroupId(0))), (509, 3));
 }

@@ -19,6 +19,11 @@ impl Avoidance {
         Self { since: now, until: now + (cost * AVOIDANCE).min(MAX_AVOIDANCE), reads: 0 }
     }
 
+    /// Of two nodes that are both avoided, the one that was late longer ago is the likelier to be back.
+    pub fn since(&self) -> Instant {
+        self.since
+    }
+
     /// Counts a read, and says whether that must still go round the node.
     pub fn outlasts_read(&mut self, now: Instant) -> bool {
         self.reads += 1;

@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 
 use sk_memory_link::datagram::{MAX_BATCH_BYTES, MAX_PAGES, Piece, RequestId};
 use sk_protocol::ids::{AttemptId, JobId, NodeId};
+use sk_protocol::page::PageVersion;
 use sk_protocol::view::RackView;
 use sk_transport::CallError;
 
 use super::connector::{Connector, Pending, Waker};
+use super::early::Sent;
 use super::port::Port;
 use super::reads::{Reads, Request, Waiting};
 use super::selector::Source;
@@ -17,6 +19,8 @@ use super::session::{OwnSession, Session};
 use super::{Buffers, Context};
 use crate::Urgency;
 
+/// More pages cost less by TCP, which need not decrypt them and receives them in place. A demand read's latency comes first.
+const MOST_PREFETCHED_PAGES: usize = 15;
 /// After this many timeouts in a row a node is asked by TCP, until it has answered a probe.
 const MAX_MISSES: u32 = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -70,7 +74,8 @@ impl Datagrams {
     /// Returns a time that is no later than the request's deadline.
     pub fn ask(&mut self, context: &mut Context, request: Request) -> Result<Instant, Request> {
         let urgency = context.reads.get(request.read).urgency;
-        if request.places.len() > MAX_PAGES {
+        if request.places.len() > if urgency == Urgency::Prefetch { MOST_PREFETCHED_PAGES } else { MAX_PAGES }
+        {
             return Err(request);
         }
         let timeout = context.reads.estimator.timeout(urgency, request.strikes);
@@ -92,7 +97,7 @@ impl Datagrams {
         let (address, port) = (session.address(urgency), &mut self.ports[urgency as usize]);
         if port.is_none() && self.no_port_until.is_none_or(|until| until <= context.now) {
             let watch = |port: &Port| context.selector.add(&port.socket, Source::Port(urgency)).is_ok();
-            *port = Port::open(address).ok().filter(watch);
+            *port = Port::open(address, urgency).ok().filter(watch);
             self.no_port_until = port.is_none().then(|| context.now + REOPEN_DELAY);
             self.incoming.resize(MAX_BATCH_BYTES, 0);
         }
@@ -103,15 +108,37 @@ impl Datagrams {
             health.probe(context.now, session, port, urgency);
             return Err(request);
         }
-        let Some(sequence) = session.take_sequence() else { return Err(request) };
         let read = context.reads.get(request.read);
         let pages = request.places.iter().map(|&place| read.wanted[place]);
-        let id = session.key.seal_request(sequence, read.job.0.attempt, pages, &mut self.outgoing);
-        if port.socket.send(&self.outgoing, address).is_err() {
-            return Err(request);
+        match port.send(context.now, session, read.job.0.attempt, pages, &mut self.outgoing) {
+            Some(sent) => Ok(port.expect(sent, request, timeout)),
+            None => Err(request),
         }
-        port.expect(context.now, id, session.clone(), request, timeout);
-        Ok(context.now + timeout)
+    }
+
+    /// Only on a path that is open and healthy.
+    pub fn ask_early(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        attempt: AttemptId,
+        pages: &[PageVersion],
+    ) -> Option<Sent> {
+        let Path::Open(session, health) = self.paths.get(&node)? else { return None };
+        let port = self.ports[Urgency::Demand as usize].as_ref()?;
+        let may_send = health[Urgency::Demand as usize].misses < MAX_MISSES
+            && pages.len() <= MAX_PAGES
+            && port.can_take(session.address(Urgency::Demand), pages.len());
+        may_send.then(|| port.send(now, session, attempt, pages.iter().copied(), &mut self.outgoing))?
+    }
+
+    /// A read has adopted an early request. Returns its deadline.
+    pub fn expect_early(&mut self, reads: &Reads, sent: Sent, request: Request) -> Instant {
+        let timeout = reads.estimator.timeout(Urgency::Demand, request.strikes);
+        self.ports[Urgency::Demand as usize]
+            .as_mut()
+            .expect("it sent the request")
+            .expect(sent, request, timeout)
     }
 
     /// Takes up the sessions that have been granted or refused, and returns the requests that waited for them.

@@ -3,6 +3,7 @@
 mod avoidance;
 mod connector;
 mod datagrams;
+mod early;
 mod estimate;
 mod line;
 mod lines;
@@ -15,8 +16,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Instant;
 
+use sk_protocol::ids::NodeId;
 use sk_protocol::memory::MAX_PAGES;
-use sk_protocol::page::PageVersion;
+use sk_protocol::page::{PageNumber, PageVersion};
 use sk_protocol::view::RackView;
 use sk_time_budget::time;
 use tokio::sync::watch;
@@ -24,10 +26,11 @@ use tokio::sync::watch;
 pub(crate) use self::connector::Connector;
 use self::connector::Waker;
 use self::datagrams::Datagrams;
+use self::early::Early;
 pub use self::estimate::LinkEstimate;
 use self::lines::Lines;
 pub(crate) use self::reads::ReadId;
-use self::reads::{Reads, Request};
+use self::reads::{Read, Reads, Request};
 use self::selector::{Selector, Source};
 use crate::{JobPages, MemoryLost};
 
@@ -66,6 +69,7 @@ pub(crate) struct Driver {
     reads: Reads,
     selector: Selector,
     datagrams: Datagrams,
+    early: Early,
     lines: Lines,
     /// No request's time is up before this.
     next_expiry: Option<Instant>,
@@ -88,6 +92,7 @@ impl Driver {
             reads: Reads::new(connector.grace),
             selector,
             datagrams: Datagrams::new(connector.clone(), waker.clone()),
+            early: Early::default(),
             lines: Lines::new(connector.clone(), waker.clone()),
             connector,
             waker,
@@ -109,6 +114,20 @@ impl Driver {
         read
     }
 
+    pub fn ask_early(&mut self, job: &JobPages, pages: &[PageVersion]) {
+        let _timer = time!("fetch: ask early", pages.len());
+        let attempt = job.0.attempt;
+        if let Some(node) = self.reads.first_choice(&self.view, attempt, pages[0])
+            && let Some(sent) = self.datagrams.ask_early(Instant::now(), node, attempt, pages)
+        {
+            self.early.remember(attempt, node, sent, pages);
+        }
+    }
+
+    pub fn source_of(&self, job: &JobPages, number: PageNumber) -> Option<NodeId> {
+        reads::source_of(&self.view, job.0.attempt, number)
+    }
+
     pub fn set_corked(&mut self, is_corked: bool) {
         let context =
             &mut Context { now: self.last_activity, reads: &mut self.reads, selector: &mut self.selector };
@@ -120,6 +139,7 @@ impl Driver {
         now: Instant,
         buffers: &mut dyn Buffers,
     ) -> Option<(ReadId, Result<(), MemoryLost>)> {
+        self.early.forget();
         if !self.reads.has_finished() {
             self.follow_view(now);
             self.receive(now, buffers);
@@ -166,9 +186,21 @@ impl Driver {
     fn begin_round(&mut self, now: Instant, read: ReadId) {
         self.follow_view(now);
         self.reads.reconsider_avoided(now, |node| self.lines.owes_late_answers(node));
-        for request in self.reads.plan(now, &self.view, read) {
-            self.ask(now, request);
+        for mut request in self.reads.plan(now, &self.view, read, self.early.node()) {
+            let Read { job, wanted, urgency, .. } = self.reads.get(read);
+            if *urgency == Urgency::Demand
+                && let Some((sent, places)) =
+                    self.early.adopt((job.0.attempt, request.node), wanted, &mut request.places)
+            {
+                let (adopted, rest) = self.reads.split_early(request, places, sent.time);
+                let expiry = self.datagrams.expect_early(&self.reads, sent, adopted);
+                self.expires_by(expiry);
+                rest.into_iter().for_each(|rest| self.ask(now, rest));
+            } else {
+                self.ask(now, request);
+            }
         }
+        self.early.forget();
         self.last_activity = now;
     }
 
@@ -176,6 +208,10 @@ impl Driver {
         let context = &mut Context { now, reads: &mut self.reads, selector: &mut self.selector };
         let expiry =
             self.datagrams.ask(context, request).unwrap_or_else(|request| self.lines.ask(context, request));
+        self.expires_by(expiry);
+    }
+
+    fn expires_by(&mut self, expiry: Instant) {
         self.next_expiry = Some(self.next_expiry.map_or(expiry, |next| next.min(expiry)));
     }
 

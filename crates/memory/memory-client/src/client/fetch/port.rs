@@ -5,13 +5,15 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use sk_memory_link::datagram::{DatagramSocket, MAX_PAGES, Piece, Position, RequestId};
-use sk_protocol::ids::NodeId;
-use sk_protocol::page::PAGE_BYTES;
+use sk_memory_link::datagram::{DatagramSocket, MAX_PAGES, Piece, Position};
+use sk_protocol::ids::{AttemptId, NodeId};
+use sk_protocol::page::{PAGE_BYTES, PageVersion};
 
+use super::early::Sent;
 use super::reads::{Reads, Request};
 use super::session::OwnSession;
 use super::{Buffers, Context};
+use crate::Urgency;
 
 /// The pages that may be on their way. A loss halves it, and what does not fit goes by TCP.
 const WINDOW_PAGES: RangeInclusive<usize> = 16..=256;
@@ -20,6 +22,7 @@ const BUFFER_BYTES_PER_PAGE: usize = 3 * PAGE_BYTES;
 
 pub struct Port {
     pub socket: DatagramSocket,
+    urgency: Urgency,
     is_ipv4: bool,
     due: Vec<Due>,
     due_pages: usize,
@@ -29,25 +32,23 @@ pub struct Port {
 
 /// An answer that has not all come.
 struct Due {
-    id: RequestId,
-    session: OwnSession,
+    sent: Sent,
     request: Request,
     /// For each page, the pieces that have come.
     pieces: [u8; MAX_PAGES],
     whole_pages: usize,
-    asked: Instant,
     last_heard: Option<Instant>,
     timeout: Duration,
 }
 
 impl Port {
-    pub fn open(peer: SocketAddr) -> io::Result<Self> {
+    pub fn open(peer: SocketAddr, urgency: Urgency) -> io::Result<Self> {
         let any = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let socket = DatagramSocket::bind(SocketAddr::new(any, 0))?;
         socket.join_datagrams();
         let window_pages = (socket.buffer_bytes()? / BUFFER_BYTES_PER_PAGE).min(*WINDOW_PAGES.end());
         let (is_ipv4, due) = (peer.is_ipv4(), Vec::new());
-        Ok(Self { socket, is_ipv4, due, due_pages: 0, window_pages, max_window_pages: window_pages })
+        Ok(Self { socket, urgency, is_ipv4, due, due_pages: 0, window_pages, max_window_pages: window_pages })
     }
 
     pub fn can_take(&self, peer: SocketAddr, pages: usize) -> bool {
@@ -58,18 +59,26 @@ impl Port {
         self.due.len()
     }
 
-    /// The request has been sent.
-    pub fn expect(
-        &mut self,
+    /// `datagram` is only room to build the request in.
+    pub fn send(
+        &self,
         now: Instant,
-        id: RequestId,
-        session: OwnSession,
-        request: Request,
-        timeout: Duration,
-    ) {
+        session: &OwnSession,
+        attempt: AttemptId,
+        pages: impl ExactSizeIterator<Item = PageVersion>,
+        datagram: &mut Vec<u8>,
+    ) -> Option<Sent> {
+        let id = session.key.seal_request(session.take_sequence()?, attempt, pages, datagram);
+        self.socket.send(datagram, session.address(self.urgency)).ok()?;
+        Some(Sent { id, session: session.clone(), time: now, unwanted: 0 })
+    }
+
+    /// Returns the answer's deadline.
+    pub fn expect(&mut self, sent: Sent, request: Request, timeout: Duration) -> Instant {
         self.due_pages += request.places.len();
-        let (pieces, last_heard) = ([0; _], None);
-        self.due.push(Due { id, session, request, pieces, whole_pages: 0, asked: now, last_heard, timeout });
+        let deadline = sent.time + timeout;
+        self.due.push(Due { sent, request, pieces: [0; _], whole_pages: 0, last_heard: None, timeout });
+        deadline
     }
 
     /// Decrypts the piece into its place. Returns the node, if that made its answer complete.
@@ -80,21 +89,22 @@ impl Port {
         buffers: &mut dyn Buffers,
     ) -> Option<NodeId> {
         let Context { now, reads, .. } = context;
-        let index = self.due.iter().position(|due| due.id == piece.request())?;
+        let index = self.due.iter().position(|due| due.sent.id == piece.request())?;
         let due = &mut self.due[index];
-        let Position { page, bit, bytes } = due.session.key.position(piece);
+        let Position { page, bit, bytes } = due.sent.session.key.position(piece);
+        let page = due.sent.index_of(page)?;
         // A copy or a forgery must not spoil what has come already.
         let place = *due.request.places.get(page).filter(|_| due.pieces[page] & bit == 0)?;
         let into = buffers.of(due.request.read);
-        if !due.session.key.open_piece(piece, &mut into[place * PAGE_BYTES..][bytes]) {
+        if !due.sent.session.key.open_piece(piece, &mut into[place * PAGE_BYTES..][bytes]) {
             return None;
         }
-        let waited = now.saturating_duration_since(due.asked);
+        let waited = now.saturating_duration_since(due.sent.time);
         if due.last_heard.replace(*now).is_none() {
             reads.estimator.first_bytes_came(reads.get(due.request.read).urgency, waited.min(due.timeout));
         }
         due.pieces[page] |= bit;
-        if due.pieces[page] == due.session.key.whole_page() {
+        if due.pieces[page] == due.sent.session.key.whole_page() {
             reads.check(&mut due.request, place, piece.map_epoch(), into);
             due.whole_pages += 1;
         }
@@ -119,12 +129,12 @@ impl Port {
     /// Gives up the requests whose time is up, and returns their nodes.
     pub fn expire(&mut self, now: Instant, reads: &mut Reads) -> Vec<NodeId> {
         let mut nodes = Vec::new();
-        for Due { mut request, pieces, session, timeout, .. } in
+        for Due { mut request, pieces, sent, timeout, .. } in
             self.due.extract_if(.., |due| due.deadline() <= now)
         {
             self.due_pages -= request.places.len();
             let mut pieces = pieces.into_iter();
-            request.places.retain(|_| pieces.next() != Some(session.key.whole_page()));
+            request.places.retain(|_| pieces.next() != Some(sent.session.key.whole_page()));
             if !nodes.contains(&request.node) {
                 nodes.push(request.node);
             }
@@ -139,6 +149,6 @@ impl Port {
 
 impl Due {
     fn deadline(&self) -> Instant {
-        self.last_heard.unwrap_or(self.asked) + self.timeout
+        self.last_heard.unwrap_or(self.sent.time) + self.timeout
     }
 }

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use sk_memory_link::datagram;
-use sk_protocol::ids::{Epoch, NodeId};
-use sk_protocol::page::{PAGE_BYTES, PageVersion};
+use sk_protocol::ids::{AttemptId, Epoch, NodeId};
+use sk_protocol::page::{PAGE_BYTES, PageNumber, PageVersion};
 use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::view::RackView;
 use sk_time_budget::{time, waited};
@@ -77,6 +77,8 @@ pub struct Request {
     pub strikes: usize,
     /// Some other node has all of the group, so this one is not worth a long wait.
     pub has_other_copy: bool,
+    /// It was sent before the read began, when the node may not yet have had its pages.
+    is_early: bool,
     wrong: Vec<PageVersion>,
 }
 
@@ -156,8 +158,33 @@ impl Reads {
         self.avoided.retain(|&node, avoidance| avoidance.outlasts_read(now) || owes_answers(node));
     }
 
-    /// Begins a round. Each request must come back to [`Self::close`]. If there are none, the read has failed.
-    pub fn plan(&mut self, now: Instant, view: &RackView, id: ReadId) -> Vec<Request> {
+    /// The node that a new read of this page would ask.
+    pub fn first_choice(&self, view: &RackView, attempt: AttemptId, page: PageVersion) -> Option<NodeId> {
+        let slowness = |node| self.avoided.get(&node).map(Avoidance::since);
+        match Search::default().next(view, group_of(view, attempt, page.number), 0, page.number, slowness) {
+            Next::Ask(node) => Some(node),
+            Next::GiveUp(_) => None,
+        }
+    }
+
+    /// Makes a request of the `places` that were taken out of `request`, as they were `asked` for early. Returns the rest too.
+    pub fn split_early(
+        &mut self,
+        request: Request,
+        places: Vec<usize>,
+        asked: Instant,
+    ) -> (Request, Option<Request>) {
+        let (read, more) = (&mut self.reads[request.read.0], usize::from(!request.places.is_empty()));
+        read.began = asked;
+        read.open_requests += more;
+        self.open_requests += more;
+        (Request { places, is_early: true, wrong: Vec::new(), ..request }, (more > 0).then_some(request))
+    }
+
+    /// Begins a round, in which a node that has been `asked` early is preferred.
+    ///
+    /// Each request must come back to [`Self::close`]. If there are none, the read has failed.
+    pub fn plan(&mut self, now: Instant, view: &RackView, id: ReadId, asked: Option<NodeId>) -> Vec<Request> {
         let read = &mut self.reads[id.0];
         let has_progressed = read.adapt(now);
         // If no node can have the page any more, the search knows which were lost.
@@ -167,7 +194,8 @@ impl Reads {
             let nodes = group.failed.iter().copied().chain(group.holders.iter().map(|node| node.name));
             Err(MemoryLost::OutOfReach { nodes: nodes.collect(), seconds: self.grace.as_secs() })
         } else {
-            read.plan(id, view, |node| self.avoided.contains_key(&node))
+            let slowness = |node| self.avoided.get(&node).map(Avoidance::since);
+            read.plan(id, view, asked, slowness)
         };
         read.is_futile &= !has_progressed;
         self.open_requests += requests.as_ref().map_or(0, Vec::len);
@@ -184,9 +212,11 @@ impl Reads {
         let read = &mut self.reads[request.read.0];
         let page = read.wanted[place];
         if !page.matches(read.job.0.digest_key, &into[place * PAGE_BYTES..][..PAGE_BYTES]) {
-            read.search.denied(place, request.node, its_map);
             read.missing.push(place);
-            request.wrong.push(page);
+            if !request.is_early {
+                read.search.denied(place, request.node, its_map);
+                request.wrong.push(page);
+            }
         }
     }
 
@@ -302,11 +332,13 @@ impl Read {
         has_progressed
     }
 
+    /// `slowness` says when a node last let a read down, if it is still avoided for that.
     fn plan(
         &mut self,
         id: ReadId,
         view: &RackView,
-        is_slow: impl Fn(NodeId) -> bool,
+        asked: Option<NodeId>,
+        slowness: impl Fn(NodeId) -> Option<Instant>,
     ) -> Result<Vec<Request>, MemoryLost> {
         let mut requests = Vec::<Request>::new();
         let mut places = std::mem::take(&mut self.missing);
@@ -318,13 +350,16 @@ impl Read {
         let few_pages = (FEW_PAGES_A_NODE * view.placement.rooms.len()).max(FEW_PAGES);
         for run in places.chunk_by(go_together) {
             let (group, number) = (self.group_of(view, run[0]), wanted[run[0]].number);
+            let number = if self.urgency == Urgency::Prefetch { first_of_region(number) } else { number };
             let has_room = |request: &Request| request.places.len() + run.len() <= datagram::MAX_PAGES;
             let is_asked = |node| {
-                requests.iter().any(|request| request.node == node && has_room(request)) && !is_slow(node)
+                requests.iter().any(|request| request.node == node && has_room(request))
+                    && slowness(node).is_none()
             };
             let joins = places.len() <= few_pages && group.holders.iter().copied().any(is_asked);
-            let costs_more = |node| if joins { !is_asked(node) } else { is_slow(node) };
-            let node = match self.search.next(view, group, run[0], number, costs_more) {
+            let cost =
+                |node| if joins { (!is_asked(node), None) } else { (asked != Some(node), slowness(node)) };
+            let node = match self.search.next(view, group, run[0], number, cost) {
                 Next::Ask(node) => node,
                 Next::GiveUp(loss) => return Err(loss),
             };
@@ -336,6 +371,7 @@ impl Read {
                     places: run.to_vec(),
                     strikes: self.search.strikes(node),
                     has_other_copy: group.holders.iter().any(|&holder| holder != node),
+                    is_early: false,
                     wrong: Vec::new(),
                 }),
             }
@@ -346,14 +382,46 @@ impl Read {
     }
 
     fn group_of<'a>(&self, view: &'a RackView, place: usize) -> &'a Group {
-        let (map, region) = (&view.placement, self.wanted[place].number.region());
-        map.group(GroupId::of(self.job.0.attempt, region, map.group_count()))
+        group_of(view, self.job.0.attempt, self.wanted[place].number)
+    }
+}
+
+fn group_of(view: &RackView, attempt: AttemptId, number: PageNumber) -> &Group {
+    view.placement.group(GroupId::of(attempt, number.region(), view.placement.group_count()))
+}
+
+/// Prefetches choose a holder by this, and so ask the same one for all of a region's pages.
+fn first_of_region(number: PageNumber) -> PageNumber {
+    PageNumber(number.0 - number.slot() as u64)
+}
+
+/// The node that a prefetch asks for a page, unless it is slow or the page can join another request.
+pub fn source_of(view: &RackView, attempt: AttemptId, number: PageNumber) -> Option<NodeId> {
+    match Search::default().next(view, group_of(view, attempt, number), 0, first_of_region(number), |_| ()) {
+        Next::Ask(node) => Some(node),
+        Next::GiveUp(_) => None,
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn of_two_nodes_that_have_both_been_late_every_read_asks_the_one_that_was_late_first() {
+        use sk_protocol::ids::{Incarnation, JobId, NodeName, Role};
+        use sk_protocol::page::{Digest, PageNumber};
+
+        let node = |index| NodeId { name: NodeName::new(Role::Memory, index), incarnation: Incarnation(1) };
+        let (mut view, mut reads, now) = (RackView::default(), Reads::new(MAX_TIMEOUT), Instant::now());
+        view.placement.groups = vec![Group { holders: vec![node(0), node(1)], ..Group::default() }];
+        reads.avoided.insert(node(1), Avoidance::new(now, MIN_TIMEOUT));
+        reads.avoided.insert(node(0), Avoidance::new(now + MIN_TIMEOUT, MIN_TIMEOUT));
+        for number in (0..4).map(PageNumber) {
+            let (attempt, digest) = (AttemptId { job: JobId(1), attempt: 0 }, Digest::default());
+            assert_eq!(reads.first_choice(&view, attempt, PageVersion { number, digest }), Some(node(1)));
+        }
+    }
 
     #[test]
     fn a_readers_own_pause_does_not_use_up_its_grace_time() {

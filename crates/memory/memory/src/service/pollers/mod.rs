@@ -37,6 +37,7 @@ pub struct Pollers {
     /// This node's part of the CPUs.
     cpus: usize,
     spin: Duration,
+    is_beside_jobs: bool,
     pub demand: Arc<Reactor>,
     /// For prefetches and changes.
     pub bulk: Arc<Reactor>,
@@ -50,7 +51,7 @@ impl Pollers {
         // Jobs' pagers poll in the idle class, and so get no time on a CPU that has one of our spinners.
         let most_spinners = if is_beside_jobs { (all_cpus - 1) / 2 } else { MOST_SPINNERS_A_CPU * all_cpus };
         let may_spin = all_cpus > 1 && sharers <= most_spinners;
-        Ok(Self { cpus, spin: if may_spin { SPIN } else { Duration::ZERO }, demand, bulk })
+        Ok(Self { cpus, spin: if may_spin { SPIN } else { Duration::ZERO }, is_beside_jobs, demand, bulk })
     }
 
     /// Takes the ports for demand reads and for prefetches.
@@ -58,7 +59,14 @@ impl Pollers {
         let demand = Work { port: demand, reactor: self.demand.clone() };
         let bulk = Work { port: prefetch, reactor: self.bulk.clone() };
         let start = |name, usual, urgent, threads| {
-            Crew { usual, urgent, permits: Permits::new(threads), spin: self.spin }.start(name, threads)
+            Crew {
+                usual,
+                urgent,
+                permits: Permits::new(threads),
+                spin: self.spin,
+                is_beside_jobs: self.is_beside_jobs,
+            }
+            .start(name, threads)
         };
         if self.cpus < 2 {
             return start("poller", bulk, Some(demand), 1);
@@ -89,6 +97,7 @@ struct Crew {
     /// A thread needs one to poll.
     permits: Permits,
     spin: Duration,
+    is_beside_jobs: bool,
 }
 
 impl Crew {
@@ -108,8 +117,8 @@ impl Crew {
         let _ = sk_sys::scheduling::set_slice(0, SLICE);
         urgent::assign(self.urgent.iter().flat_map(Work::servers));
         let [mut datagrams, mut links] = self.usual.servers();
-        let (mut permit, mut pace) = (None, Pace::new(self.spin));
-        let mut step = || urgent::serve() | datagrams() | links() | urgent::serve();
+        let (mut permit, mut pace) = (None, Pace::new(self.spin, self.is_beside_jobs));
+        let mut step = || (urgent::serve() | datagrams() | links()) || urgent::serve_all();
         loop {
             let held = permit.unwrap_or_else(|| {
                 self.usual.reactor.leave();
