@@ -105,6 +105,14 @@ impl ArchiveClient {
         ask!(self, Request::Append { records, lost_until, managers }, Response::Done => ())
     }
 
+    /// See [`Request::RemoveEmptyLogs`].
+    pub async fn remove_empty_logs(&self, attempts: &[AttemptId]) -> Result<()> {
+        for attempts in attempts.chunks(LOGS_AT_ONCE_MAX) {
+            ask!(self, Request::RemoveEmptyLogs { attempts: attempts.into() }, Response::Done => ())?;
+        }
+        Ok(())
+    }
+
     /// See [`Request::Maintain`]. Gives the archive's clock.
     pub async fn maintain(
         &self,

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use sk_protocol::storage::{
     AttributeChanges, Attributes, CHUNK_BYTES_MAX, Change, CommitMode, Extent, FileError, FileKind, InodeId,
     NewInode, RenameMode,
@@ -141,6 +142,20 @@ impl Folder {
     pub async fn remove(&self, name: &str) -> Result<()> {
         if_present(self.session.change(Change::Unlink { parent: self.inode, name: name.into() }).await)
             .map(drop)
+    }
+
+    /// The same for many files, as a rule in two entries of the metadata service's log. It needs version 15.
+    pub async fn remove_all(&self, names: Vec<String>) -> Result<()> {
+        // Only a lone change recalls a lease, and the folder is likely to have one.
+        let [first, others @ ..] = &names[..] else { return Ok(()) };
+        self.remove(first).await?;
+        if others.is_empty() {
+            return Ok(());
+        }
+        let unlink = |name: &String| Change::Unlink { parent: self.inode, name: name.as_str().into() };
+        let outcomes = self.session.try_changes(others.iter().map(unlink).collect()).await?;
+        let refused = others.iter().zip(outcomes).filter(|&(_, outcome)| if_present(outcome).is_err());
+        try_join_all(refused.map(|(name, _)| self.remove(name))).await.map(drop)
     }
 
     pub async fn remove_folder_if_empty(&self, name: &str) -> Result<()> {

@@ -63,17 +63,36 @@ impl Recorded {
     }
 }
 
+/// Leaves out the attempts whose folder is absent.
+async fn by_folder(all_logs: &Folder, mut attempts: Vec<AttemptId>) -> Result<Vec<(Folder, Vec<AttemptId>)>> {
+    attempts.sort_unstable();
+    let mut groups = Vec::new();
+    for neighbours in attempts.chunk_by(|a, b| log_folder(a.job) == log_folder(b.job)) {
+        let folder = all_logs.enter(&log_folder(neighbours[0].job).to_string()).await?;
+        groups.extend(folder.map(|folder| (folder, neighbours.to_vec())));
+    }
+    Ok(groups)
+}
+
+/// The attempts must have records, which from then on show that they have run.
+pub async fn remove_empty(all_logs: &Folder, attempts: Vec<AttemptId>) -> Result<()> {
+    for (folder, neighbours) in by_folder(all_logs, attempts).await? {
+        for attempts in neighbours.chunks(CALLS_AT_ONCE) {
+            let found = try_join_all(attempts.iter().map(|&attempt| find(&folder, attempt, 0))).await?;
+            let empty = found.into_iter().flatten().filter(|log| log.bytes == 0);
+            folder.remove_all(empty.map(|log| log_name(log.attempt)).collect()).await?;
+        }
+    }
+    Ok(())
+}
+
 pub async fn remove(
     all_logs: &Folder,
-    mut attempts: Vec<AttemptId>,
+    attempts: Vec<AttemptId>,
     recorded: &Recorded,
     asker: u32,
 ) -> Result<()> {
-    attempts.sort_unstable();
-    for neighbours in attempts.chunk_by(|a, b| log_folder(a.job) == log_folder(b.job)) {
-        let Some(folder) = all_logs.enter(&log_folder(neighbours[0].job).to_string()).await? else {
-            continue;
-        };
+    for (folder, neighbours) in by_folder(all_logs, attempts).await? {
         for attempts in neighbours.chunks(CALLS_AT_ONCE) {
             try_join_all(attempts.iter().map(|&attempt| remove_one(&folder, attempt, recorded, asker)))
                 .await?;

@@ -89,6 +89,10 @@ impl Archive {
                 logs::remove(&all_logs().await?, attempts, &recorded, uid).await?;
                 Response::Done
             }
+            Request::RemoveEmptyLogs { attempts } => {
+                logs::remove_empty(&all_logs().await?, attempts).await?;
+                Response::Done
+            }
         })
     }
 
@@ -182,7 +186,7 @@ fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str>
         _ if peer.node().is_some() && !may_write => {
             Err("a compute node may only look a job up, and other nodes may not use the archive")
         }
-        Request::Append { .. } | Request::Maintain { .. } if !may_write => {
+        Request::Append { .. } | Request::Maintain { .. } | Request::RemoveEmptyLogs { .. } if !may_write => {
             Err("only a manager may change the archive's records")
         }
         Request::Append { records, .. }
@@ -190,7 +194,9 @@ fn authorize(peer: &Peer, mut request: Request) -> Result<Request, &'static str>
         {
             Err("these are too many records for one segment")
         }
-        Request::RemoveLogs { attempts, .. } if attempts.len() > LOGS_AT_ONCE_MAX => {
+        Request::RemoveLogs { attempts, .. } | Request::RemoveEmptyLogs { attempts }
+            if attempts.len() > LOGS_AT_ONCE_MAX =>
+        {
             Err("these are too many logs for one request")
         }
         Request::Segments { filter } | Request::Read { filter, .. }

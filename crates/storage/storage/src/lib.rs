@@ -6,6 +6,7 @@
 //! Files stay readable and writable without the manager, which only says who is away or draining.
 
 mod leader;
+mod loading;
 mod names;
 mod rack_file;
 mod service;

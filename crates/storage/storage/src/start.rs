@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sk_archive::Archive;
+use sk_consensus::Group;
 use sk_protocol::archive::ArchiveRpc;
 use sk_protocol::storage::{ChunksRpc, NamesRpc};
 use sk_storage_client::StorageClient;
@@ -11,6 +12,7 @@ use sk_transport::{Endpoint, NodeContext, RevocationSource};
 use tokio::sync::Notify;
 
 use crate::leader::{self, Replica};
+use crate::loading::Loading;
 use crate::names::{Command, Names};
 use crate::upkeep::{self, LocalDisk};
 use crate::{service, status};
@@ -24,27 +26,51 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     context.endpoint.set_awaits_revocations(true);
     let (client, news) =
         (StorageClient::new(context.endpoint.clone(), &context.config), Arc::new(Notify::new()));
-    let local = Arc::new(LocalDisk::open(&context, client.clone(), news.clone())?);
-    let replica = Arc::new(Replica::start(&context, client, news).await?);
+    let loading = Loading::new(&context, client.clone());
+    let (opener, own_client, own_news) = (context.clone(), client.clone(), news.clone());
+    let is_held_up = loading.is_held_up.clone();
+    let chunks = tokio::task::spawn_blocking(move || {
+        LocalDisk::open(&opener, own_client, own_news, || is_held_up.notify_one())
+    });
+    let folder = context.data_dir().join(crate::REPLICA_DIR);
+    let mut names = Group::begin_loading(&context, &folder, Names::default()).await?;
+    let local = Arc::new(loading.wait_for("listing its chunks", async { chunks.await? }).await?);
+    loading.capacity_bytes.get_or_init(|| local.store.room().capacity_bytes);
+    let quickly_loaded = tokio::select! {
+        biased;
+        group = &mut names => Some(group?),
+        () = loading.is_slow() => None,
+    };
 
-    tokio::spawn(follow_own_log(replica.clone(), context.endpoint.clone()));
-    tokio::spawn(read_unapplied_revocations(replica.clone(), context.endpoint.clone()));
-
+    // Chunks need only the metadata service's leader, and not this node's own copy of the names.
     let (listener, served) = (&context.listener, local.clone());
     listener
         .serve::<ChunksRpc, _>(move |peer, request| service::chunks::answer(served.clone(), peer, request));
+    let kept = local.clone();
+    let mut upkeep = tokio::spawn(async move { upkeep::run(&kept).await });
+    let group = match quickly_loaded {
+        Some(group) => group,
+        None => tokio::select! {
+            failure = &mut upkeep => return failure?,
+            group = loading.wait_for("loading the names of the files; it serves its chunks meanwhile", names) => group?,
+        },
+    };
+
+    loading.note_end();
+
+    let replica = Arc::new(Replica::new(&context, group, client, news));
+    tokio::spawn(follow_own_log(replica.clone(), context.endpoint.clone()));
+    tokio::spawn(read_unapplied_revocations(replica.clone(), context.endpoint.clone()));
     let served = replica.clone();
     listener.serve::<NamesRpc, _>(move |peer, call| service::names::answer(served.clone(), peer, call));
     let archive = Archive::new(context.name, replica.client.clone());
     listener.serve::<ArchiveRpc, _>(move |peer, request| archive.clone().answer(peer, request));
-
     tokio::spawn(leader::run(replica.clone()));
     tokio::spawn(leader::silences_copy::follow(replica.clone()));
-    let kept = local.clone();
-    let mut upkeep = tokio::spawn(async move { upkeep::run(&kept).await });
+    let report = async { status::report_to_manager(&context, &local, &replica, loading.join().await?).await };
     let membership = tokio::select! {
         failure = &mut upkeep => return failure?,
-        replaced = status::report_to_manager(&context, &local, &replica) => replaced?,
+        replaced = report => replaced?,
     };
     // Two nodes of one name would void each other's lives, and both answer for one member.
     upkeep.abort();

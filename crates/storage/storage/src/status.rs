@@ -34,8 +34,8 @@ pub async fn report_to_manager(
     context: &NodeContext,
     local: &LocalDisk,
     replica: &Replica,
+    membership: Membership,
 ) -> anyhow::Result<Membership> {
-    let membership = Membership::join(context, local.store.room().capacity_bytes, 0).await?;
     let mut views = membership.watch();
     let is_replaced = |view: &Arc<RackView>| {
         view.members.get(&context.name).is_some_and(|member| member.address != context.node().address)
@@ -53,7 +53,7 @@ pub async fn report_to_manager(
 }
 
 /// A fence costs a storage node nothing: the names group decides what its disk is worth.
-async fn stay_a_member(membership: &Membership) -> anyhow::Result<()> {
+pub async fn stay_a_member(membership: &Membership) -> anyhow::Result<()> {
     loop {
         membership.fenced().await;
         membership.rejoin().await?;
@@ -124,7 +124,7 @@ async fn keep_reporting(endpoint: &Endpoint, local: &LocalDisk, replica: &Replic
     let mut standing = None;
     let mut asked = Instant::now();
     let mut stale = true;
-    let started = Instant::now();
+    let (started, mut behind_since) = (Instant::now(), None);
     loop {
         if stale || asked.elapsed() >= ASK_EVERY {
             standing = tokio::time::timeout(ASK_TIMEOUT, ask(local)).await.ok();
@@ -138,11 +138,17 @@ async fn keep_reporting(endpoint: &Endpoint, local: &LocalDisk, replica: &Replic
         let behind = status.epoch < membership.view().epoch;
         stale = behind || !status.ready || !status.fully_replicated;
         membership.report(status);
-        let soon = behind || (stale && started.elapsed() < ASK_EVERY);
+        behind_since = behind.then(|| behind_since.unwrap_or_else(Instant::now));
+        // The leader's view is seldom older than this node's for long, unless the leader is overloaded.
+        let pause = match behind_since {
+            Some(since) => since.elapsed().clamp(TICK_WHILE_STARTING, TICK),
+            None if stale && started.elapsed() < ASK_EVERY => TICK_WHILE_STARTING,
+            None => TICK,
+        };
         tokio::select! {
             () = replica.news.notified() => stale = true,
             _ = group.changed() => stale = true,
-            () = tokio::time::sleep(if soon { TICK_WHILE_STARTING } else { TICK }) => {}
+            () = tokio::time::sleep(pause) => {}
         }
     }
 }
@@ -153,6 +159,7 @@ async fn ask(local: &LocalDisk) -> Standing {
         unreachable!("the leader answers in kind")
     };
     local.client.learn_map(standing.map.clone());
+    local.client.learn_members(&standing.voters);
     local.store.space.set_names_bytes(standing.names_bytes);
     let Some(receipt) = receipt else { return standing };
     local.renew_if_lapsed(receipt, &standing.map);

@@ -12,6 +12,7 @@ use super::StorageClient;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Well above a healthy disk's answer, because a hedge doubles the work of a busy one.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
+const REPAIR_HEDGE_AFTER: Duration = Duration::from_secs(1);
 const HEDGE_AFTER_PER_BLOCK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,9 +29,28 @@ impl StorageClient {
         self.fetch_noting_denials(chunk, blocks, || ()).await
     }
 
+    /// The same, but slower to ask a second holder. On a full link that would only double the traffic.
+    pub async fn fetch_for_repair(
+        &self,
+        chunk: &ChunkLocation,
+        blocks: Range<u32>,
+    ) -> Result<Blocks, FetchError> {
+        self.fetch_hedging_after(REPAIR_HEDGE_AFTER, chunk, blocks, || ()).await
+    }
+
     /// Calls `denied` whenever a node says that it has no intact copy.
     pub(crate) async fn fetch_noting_denials(
         &self,
+        chunk: &ChunkLocation,
+        blocks: Range<u32>,
+        denied: impl Fn(),
+    ) -> Result<Blocks, FetchError> {
+        self.fetch_hedging_after(HEDGE_AFTER, chunk, blocks, denied).await
+    }
+
+    async fn fetch_hedging_after(
+        &self,
+        patience: Duration,
         chunk: &ChunkLocation,
         blocks: Range<u32>,
         denied: impl Fn(),
@@ -47,7 +67,7 @@ impl StorageClient {
             order.rotate_left(first);
         }
         order.sort_by_key(|&disk| self.is_shunned(disk) || map.is_down(disk));
-        let hedge_after = HEDGE_AFTER + HEDGE_AFTER_PER_BLOCK * blocks.len() as u32;
+        let hedge_after = patience + HEDGE_AFTER_PER_BLOCK * blocks.len() as u32;
         let mut untried = order.into_iter();
         let mut attempts = FuturesUnordered::new();
         let mut failure = FetchError::Lost;

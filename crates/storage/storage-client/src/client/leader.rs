@@ -1,18 +1,20 @@
 //! Gets a request to the names group's leader, whoever and wherever that is.
 //!
-//! All of a client's requests take one route. When one of them fails or is late, a single search asks every node at
-//! once, with a question that costs next to nothing. If that finds another route, all that wait are sent again.
+//! All of a client's requests take one route. When one of them fails or is late, a single [search](super::search)
+//! looks for the leader. If that finds another route, all that wait are sent again.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sk_protocol::storage::{Disk, FileError, NamesCall, NamesReply, NamesRequest, NamesResponse};
+use sk_protocol::storage::{COPIES, Disk, FileError, NamesCall, NamesReply, NamesRequest, NamesResponse};
 use sk_transport::{CallError, ping};
 use tokio::sync::{Mutex, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::StorageClient;
+use super::search::{Route, Search};
 
 /// A silent leader may be frozen or merely slow, so we keep listening to it during the search.
 const SEARCH_AFTER: Duration = Duration::from_millis(200);
@@ -20,7 +22,7 @@ const SEARCH_AFTER: Duration = Duration::from_millis(200);
 /// instead, no other leads before this.
 const BUSY_LEADER_TIMEOUT: Duration = Duration::from_millis(700);
 const PING_PAUSE: Duration = Duration::from_millis(100);
-/// The pause between a search's rounds grows with its length.
+/// The pause before a request's next search grows with its failures.
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -29,22 +31,24 @@ const RELAY_AFTER_A_CUT: Duration = Duration::from_millis(150);
 const RELAY_AFTER: Duration = Duration::from_millis(600);
 const RELAY_FOR: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, PartialEq)]
-struct Route {
-    disk: Disk,
-    /// That node passes requests on to the leader.
-    relay: bool,
-}
-
 pub(crate) struct Router {
     route: watch::Sender<Route>,
     /// When the last search ended. It is locked during the next.
     searched: Mutex<Instant>,
+    /// The members of the metadata service, by the latest word.
+    candidates: parking_lot::Mutex<BTreeSet<Disk>>,
 }
 
 impl Router {
-    pub fn new(disk: Disk) -> Self {
-        Self { route: watch::Sender::new(Route { disk, relay: false }), searched: Mutex::new(Instant::now()) }
+    /// The first of the rack's storage nodes found the service.
+    pub fn new(disks: impl Iterator<Item = Disk>) -> Self {
+        let founders: BTreeSet<_> = disks.take(COPIES).collect();
+        let disk = founders.first().copied().unwrap_or(Disk(0));
+        Self {
+            route: watch::Sender::new(Route { disk, relay: false }),
+            searched: Mutex::new(Instant::now()),
+            candidates: founders.into(),
+        }
     }
 
     /// Does nothing if another request has changed the route meanwhile.
@@ -76,7 +80,7 @@ impl StorageClient {
             let route = *routes.borrow_and_update();
             if search_after.is_none() && !listening_to.contains(&route) {
                 listening_to.push(route);
-                attempts.push(self.ask_by(route, request.clone()));
+                attempts.push(self.ask_by(route, request.clone(), None));
             }
             let search = async {
                 sleep(search_after.unwrap_or(SEARCH_AFTER + request.held_for())).await;
@@ -144,46 +148,62 @@ impl StorageClient {
     /// Gives the route by which a leader answers first.
     async fn search(&self, relay_after: Duration) -> Route {
         let started = Instant::now();
-        let (mut attempts, mut listening_to) = (FuturesUnordered::new(), Vec::new());
+        let mut search = Search::new(relay_after, rand::random());
+        search.add_candidates(self.likely_members().into_iter().chain([self.likely_leader()]));
+        let mut attempts = FuturesUnordered::new();
         loop {
-            let may_relay = started.elapsed() >= relay_after;
-            let routes =
-                self.disks().into_iter().flat_map(|disk| [false, true].map(|relay| Route { disk, relay }));
-            for route in routes.filter(|route| may_relay || !route.relay) {
-                if !listening_to.contains(&route) {
-                    listening_to.push(route);
-                    attempts.push(self.ask_by(route, NamesRequest::ConfirmLeader));
-                }
+            for (route, patience) in search.take_questions(started.elapsed(), &self.disks()) {
+                attempts.push(self.ask_by(route, NamesRequest::ConfirmLeader, Some(patience)));
             }
-            let round_ends = (Instant::now() + (started.elapsed() / 20).clamp(PAUSE_MIN, PAUSE_MAX)).into();
-            while let Ok(Some((route, response))) = tokio::time::timeout_at(round_ends, attempts.next()).await
-            {
-                listening_to.retain(|&other| other != route);
-                match response {
-                    Some(NamesResponse::Answer(Ok(NamesReply::Leader(leader)), _))
-                        if leader == route.disk =>
-                    {
-                        return Route { relay: false, ..route };
-                    }
-                    Some(NamesResponse::Answer(..)) => return route,
-                    Some(NamesResponse::NotLeader(Some((disk, address)))) => {
-                        self.learn_address(disk, &address)
-                    }
-                    _ => {}
+            let (route, response) = tokio::select! {
+                Some(attempt) = attempts.next() => attempt,
+                () = sleep_until((started + search.next_question_at()).into()) => continue,
+            };
+            let named = match response {
+                Some(NamesResponse::Answer(Ok(NamesReply::Leader(leader)), _)) if leader == route.disk => {
+                    return Route { relay: false, ..route };
                 }
-            }
-            tokio::time::sleep_until(round_ends).await;
+                Some(NamesResponse::Answer(..)) => return route,
+                Some(NamesResponse::NotLeader(hint)) => Vec::from_iter(hint),
+                Some(NamesResponse::Candidates { nodes }) => {
+                    self.learn_members(&Vec::from_iter(nodes.iter().map(|(disk, _)| *disk)));
+                    nodes
+                }
+                None => {
+                    search.note_failure(route, started.elapsed());
+                    continue;
+                }
+            };
+            named.iter().for_each(|(disk, address)| self.learn_address(*disk, address));
+            search.note_answer(route, started.elapsed());
+            search.add_candidates(named.into_iter().map(|(disk, _)| disk));
         }
     }
 
-    async fn ask_by(&self, route: Route, request: NamesRequest) -> (Route, Option<NamesResponse>) {
+    async fn ask_by(
+        &self,
+        route: Route,
+        request: NamesRequest,
+        awaits_leader: Option<Duration>,
+    ) -> (Route, Option<NamesResponse>) {
         let seen = self.0.seen.marks();
-        let response =
-            self.ask_once(route.disk, NamesCall { request, relay: route.relay, seen: seen.clone() }).await;
+        let call = NamesCall { request, relay: route.relay, seen: seen.clone(), awaits_leader };
+        let response = self.ask_once(route.disk, call).await;
         if let Some(NamesResponse::Answer(_, Some(mark))) = response {
             self.0.seen.advance(&seen, mark);
         }
         (route, response)
+    }
+
+    /// The nodes that the next search will begin with.
+    pub fn likely_members(&self) -> BTreeSet<Disk> {
+        self.0.router.candidates.lock().clone()
+    }
+
+    pub fn learn_members(&self, disks: &[Disk]) {
+        if !disks.is_empty() {
+            *self.0.router.candidates.lock() = disks.iter().copied().collect();
+        }
     }
 
     /// Asks one node, once.

@@ -3,6 +3,8 @@
 mod fetch;
 mod leader;
 mod node;
+mod parcels;
+mod search;
 mod seen;
 mod spread;
 mod store;
@@ -36,6 +38,7 @@ pub(crate) struct Shared {
     map: RwLock<Arc<DiskMap>>,
     pub router: Router,
     seen: Seen,
+    parcels: parcels::Parcels,
     /// How long a read waits for copies that are out of reach.
     pub grace: Duration,
     /// Since when every new chunk has met full disks.
@@ -47,13 +50,14 @@ pub(crate) struct Shared {
 impl StorageClient {
     /// Connects to nothing until it is used.
     pub fn new(endpoint: Endpoint, config: &RackConfig) -> Self {
-        let first = config.nodes_of(Role::Storage).next().map_or(0, |(name, _)| name.index);
+        let disks = config.nodes_of(Role::Storage).map(|(name, _)| Disk(name.index));
         let client = Self(Arc::new(Shared {
             endpoint,
             nodes: RwLock::default(),
             map: RwLock::default(),
-            router: Router::new(Disk(first)),
+            router: Router::new(disks),
             seen: Seen::default(),
+            parcels: Default::default(),
             full_since: Mutex::default(),
             refused_at: Mutex::default(),
             grace: Duration::from_secs(config.grace_seconds),

@@ -59,6 +59,11 @@ impl StorageClient {
         uncommitted: Uncommitted,
         blocks: Blocks,
     ) -> Result<StoredChunk, FileError> {
+        if uncommitted.id.is_scratch()
+            && let Some(copies) = self.store_in_a_parcel(uncommitted.id, &blocks).await
+        {
+            return Ok(StoredChunk { uncommitted, copies, inline: Mutex::default() });
+        }
         let copies = Copies::none(uncommitted.id, blocks.data.len());
         copies.begin_under(&self.map());
         if blocks.data.len() >= RELAYED_BYTES_MIN {

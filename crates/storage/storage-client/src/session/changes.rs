@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use sk_protocol::storage::{
-    AdminChange, Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest, NewInode,
-    SNAPSHOTS_NAME, SessionHolder,
+    AdminChange, Attributes, Change, Changed, FileError, Identity, InodeId, Name, NamesReply, NamesRequest,
+    NewInode, SNAPSHOTS_NAME, SessionHolder, Step,
 };
 use sk_protocol::version::Version;
 
@@ -21,6 +21,26 @@ impl Session {
     /// Makes the change only if the user may, as things are at that moment. In a scratch folder the kernel knows best.
     pub async fn change_for(&self, change: Change, user: Option<&Identity>) -> Result<Changed, FileError> {
         self.change_then(change, user, |changed| changed).await
+    }
+
+    /// Makes all in one entry of the log, since version 15. Unlike [`Self::change`], it recalls no lease and waits for no
+    /// room. It is only for a session that has no leases and no scratch folders.
+    pub async fn try_changes(
+        &self,
+        changes: Vec<Change>,
+    ) -> Result<Vec<Result<Attributes, FileError>>, FileError> {
+        self.replay_and_change(Vec::new(), changes).await
+    }
+
+    pub(super) async fn replay_and_change(
+        &self,
+        steps: Vec<Step>,
+        changes: Vec<Change>,
+    ) -> Result<Vec<Result<Attributes, FileError>>, FileError> {
+        let under_way: Vec<_> = changes.iter().map(|_| self.0.ledger.begin_change()).collect();
+        let changes = under_way.iter().map(|it| it.id).zip(changes).collect();
+        let reply = self.ask_once_only(|id| NamesRequest::ReplayAndChange { id, steps, changes }).await?;
+        expect_reply!(reply, NamesReply::Outcomes { outcomes } => outcomes)
     }
 
     /// From now on, a change fails if this says so of its [subject](Change::subject). Only the first call counts.
@@ -126,8 +146,17 @@ impl Session {
     ) -> Result<T, FileError> {
         let (mut refused, mut lacks_room_since) = (None, None);
         loop {
+            let want = Box::pin(self.want_new_file(&change)).await?;
             let under_way = self.0.ledger.begin_change();
-            match self.ask(NamesRequest::Change(under_way.id, change.clone(), user.cloned())).await {
+            let request = match (under_way.id, change.clone(), user.cloned()) {
+                (id, change, user) if want.is_some() => NamesRequest::CreateAndDelegate { id, change, user },
+                (id, change, user) => NamesRequest::Change(id, change, user),
+            };
+            match self.ask(request).await {
+                Ok(NamesReply::Created { changed, grant }) => {
+                    want.zip(grant).into_iter().for_each(|(want, grant)| self.take_new_file(want, *grant));
+                    return Ok(finish(changed));
+                }
                 Err(FileError::Leased(inode)) => {
                     drop(under_way);
                     self.make_way(inode).await?

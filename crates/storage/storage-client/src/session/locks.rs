@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sk_protocol::storage::{
     Change, FileError, InodeId, Inquiry, Lock, LockFamily, LockMode, NamesReply, NamesRequest,
-    PAGE_ITEMS_MAX, Query, Step,
+    PAGE_ITEMS_MAX, Query, SessionHolder, Step,
 };
 use sk_protocol::version::Version;
 
@@ -25,6 +25,15 @@ impl Session {
     /// Finds a lock that is in the way of this one.
     pub async fn test_lock(&self, inode: InodeId, lock: Lock) -> Result<Option<Lock>, FileError> {
         expect_reply!(self.query(Query::TestLock { inode, lock }).await?, NamesReply::Conflict(found) => found)
+    }
+
+    /// Finds a stored lock that is in the way of this one, and whose it is. The rack must have version 15.
+    pub async fn lock_holder(
+        &self,
+        inode: InodeId,
+        lock: Lock,
+    ) -> Result<Option<(SessionHolder, Lock)>, FileError> {
+        expect_reply!(self.query_stored(Query::LockHolder { inode, lock }).await?, NamesReply::LockHolder(found) => found)
     }
 
     /// Returns once the file has had no lease, which takes no log entry if it has none now. Testing an exclusive record lock does that,

@@ -143,11 +143,13 @@ fn better_voters(
 pub fn standing(replica: &Replica, names: &Names, disk: Disk) -> Standing {
     let view = replica.view.borrow().clone().unwrap_or_default();
     let map = names.catalog().map();
+    let voters: Vec<_> = replica.group.status().voters.iter().map(|name| Disk(name.index)).collect();
     Standing {
         epoch: view.epoch,
         shortfall: shortfall(replica, names.catalog(), &view, disk),
         missed: map.is_down(disk) && seen_as(&view, disk) != DiskState::Down,
-        voter: replica.group.status().voters.contains(&disk.name()),
+        voter: voters.contains(&disk),
+        voters,
         names_bytes: names.bytes(),
         map: map.clone(),
         revoked: names.revoked().clone(),

@@ -4,6 +4,7 @@
 mod backlog;
 mod checkpoint;
 mod compaction;
+mod contention;
 pub mod deadlocks;
 mod defragmentation;
 mod holdups;
@@ -57,21 +58,16 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub async fn start(
-        context: &NodeContext,
-        client: StorageClient,
-        news: Arc<Notify>,
-    ) -> anyhow::Result<Self> {
-        Ok(Self {
+    pub fn new(context: &NodeContext, group: Group<Names>, client: StorageClient, news: Arc<Notify>) -> Self {
+        Self {
             disk: Disk(context.name.index),
             config: context.config.clone(),
-            group: Group::start(context, &context.data_dir().join(crate::REPLICA_DIR), Names::default())
-                .await?,
+            group,
             client,
             view: watch::Sender::new(None),
             leadership: Leadership::default(),
             news,
-        })
+        }
     }
 
     /// Whether the session is a compute node's that the manager takes to be silent or sick.
@@ -96,6 +92,7 @@ pub struct Leadership {
     repaired_losses: Mutex<Option<u64>>,
     backlog: Mutex<Backlog>,
     pub looks: Mutex<looks::Looks>,
+    pub contention: Mutex<contention::Contention>,
     pub lock_waits: Mutex<deadlocks::Waits>,
     pub client_waits: Mutex<holdups::ClientWaits>,
     pub room_demand: compaction::RoomDemand,

@@ -14,7 +14,7 @@ use sk_protocol::storage::{
 
 use super::Replica;
 use super::members::seen_as;
-use crate::names::{Catalog, Command};
+use crate::names::{Catalog, Command, Levelling, Names};
 
 const TICK: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE_MAX: Duration = Duration::from_secs(4);
@@ -63,6 +63,9 @@ pub async fn run(replica: &Replica) {
         *replica.leadership.repaired_losses.lock() = whole.then_some(losses);
         if whole != routine {
             replica.news.notify_one();
+        }
+        if replica.leadership.room_demand.is_urgent() {
+            repair.level_free_room().await;
         }
         if whole && repair.rebalance_a_page().await {
             continue;
@@ -213,14 +216,29 @@ impl Repair<'_> {
             }
         }
         for (disk, chunks) in extra {
-            let trim = Command::TrimCopies(chunks.iter().map(|&chunk| (chunk, disk)).collect());
-            if self.replica.group.propose(&trim).await.is_err() {
+            if !self.trim(disk, chunks).await {
                 (self.rebalancing.is_under_way, self.rebalancing.after) = (true, after);
             }
-            _ = self.replica.client.ask_disk(disk, ChunkRequest::Sweep(chunks), SWEEP_TIMEOUT).await;
         }
         tokio::task::yield_now().await;
         more
+    }
+
+    async fn level_free_room(&mut self) {
+        let levelling = self.replica.group.read_local(Names::levelling);
+        if let Some(Levelling { from, to, chunks }) = levelling.filter(|it| self.can_take_copies(it.to)) {
+            let failed = self.copy(&chunks, |_| vec![to]).await;
+            self.avoid(failed);
+            self.trim(from, chunks.iter().map(|chunk| chunk.id).collect()).await;
+        }
+    }
+
+    /// Drops the disk's copies of those chunks that can spare them. Returns whether the log has taken that.
+    async fn trim(&self, disk: Disk, chunks: Vec<ChunkId>) -> bool {
+        let trim = Command::TrimCopies(chunks.iter().map(|&chunk| (chunk, disk)).collect());
+        let is_logged = self.replica.group.propose(&trim).await.is_ok();
+        _ = self.replica.client.ask_disk(disk, ChunkRequest::Sweep(chunks), SWEEP_TIMEOUT).await;
+        is_logged
     }
 
     fn avoid(&mut self, failed: Vec<(Disk, ChunkError)>) {

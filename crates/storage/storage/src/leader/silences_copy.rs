@@ -45,7 +45,7 @@ impl SilencesCopy {
 }
 
 async fn copy_from(replica: &Replica, member: NodeName) {
-    let call = NamesCall { request: NamesRequest::Silences, relay: false, seen: Vec::new() };
+    let call = NamesCall::direct(NamesRequest::Silences);
     let response = tokio::time::timeout(ANSWER_TIMEOUT, replica.client.ask_once(Disk(member.index), call));
     if let Ok(Some(NamesResponse::Answer(Ok(NamesReply::Silences(age, counts)), _))) = response.await {
         replica.leadership.silences_copy.learn(age, counts);

@@ -135,6 +135,12 @@ impl Catalog {
             .map(|(&id, chunk)| (id, chunk.length))
     }
 
+    /// The chunks on `disk` for which a copy on `other` would count as one more.
+    pub fn held_apart_from(&self, disk: Disk, other: Disk) -> impl Iterator<Item = ChunkLocation> {
+        let wanted = move |holders: &[Disk]| holders.contains(&disk) && self.map.is_apart(other, holders);
+        self.copysets.of_holders(wanted).map(|id| self.chunks[&id].location(id))
+    }
+
     /// The chunks that lack copies and have this many.
     pub fn short(&self, copies: usize, after: Option<ChunkId>) -> impl Iterator<Item = ChunkLocation> {
         self.copysets.short(copies, after).map(|id| self.chunks[&id].location(id))
@@ -343,6 +349,7 @@ impl Catalog {
         address: String,
         capacity_bytes: u64,
         token: u64,
+        keeps_weight: bool,
     ) -> Life {
         self.expect_disk(disk, address.clone());
         let (info, record) = self.disk_mut(disk).expect("just added");
@@ -350,7 +357,11 @@ impl Catalog {
             return info.life;
         }
         let life = Life(info.life.0 + 1);
-        *info = DiskInfo { address, capacity_bytes, life, state: info.state };
+        // A node counts the free room of its file system, so it never measures quite the same twice. Each change of its
+        // weight moves chunks.
+        let is_near = capacity_bytes.abs_diff(info.capacity_bytes) <= info.capacity_bytes / 4;
+        let weight = if keeps_weight && is_near { info.capacity_bytes } else { capacity_bytes };
+        *info = DiskInfo { address, capacity_bytes: weight, life, state: info.state };
         record.capacity_bytes = capacity_bytes;
         (record.start_token, record.checked, record.has_failed) = (token, false, false);
         self.map.version += 1;

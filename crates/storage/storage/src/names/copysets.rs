@@ -65,6 +65,11 @@ impl Copysets {
         self.short[copies].iter().map(move |key| self.sets[key].range(from(after)).copied()).kmerge()
     }
 
+    /// The chunks of the sets whose holders are `wanted`.
+    pub fn of_holders(&self, wanted: impl Fn(&[Disk]) -> bool) -> impl Iterator<Item = ChunkId> {
+        self.sets.iter().filter(move |(key, _)| wanted(&key.0)).flat_map(|(_, chunks)| chunks).copied()
+    }
+
     pub fn short_sets(&self) -> impl Iterator<Item = &OrdSet<ChunkId>> {
         self.short.iter().flatten().map(|key| &self.sets[key])
     }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use sk_file_tree::{Body, Inode, xattr_bytes};
 use sk_protocol::storage::{
-    Attributes, Contents, FileError, FileTime, Grant, Grants, InodeId, LEASED_XATTR_BYTES_MAX, LeaseMode,
-    LeaseScope, LeaseUpdate, Name, SessionId, Step, Want,
+    Attributes, Change, Contents, FileError, FileTime, Grant, Grants, Identity, InodeId,
+    LEASED_XATTR_BYTES_MAX, LeaseMode, LeaseScope, LeaseUpdate, Name, NamesReply, SessionId, Step, Want,
 };
 
 use super::credit::InlineRoom;
@@ -29,6 +29,10 @@ struct Candidate<'a> {
     with_contents: bool,
 }
 
+fn whole_inode(inode: InodeId) -> Want {
+    Want::new(inode, LeaseMode::Exclusive, LeaseScope::Inode)
+}
+
 impl Names {
     /// Fails with `NotDurable` before any step, or with a step's own error after those before it.
     pub(super) fn update_leases(
@@ -44,15 +48,41 @@ impl Names {
         update.given_back.into_iter().for_each(|inode| self.leases.give_back(inode, session));
 
         self.leases.forget_old_recalls(now);
-        let chosen: Vec<_> = (update.wants.iter().flat_map(|want| self.candidates(want)))
+        self.grant_wanted(session, &update.wants);
+        self.renew_credit(session, update.wants_credit);
+        Ok(self.tree.inode(InodeId::ROOT)?.attributes)
+    }
+
+    pub(super) fn create_and_delegate(
+        &mut self,
+        session: SessionId,
+        change: Change,
+        user: Option<Identity>,
+        now: FileTime,
+    ) -> Outcome {
+        let Change::Create { parent, .. } = change else { return Err(FileError::Invalid) };
+        let new = self.check_and_change(session, change, user, now)?;
+        if self.takes_steps() && self.tree.is_within(parent, InodeId::FILES) {
+            self.grant_wanted(session, &[whole_inode(new.inode)]);
+        }
+        Ok(new)
+    }
+
+    /// Completes the reply to [`Command::CreateAndDelegate`](super::Command::CreateAndDelegate), as [`Self::grants`] does an update's.
+    pub fn add_grant(&self, session: SessionId, reply: NamesReply) -> NamesReply {
+        let NamesReply::Changed(changed) = reply else { return reply };
+        let grant = self.held_among(session, &[whole_inode(changed.attributes.inode)]).pop();
+        NamesReply::Created { changed, grant: grant.map(Box::new) }
+    }
+
+    fn grant_wanted(&mut self, session: SessionId, wants: &[Want]) {
+        let chosen: Vec<_> = (wants.iter().flat_map(|want| self.candidates(want)))
             .map(|candidate| (candidate.inode.attributes.inode, candidate.mode))
             .filter(|&(inode, _)| !self.locks.has_exclusive_record(inode))
             .filter(|&(inode, mode)| mode == LeaseMode::Shared || !self.locks.bars_delegation(inode, session))
             .filter(|&(inode, mode)| !self.checkpoints_bar_lease(session, inode, mode))
             .collect();
         chosen.into_iter().for_each(|(inode, mode)| self.leases.grant(inode, session, mode));
-        self.renew_credit(session, update.wants_credit);
-        Ok(self.tree.inode(InodeId::ROOT)?.attributes)
     }
 
     fn take_delegated_step(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome<()> {
@@ -79,6 +109,16 @@ impl Names {
     /// Those of the wanted inodes that the session holds now. They cannot change until it says so, which makes any
     /// state from its update on good enough to answer from.
     pub fn grants(&self, session: SessionId, wants: &[Want]) -> Grants {
+        Grants {
+            grants: self.held_among(session, wants),
+            has_room: self.takes_steps(),
+            users_near_quota: self.users_near_quota(),
+            credit_bytes: self.credit_of(session),
+            allows_local_locks: true,
+        }
+    }
+
+    fn held_among(&self, session: SessionId, wants: &[Want]) -> Vec<Grant> {
         let grant = |Candidate { inode, place, with_contents, .. }: Candidate| {
             Some(Grant {
                 attributes: inode.attributes,
@@ -89,14 +129,7 @@ impl Names {
                 has_record_locks: self.locks.has_records(inode.attributes.inode),
             })
         };
-        let grants = wants.iter().flat_map(|want| self.candidates(want)).filter_map(grant).collect();
-        Grants {
-            grants,
-            has_room: self.takes_steps(),
-            users_near_quota: self.users_near_quota(),
-            credit_bytes: self.credit_of(session),
-            allows_local_locks: true,
-        }
+        wants.iter().flat_map(|want| self.candidates(want)).filter_map(grant).collect()
     }
 
     fn candidates<'a>(&'a self, want: &Want) -> Vec<Candidate<'a>> {

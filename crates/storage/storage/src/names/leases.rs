@@ -218,7 +218,7 @@ impl Names {
             Query::TestLock { inode, lock } if lock.family == LockFamily::Record => {
                 self.leases.check_not_delegated(*inode)
             }
-            Query::TestLock { .. } => Ok(()),
+            Query::TestLock { .. } | Query::LockHolder { .. } => Ok(()),
             Query::Lookup { parent, name } => {
                 self.leases.check_not_delegated(*parent)?;
                 self.tree

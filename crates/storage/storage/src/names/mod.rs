@@ -2,6 +2,7 @@
 //! into each command.
 
 mod catalog;
+mod changes;
 mod checkpoints;
 mod contents;
 mod copysets;
@@ -11,6 +12,7 @@ mod foreign_links;
 mod inline;
 mod lease_updates;
 mod leases;
+mod levelling;
 mod locks;
 mod printers;
 mod queries;
@@ -41,9 +43,10 @@ use sk_protocol::view::{Revocations, new_revocations};
 
 pub use self::catalog::Catalog;
 use self::checkpoints::Checkpoints;
-use self::credit::{Credits, InlineRoom};
+use self::credit::Credits;
 use self::feed::Feed;
 use self::leases::Leases;
+pub use self::levelling::Levelling;
 pub use self::locks::Locks;
 use self::quotas::Usage;
 use self::sessions::Sessions;
@@ -173,12 +176,27 @@ pub enum Command {
     TakeSnapshots(FileTime),
     /// One step in freeing what only deleted snapshots showed.
     PruneSnapshots,
+    /// Since version 15.
+    ReplayAndChange {
+        id: ChangeId,
+        steps: Vec<Step>,
+        changes: Vec<(ChangeId, Change)>,
+        now: FileTime,
+    },
+    /// Since version 15. Its reply lacks the grant, which [`Names::add_grant`] adds.
+    CreateAndDelegate {
+        id: ChangeId,
+        change: Change,
+        user: Option<Identity>,
+        now: FileTime,
+    },
 }
 
 impl StateMachine for Names {
     type Command = Command;
     type Reply = Outcome<NamesReply>;
 
+    const FROM_SNAPSHOT: Option<sk_consensus::FromSnapshot<Self>> = Some(Self::from_snapshot);
     const COPY_FOR_DRAFT: Option<fn(&Self) -> Self> = Some(Self::clone);
 
     fn apply(&mut self, command: Command) -> Self::Reply {
@@ -209,10 +227,22 @@ impl StateMachine for Names {
                 let attributes = self.change_once(id, change, user, now)?;
                 return Ok(NamesReply::Changed(self.tree.changed(attributes, directory)));
             }
+            Command::CreateAndDelegate { id, change, user, now } => {
+                let directory = change.directory();
+                let attributes =
+                    self.once(id, |names| names.create_and_delegate(id.session, change, user, now))?;
+                return Ok(NamesReply::Changed(self.tree.changed(attributes, directory)));
+            }
             Command::ReserveInodes => {
                 return Ok(NamesReply::Inodes(self.tree.reserve_numbers(INODES_RESERVED_AT_ONCE)));
             }
             Command::Replay(id, steps) => drop(self.once(id, |names| names.replay(id.session, steps))?),
+            Command::ReplayAndChange { id, steps, changes, now } => {
+                self.once(id, |names| names.replay(id.session, steps))?;
+                let outcomes =
+                    changes.into_iter().map(|(id, change)| self.change_once(id, change, None, now));
+                return Ok(NamesReply::Outcomes { outcomes: outcomes.collect() });
+            }
             Command::Recall(session, inode, now) => {
                 self.void_for_recall(session, inode);
                 self.leases.recall(inode, session, now)
@@ -246,7 +276,9 @@ impl StateMachine for Names {
             }
             Command::DiskStarted { disk, address, capacity_bytes, token, configured } => {
                 configured.into_iter().for_each(|(disk, address)| self.catalog.expect_disk(disk, address));
-                return Ok(NamesReply::Life(self.catalog.start_disk(disk, address, capacity_bytes, token)));
+                let keeps_weight = self.rack_version() >= sk_protocol::version::Version(15);
+                let life = self.catalog.start_disk(disk, address, capacity_bytes, token, keeps_weight);
+                return Ok(NamesReply::Life(life));
             }
             Command::DiskChecked(disk, life) => self.catalog.mark_checked(disk, life),
             Command::DiskMeasured(disk, room) => self.catalog.set_room(disk, room),
@@ -282,8 +314,14 @@ impl StateMachine for Names {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
-        *self = codec::decode_stored::<stored::Snapshot>(snapshot)?.into();
+        *self = Self::from_snapshot(snapshot)?;
         Ok(())
+    }
+}
+
+impl Names {
+    fn from_snapshot(snapshot: &[u8]) -> anyhow::Result<Self> {
+        Ok(codec::decode_stored::<stored::Snapshot>(snapshot)?.into())
     }
 }
 
@@ -387,144 +425,5 @@ impl Names {
         let answer = work(self);
         self.sessions.get_mut(id.session)?.remember_answer(id, answer);
         answer
-    }
-
-    fn change_once(
-        &mut self,
-        id: ChangeId,
-        change: Change,
-        user: Option<Identity>,
-        now: FileTime,
-    ) -> Outcome {
-        self.once(id, |names| {
-            names.check_change(id.session, &change)?;
-            user.as_ref().map_or(Ok(()), |user| names.tree.check_permission(&change, user))?;
-            if names.check_room(id.session, &change).is_err() {
-                names.forget_checkpoints(names.standby_checkpoints());
-                names.check_room(id.session, &change)?;
-            }
-            names.change_beside_checkpoints(id.session, change, |names, change| {
-                let foreign_link = user.and_then(|user| names.as_foreign_link(&change, user.uid));
-                names.check_quota(&change, foreign_link.as_ref())?;
-                names.check_unreserved_room(&change)?;
-                if let Change::SetAttributes { inode, changes } = &change
-                    && let Some(size) = changes.size
-                    && size < names.tree.inode(*inode)?.attributes.size
-                    && !names.locks.may_truncate(*inode, id.session)
-                {
-                    return Err(FileError::Locked);
-                }
-                names
-                    .change(id.session, Step { change, number: None, at: now })
-                    .inspect(|_| foreign_link.into_iter().for_each(|link| names.add_foreign_link(link)))
-            })
-        })
-    }
-
-    /// Programs have seen these steps succeed, so none is refused for lack of room.
-    fn replay(&mut self, session: SessionId, steps: Vec<Step>) -> Outcome {
-        for step in steps {
-            let outcome = match step.change {
-                Change::SetLock { inode, lock } if self.tree.inode(inode).is_ok() => {
-                    self.locks.set_granted(inode, session, lock)
-                }
-                _ => self.change(session, step).map(drop),
-            };
-            match outcome {
-                // We may destroy an orphan that nobody has open before the client forgets it.
-                Ok(()) | Err(FileError::InodeGone) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(self.tree.inode(InodeId::SCRATCH)?.attributes)
-    }
-
-    /// A change that fails leaves everything as it was.
-    fn change(&mut self, session: SessionId, step: Step) -> Outcome {
-        self.change_within(session, step, InlineRoom::IfFree)
-    }
-
-    fn change_within(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome {
-        let contradicted = self.contradicted_by(session, &step.change);
-        let counted = self.counted_by(&step);
-        let places = self.foreign_links.places_in(&step.change);
-        let outcome = self.counting(counted.as_slice(), |names| {
-            names
-                .make_change(session, step, room)
-                .inspect(|_| names.foreign_links.follow(&places, &names.tree))
-        });
-        self.pin_newly_kept();
-        outcome.inspect(|_| self.forget_checkpoints(contradicted))
-    }
-
-    fn make_change(
-        &mut self,
-        session: SessionId,
-        Step { change, number, at: now }: Step,
-        room: InlineRoom,
-    ) -> Outcome {
-        let is_write = change.writes_data();
-        let inode = match change {
-            Change::Create { .. }
-            | Change::Link { .. }
-            | Change::CreateUnnamed { .. }
-            | Change::LinkUnnamed { .. }
-            | Change::SetXattr { .. }
-            | Change::Unlink { .. }
-            | Change::RemoveDirectory { .. } => self.tree.change(change, number, now)?,
-            Change::Rename { parent, ref name, .. } => {
-                let old_place = (parent, name.clone());
-                self.tree
-                    .change(change, number, now)
-                    .inspect(|&moved| self.record_rename(session, moved, old_place))?
-            }
-            Change::SetAttributes { inode, changes } => {
-                if let Some(job) = changes.if_printed_by {
-                    self.printers.check_is_only_by(&self.tree.inode(inode)?.attributes, job)?;
-                }
-                changes.size.map_or(Ok(()), |size| self.resize(inode, size, now))?;
-                self.tree.change(change, None, now)?
-            }
-            Change::Commit(commit) => self.commit(session, commit, room, now)?,
-            Change::Rewrite { inode, old, chunk, in_snapshots: true } => {
-                self.relocate(session, inode, &old, chunk)?
-            }
-            Change::Rewrite { inode, old, chunk, .. } => self.rewrite(session, inode, &old, chunk)?,
-            Change::Punch { inode, offset, length } => {
-                self.punch(inode, offset..offset.saturating_add(length), now)?
-            }
-            Change::Extend { inode, size } => self.extend(inode, size, now)?,
-            Change::Reserve { inode, offset, length, is_scratch } => {
-                self.reserve(inode, offset..offset.saturating_add(length), is_scratch, now)?
-            }
-            Change::MarkLost { inode, ranges } => self.mark_lost(inode, &ranges, now)?,
-            Change::UnmarkLost { inode, ranges } => self.unmark_lost(inode, ranges, now)?,
-            Change::SetLock { inode, lock } => {
-                self.tree.any_inode(inode)?;
-                self.locks.set(inode, session, lock)?;
-                inode
-            }
-            Change::MakeScratch { attempt, .. } => {
-                let folder = self.tree.change(change, number, now)?;
-                self.sessions.get_mut(session)?.scratch.insert(attempt);
-                folder
-            }
-            Change::RemoveScratch(attempt) => {
-                if !self.sessions.get_mut(session)?.scratch.remove(&attempt) {
-                    return Err(FileError::NotFound);
-                }
-                self.remove_scratch_unless_shared(attempt, now)?
-            }
-            Change::ShareScratch(attempt) => {
-                let folder = self.scratch_folder(attempt)?;
-                self.sessions.get_mut(session)?.scratch.insert(attempt);
-                folder
-            }
-        };
-        let attributes = self.tree.attributes(inode)?;
-        if is_write {
-            self.feed.record(session, (inode, attributes.version));
-        }
-        Ok(attributes)
     }
 }

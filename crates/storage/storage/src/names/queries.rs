@@ -10,6 +10,10 @@ use sk_protocol::storage::{
 
 use super::{Names, Outcome};
 
+fn sum(bytes: &[u64]) -> u64 {
+    bytes.iter().copied().fold(0, u64::saturating_add)
+}
+
 impl Names {
     pub fn query(&self, session: SessionId, query: Query) -> Outcome<NamesReply> {
         self.sessions.get(session)?;
@@ -25,6 +29,11 @@ impl Names {
             Query::Layout { inode, offset, limit } => NamesReply::Layout(self.layout(inode, offset, limit)?),
             Query::TestLock { inode, lock } => {
                 NamesReply::Conflict(self.locks.conflict(inode, session, &lock))
+            }
+            Query::LockHolder { inode, lock } => {
+                let found = self.locks.conflicts(inode, session, lock).next();
+                let named = |(holder, held)| Some((self.sessions.get(holder).ok()?.holder.clone(), held));
+                NamesReply::LockHolder(found.and_then(named))
             }
             Query::Locate(id) => {
                 if let Some(blocks) = self.catalog.inline().get(id) {
@@ -82,15 +91,20 @@ impl Names {
         self.catalog.records_of_those_up().count().clamp(1, self.catalog.map().copies())
     }
 
-    /// What `df` shows, but for reservations.
-    pub(super) fn disks_space(&self) -> Space {
+    /// On the disks that are up, in ascending order.
+    pub(super) fn free_bytes_by_domain(&self) -> Vec<u64> {
         let map = self.catalog.map();
-        let space = self.space_with(self.copies_on_disks_that_are_up());
         let up = map.disks.iter().filter(|(_, info)| info.state == DiskState::Up);
         let free = up.filter_map(|(&disk, _)| Some((disk.name(), self.catalog.record(disk)?.free_bytes())));
-        let sum = |bytes: &[u64]| bytes.iter().copied().fold(0, u64::saturating_add);
         let mut domains: Vec<_> = map.domains.group(free).iter().map(|disks| sum(disks)).collect();
         domains.sort_unstable();
+        domains
+    }
+
+    /// What `df` shows, but for reservations.
+    pub(super) fn disks_space(&self) -> Space {
+        let space = self.space_with(self.copies_on_disks_that_are_up());
+        let domains = self.free_bytes_by_domain();
         // A chunk needs a copy outside the emptiest failure domain.
         let unusable = match domains.split_last() {
             Some((_, others)) if domains.len() >= COPIES => space.free_bytes.saturating_sub(sum(others)),
@@ -119,7 +133,7 @@ impl Names {
         free.sort_unstable();
         let beside_the_emptiest =
             free.into_iter().rev().skip(map.durable_copies() - 1).fold(0, u64::saturating_add);
-        let unreserved = self.unreserved_space().map_or(u64::MAX, |space| space.free_bytes);
+        let unreserved = self.unreserved_bytes().unwrap_or(u64::MAX);
         self.space().free_bytes.min(beside_the_emptiest).min(unreserved)
     }
 

@@ -4,8 +4,11 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use sk_file_tree::{Charge, Extents, Inode, Ranges};
-use sk_protocol::storage::{Change, Commit, CommitMode, FILE_BYTES_MAX, FileError, FileTime, InodeId, Space};
+use sk_protocol::storage::{
+    CHUNK_BYTES_MAX, COPIES, Change, Commit, CommitMode, FILE_BYTES_MAX, FileError, FileTime, InodeId, Space,
+};
 
 use super::{Names, Outcome};
 
@@ -38,11 +41,10 @@ impl Names {
             Change::Reserve { inode, offset, length, is_scratch } => {
                 let holes = self.tree.inode(inode)?.unallocated(offset..offset.saturating_add(length));
                 let needed = self.as_shared_bytes(holes.bytes_in(0..u64::MAX), is_scratch);
-                let space = self.space_besides_reservations();
-                if needed > space.total_bytes {
+                if needed > self.disks_space().total_bytes {
                     return Err(FileError::NoSpace);
                 }
-                (needed, space.free_bytes)
+                (with_slack(needed), self.space_besides_reservations().free_bytes)
             }
             Change::Commit(ref commit) if self.has_reservations() => {
                 let inode = self.tree.inode(commit.inode)?;
@@ -56,7 +58,7 @@ impl Names {
             }
             _ => return Ok(()),
         };
-        if needed <= free { Ok(()) } else { Err(FileError::RoomTaken) }
+        if needed <= free.saturating_sub(self.fragment_bytes()) { Ok(()) } else { Err(FileError::RoomTaken) }
     }
 
     /// The space that is left for anybody, if any is reserved.
@@ -64,7 +66,18 @@ impl Names {
         self.has_reservations().then(|| self.space_besides_reservations())
     }
 
-    fn has_reservations(&self) -> bool {
+    /// The part of that which commits may take.
+    pub(super) fn unreserved_bytes(&self) -> Option<u64> {
+        self.unreserved_space().map(|space| space.free_bytes.saturating_sub(self.fragment_bytes()))
+    }
+
+    /// Each disk's last free bytes may be too few for a chunk, so reservations cannot count on them.
+    fn fragment_bytes(&self) -> u64 {
+        let disks = self.catalog.records_of_those_up().count();
+        (disks * CHUNK_BYTES_MAX / self.copies_on_disks_that_are_up()) as u64
+    }
+
+    pub(super) fn has_reservations(&self) -> bool {
         self.usage.total().reserved_bytes > 0
     }
 
@@ -76,12 +89,22 @@ impl Names {
 
     /// A new chunk's last copy is counted on its disk only a while after its commit, so this goes by the chunks too.
     fn space_besides_reservations(&self) -> Space {
-        let kept_bytes = self.reserved_bytes().saturating_add(self.reserved_bytes() / SLACK_PARTS);
+        let kept_bytes = with_slack(self.reserved_bytes());
         let (space, chunks) = (self.disks_space(), self.catalog.chunk_bytes());
         let capacity = self.space_with(self.copies_on_disks_that_are_up()).total_bytes;
         let wanted = chunks.shared + self.as_shared_bytes(chunks.scratch, true);
-        let free = space.free_bytes.min(capacity.saturating_sub(wanted));
+        let free = space.free_bytes.min(capacity.saturating_sub(wanted)).min(self.room_for_all_copies());
         Space { free_bytes: free.saturating_sub(kept_bytes), ..space }
+    }
+
+    /// The emptiest failure domain takes one copy of each chunk at most, so the others need room for the rest.
+    fn room_for_all_copies(&self) -> u64 {
+        let mut places = self.free_bytes_by_domain();
+        if places.len() < COPIES {
+            places = self.catalog.records_of_those_up().map(|record| record.free_bytes()).sorted().collect();
+        }
+        let others = places.into_iter().rev().skip(1).fold(0, u64::saturating_add);
+        others.checked_div(self.copies_on_disks_that_are_up() as u64 - 1).unwrap_or(u64::MAX)
     }
 
     /// Space is counted in bytes of shared files, which have more copies than scratch files.
@@ -93,12 +116,16 @@ impl Names {
     }
 }
 
+fn with_slack(bytes: u64) -> u64 {
+    bytes.saturating_add(bytes / SLACK_PARTS)
+}
+
 /// The bytes of the commit's chunks that neither the reservations which it spends cover, nor their slack.
 fn unreserved_bytes_of(commit: &Commit, inode: &Inode) -> u64 {
     let written: Ranges = written_ranges(commit, inode.attributes.size).collect();
     let spent: u64 = written.iter().map(|range| inode.reserved_bytes_in(range)).sum();
     let stored: u64 = commit.chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
-    stored.saturating_sub(spent.saturating_add(spent / SLACK_PARTS))
+    stored.saturating_sub(with_slack(spent))
 }
 
 /// Where the commit's extents go in a file of this size.

@@ -7,14 +7,12 @@ use bytes::BytesMut;
 use futures::future::join_all;
 use sk_protocol::ids::Role;
 use sk_protocol::storage::{
-    Blocks, CHUNK_BYTES_MAX, ChunkError, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Receipt, blocks_of,
+    Blocks, ChunkError, ChunkId, ChunkLocation, ChunkReply, ChunkRequest, Receipt, blocks_of,
 };
 use sk_transport::Peer;
 
 use crate::upkeep::{self, LocalDisk};
 
-/// A small chunk counts as this much, which bounds how many are copied at once.
-const COPY_CHARGE_BYTES_MIN: u32 = 64 << 10;
 /// A little less than the writer waits. It sends what is left inline.
 const SPREADING_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -116,8 +114,14 @@ async fn copy(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, Chunk
     if local.store.vouch(chunk.id, chunk.length).await {
         return Ok(chunk.id);
     }
-    let charge = chunk.length.clamp(COPY_CHARGE_BYTES_MIN, CHUNK_BYTES_MAX as u32);
-    let _room = local.copying_bytes.acquire_many(charge).await;
+    local.copy_window.admit(chunk.length, fetch_and_store(local, chunk)).await
+}
+
+async fn fetch_and_store(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, ChunkError> {
+    // An earlier request that its sender has given up may have fetched it while this one waited.
+    if local.store.vouch(chunk.id, chunk.length).await {
+        return Ok(chunk.id);
+    }
     if !local.store.has_place_of(chunk.id, chunk.length.into())
         && !local.store.has_room_for(chunk.length.into())
     {
@@ -134,7 +138,7 @@ async fn copy(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, Chunk
 /// If no copy is whole, every block may still be intact in one of them.
 async fn gather(local: &LocalDisk, chunk: &ChunkLocation) -> Option<Blocks> {
     let all = blocks_of(0..chunk.length);
-    if let Ok(blocks) = local.client.fetch(chunk, all.clone()).await {
+    if let Ok(blocks) = local.client.fetch_for_repair(chunk, all.clone()).await {
         return Some(blocks);
     }
     let (mut checksums, mut data) = (Vec::new(), BytesMut::new());

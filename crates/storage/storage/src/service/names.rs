@@ -35,29 +35,55 @@ pub async fn answer(replica: Arc<Replica>, peer: Peer, call: NamesCall) -> Names
         return NamesResponse::Answer(Ok(replica.leadership.silences_copy.to_reply()), None);
     }
     if leads {
-        let is_refusable = may_fail(&call.request);
-        let answer = match lead(&replica, call).await {
-            Err(GroupError::Panicked) if is_refusable => Ok(Err(FileError::Invalid)),
-            answer => answer,
-        };
-        let marked = |answer| NamesResponse::Answer(answer, Some(replica.group.mark()));
-        return answer.map_or(NamesResponse::NotLeader(None), marked);
+        return answer_as_leader(&replica, call).await;
     }
-    // A spare hears from no leader, but it has asked one lately.
-    let leader = known_leader.map_or_else(|| replica.client.likely_leader(), |name| Disk(name.index));
-    // The leader may have been added since this node's copy of the rack's file was made.
-    let logged = |names: &Names| Some(names.catalog().map().disks.get(&leader)?.address.clone());
-    replica.group.read_local(logged).inspect(|address| replica.client.learn_address(leader, address));
     if call.relay {
+        let relayed = NamesCall { relay: false, awaits_leader: None, ..call.clone() };
         let response = tokio::select! {
-            response = replica.client.ask_once(leader, NamesCall { relay: false, ..call }) => response,
-            _ = group.wait_for(|status| status.leader != known_leader) => return NamesResponse::NotLeader(None),
+            response = replica.client.ask_once(likely_leader(&replica), relayed) => response,
+            _ = group.wait_for(|status| status.leader != known_leader) => None,
         };
         if let Some(answer @ NamesResponse::Answer(..)) = response {
             return answer;
         }
     }
-    NamesResponse::NotLeader(replica.client.address(leader).map(|address| (leader, address)))
+    let with_address = |disk| Some((disk, replica.client.address(disk)?));
+    let Some(patience) = call.awaits_leader else {
+        return NamesResponse::NotLeader(with_address(likely_leader(&replica)));
+    };
+    let change = group.wait_for(|status| status.leader != known_leader);
+    drop(tokio::time::timeout(patience.min(LONG_POLL), change).await);
+    let status = replica.group.status();
+    if status.is_leader {
+        return answer_as_leader(&replica, call).await;
+    }
+    let mut candidates = replica.client.likely_members();
+    candidates.insert(likely_leader(&replica));
+    if status.voters.contains(&replica.disk.name()) {
+        candidates.extend(status.voters.iter().map(|name| Disk(name.index)));
+    }
+    NamesResponse::Candidates { nodes: candidates.into_iter().filter_map(with_address).collect() }
+}
+
+async fn answer_as_leader(replica: &Replica, call: NamesCall) -> NamesResponse {
+    let is_refusable = may_fail(&call.request);
+    let answer = match lead(replica, call).await {
+        Err(GroupError::Panicked) if is_refusable => Ok(Err(FileError::Invalid)),
+        answer => answer,
+    };
+    let marked = |answer| NamesResponse::Answer(answer, Some(replica.group.mark()));
+    answer.map_or(NamesResponse::NotLeader(None), marked)
+}
+
+/// Also tells this node's client where that is.
+fn likely_leader(replica: &Replica) -> Disk {
+    // A spare hears from no leader, but it has asked one lately.
+    let known = replica.group.watch().borrow().leader;
+    let leader = known.map_or_else(|| replica.client.likely_leader(), |name| Disk(name.index));
+    // The leader may have been added since this node's copy of the rack's file was made.
+    let logged = |names: &Names| Some(names.catalog().map().disks.get(&leader)?.address.clone());
+    replica.group.read_local(logged).inspect(|address| replica.client.learn_address(leader, address));
+    leader
 }
 
 /// Whether a program or the operator would get the error. The rack cannot do without its own requests, such as fences, so
@@ -68,6 +94,8 @@ fn may_fail(request: &NamesRequest) -> bool {
         NamesRequest::Query(..)
             | NamesRequest::Change(..)
             | NamesRequest::Replay(..)
+            | NamesRequest::ReplayAndChange { .. }
+            | NamesRequest::CreateAndDelegate { .. }
             | NamesRequest::ChangeCheckpoint(..)
             | NamesRequest::Administer(_)
             | NamesRequest::AdministerOnce { .. }
@@ -116,8 +144,13 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
     if replica.group.read_local(|names| names.has_version_14() && !names.has_revised_rules()) {
         _ = replica.group.propose(&Command::ReviseRules).await?;
     }
-    if matches!(request, NamesRequest::Query(..) | NamesRequest::Change(..) | NamesRequest::UpdateLeases(..))
-    {
+    if matches!(
+        request,
+        NamesRequest::Query(..)
+            | NamesRequest::Change(..)
+            | NamesRequest::CreateAndDelegate { .. }
+            | NamesRequest::UpdateLeases(..)
+    ) {
         replica.leadership.requests.fetch_add(1, Ordering::Relaxed);
     }
     if matches!(
@@ -125,10 +158,15 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::Change(..)
             | NamesRequest::UpdateLeases(..)
             | NamesRequest::Replay(..)
+            | NamesRequest::ReplayAndChange { .. }
+            | NamesRequest::CreateAndDelegate { .. }
             | NamesRequest::Recall(..)
     ) {
         replica.leadership.log_entries.fetch_add(1, Ordering::Relaxed);
     }
+    replica
+        .group
+        .read_local(|names| replica.leadership.contention.lock().see(names, &mut request, Instant::now()));
     let mut turn = replica
         .group
         .read_local(|names| replica.leadership.looks.lock().see(names, &mut request, status.term, now));
@@ -137,8 +175,18 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::OpenSession { holder, token } => Command::OpenSession { holder, token, now },
         NamesRequest::CloseSession(session) => Command::EndSession(session, now),
         NamesRequest::Change(id, change, user) => Command::Change(id, change, user, now),
+        NamesRequest::CreateAndDelegate { id, change, user } => {
+            let outcome =
+                replica.group.propose(&Command::CreateAndDelegate { id, change, user, now }).await?;
+            return Ok(
+                outcome.map(|reply| replica.group.read_local(|names| names.add_grant(id.session, reply)))
+            );
+        }
         NamesRequest::ReserveInodes => Command::ReserveInodes,
         NamesRequest::Replay(id, steps) => Command::Replay(id, steps),
+        NamesRequest::ReplayAndChange { id, steps, changes } => {
+            Command::ReplayAndChange { id, steps, changes, now }
+        }
         NamesRequest::Introduce(introduction) => Command::Introduce(introduction),
         NamesRequest::AnnounceJob { last } => Command::AnnounceJob { last },
         NamesRequest::Revoke { revoked } => {

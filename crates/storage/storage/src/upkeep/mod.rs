@@ -1,5 +1,6 @@
 //! What every storage node does for its own disk, in the background.
 
+mod copy_window;
 mod label;
 mod scrub;
 mod sweep;
@@ -16,14 +17,12 @@ use sk_protocol::storage::{ChunkId, Disk, DiskMap, DiskReport, Life, NamesReply,
 use sk_storage_client::StorageClient;
 use sk_sys::shortage;
 use sk_transport::{Counter, NodeContext};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
+use self::copy_window::CopyWindow;
 use self::label::{KEEP_FILE, Label};
 use self::sweep::SweepQueue;
 use crate::store::{ChunkStore, blocking};
-
-/// Repair fetches this much at a time, which leaves most of the disk to clients.
-const COPYING_BYTES_MAX: usize = 16 << 20;
 
 /// This node's chunks, and what it tells the names group about them.
 pub struct LocalDisk {
@@ -46,7 +45,7 @@ pub struct LocalDisk {
     pub is_replaced: Notify,
     /// Something has happened that the manager should hear of.
     news: Arc<Notify>,
-    pub copying_bytes: Semaphore,
+    pub copy_window: CopyWindow,
     pub counters: Counters,
 }
 
@@ -58,10 +57,20 @@ pub struct Counters {
 }
 
 impl LocalDisk {
-    pub fn open(context: &NodeContext, client: StorageClient, news: Arc<Notify>) -> anyhow::Result<Self> {
+    /// This blocks for as long as the chunks take to list, or the disk has no room. `on_shortage` is told of the latter.
+    pub fn open(
+        context: &NodeContext,
+        client: StorageClient,
+        news: Arc<Notify>,
+        on_shortage: impl Fn(),
+    ) -> anyhow::Result<Self> {
         let folder = context.data_dir();
         let open = || ChunkStore::open(folder, context.node().capacity.map(|size| size.0));
-        let store = shortage::outlast(open, |advice| tracing::error!("{advice}"))
+        let advise = |advice: String| {
+            tracing::error!("{advice}");
+            on_shortage();
+        };
+        let store = shortage::outlast(open, advise)
             .map(Arc::new)
             .with_context(|| format!("cannot keep chunks in {}", folder.display()))?;
         let metrics = &context.metrics;
@@ -91,7 +100,7 @@ impl LocalDisk {
             sweep_queue: SweepQueue::default(),
             is_replaced: Notify::new(),
             news,
-            copying_bytes: Semaphore::new(COPYING_BYTES_MAX),
+            copy_window: CopyWindow::default(),
             counters,
         })
     }

@@ -1,9 +1,10 @@
 //! One scratch folder's names, and the steps that the names group has yet to hear of.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use sk_file_tree::{Body, Inode, Tree, xattr_bytes};
 use sk_protocol::storage::{Attributes, Change, Changed, FileError, InodeId, Name, Step};
+use tokio::sync::oneshot;
 
 use crate::ledger::Hold;
 
@@ -11,16 +12,36 @@ use crate::ledger::Hold;
 const INODE_BYTES: usize = 320;
 const NAME_BYTES: usize = 80;
 const STEP_BYTES: usize = size_of::<Step>();
-const UNSENT_BYTES_MAX: usize = 128 << 10;
+/// Steps are sent in the background from the first of these sizes on, and their job waits from the second on.
+const UNSENT_BYTES_DUE: usize = 128 << 10;
+const UNSENT_BYTES_MAX: usize = 4 * UNSENT_BYTES_DUE;
 const ORPHANED_BYTES_MAX: u64 = 1 << 20;
 /// Each of a job's threads can add one, of up to 5 KiB, while earlier ones are being sent.
 const STEPS_PER_ENTRY_MAX: usize = 1024;
+/// An entry takes no further change once its changes have this many extents, where each counts as one more.
+const EXTENTS_PER_ENTRY: usize = 2048;
+
+/// Gets a change's outcome. It is dropped if the change has not been made.
+pub type Waiter = oneshot::Sender<Result<Attributes, FileError>>;
+
+/// What one log entry carries.
+#[derive(Default)]
+pub struct Entry {
+    pub steps: Vec<Step>,
+    /// Changes to files' contents, which follow the steps and may each be refused.
+    pub changes: Vec<(Change, Waiter)>,
+}
 
 #[derive(Default)]
 pub struct Draft {
     pub tree: Tree,
     unsent: Vec<Step>,
     unsent_bytes: usize,
+    waiting_changes: Vec<(Change, Waiter)>,
+    /// A task is about to take all that is unsent.
+    has_sender: bool,
+    /// The files whose contents the metadata service has been asked to change. It owns their sizes from then on.
+    stored_files: HashSet<InodeId>,
     /// At least what the tree takes. Only `count_bytes` lowers it.
     pub tree_bytes: usize,
     /// Some steps have been sent, so the folder must be removed there too.
@@ -39,14 +60,46 @@ impl Draft {
         Self { is_stored: true, ..Self::default() }
     }
 
-    pub fn is_due(&self) -> bool {
+    /// Whether the job must wait until its steps have been sent.
+    pub fn is_overdue(&self) -> bool {
         self.orphaned_bytes > ORPHANED_BYTES_MAX || self.unsent_bytes > UNSENT_BYTES_MAX
+    }
+
+    /// Says whether a task must be started, which [takes what is unsent](Self::take_unsent).
+    pub fn needs_sender(&mut self) -> bool {
+        let is_due = self.unsent_bytes > UNSENT_BYTES_DUE || !self.waiting_changes.is_empty();
+        is_due && !std::mem::replace(&mut self.has_sender, true)
+    }
+
+    /// Whether the file's size is still this draft's to change.
+    pub fn owns_size_of(&self, file: InodeId) -> bool {
+        !self.stored_files.contains(&file)
+    }
+
+    pub fn give_up_size_of(&mut self, file: InodeId) {
+        self.stored_files.insert(file);
+    }
+
+    /// The change goes with the next steps.
+    pub fn queue_change(&mut self, change: Change, waiter: Waiter) {
+        self.waiting_changes.push((change, waiter));
+    }
+
+    /// Removes an inode if it has no name, and says whether it has.
+    pub fn forget(&mut self, inode: InodeId) -> bool {
+        let orphan = self.tree.orphans().find(|&(_, orphan)| orphan == inode);
+        if let Some((number, _)) = orphan {
+            self.tree.remove_orphan(number);
+            self.unnamed.remove(&inode);
+            self.stored_files.remove(&inode);
+        }
+        orphan.is_some()
     }
 
     pub fn change(&mut self, change: Change, number: Option<InodeId>) -> Result<Changed, FileError> {
         let step = Step { change, number, at: sk_sys::clock::file_time().into() };
         let orphans = self.tree.orphans_ever();
-        let inode = self.tree.change(step.change.clone(), number, step.at)?;
+        let inode = self.tree.change_with_contents(step.change.clone(), number, step.at)?;
         if let Some(orphan) = self.tree.orphan(orphans) {
             self.orphaned_bytes += self.tree.inode(orphan)?.attributes.allocated_bytes();
         }
@@ -74,11 +127,23 @@ impl Draft {
         Ok(changed)
     }
 
-    /// Gives the steps of each entry.
-    pub fn take_unsent(&mut self) -> Vec<Vec<Step>> {
-        self.is_stored = true;
+    /// The entries must be sent in this order.
+    pub fn take_unsent(&mut self) -> Vec<Entry> {
+        (self.is_stored, self.has_sender) = (true, false);
         (self.unsent_bytes, self.orphaned_bytes) = (0, 0);
-        std::mem::take(&mut self.unsent).chunks(STEPS_PER_ENTRY_MAX).map(Vec::from).collect()
+        let steps = std::mem::take(&mut self.unsent);
+        let entry = |steps: &[Step]| Entry { steps: steps.into(), changes: Vec::new() };
+        let (mut entries, mut extents): (Vec<_>, _) =
+            (steps.chunks(STEPS_PER_ENTRY_MAX).map(entry).collect(), 0);
+        for (change, waiter) in std::mem::take(&mut self.waiting_changes) {
+            if entries.is_empty() || extents >= EXTENTS_PER_ENTRY {
+                entries.push(Entry::default());
+                extents = 0;
+            }
+            extents += 1 + if let Change::Commit(commit) = &change { commit.extents.len() } else { 0 };
+            entries.last_mut().expect("it has just got one").changes.push((change, waiter));
+        }
+        entries
     }
 
     pub fn count_bytes(&mut self) {
@@ -120,7 +185,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_number_of_steps_go_in_order_in_entries_that_fit_a_message() {
+    fn any_number_of_steps_and_changes_go_in_order_in_entries_that_fit_a_message() {
         let (mut draft, parent, numbers) = (Draft::default(), InodeId(100), 100..5000);
         let attempt = AttemptId { job: JobId(1), attempt: 0 };
         draft.change(Change::MakeScratch { attempt, uid: 0, gid: 0 }, Some(parent)).unwrap();
@@ -128,8 +193,15 @@ mod tests {
             let (name, inode) = (number.to_string().into(), NewInode::new(FileKind::Regular, 0o644, 0, 0));
             draft.change(Change::Create { parent, name, inode }, Some(InodeId(number))).unwrap();
         }
+        for number in numbers.clone() {
+            draft.queue_change(Change::Extend { inode: InodeId(number), size: 1 }, oneshot::channel().0);
+        }
         let entries = draft.take_unsent();
-        assert!(entries.iter().all(|steps| steps.len() <= 1024));
-        assert!(entries.iter().flatten().map(|step| step.number.unwrap().0).eq(numbers));
+        assert!(entries.iter().all(|entry| entry.steps.len() <= 1024 && entry.changes.len() <= 2048));
+        let sent = entries.iter().flat_map(|entry| {
+            let steps = entry.steps.iter().map(|step| step.number.unwrap().0);
+            steps.chain(entry.changes.iter().map(|(change, _)| change.subject().0))
+        });
+        assert!(sent.eq(numbers.clone().chain(numbers)));
     }
 }

@@ -1,11 +1,12 @@
 //! Scratch folders whose names are changed here first, and at the names group later or never.
 //!
 //! Only one job can see its `/tmp`, and the folder dies with that job's node, so nobody needs to agree on its names.
-//! A *draft* answers for them at once, and notes each change as a step. The steps are sent, many in one entry, when
-//! a file's contents need their inode or when there are many. A draft that grows too large sends the rest and ends,
+//! A *draft* answers for them at once, and notes each change as a step. The steps are sent, many in one entry, along
+//! with the next changes to files' contents or when there are many. A draft that grows too large sends the rest and ends,
 //! and its folder is then like any other.
 
 mod draft;
+mod sending;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::{
-    AttributeChanges, Change, Changed, DataVersion, FileError, InodeId, Layout, NamesReply, Query,
+    AttributeChanges, Change, Changed, FileError, InodeId, Layout, NamesReply, Query,
 };
 use tokio::sync::{OwnedRwLockReadGuard, RwLock};
 
@@ -120,14 +121,18 @@ impl Session {
     /// is gone now.
     pub fn forget(&self, inode: InodeId) -> bool {
         let Some(folder) = self.drafts().by_inode.lock().get(&inode).cloned() else { return false };
-        let mut draft = folder.draft.lock();
-        let orphan = draft.tree.orphans().find(|&(_, orphan)| orphan == inode);
-        if let Some((number, _)) = orphan {
-            draft.tree.remove_orphan(number);
-            draft.unnamed.remove(&inode);
+        let is_gone = folder.draft.lock().forget(inode);
+        if is_gone {
             self.drafts().by_inode.lock().remove(&inode);
         }
-        orphan.is_some()
+        is_gone
+    }
+
+    /// For an `open` of a scratch file, whose attributes no other machine can have changed.
+    pub async fn check_may_open_scratch(&self, inode: InodeId) -> Result<()> {
+        let folder = self.drafts().by_inode.lock().get(&inode).cloned();
+        folder.map_or(Ok(()), |folder| self.check_usable(&folder))?;
+        self.check_not_fenced().await
     }
 
     pub(crate) async fn change_draft<T>(
@@ -139,8 +144,7 @@ impl Session {
         let folder = entered.folder.clone();
         let changed = match change {
             Change::SetAttributes { inode, changes } if changes.size.is_some() => {
-                let size = AttributeChanges { size: changes.size, ..Default::default() };
-                self.change_contents(&folder, Change::SetAttributes { inode, changes: size }).await?;
+                self.resize(&folder, inode, changes.size).await?;
                 let changes = AttributeChanges { size: None, ..changes };
                 self.take_step(&folder, Change::SetAttributes { inode, changes }).await?
             }
@@ -153,12 +157,14 @@ impl Session {
             | Change::RemoveDirectory { .. }
             | Change::Rename { .. }
             | Change::SetAttributes { .. } => self.take_step(&folder, change).await?,
-            _ => self.change_contents(&folder, change).await?,
+            // It is boxed to keep the future of every change small.
+            _ => Box::pin(self.change_contents(&folder, change)).await?,
         };
         let outcome = finish(changed);
-        if folder.draft.lock().is_due() {
+        if folder.draft.lock().is_overdue() {
             self.send_steps(&folder).await?;
         }
+        self.send_if_due(&folder);
         drop(entered);
         if self
             .drafts()
@@ -207,7 +213,7 @@ impl Session {
         self.check_usable(folder)?;
         let Query::Layout { inode, .. } = query else { return folder.draft.lock().tree.query(&query) };
         let attributes = folder.draft.lock().tree.inode(inode)?.attributes;
-        if attributes.version == DataVersion::default() {
+        if attributes.stored_bytes == 0 {
             self.check_not_fenced().await?;
             return Ok(NamesReply::Layout(Layout::empty(attributes)));
         }
@@ -231,35 +237,16 @@ impl Session {
         })
     }
 
-    async fn change_contents(&self, folder: &Arc<Folder>, change: Change) -> Result<Changed> {
-        self.send_steps(folder).await?;
-        let changed = self.change_stored(change, None, |changed| changed).await?;
-        Ok(Changed { attributes: folder.draft.lock().merge(changed.attributes), ..changed })
-    }
-
-    /// Returns once the names group has taken all steps so far.
-    async fn send_steps(&self, folder: &Arc<Folder>) -> Result<()> {
-        // In a task of its own, so that a caller who gives up loses no step.
-        _ = tokio::spawn(self.clone().replay_unsent(folder.clone())).await;
-        self.check_usable(folder)
-    }
-
-    async fn replay_unsent(self, folder: Arc<Folder>) {
-        let _turn = folder.sending.lock().await;
-        let entries = folder.draft.lock().take_unsent();
-        for steps in entries {
-            let named = steps.iter().filter_map(|step| match step.change {
-                Change::LinkUnnamed { inode, .. } => folder.draft.lock().unnamed.remove(&inode),
-                _ => None,
-            });
-            let _held_until_sent: Vec<_> = named.collect();
-            if self.check_usable(&folder).is_ok()
-                && let Err(error) = self.replay(steps).await
-                && error != FileError::SessionEnded
-            {
-                tracing::error!(%error, "the names group refused what a job has done in its /tmp");
-                folder.draft.lock().is_refused = true;
-            }
+    /// A file that has never been sent is resized by a step.
+    async fn resize(&self, folder: &Arc<Folder>, inode: InodeId, size: Option<u64>) -> Result<()> {
+        self.check_usable(folder)?;
+        let change =
+            Change::SetAttributes { inode, changes: AttributeChanges { size, ..Default::default() } };
+        // Under one lock, or the file's first commit could pass the step.
+        let step = |draft: &mut Draft| draft.owns_size_of(inode).then(|| draft.change(change.clone(), None));
+        match self.drafts().edit(folder, step) {
+            Some(outcome) => outcome.map(drop),
+            None => Box::pin(self.change_contents(folder, change)).await.map(drop),
         }
     }
 

@@ -4,19 +4,21 @@
 //! relied on it is [`Holder::unused`], and the steps taken under it go in the same update or an earlier one. A
 //! delegation that is still used by then becomes a shared lease meanwhile, so that only changes wait for its users.
 
+mod updates;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use sk_protocol::storage::{
     Attributes, Blocks, Change, Changed, ChunkId, Commit, CommitMode, Extent, FILE_BYTES_MAX, FileError,
-    Grants, INLINE_BYTES_MAX, Identity, InodeId, LEASED_XATTR_BYTES_MAX, LeaseMode, LeaseUpdate, NamesReply,
-    NewChunk, Query, Step, Want,
+    Grant, INLINE_BYTES_MAX, Identity, InodeId, LEASED_XATTR_BYTES_MAX, LeaseMode, NamesReply, NewChunk,
+    Query, Step, Want,
 };
 
 use super::cache::Cache;
 use super::credit::Credit;
-use super::journal::{Journal, STEPS_PER_UPDATE_MAX};
+use super::journal::Journal;
 
 /// Each may bring thousands of inodes.
 const WANTS_PER_UPDATE_MAX: usize = 4;
@@ -39,6 +41,7 @@ pub struct Holder {
     before_append: Option<Attributes>,
     released: BTreeMap<InodeId, Released>,
     newly_released: Vec<InodeId>,
+    releases_ever: u64,
     wants: VecDeque<Want>,
     wants_served: u64,
     /// The position up to which somebody waits for the journal.
@@ -131,8 +134,7 @@ impl Holder {
         if !lacking.is_empty() {
             return Attempt::Lacks(lacking);
         }
-        let is_append = matches!(step.change, Change::Commit(Commit { mode: CommitMode::Append, .. }));
-        if step.change.writes_data() && !is_append && !self.cache.has_contents(step.change.subject()) {
+        if !self.cache.knows_enough_for(&step.change) {
             return Attempt::Remote;
         }
         let owed = self.journal.inline_weight() + step.change.inline_weight();
@@ -241,7 +243,36 @@ impl Holder {
         let is_enough = want.mode == LeaseMode::Exclusive && self.cache.needs_no_contents(want.inode);
         let has_entries = want.has_entries || is_enough || self.cache.has_entries(want.inode);
         self.wants.push_back(Want { has_entries, ..want });
+        self.last_ticket()
+    }
+
+    /// Whether a want that nobody waits for would be new, and would go with the next update.
+    pub(super) fn has_room_for_want_of(&self, inode: InodeId) -> bool {
+        self.wants.len() < WANTS_PER_UPDATE_MAX && self.wants.iter().all(|want| want.inode != inode)
+    }
+
+    /// That of the last want.
+    pub(super) fn last_ticket(&self) -> u64 {
         self.wants_served + self.wants.len() as u64
+    }
+
+    /// Read it before asking for a new file to be delegated.
+    pub fn releases_ever(&self) -> u64 {
+        self.releases_ever
+    }
+
+    /// Takes a grant that has come with a new file, and so outside the order of updates. If anything has been released since
+    /// the request, a recall of this very lease may have passed it. It is then given back.
+    pub fn take_new_file(&mut self, grant: Grant, releases_at_request: u64) {
+        let inode = grant.attributes.inode;
+        if self.cache.mode(inode).is_some() {
+            // An update has brought it, and knows better.
+        } else if self.releases_ever == releases_at_request {
+            self.credit.want();
+            self.cache.install(grant);
+        } else {
+            self.release(inode);
+        }
     }
 
     pub fn has_served(&self, ticket: u64) -> bool {
@@ -309,6 +340,7 @@ impl Holder {
             },
         );
         self.newly_released.push(inode);
+        self.releases_ever += 1;
         self.cache.remove(inode);
     }
 
@@ -401,76 +433,5 @@ impl Holder {
         idle.for_each(|(_, inode)| self.release(inode));
         self.cache.sweep();
         self.cache.uses() + 1
-    }
-
-    fn lose_steps(&mut self, error: FileError) -> Loss {
-        self.cache.exclusive().into_iter().for_each(|inode| self.release(inode));
-        let lost = self.journal.drop_all().into_iter().map(|step| step.change);
-        let written =
-            lost.filter(|change| matches!(change, Change::Commit(_))).map(|commit| commit.subject());
-        self.losses += 1;
-        self.outdated = self.released.values().filter_map(|released| released.shown).collect();
-        Loss {
-            error,
-            inodes: self.outdated.iter().map(|shown| shown.inode).collect(),
-            written: written.collect(),
-        }
-    }
-
-    /// Steps that nobody waits for go only with something else, in a full update, or once they are `overdue`.
-    pub fn next_update(&mut self, overdue: bool) -> Option<LeaseUpdate> {
-        let (settled, ready) = (self.journal.settled(), self.journal.ready().count());
-        let due = (self.released.iter()).filter(|(_, it)| {
-            (it.is_unused || (it.blocks_queries && !it.has_local_locks)) && it.after <= settled + ready as u64
-        });
-        let is_awaited = self.awaited > settled;
-        let is_urgent = (ready > 0 && (overdue || ready == STEPS_PER_UPDATE_MAX))
-            || (is_awaited && settled + ready as u64 >= self.awaited)
-            || !self.wants.is_empty()
-            || due.clone().any(|(_, released)| released.after <= settled);
-        let is_idle = std::mem::take(&mut self.should_downgrade) && settled == self.journal.end();
-        let mut downgraded = if is_idle { self.cache.exclusive() } else { Vec::new() };
-        downgraded.retain(|&inode| !self.cache.has_local_locks(inode));
-        let returns_credit = is_idle && self.wants.is_empty() && self.credit.give_up();
-        if !is_urgent && downgraded.is_empty() && !returns_credit {
-            return None;
-        }
-        self.before_append = None;
-        downgraded.iter().for_each(|&inode| self.cache.downgrade(inode));
-        downgraded.extend(due.clone().filter(|(_, it)| !it.is_unused).map(|(inode, _)| *inode));
-        Some(LeaseUpdate {
-            steps: self.journal.ready().cloned().collect(),
-            outdated: std::mem::take(&mut self.outdated),
-            downgraded,
-            given_back: due.filter(|(_, it)| it.is_unused).map(|(inode, _)| *inode).collect(),
-            wants: self.wants.iter().take(WANTS_PER_UPDATE_MAX).cloned().collect(),
-            wants_credit: self.credit.is_wanted(),
-        })
-    }
-
-    /// After `NotDurable`, store the chunks again and repeat the update instead.
-    pub fn finish_update(&mut self, update: &LeaseUpdate, outcome: Result<Grants>) -> Option<Loss> {
-        // Even if it was refused, or they would be sent again for ever.
-        self.wants.drain(..update.wants.len());
-        self.wants_served += update.wants.len() as u64;
-        self.credit.note_granted(outcome.as_ref().map_or(0, |grants| grants.credit_bytes));
-        let Grants { grants, has_room, .. } = match outcome {
-            Ok(grants) => grants,
-            Err(error) => return Some(self.lose_steps(error)),
-        };
-        self.has_room = has_room;
-        self.journal.note_saved(update.steps.len());
-        update.steps.iter().for_each(|step| self.cache.note_holders(&step.change));
-        update.given_back.iter().for_each(|inode| _ = self.released.remove(inode));
-        for &inode in &update.downgraded {
-            self.released.entry(inode).and_modify(|it| (it.blocks_queries, it.shown) = (false, None));
-        }
-        for grant in grants {
-            match self.released.get_mut(&grant.attributes.inode) {
-                Some(released) => released.blocks_queries |= grant.mode == LeaseMode::Exclusive,
-                None => self.cache.install(grant),
-            }
-        }
-        None
     }
 }

@@ -12,6 +12,7 @@ mod large_directories;
 mod reader;
 mod tasks;
 mod term;
+mod wants;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sk_protocol::storage::{
     Attributes, Change, Changed, ChunkId, ChunkKind, ChunkLocation, Commit, CommitMode, Extent, FileError,
-    Identity, InodeId, LeaseMode, LeaseScope, Lock, NamesReply, NamesRequest, Place, Query, Step, Want,
+    Identity, InodeId, Lock, NamesReply, NamesRequest, Place, Query, Step,
 };
 use tokio::sync::{Notify, watch};
 
@@ -30,6 +31,7 @@ use self::demand::Demand;
 pub use self::holder::{Attempt, Holder, Loss, Route};
 pub use self::term::Term;
 pub(crate) use self::term::boot_time;
+use self::wants::want_to_change;
 use crate::Authorship;
 use crate::{Session, StoredChunk};
 
@@ -103,6 +105,25 @@ impl Leases {
         attempt
     }
 
+    fn note_query(&self, query: &Query) {
+        let State { holder, demand, .. } = &mut *self.state.lock();
+        demand.note_query(query);
+        // That creation must wait for the steps so far, so they are saved while the kernel asks its three questions.
+        if demand.foretells_remote_creation(query) && holder.unsaved_bytes() > 0 {
+            holder.hurry();
+            self.work.notify_one();
+        }
+    }
+
+    /// See [`Holder::clear_way_for`].
+    fn clear_way_for(&self, change: &Change) -> (u64, Vec<InodeId>) {
+        let State { holder, demand, .. } = &mut *self.state.lock();
+        for directory in holder.touched_by(change).into_iter().filter(|&id| holder.cache.is_directory(id)) {
+            demand.note_own_release(directory, holder.cache.uses_during(directory));
+        }
+        holder.clear_way_for(change)
+    }
+
     /// Fails if steps have been lost since there were this many losses.
     fn check_no_loss(&self, losses: u64) -> Result<()> {
         if self.state.lock().holder.losses() == losses {
@@ -174,38 +195,6 @@ impl Session {
         self.leases()?.state.lock().holder.cache.subfolders(folder)
     }
 
-    /// Counts a request that a lease on this file would have saved. It must not be a scratch file.
-    pub fn note_demand(&self, inode: InodeId) {
-        self.want_if(inode, LeaseMode::Shared, |demand| {
-            demand.earns(inode, LeaseMode::Shared, false, Instant::now())
-        });
-    }
-
-    /// The same for an `open` for appending, or a `stat` that has committed an append. It waits for the delegation, which a
-    /// commit that came first would end.
-    pub async fn note_appender(&self, file: InodeId) -> Result<()> {
-        let Some(leases) = self.leases().filter(|_| !self.is_delegated(file)) else { return Ok(()) };
-        let ticket = self
-            .want_if(file, LeaseMode::Exclusive, |demand| demand.earns_by_appending(file, Instant::now()));
-        self.wait_for(leases, |holder| ticket.is_none_or(|ticket| holder.has_served(ticket))).await
-    }
-
-    /// Gives the want's ticket.
-    fn want_if(
-        &self,
-        inode: InodeId,
-        mode: LeaseMode,
-        is_earned: impl FnOnce(&mut Demand) -> bool,
-    ) -> Option<u64> {
-        let leases = self.leases().filter(|_| !inode.is_read_only())?;
-        let mut state = leases.state.lock();
-        // An appender does without the file's contents, which may be too large for a grant.
-        let want =
-            Want { has_entries: mode == LeaseMode::Exclusive, ..Want::new(inode, mode, LeaseScope::Inode) };
-        let ticket = is_earned(&mut state.demand).then(|| state.holder.want(want));
-        ticket.inspect(|_| leases.work.notify_one())
-    }
-
     pub fn is_delegated(&self, inode: InodeId) -> bool {
         self.leases().is_some_and(|leases| leases.state.lock().holder.cache.is_delegated(inode))
     }
@@ -248,10 +237,19 @@ impl Session {
         may_join: bool,
     ) -> std::result::Result<Attributes, Box<StoredChunk>> {
         let Some(leases) = self.leases() else { return Err(chunk.into()) };
+        let mut state = leases.state.lock();
+        let size = state.holder.cache.attributes(inode).map(|file| file.size);
+        let (mode, extents) = match (mode, extents) {
+            // Nobody else can move the end, so this is an append, and can join others.
+            (CommitMode::Overwrite, &[extent]) if Some(extent.offset) == size => {
+                (CommitMode::Append, vec![Extent { offset: 0, ..extent }])
+            }
+            (mode, extents) => (mode, extents.into()),
+        };
         let commit = Commit {
             inode,
             mode,
-            extents: extents.into(),
+            extents,
             chunks: vec![chunk.describe()],
             written_at,
             clears_set_id: false,
@@ -259,7 +257,6 @@ impl Session {
         };
         let step =
             Step { change: Change::Commit(commit), number: None, at: sk_sys::clock::file_time().into() };
-        let mut state = leases.state.lock();
         // Only the metadata service knows whether somebody has looked at the file since an earlier write.
         let is_before_delegation = written_at < state.holder.cache.delegated_at(inode);
         if is_before_delegation
@@ -278,13 +275,14 @@ impl Session {
         } else {
             return Err(chunk.into());
         };
+        state.demand.note_delegated_commit(inode);
         state.newest_chunk = Some(chunk.id());
         state.unsaved_chunks.insert(chunk.id(), chunk);
         Ok(attributes)
     }
 
     pub(crate) async fn query_leased(&self, leases: &Leases, query: Query) -> Result<NamesReply> {
-        leases.state.lock().demand.note_query(&query);
+        leases.note_query(&query);
         if matches!(query, Query::TestLock { inode, .. } if leases.state.lock().holder.is_ours(inode)) {
             // Until the metadata service knows a new file, it cannot tell that this node may have granted locks on it.
             self.flush().await?;
@@ -308,11 +306,7 @@ impl Session {
                 }
                 Route::Remote(instead) => instead,
             };
-            if std::mem::take(&mut may_want)
-                && let Some(ticket) = want_to_read(leases, &query)
-            {
-                self.wait_for(leases, |holder| holder.has_served(ticket)).await?;
-                self.complete_lease(leases, query.subject()).await;
+            if std::mem::take(&mut may_want) && self.want_for(leases, &query).await? {
                 continue;
             }
             match self.ask_query(instead.clone().unwrap_or_else(|| query.clone())).await {
@@ -332,6 +326,11 @@ impl Session {
         finish: F,
     ) -> Result<std::result::Result<T, F>> {
         let (losses, _) = *leases.progress.borrow();
+        if !self.is_delegated(change.subject()) {
+            // A lease that is on its way would have the change refused, and would be recalled.
+            let ticket = leases.state.lock().holder.last_ticket();
+            self.wait_for(leases, |holder| holder.has_served(ticket)).await?;
+        }
         let may_exceed_quota = |holder: &Holder| match change {
             Change::Create { inode, .. } => self.is_near_quota(inode.uid),
             // A step does not say who has made a link to another user's file.
@@ -379,7 +378,7 @@ impl Session {
                 rounds += 1;
             }
         }
-        let (position, ours) = leases.state.lock().holder.clear_way_for(change);
+        let (position, ours) = leases.clear_way_for(change);
         let is_clear =
             |holder: &Holder| holder.has_settled(position) && !ours.iter().any(|&id| holder.is_returning(id));
         self.wait_for(leases, is_clear).await?;
@@ -422,63 +421,4 @@ impl Session {
         })
         .await
     }
-}
-
-fn want_to_read(leases: &Leases, query: &Query) -> Option<u64> {
-    let (inode, now) = (query.subject(), Instant::now());
-    let state = &mut *leases.state.lock();
-    let name = if let Query::Lookup { name, .. } = query { Some(name.clone()) } else { None };
-
-    let cache = &state.holder.cache;
-    let wants_neighbours =
-        cache.has_entries(inode) && state.demand.earns_neighbours(LeaseMode::Shared, cache.uses());
-    let scope = match () {
-        () if !wants_neighbours && state.demand.is_filling_large_directory(inode) => LeaseScope::Inode,
-        () if state.demand.is_walking(now) => LeaseScope::Tree,
-        () => LeaseScope::Directory,
-    };
-    (wants_neighbours || (inode != InodeId::ROOT && state.demand.earns(inode, LeaseMode::Shared, false, now)))
-        .then(|| state.holder.want(Want { name, ..Want::new(inode, LeaseMode::Shared, scope) }))
-}
-
-/// Gives the ticket of the last want, unless the change is better left to the names group.
-fn want_to_change(state: &mut State, change: &Change, lacking: Vec<InodeId>, is_repeat: bool) -> Option<u64> {
-    let State { holder, demand, .. } = state;
-    let touched = holder.touched_by(change);
-    let is_creation = matches!(change, Change::Create { .. });
-    if is_creation {
-        demand.note_creation(change.subject());
-    }
-    // Only a lease shows that an inode is no scratch file. A directory's place is checked by the names group.
-    let is_directory =
-        change.directory() == Some(change.subject()) || matches!(change, Change::Rename { .. });
-    if (!is_directory && !holder.is_ours(change.subject()))
-        || (is_repeat && lacking.contains(&change.subject()))
-    {
-        return None;
-    }
-    // Giving back what we have would cost as much as asking for the rest.
-    let is_eager = touched.iter().any(|&inode| holder.cache.mode(inode).is_some());
-    if !is_repeat && !demand.earns(change.subject(), LeaseMode::Exclusive, is_eager, Instant::now()) {
-        return None;
-    }
-    let is_alone = is_creation && demand.is_filling_large_directory(change.subject());
-    let scope = if is_alone { LeaseScope::Inode } else { LeaseScope::Directory };
-    let want = |inode| Want::new(inode, LeaseMode::Exclusive, scope);
-    // `rm -r` has listed the folders above, and will empty their other subfolders next.
-    let is_removal = matches!(change, Change::Unlink { .. } | Change::RemoveDirectory { .. });
-    if is_removal
-        && !is_repeat
-        && demand.is_walking(Instant::now())
-        && let Some(top) = holder.cache.parent(change.subject()).filter(|&top| holder.cache.was_listed(top))
-    {
-        holder.want(Want { scope: LeaseScope::Tree, covers_subdirectories: true, ..want(top) });
-    }
-    if let Change::Unlink { parent, name } | Change::Rename { parent, name, .. } = change
-        && holder.cache.is_delegated(*parent)
-        && demand.earns_neighbours(LeaseMode::Exclusive, holder.cache.uses())
-    {
-        holder.want(Want { name: Some(name.clone()), ..want(*parent) });
-    }
-    lacking.into_iter().map(|inode| holder.want(want(inode))).max()
 }

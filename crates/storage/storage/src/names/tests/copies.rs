@@ -53,6 +53,29 @@ impl Rack {
     }
 }
 
+#[test]
+fn a_restart_changes_a_disks_weight_only_if_its_size_has_changed_much() {
+    let (mut rack, ..) = Rack::with_file(5);
+    let weight_after_start = |rack: &mut Rack, capacity_bytes| {
+        let (disk, token) = (Disk(0), rack.next());
+        rack.apply(Command::DiskStarted {
+            disk,
+            address: String::new(),
+            capacity_bytes,
+            token,
+            configured: Vec::new(),
+        });
+        assert_eq!(rack.names.catalog.record(disk).unwrap().capacity_bytes, capacity_bytes);
+        rack.names.catalog.map().disks[&disk].capacity_bytes
+    };
+    rack.names.high_water.version = sk_protocol::version::Version(14);
+    assert_eq!(weight_after_start(&mut rack, 1000 << 20), 1000 << 20);
+    rack.names.high_water.version = sk_protocol::version::Version(15);
+    assert_eq!(weight_after_start(&mut rack, 900 << 20), 1000 << 20);
+    assert_eq!(weight_after_start(&mut rack, 1200 << 20), 1000 << 20);
+    assert_eq!(weight_after_start(&mut rack, 500 << 20), 500 << 20);
+}
+
 proptest! {
     #[test]
     fn the_chunks_that_are_listed_as_short_are_those_that_a_walk_finds(events in prop::collection::vec(any_event(), 0..100)) {

@@ -31,6 +31,8 @@ struct Lease {
     has_contents: bool,
     place: Option<Place>,
     chunks: Vec<ChunkLocation>,
+    /// The node's count of uses when it got the lease.
+    first_use: u64,
     last_use: u64,
     /// Its data has been read or written here, or fetched ahead. A directory has been listed.
     is_visited: bool,
@@ -56,7 +58,7 @@ impl Cache {
         self.leases.get(&id).map(|lease| lease.mode)
     }
 
-    /// A file in many pieces is delegated without its contents. It can be appended to, which needs only its size.
+    /// A file in many pieces is delegated without its contents. It can still [take most writes](Self::knows_enough_for).
     pub fn is_delegated(&self, id: InodeId) -> bool {
         self.mode(id) == Some(LeaseMode::Exclusive) && self.needs_no_contents(id)
     }
@@ -299,6 +301,11 @@ impl Cache {
         self.uses
     }
 
+    /// Those of all leases, since the node got this one. Its own tell little, as the kernel answers for what it is lent.
+    pub fn uses_during(&self, id: InodeId) -> u64 {
+        self.leases.get(&id).map_or(0, |lease| self.uses - lease.first_use)
+    }
+
     pub fn by_last_use(&self) -> Vec<(u64, InodeId)> {
         let mut all: Vec<_> = self.leases.iter().map(|(id, lease)| (lease.last_use, *id)).collect();
         all.sort_unstable();
@@ -313,6 +320,7 @@ impl Lease {
             has_contents: false,
             place: None,
             chunks: Vec::new(),
+            first_use: last_use,
             last_use,
             is_visited: false,
             delegated_at: FileTime::default(),
@@ -326,6 +334,6 @@ pub fn entry_bytes(name: &Name) -> usize {
     80 + name.len()
 }
 
-fn stand_in(id: InodeId, kind: FileKind) -> Inode {
+pub(super) fn stand_in(id: InodeId, kind: FileKind) -> Inode {
     Inode::new(id, InodeId::ROOT, NewInode::new(kind, 0, 0, 0), FileTime::default())
 }

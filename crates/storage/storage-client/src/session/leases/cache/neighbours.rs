@@ -66,3 +66,33 @@ impl Cache {
         chunks
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sk_protocol::storage::{FileKind, Grant, LeaseMode};
+
+    use super::super::stand_in;
+    use super::*;
+    use crate::session::leases::Holder;
+
+    #[test]
+    fn a_folder_that_is_recalled_in_a_series_takes_the_tree_around_it_along() {
+        let mut holder = Holder::default();
+        for (id, parent) in
+            [(10, InodeId::FILES.0), (11, 10), (12, 10), (13, 10), (14, 13), (15, InodeId::FILES.0)]
+        {
+            holder.cache.install(Grant {
+                attributes: stand_in(InodeId(id), FileKind::Directory).attributes,
+                mode: LeaseMode::Shared,
+                place: Some((InodeId(parent), id.to_string().into())),
+                contents: None,
+                xattrs: Default::default(),
+                has_record_locks: false,
+            });
+        }
+        holder.recall(InodeId(11), false);
+        assert_eq!(holder.take_released(), [InodeId(11)]);
+        holder.recall(InodeId(12), true);
+        assert_eq!(holder.take_released(), [12, 13, 14, 10].map(InodeId));
+    }
+}

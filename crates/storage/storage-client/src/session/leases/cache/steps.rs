@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use sk_file_tree::Body;
 use sk_protocol::storage::{
-    Attributes, Change, Changed, ChunkLocation, CommitMode, FileKind, Identity, InodeId, LeaseMode, Name,
-    Step,
+    Attributes, Change, Changed, ChunkLocation, Commit, CommitMode, FileKind, Identity, InodeId, LeaseMode,
+    Name, Step,
 };
 
 use super::{Cache, Lease, Result, entry_bytes};
@@ -13,7 +13,39 @@ use super::{Cache, Lease, Result, entry_bytes};
 /// A file forgets the chunks that have been overwritten each time that it has this many more.
 const CHUNKS_BETWEEN_PRUNINGS: usize = 32;
 
+/// What a file stores after an overwrite, if that follows from its attributes alone: each extent must lie beyond the file's
+/// end, or the file must have no holes.
+fn stored_bytes_after(commit: &Commit, file: &Attributes) -> Option<u64> {
+    let (mut size, mut stored) = (file.size, file.stored_bytes);
+    for extent in &commit.extents {
+        if extent.offset < size && stored < size {
+            return None;
+        }
+        let end = extent.offset.saturating_add(extent.length.into());
+        stored += end.saturating_sub(size.max(extent.offset));
+        size = size.max(end);
+    }
+    Some(stored)
+}
+
 impl Cache {
+    /// Whether the attributes after a change to delegated inodes can be told here. A file may be delegated without its extents.
+    pub fn knows_enough_for(&self, change: &Change) -> bool {
+        let is_append = matches!(change, Change::Commit(Commit { mode: CommitMode::Append, .. }));
+        !change.writes_data()
+            || is_append
+            || self.has_contents(change.subject())
+            || self.stored_bytes_without_extents(change).is_some()
+    }
+
+    fn stored_bytes_without_extents(&self, change: &Change) -> Option<u64> {
+        let Change::Commit(commit @ Commit { mode: CommitMode::Overwrite, .. }) = change else { return None };
+        stored_bytes_after(
+            commit,
+            &self.attributes(commit.inode).filter(|_| !self.has_contents(commit.inode))?,
+        )
+    }
+
     /// All that it touches must be delegated.
     pub fn check_permission(&self, change: &Change, user: Option<&Identity>) -> Result<()> {
         user.map_or(Ok(()), |user| self.tree.check_permission(change, user))
@@ -24,7 +56,11 @@ impl Cache {
         let touched = step.change.touched(|parent, name| self.find(parent, name).flatten());
         let orphans = self.tree.orphans_ever();
         let bytes_before = self.bytes_of_names_in(&step.change);
+        let stored_bytes = self.stored_bytes_without_extents(&step.change);
         let id = self.tree.change_with_contents(step.change.clone(), step.number, step.at)?;
+        if let Some(bytes) = stored_bytes {
+            self.tree.inode_mut(id)?.attributes.stored_bytes = bytes;
+        }
         self.entry_bytes = self.entry_bytes + self.bytes_of_names_in(&step.change) - bytes_before;
         let changed = self.tree.changed(self.tree.inode(id)?.attributes, step.change.directory());
         self.uses += 1;
