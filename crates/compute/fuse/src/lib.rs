@@ -26,5 +26,5 @@ pub use probe::{Probe, ProbeState, time_if_runnable, waits_for_a_lock};
 pub use read_ahead::{ReadAheadThread, ReadPattern};
 pub use replace::places_of;
 pub use stand_ins::StandIns;
-pub use table::mounts_in;
+pub use table::{Place, all_places_in, mounts_in};
 pub use watchdog::Connections;

@@ -14,6 +14,7 @@ use sk_protocol::storage::{FileError, Identity, InodeId, MadeNames, Place};
 use twox_hash::XxHash3_64;
 
 use crate::callers::identity::{self, thread_file};
+use crate::callers::lock_waits::LockWaits;
 use crate::callers::quota::Quota;
 
 /// A job that computes for hours after a loss, or writes to a full `/tmp` for ever, is not left to it.
@@ -29,6 +30,7 @@ pub struct JobRecord {
     pid_namespace: u64,
     on_loss: Box<dyn Fn(FileError) + Send + Sync>,
     activity: Mutex<Activity>,
+    pub lock_waits: LockWaits,
     pub record_bytes: AtomicU64,
     pub read_bytes: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -146,6 +148,7 @@ impl Jobs {
             pid_namespace,
             on_loss,
             activity: Mutex::default(),
+            lock_waits: LockWaits::default(),
             record_bytes: 0.into(),
             parked_writes: Arc::default(),
             mappable_files: Mutex::default(),

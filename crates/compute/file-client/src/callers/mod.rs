@@ -2,6 +2,7 @@
 
 pub mod identity;
 pub mod jobs;
+pub mod lock_waits;
 pub mod quota;
 pub mod reopening;
 pub mod standbys;

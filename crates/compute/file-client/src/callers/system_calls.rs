@@ -17,6 +17,7 @@ pub const UNSEEN: u32 = 0;
 /// The thread may not have fallen asleep yet.
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
 const PLACING_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
+const COPIES: [i64; 3] = [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 /// Linux takes no more in one `io_submit`, unless `fs.aio-max-nr` is raised.
 const SUBMITTED_MAX: u64 = 1 << 16;
 
@@ -30,7 +31,7 @@ pub async fn appends(thread: u32, descriptor_appends: bool) -> Result<Option<boo
         Some((libc::SYS_pwritev2, [.., flags])) => Ok(Some(descriptor_appends != overrules(flags as i32))),
         Some((libc::SYS_io_submit, [_, count, pointers, ..])) => {
             // We cannot tell which of its writes this is.
-            let look = move || submitted_flags(thread, pointers, count).any(overrules);
+            let look = move || submitted(thread, pointers, count).any(|it| overrules(it.flags));
             let may_overrule = tokio::task::spawn_blocking(look).await.unwrap_or(false);
             if may_overrule { Err(FileError::Invalid) } else { Ok(Some(descriptor_appends)) }
         }
@@ -38,15 +39,33 @@ pub async fn appends(thread: u32, descriptor_appends: bool) -> Result<Option<boo
     }
 }
 
-/// Those of each `struct iocb`: linux/aio_abi.h.
-fn submitted_flags(thread: u32, pointers: u64, count: u64) -> impl Iterator<Item = i32> {
-    let memory = File::open(format!("/proc/{thread}/mem")).ok();
+/// What we need of a `struct iocb`: linux/aio_abi.h.
+struct Submitted {
+    flags: i32,
+    offset: u64,
+}
+
+fn submitted(thread: u32, pointers: u64, count: u64) -> impl Iterator<Item = Submitted> {
+    let memory = memory_of(thread);
     (0..count.min(SUBMITTED_MAX)).map_while(move |index| {
-        let (memory, mut address, mut flags) = (memory.as_ref()?, [0; 8], [0; 4]);
-        memory.read_exact_at(&mut address, pointers.checked_add(8 * index)?).ok()?;
-        memory.read_exact_at(&mut flags, u64::from_ne_bytes(address).checked_add(12)?).ok()?;
-        Some(i32::from_ne_bytes(flags))
+        let memory = memory.as_ref()?;
+        let block = word_at(memory, pointers.checked_add(8 * index)?)?;
+        let field = |offset| word_at(memory, block.checked_add(offset)?);
+        Some(Submitted { flags: field(12)? as i32, offset: field(40)? })
     })
+}
+
+fn memory_of(thread: u32) -> Option<File> {
+    File::open(format!("/proc/{thread}/mem")).ok()
+}
+
+fn word_at(memory: &File, address: u64) -> Option<u64> {
+    let mut bytes = [0; 8];
+    memory.read_exact_at(&mut bytes, address).ok().map(|()| u64::from_ne_bytes(bytes))
+}
+
+async fn read_word(thread: u32, address: u64) -> Option<u64> {
+    tokio::task::spawn_blocking(move || word_at(&memory_of(thread)?, address)).await.ok()?
 }
 
 pub async fn is_renaming(thread: u32) -> bool {
@@ -70,7 +89,7 @@ pub async fn new_name(thread: u32) -> Option<Name> {
 pub(super) fn path_at(thread: u32, address: u64) -> Option<CString> {
     // The read ends early at a page that is missing.
     let mut bytes = [0; libc::PATH_MAX as usize];
-    let length = File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, address).ok()?;
+    let length = memory_of(thread)?.read_at(&mut bytes, address).ok()?;
     CStr::from_bytes_until_nul(&bytes[..length]).ok().map(CString::from)
 }
 
@@ -78,10 +97,9 @@ pub(super) fn path_at(thread: u32, address: u64) -> Option<CString> {
 pub async fn is_writing(thread: u32) -> Option<bool> {
     use libc::*;
     let writes = [SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2, SYS_io_submit];
-    let copies = [SYS_sendfile, SYS_splice, SYS_copy_file_range];
     match call_of(thread).await {
         Some((libc::SYS_io_uring_enter, _)) => None,
-        call => Some(call.is_some_and(|(number, _)| writes.contains(&number) || copies.contains(&number))),
+        call => Some(call.is_some_and(|(number, _)| writes.contains(&number) || COPIES.contains(&number))),
     }
 }
 
@@ -97,10 +115,45 @@ pub async fn writes_only(thread: u32, length: u32) -> bool {
     total == Some(length.into())
 }
 
+/// Whether the thread is in a copy, and its latest part, which begins at `offset`, is not known to be the first.
+pub async fn is_in_later_part_of_copy(thread: u32, offset: Option<u64>) -> bool {
+    if !is_in(thread, &COPIES).await {
+        return false;
+    }
+    let Some(offset) = offset else { return true };
+    has_written_before(thread, offset, 0).await != Some(false)
+}
+
+/// Whether a request for these bytes is not the first of its thread's call. Gives `None` if we cannot see that, as with io_uring.
+pub async fn has_written_before(thread: u32, offset: u64, length: u32) -> Option<bool> {
+    const AT_POSITION: u64 = u64::MAX;
+    // A position, in a descriptor or in the caller's memory, moves only when the call returns.
+    let start = match call_of(thread).await? {
+        (libc::SYS_write | libc::SYS_pwrite64, [_, _, count, ..]) if count == u64::from(length) => offset,
+        (libc::SYS_write | libc::SYS_writev | libc::SYS_sendfile, [descriptor, ..])
+        | (libc::SYS_pwritev2, [descriptor, _, _, AT_POSITION, ..])
+        | (libc::SYS_splice | libc::SYS_copy_file_range, [_, _, descriptor, 0, ..]) => {
+            // See proc_pid_fdinfo(5).
+            let info = procfs::read(thread, &format!("fdinfo/{}", descriptor as u32)).ok()?;
+            procfs::field(&info, "pos:")?.parse().ok()?
+        }
+        (libc::SYS_pwrite64 | libc::SYS_pwritev | libc::SYS_pwritev2, [_, _, _, start, ..]) => start,
+        (libc::SYS_splice | libc::SYS_copy_file_range, [_, _, _, address, ..]) => {
+            read_word(thread, address).await?
+        }
+        (libc::SYS_io_submit, [_, count, pointers, ..]) => {
+            let look = move || submitted(thread, pointers, count).all(|it| it.offset != offset);
+            return tokio::task::spawn_blocking(look).await.ok();
+        }
+        _ => return None,
+    };
+    Some(start != offset)
+}
+
 /// That of an array of `struct iovec`.
 fn total_length(thread: u32, vectors: u64, count: u64) -> Option<u64> {
     let mut bytes = vec![0; size_of::<libc::iovec>() * count.min(libc::UIO_MAXIOV as u64) as usize];
-    File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut bytes, vectors).ok()?;
+    memory_of(thread)?.read_exact_at(&mut bytes, vectors).ok()?;
     let lengths = bytes.as_chunks().0.iter().skip(1).step_by(2);
     lengths.copied().map(u64::from_ne_bytes).try_fold(0, u64::checked_add)
 }
@@ -134,14 +187,7 @@ pub async fn truncates_to(thread: u32) -> Option<u64> {
         (libc::SYS_truncate | libc::SYS_ftruncate, [_, size, ..]) => return Some(size),
         (libc::SYS_creat, _) => return Some(0),
         (libc::SYS_open, [_, flags, ..]) | (libc::SYS_openat, [_, _, flags, ..]) => flags,
-        (libc::SYS_openat2, [_, _, how, ..]) => {
-            let look = move || {
-                let mut flags = [0; 8];
-                File::open(format!("/proc/{thread}/mem")).ok()?.read_exact_at(&mut flags, how).ok()?;
-                Some(u64::from_ne_bytes(flags))
-            };
-            tokio::task::spawn_blocking(look).await.ok()??
-        }
+        (libc::SYS_openat2, [_, _, how, ..]) => read_word(thread, how).await?,
         _ => return None,
     };
     (flags as i32 & libc::O_TRUNC != 0).then_some(0)

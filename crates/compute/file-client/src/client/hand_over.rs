@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt};
 use sk_protocol::ids::AttemptId;
@@ -48,7 +49,9 @@ impl FileClient {
     pub async fn sparing_scratch<T>(&self, attempt: AttemptId, step: impl Future<Output = T>) -> T {
         let mut step = std::pin::pin!(step);
         loop {
-            self.0.inodes.in_scratch(attempt).into_iter().for_each(|inode| inode.reprieve.note_frozen_job());
+            for inode in self.0.inodes.in_scratch(attempt) {
+                inode.state.lock().reprieve.note_frozen_job(Instant::now());
+            }
             if let Ok(outcome) = tokio::time::timeout(crate::inode::SCRATCH_WRITE_DELAY / 5, &mut step).await
             {
                 return outcome;
@@ -58,8 +61,17 @@ impl FileClient {
 
     /// Saves a frozen job's writes to its `/tmp`. If they find no room it fails, and the job has some seconds to delete them.
     pub async fn settle_scratch(&self, mounts: &Mounts, attempt: AttemptId) -> Result<()> {
-        let inodes =
-            self.0.inodes.in_scratch(attempt).into_iter().map(|inode| Ok((inode.reprieve.grant(), inode)));
+        let begin = |inode: Arc<Inode>| {
+            let mut state = inode.state.lock();
+            let refusal = state.reprieve.grant();
+            if !state.handles.is_open() {
+                // All at once, so that they share requests and log entries.
+                self.0.committer.seal(&inode, &mut state);
+            }
+            drop(state);
+            Ok((refusal, inode))
+        };
+        let inodes = self.0.inodes.in_scratch(attempt).into_iter().map(begin);
         let inodes = futures::stream::iter(inodes.collect::<Vec<_>>()).boxed();
         inodes
             .try_for_each_concurrent(FILES_AT_ONCE, |(refusal, inode)| self.settle(mounts, inode, refusal))
@@ -108,7 +120,7 @@ impl FileClient {
             let (name, hold) =
                 (self.0.scratch.name_orphan(orphan, sharing), self.0.session.hold(orphan).into());
             let shown = ShownOrphan { client: self.clone(), name, hold };
-            prober.look_up(root, vec![shown.name.clone().into()]).await;
+            prober.look_up([(root, vec![shown.name.clone().into()])]).await;
             self.0.inodes.get(orphan)?.state.lock().note_hold(&shown.hold);
             all.push(shown);
         }
@@ -128,7 +140,7 @@ impl FileClient {
             biased;
             Ok(error) = refusal => Err(error),
             outcome = self.send(mounts, &inode) => {
-                inode.reprieve.withdraw();
+                inode.state.lock().reprieve.withdraw();
                 outcome
             }
         }
@@ -143,12 +155,12 @@ impl FileClient {
                 .scratch_prober
                 .with_file(inode.id, |file| sk_sys::write_back::complete(file.as_fd()))
                 .await;
-            self.0.committer.commit_all(inode).await;
+            self.0.committer.commit_early(inode).await;
         }
         if is_open && mounts.scratch_prober.with_file(inode.id, File::sync_all).await.is_none() {
             self.0.kernel_cache.drop_pages(inode, WHOLE_FILE).await;
         }
-        self.0.committer.commit_all(inode).await;
+        self.0.committer.commit_early(inode).await;
         // The job has yet to hear of such a loss, and its next node could not tell it.
         inode.state.lock().losses.since(0)?;
         let Some(changes) = inode.state.lock().unsaved_times.get().map(AttributeChanges::from) else {

@@ -1,13 +1,15 @@
 //! What happens with the passing of time: write-behind, and giving memory back.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::Change;
 
 use crate::client::Client;
 use crate::client::records::{INODES_MAX, count_records};
-use crate::inode::{Inode, SCRATCH_WRITE_DELAY};
+use crate::inode::{Inode, SCRATCH_WRITE_DELAY, Sharing};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// How long writes may wait for company. Somebody may be following a shared file, such as a log.
@@ -22,10 +24,13 @@ pub async fn run(client: Weak<Client>) {
     loop {
         tokio::time::sleep(PERIOD).await;
         let Some(client) = client.upgrade() else { return };
-        for inode in client.inodes.unsettled() {
-            write_behind(&client, &inode);
+        // In this order, or a new folder could be taken for one that has been removed.
+        let (unsettled, in_use) = (client.inodes.unsettled(), client.scratch.in_use());
+        for inode in unsettled {
+            write_behind(&client, &inode, &in_use);
             client.inodes.unmark_if_settled(&inode);
         }
+        client.kept_writes.charge_page_cache();
         if let Some(snapshot) = client.session.awaited_snapshot()
             && prepared_for.replace(snapshot) != Some(snapshot)
         {
@@ -49,10 +54,15 @@ async fn commit_for_snapshot(client: Arc<Client>, snapshot: u64) {
     client.session.note_committed_for(snapshot);
 }
 
-fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
+fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>, folders_in_use: &HashSet<AttemptId>) {
     let delay = if inode.is_shared() { SHARED_WRITE_DELAY } else { SCRATCH_WRITE_DELAY };
     let mut state = inode.state.lock();
-    if state.pending.open_since().is_some_and(|since| since.elapsed() >= delay) {
+    let is_due =
+        state.pending.is_kept() || state.pending.open_since().is_some_and(|at| at.elapsed() >= delay);
+    // The kernel can still write pages back after their folder has been removed. Those must not be kept for ever.
+    let is_in_use = matches!(inode.sharing, Sharing::Scratch(folder) if folders_in_use.contains(&folder));
+    if is_due && !(is_in_use && client.kept_writes.try_to_keep(inode, &mut state)) {
+        state.pending.end_keeping();
         client.committer.seal_between_writes(inode, &mut state);
     }
     if state.pending.is_empty()

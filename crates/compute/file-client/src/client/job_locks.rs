@@ -2,13 +2,39 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use sk_protocol::ids::AttemptId;
-use sk_protocol::storage::{CheckpointChange, InodeId, Lock};
+use sk_protocol::storage::{CheckpointChange, InodeId, Lock, SessionHolder};
 
 use crate::{JobFiles, Result};
 
 impl JobFiles {
+    /// The time during which it has waited for at least one lock that another had.
+    pub fn waited_for_locks(&self) -> Duration {
+        self.record().lock_waits.waited()
+    }
+
+    /// Returns once it has waited so long for one lock, with the file, and the holder and its lock if those can be found.
+    pub async fn long_lock_wait(&self, time: Duration) -> (InodeId, Option<(SessionHolder, Lock)>) {
+        let (inode, lock) = self.record().lock_waits.one_as_long_as(time).await;
+        (inode, self.client().session.lock_holder(inode, lock).await.ok().flatten())
+    }
+
+    /// Whether a lock that this node has taken is this job's.
+    pub fn has_taken(&self, inode: InodeId, lock: &Lock) -> bool {
+        self.client().files.all().iter().filter(|file| file.inode.id == inode).any(|file| {
+            file.job().is_some_and(|job| Arc::ptr_eq(&job, self.record()))
+                && file
+                    .inode
+                    .state
+                    .lock()
+                    .lock_owners
+                    .iter()
+                    .any(|held| held.handle == file.id && held.owns(lock))
+        })
+    }
+
     /// For a frozen job. Fails if its supervisor has not asked for all of them, since the job would then lose one.
     pub(super) async fn described_locks(&self) -> anyhow::Result<Vec<(InodeId, Lock)>> {
         let mut all = Vec::new();

@@ -9,6 +9,7 @@ mod merge;
 mod patch;
 mod uploads;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -105,12 +106,51 @@ impl Committer {
 
     /// Returns when every write so far is committed or lost. Under a delegation, that is not yet durable.
     pub async fn commit_all(self: &Arc<Self>, inode: &Arc<Inode>) {
+        self.commit_after(inode, |state| state.pending.end_keeping()).await;
+    }
+
+    /// The same, but a refusal does not lose a kept batch. It then goes to the file's reprieve, and this
+    /// goes on waiting.
+    pub async fn commit_early(self: &Arc<Self>, inode: &Arc<Inode>) {
+        self.commit_after(inode, |_| ()).await;
+    }
+
+    async fn commit_after(self: &Arc<Self>, inode: &Arc<Inode>, prepare: fn(&mut State)) {
         let goal = {
             let mut state = inode.state.lock();
+            prepare(&mut state);
             self.seal(inode, &mut state);
             state.pending.sealed_count()
         };
         _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
+    }
+
+    /// [Takes back](State::erase_unsent) a scratch file's writes to the range, once no kept batch is on its way.
+    pub async fn erase_unsent(inode: &Inode, range: Range<u64>) -> bool {
+        let mut progress = inode.settled_batches.subscribe();
+        loop {
+            match &mut *inode.state.lock() {
+                state if state.pending.is_idle() || !state.pending.is_kept() => {
+                    return state.erase_unsent(range);
+                }
+                _ => {}
+            }
+            _ = progress.changed().await;
+        }
+    }
+
+    /// For an `fsync`, which fails if the batch finds no room, but does not lose it.
+    async fn commit_kept_batch(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
+        let refusal = match &mut *inode.state.lock() {
+            state if state.pending.is_kept() => state.reprieve.grant(),
+            _ => return Ok(()),
+        };
+        tokio::select! {
+            biased;
+            Ok(error) = refusal => return Err(error),
+            () = self.commit_early(inode) => inode.state.lock().reprieve.withdraw(),
+        }
+        Ok(())
     }
 
     /// The same for a write-back. The kernel sends many small ones, so those that come during one commit share the next.
@@ -139,22 +179,53 @@ impl Committer {
     }
 
     /// Like [`Committer::sync`], for a `write` that returns the outcome.
-    pub async fn finish_write(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+    pub async fn finish_write(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        hides_error: impl Future<Output = bool>,
+    ) -> Result<()> {
         let _listener = Listener::begin(file);
         self.commit_all(&file.inode).await;
-        file.inode.state.lock().losses.report_since(file.losses_at_open, Some(file))
+        Self::report_to_write(file, hides_error).await
+    }
+
+    /// Gives the handle's loss, if it has one. Lost bytes stay unheard of if the kernel `hides_error` from the program.
+    pub async fn report_to_write(file: &OpenFile, hides_error: impl Future<Output = bool>) -> Result<()> {
+        let mut state = Self::lock_for_report(file, file.losses_at_open, hides_error).await?;
+        state.losses.report_since(file.losses_at_open, Some(file))
+    }
+
+    /// Gives the error instead if bytes have been lost after the first `count` losses, and the program would not get it.
+    async fn lock_for_report(
+        file: &OpenFile,
+        count: u64,
+        hides_error: impl Future<Output = bool>,
+    ) -> Result<parking_lot::MutexGuard<'_, State>> {
+        let error = {
+            let state = file.inode.state.lock();
+            let Some(error) = state.losses.missed_since(count, file) else { return Ok(state) };
+            error
+        };
+        if hides_error.await { Err(error) } else { Ok(file.inode.state.lock()) }
     }
 
     /// As on Linux, it also reports a loss from before the handle was opened that nobody has been told of.
-    pub async fn fsync(self: &Arc<Self>, file: &OpenFile) -> Result<()> {
+    pub async fn fsync(
+        self: &Arc<Self>,
+        file: &OpenFile,
+        hides_error: impl Future<Output = bool>,
+    ) -> Result<()> {
         let _listener = Listener::begin(file);
+        self.commit_kept_batch(&file.inode).await?;
         self.commit_all(&file.inode).await;
         if file.inode.is_shared() {
             self.session.flush().await?;
         }
+        let count = file.losses_at_open.min(file.inode.state.lock().losses.reported());
         let (outcome, heard) = {
-            let State { losses, lost_marks, .. } = &mut *file.inode.state.lock();
-            let outcome = losses.report_since(file.losses_at_open.min(losses.reported()), Some(file));
+            let State { losses, lost_marks, .. } =
+                &mut *Self::lock_for_report(file, count, hides_error).await?;
+            let outcome = losses.report_since(count, Some(file));
             (outcome, if outcome.is_err() { lost_marks.note_heard(file.id) } else { Vec::new() })
         };
         if !heard.is_empty() {
@@ -177,6 +248,7 @@ impl Committer {
             }
             match outcome {
                 Ok(count) => inode.state.lock().pending.note_committed(count),
+                Err(error) if inode.state.lock().take_back_if_kept(error) => {}
                 Err(error) => self.lose_pending(&inode, error).await,
             }
             let mut state = inode.state.lock();

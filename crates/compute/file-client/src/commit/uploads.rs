@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use sk_protocol::storage::FileError;
+use sk_protocol::storage::{Attributes, FileError};
 use sk_storage_client::{Session, StoredChunk};
 
 use super::Committer;
@@ -37,13 +37,15 @@ impl Committer {
     /// For when the batch at this index has found no room. Says whether it has another upload now.
     ///
     /// Later batches may have taken that room. They cannot be committed first, so they free none of the bytes that they overwrite.
+    /// Nor does the metadata service see their room as taken, when it makes room for a reserved write.
     /// Their chunks are given up, and each batch is stored only once those before it are committed.
     pub(super) fn upload_again_in_order(&self, inode: &Inode, refused: usize) -> bool {
         let mut state = inode.state.lock();
-        let (size, pending) = (state.attributes().size, &mut state.pending);
+        let (Attributes { size, reserved_bytes, .. }, pending) = (state.attributes(), &mut state.pending);
         let overwrites =
             |batch: &Batch| batch.kind != BatchKind::Append && batch.segments(0..size).next().is_some();
-        let may_help = pending.sealed().len() > 1 && pending.sealed().iter().any(|it| overwrites(&it.batch));
+        let may_help = pending.sealed().len() > 1
+            && (reserved_bytes > 0 || pending.sealed().iter().any(|it| overwrites(&it.batch)));
         if !may_help || pending.stores_in_order() {
             return false;
         }

@@ -108,7 +108,7 @@ impl Locks {
         lock: Lock,
         interrupt: Option<&Notify>,
     ) -> Result<LockOutcome> {
-        let mut pause = FIRST_FOLDER_PAUSE;
+        let (mut pause, job) = (FIRST_FOLDER_PAUSE, file.job());
         while let LockOutcome::Done = self.lock_at_storage(file, lock, interrupt).await? {
             let mirrored = unless_interrupted(interrupt, async {
                 // A silent mount may hold the lock, until its session is ended.
@@ -125,6 +125,7 @@ impl Locks {
                 Some(FileError::Locked) if interrupt.is_some() => {}
                 Some(error) => return Err(error),
             }
+            let _waiting = job.as_ref().map(|job| job.lock_waits.begin(file.inode.id, lock));
             // No mount hears of that program's unlock.
             if unless_interrupted(interrupt, tokio::time::sleep(pause)).await.is_none() {
                 break;
@@ -178,6 +179,8 @@ impl Locks {
             LockFamily::Record => Some(inode.noted_locks.lock().await.requests.clone()),
             _ => None,
         };
+        let job = file.job();
+        let mut waiting = None;
         loop {
             if lock.family == LockFamily::Record {
                 // Stored later, they would undo this lock.
@@ -191,6 +194,7 @@ impl Locks {
                     return Ok(LockOutcome::Done);
                 }
                 (Err(FileError::Locked), Some(interrupt)) => {
+                    waiting = waiting.or_else(|| Some(job.as_ref()?.lock_waits.begin(inode.id, lock)));
                     if lock.family == LockFamily::Flock {
                         // As flock(2) says. Or else two readers that both want to write would wait for ever.
                         self.unlock(file, Lock { mode: LockMode::Unlocked, ..lock }).await?;

@@ -2,6 +2,7 @@
 
 mod closing;
 pub mod databases;
+pub mod kept_writes;
 pub mod locks;
 mod opening;
 pub mod reader;

@@ -43,7 +43,8 @@ pub struct Made {
 }
 
 impl OpenFiles {
-    /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere.
+    /// Asks the storage monitors, or a lease whose term lasts, so that it sees the last close anywhere. No other machine
+    /// can have changed a scratch file.
     pub async fn open(
         &self,
         id: InodeId,
@@ -58,8 +59,13 @@ impl OpenFiles {
         let hold = self.session.hold(id);
         let was_held = inode.state.lock().is_held();
         let asked_at = Instant::now();
-        // A long file may be delegated without its layout.
-        let (attributes, layout) = if flags.acc_mode() == OpenAccMode::O_WRONLY && inode.is_shared() {
+        let (attributes, layout) = if !inode.is_shared() {
+            // Most reads find their pages cached, so the layout is left to the first that does not.
+            self.session.check_may_open_scratch(id).await?;
+            self.namespace.refresh_attributes(&inode).await?;
+            (inode.state.lock().attributes(), None)
+        } else if flags.acc_mode() == OpenAccMode::O_WRONLY {
+            // A long file may be delegated without its layout.
             (self.session.attributes(id).await?, None)
         } else {
             let layout = self.session.layout(id, 0, Layouts::EXTENTS_AT_OPEN).await?;
@@ -80,7 +86,7 @@ impl OpenFiles {
             }
         }
         if flags.0 & libc::O_APPEND != 0 && flags.acc_mode() == OpenAccMode::O_WRONLY && inode.is_shared() {
-            self.session.note_appender(id).await?;
+            self.session.note_waiting_writer(id).await?;
         }
         if flags.acc_mode() == OpenAccMode::O_RDONLY {
             self.check_no_runner_is_outdated(&inode).await?;

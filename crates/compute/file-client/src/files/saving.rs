@@ -12,6 +12,7 @@ use super::{OpenFiles, WRITE_TIMEOUT};
 use crate::Result;
 use crate::callers::jobs::JobRecord;
 use crate::callers::system_calls;
+use crate::files::writer::Write;
 use crate::inode::Inode;
 use crate::inode::handles::OpenFile;
 use crate::kernel_cache::gate::Gate;
@@ -30,22 +31,45 @@ impl SavedFiles {
     }
 }
 
+/// Whether a shared file has uncommitted writes, and no stores to a mapping, which a delegation cannot commit.
+fn has_plain_writes(inode: &Inode) -> bool {
+    let state = inode.state.lock();
+    inode.is_shared() && !state.pending.is_empty() && !state.pending.has_patches()
+}
+
 impl OpenFiles {
-    pub async fn fsync(&self, file: &OpenFile) -> Result<()> {
-        self.committer.fsync(file).await?;
-        self.committer.announce(&file.inode).await
+    pub async fn fsync(&self, file: &OpenFile, thread: u32) -> Result<()> {
+        let has_writes = has_plain_writes(&file.inode);
+        // With `O_SYNC`, a copy syncs after each part, and turns the error of any but the first into a short count.
+        let hides_error = system_calls::is_in_later_part_of_copy(thread, file.take_unsynced_offset(thread));
+        self.committer.fsync(file, Box::pin(hides_error)).await?;
+        self.committer.announce(&file.inode).await?;
+        self.note_waiting_writer(&file.inode, has_writes).await;
+        Ok(())
     }
 
-    /// For a direct write with `O_SYNC`, of which the thread has sent this many bytes in its latest request.
-    pub async fn sync_write(&self, file: &OpenFile, thread: u32, length: u32) -> Result<()> {
+    /// For a call that has waited for a commit. Under a delegation, the next costs a `stat` nothing, and an `fsync` one round trip.
+    async fn note_waiting_writer(&self, inode: &Inode, had_plain_writes: bool) {
+        if had_plain_writes && inode.state.lock().pending.is_empty() {
+            // This fails only if the session is gone, which the next write reports.
+            _ = Box::pin(self.session.note_waiting_writer(inode.id)).await;
+        }
+    }
+
+    /// For a direct write with `O_SYNC`, whose latest request has this many bytes.
+    pub async fn sync_write(&self, file: &OpenFile, write: Write, length: u32) -> Result<()> {
         let inode = &file.inode;
-        if inode.state.lock().pending.appender().is_some() && system_calls::writes_only(thread, length).await
+        if inode.state.lock().pending.appender().is_some()
+            && system_calls::writes_only(write.thread, length).await
         {
             self.committer.note_end_of_write(inode);
         }
-        self.committer.fsync(file).await?;
+        let has_writes = has_plain_writes(inode);
+        self.committer.fsync(file, write.hides_error(length)).await?;
         if !inode.state.lock().pending.has_part() {
-            return self.committer.announce(inode).await;
+            self.committer.announce(inode).await?;
+            self.note_waiting_writer(inode, has_writes).await;
+            return Ok(());
         }
         // Our turn to append ends only when this call does, and a mapper's pages may be waiting for the next turn.
         tokio::select! {
@@ -116,17 +140,11 @@ impl OpenFiles {
         if may_have_stores {
             self.collect_stores_for_stat(inode).await;
         }
-        let is_log = {
-            let state = inode.state.lock();
-            has_writes && state.pending.has_appends() && state.handles.readers() == 0
-        };
+        let has_writes = has_plain_writes(inode);
         self.committer.note_other_call(inode, thread);
         // Another machine's append that is under way moves the time in any case.
         self.committer.commit_unless_held_up(inode).await;
-        if is_log && inode.state.lock().pending.is_empty() {
-            // Loggers look at their file for each line. This fails only if the session is gone, which the next write reports.
-            _ = self.session.note_appender(inode.id).await;
-        }
+        self.note_waiting_writer(inode, has_writes).await;
     }
 
     /// The kernel does not tell of a store to a mapping, so a `stat` has it written back to show its time.

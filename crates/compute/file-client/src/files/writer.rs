@@ -11,7 +11,9 @@ use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::storage::{Change, FILE_BYTES_MAX, FileError};
 
 use crate::Result;
+use crate::callers::system_calls;
 use crate::commit::Committer;
+use crate::files::kept_writes::KeptWrites;
 use crate::inode::batch::{Batch, BatchKind, Segment};
 use crate::inode::buffers::{Buffer, Buffers, LARGE_BYTES};
 use crate::inode::changed_pages::by_page;
@@ -52,9 +54,22 @@ pub struct Write {
     /// FUSE numbers its requests as it queues them (`fs/fuse/dev.c`).
     pub sequence: u64,
     pub thread: u32,
+    /// It begins where its thread's last request for this handle ended.
+    pub continues: bool,
 }
 
 impl Write {
+    /// The kernel splits a call into requests. If any but the first fails, the program gets a short count and no error
+    /// (`fuse_perform_write`, `fuse_direct_io`), so it takes the earlier bytes for written.
+    pub async fn hides_error(self, length: u32) -> bool {
+        // An append's first request need not be where its call says.
+        self.source != Source::WriteBack
+            && (self.continues || !self.append)
+            && system_calls::has_written_before(self.thread, self.offset, length)
+                .await
+                .unwrap_or(self.continues)
+    }
+
     /// Eviction writes dirty pages back one by one, and must not wait for itself.
     fn waits_for_cache_room(&self, length: usize) -> bool {
         self.source == Source::WriteThrough || (self.source == Source::WriteBack && length > PAGE_BYTES)
@@ -119,6 +134,7 @@ pub struct Writer {
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
     namespace: Arc<Namespace>,
+    kept_writes: Arc<KeptWrites>,
     buffers: Arc<Buffers>,
     /// For the rest of an append whose first part is committed.
     reserve: Arc<Buffers>,
@@ -132,6 +148,7 @@ impl Writer {
         kernel_cache: Arc<KernelCache>,
         committer: Arc<Committer>,
         namespace: Arc<Namespace>,
+        kept_writes: Arc<KeptWrites>,
         buffer_bytes: u64,
     ) -> Self {
         Self {
@@ -139,6 +156,7 @@ impl Writer {
             kernel_cache,
             committer,
             namespace,
+            kept_writes,
             buffers: Buffers::new(buffer_bytes),
             reserve: Buffers::new(LARGE_BYTES as u64),
             users_reserves: Mutex::default(),
@@ -152,7 +170,7 @@ impl Writer {
         self.users_reserves.lock().values().for_each(|reserve| reserve.trim());
     }
 
-    /// Takes the write if that needs no waiting.
+    /// Takes the write if that needs no waiting. Only [`Writer::write`] may pass an error on to the program.
     pub fn try_write(&self, file: &OpenFile, write: Write, data: &[u8]) -> Result<Option<StalePages>> {
         if write.waits_for_cache_room(data.len()) && self.kernel_cache.pages().is_full() {
             return Ok(None);
@@ -169,9 +187,15 @@ impl Writer {
         }
         let mut spare = None;
         loop {
-            match self.buffer_write(file, write, data, spare)? {
-                Ok(stale) => return Ok(stale),
-                Err(NeedsBuffer(bytes)) => spare = Some(self.wait_for_buffer(file, bytes).await),
+            match self.buffer_write(file, write, data, spare) {
+                Ok(Ok(stale)) => return Ok(stale),
+                Ok(Err(NeedsBuffer(bytes))) => spare = Some(self.wait_for_buffer(file, bytes).await),
+                Err(error) if write.source == Source::WriteBack => return Err(error),
+                Err(error) => {
+                    return Committer::report_to_write(file, write.hides_error(data.len() as u32))
+                        .await
+                        .and(Err(error));
+                }
             }
         }
     }
@@ -221,7 +245,7 @@ impl Writer {
             // It is taken even after a loss, since we would never learn whether the kernel passed a refusal on.
             state.exposure.note_write_back(write.sequence);
         } else {
-            state.losses.report_since(file.losses_at_open, Some(file))?;
+            state.losses.of(file)?;
             job.as_ref().filter(|_| inode.is_shared()).map_or(Ok(()), |job| job.check_losses())?;
         }
 
@@ -335,11 +359,11 @@ impl Writer {
         Ok(())
     }
 
-    /// Sealed batches free their buffers by themselves. Open ones are sent early only if they crowd those out.
+    /// Sealed batches free their buffers by themselves. Open ones are kept or sent early only if they crowd those out.
     async fn wait_for_buffer(&self, file: &OpenFile, bytes: usize) -> Buffer {
         let mut buffer = std::pin::pin!(self.buffers.take(bytes));
         loop {
-            let inodes = self.inodes.unsettled();
+            let inodes = self.inodes.buffering();
             let open_bytes: usize =
                 inodes.iter().map(|inode| inode.state.lock().pending.open_capacity()).sum();
             let is_crowded_out = held_up_bytes(&file.inode) == 0
@@ -349,7 +373,7 @@ impl Writer {
                 return buffer;
             }
             if is_crowded_out || open_bytes > self.buffers.total_bytes() / 2 {
-                inodes.iter().for_each(|inode| self.committer.seal(inode, &mut inode.state.lock()));
+                self.free_open_batches(&inodes);
             }
             if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
                 return buffer;
@@ -360,6 +384,18 @@ impl Writer {
                 return buffer;
             }
         }
+    }
+
+    fn free_open_batches(&self, inodes: &[Arc<Inode>]) {
+        for inode in inodes {
+            let state = &mut inode.state.lock();
+            // A writer's next write would need a buffer for all of the batch again.
+            let may_keep = state.pending.is_kept() || !state.handles.has_writer();
+            if !(may_keep && self.kept_writes.try_to_keep(inode, state)) {
+                self.committer.seal(inode, state);
+            }
+        }
+        self.kept_writes.charge_page_cache();
     }
 
     fn take_from_users_reserve(&self, file: &OpenFile, bytes: usize) -> Option<Buffer> {
@@ -382,8 +418,22 @@ impl Writer {
         outcome
     }
 
+    /// Says whether the file has a kept batch, which then has the hole.
+    async fn erase_kept(&self, file: &OpenFile, hole: Range<u64>) -> Result<bool> {
+        if !file.inode.state.lock().pending.is_kept() {
+            return Ok(false);
+        }
+        // The file's size may rest on the very bytes that go.
+        let size = file.inode.state.lock().size();
+        self.namespace.change(Change::Extend { inode: file.inode.id, size }).await?;
+        file.inode.state.lock().losses.of(file)?;
+        Ok(Committer::erase_unsent(&file.inode, hole).await)
+    }
+
     async fn commit_hole(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
-        self.committer.sync(file).await?;
+        if !self.erase_kept(file, range.clone()).await? {
+            self.committer.sync(file).await?;
+        }
         let (offset, length) = (range.start, range.end - range.start);
         self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
         file.inode.state.lock().note_erased(range);

@@ -43,6 +43,12 @@ impl Piece {
     fn end(&self) -> u64 {
         self.offset + self.length as u64
     }
+
+    fn within(&self, range: Range<u64>) -> Option<Self> {
+        let (offset, end) = (self.offset.max(range.start), self.end().min(range.end));
+        let length = end.checked_sub(offset).filter(|&length| length > 0)? as usize;
+        Some(Self { offset, start: self.start + (offset - self.offset) as usize, length })
+    }
 }
 
 /// Later pieces lie over earlier ones.
@@ -98,6 +104,11 @@ impl<Data: AsRef<[u8]>> Batch<Data> {
         self.data.as_ref().len()
     }
 
+    fn with_data<New>(self, convert: impl FnOnce(Data) -> New) -> Batch<New> {
+        let Self { kind, pieces, end, data, unchecked, clears_set_id, printed_by } = self;
+        Batch { kind, pieces, end, data: convert(data), unchecked, clears_set_id, printed_by }
+    }
+
     pub fn piece_count(&self) -> usize {
         self.pieces.len()
     }
@@ -105,9 +116,8 @@ impl<Data: AsRef<[u8]>> Batch<Data> {
     /// What the batch does to `range`, in order.
     pub fn segments(&self, range: Range<u64>) -> impl Iterator<Item = Segment<&[u8]>> {
         self.pieces.iter().filter_map(move |piece| {
-            let (offset, end) = (piece.offset.max(range.start), piece.end().min(range.end));
-            let length = end.checked_sub(offset).filter(|&length| length > 0)? as usize;
-            let data = &self.data.as_ref()[piece.start + (offset - piece.offset) as usize..];
+            let Piece { offset, start, length } = piece.within(range.clone())?;
+            let data = &self.data.as_ref()[start..];
             let before = (self.kind == BatchKind::Patch).then(|| &data[piece.length..][..length]);
             Some(Segment { offset, after: &data[..length], before })
         })
@@ -144,31 +154,50 @@ impl Batch<Buffer> {
         self.data.push(segment.after);
         self.data.push(segment.before.unwrap_or_default());
         match self.pieces.last_mut() {
-            Some(last) if last.end() == piece.offset && segment.before.is_none() => {
+            Some(last) if (last.end(), last.start + last.length) == (piece.offset, piece.start) => {
                 last.length += piece.length
             }
             _ => self.pieces.push(piece),
         }
     }
 
+    /// For an overwrite. Leaves out whatever lies in the range, and says whether it has. It does not if that would add too many pieces.
+    pub fn erase(&mut self, range: Range<u64>) -> bool {
+        let rests = self
+            .pieces
+            .iter()
+            .flat_map(|piece| [piece.within(0..range.start), piece.within(range.end..u64::MAX)]);
+        let rests: Vec<_> = rests.flatten().collect();
+        let fits = rests.len() <= PIECES_MAX;
+        if fits {
+            self.end = rests.iter().map(Piece::end).max().unwrap_or(0);
+            self.pieces = rests;
+        }
+        fits
+    }
+
+    pub fn move_to_copy(&mut self, copy: Buffer) {
+        assert_eq!(copy.len(), self.len());
+        self.data = copy;
+    }
+
     pub fn freeze(self) -> (Batch, Room) {
-        let (data, room) = self.data.freeze();
-        (
-            Batch {
-                kind: self.kind,
-                pieces: self.pieces,
-                end: self.end,
-                data,
-                unchecked: self.unchecked,
-                clears_set_id: self.clears_set_id,
-                printed_by: self.printed_by,
-            },
-            room,
-        )
+        let mut room = None;
+        let frozen = self.with_data(|buffer| {
+            let (data, its_room) = buffer.freeze();
+            room = Some(its_room);
+            data
+        });
+        (frozen, room.expect("it has just been set"))
     }
 }
 
 impl Batch {
+    /// Undoes [`Batch::freeze`], by a copy that has no room to spare.
+    pub fn thaw(self, room: Room) -> Batch<Buffer> {
+        self.with_data(|data| Buffer::copy_of(&data, room))
+    }
+
     pub fn empty_append() -> Self {
         Self {
             kind: BatchKind::Append,
@@ -211,13 +240,17 @@ mod tests {
 
     proptest! {
         #[test]
-        fn reads_and_commits_both_see_the_writes_in_order(
-            writes in vec((0..200u64, vec(any::<u8>(), 1..56)), 1..20),
+        fn reads_and_commits_both_see_the_writes_and_erasures_in_order(
+            writes in vec((0..200u64, vec(any::<u8>(), 1..56), prop::option::weighted(0.3, 1..150u64)), 1..20),
             start in 0..256usize,
         ) {
             let mut batch = Batch::new(BatchKind::Overwrite, Buffers::new(1 << 20).try_take(1).unwrap());
             let mut expected = [0; 256];
-            for (offset, data) in &writes {
+            for (offset, data, erased) in &writes {
+                if let Some(length) = *erased {
+                    prop_assert!(batch.erase(*offset..offset + length));
+                    expected[*offset as usize..].iter_mut().take(length as usize).for_each(|byte| *byte = 0);
+                }
                 batch.push(Segment { offset: *offset, after: data, before: None });
                 expected[*offset as usize..][..data.len()].copy_from_slice(data);
             }

@@ -35,7 +35,8 @@ pub type Room = OwnedSemaphorePermit;
 pub struct Buffer {
     room: Option<Room>,
     memory: Memory,
-    home: Arc<Buffers>,
+    /// Where its memory is used again.
+    home: Option<Arc<Buffers>>,
 }
 
 enum Memory {
@@ -52,6 +53,16 @@ impl Buffers {
 
     pub fn total_bytes(&self) -> usize {
         self.total_bytes
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.total_bytes - self.room.available_permits()
+    }
+
+    /// Gives a buffer with no room to spare, which counts as `overhead` more than it is.
+    pub fn try_copy(&self, data: &[u8], overhead: usize) -> Option<Buffer> {
+        let room = self.room.clone().try_acquire_many_owned((data.len() + overhead) as u32).ok()?;
+        Some(Buffer::copy_of(data, room))
     }
 
     pub fn try_take(self: &Arc<Self>, bytes: usize) -> Option<Buffer> {
@@ -72,7 +83,7 @@ impl Buffers {
             Memory::Large(idle.buffers.pop().unwrap_or_else(|| PageBuffer::new(LARGE_BYTES)), 0)
         };
         idle.buffers.truncate(self.room.available_permits().div_ceil(LARGE_BYTES));
-        Buffer { room: Some(room), memory, home: self.clone() }
+        Buffer { room: Some(room), memory, home: Some(self.clone()) }
     }
 
     /// Frees the idle buffers if none was wanted since the last call.
@@ -90,10 +101,14 @@ fn capacity_for(bytes: usize) -> usize {
 }
 
 impl Buffer {
+    pub fn copy_of(data: &[u8], room: Room) -> Self {
+        Self { room: Some(room), memory: Memory::copy_of(data), home: None }
+    }
+
     pub fn capacity(&self) -> usize {
         match &self.memory {
             Memory::Small(bytes) => bytes.capacity(),
-            Memory::Large(..) => LARGE_BYTES,
+            Memory::Large(pages, _) => pages.len(),
         }
     }
 
@@ -132,8 +147,10 @@ impl AsRef<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Memory::Large(pages, _) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new())) {
-            self.home.idle.lock().buffers.push(pages);
+        if let Memory::Large(pages, _) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new()))
+            && let Some(home) = &self.home
+        {
+            home.idle.lock().buffers.push(pages);
         }
     }
 }
@@ -143,12 +160,7 @@ pub struct Parked(Memory);
 
 impl Parked {
     pub fn new(data: &[u8]) -> Self {
-        if data.len() <= SMALL_BYTES {
-            return Self(Memory::Small(data.to_vec()));
-        }
-        let mut pages = PageBuffer::new(data.len());
-        pages.copy_from_slice(data);
-        Self(Memory::Large(pages, data.len()))
+        Self(Memory::copy_of(data))
     }
 }
 
@@ -161,6 +173,15 @@ impl Deref for Parked {
 }
 
 impl Memory {
+    fn copy_of(data: &[u8]) -> Self {
+        if data.len() <= SMALL_BYTES {
+            return Self::Small(data.to_vec());
+        }
+        let mut pages = PageBuffer::new(data.len());
+        pages.copy_from_slice(data);
+        Self::Large(pages, data.len())
+    }
+
     fn contents(&self) -> &[u8] {
         match self {
             Self::Small(bytes) => bytes,

@@ -25,8 +25,10 @@ pub struct OpenFile {
     pub opening_thread: OnceLock<u32>,
     /// It has had `O_APPEND`.
     appends: AtomicBool,
-    /// On a login machine, the thread and the end of its last write request.
+    /// The thread and the end of its last write request.
     pub last_write: Mutex<Option<(u32, u64)>>,
+    /// With `O_SYNC`, a thread and the offset of its first write request through the cache since it last synced.
+    unsynced_from: Mutex<Option<(u32, u64)>>,
     pub has_locked_byte_0: AtomicBool,
     /// A supervisor has asked for its locks, and its job has not locked or closed it since.
     pub are_locks_described: AtomicBool,
@@ -79,10 +81,23 @@ impl OpenFile {
             reads,
             is_ours: false.into(),
             next_offset: Mutex::default(),
+            unsynced_from: Mutex::default(),
             size_at_open,
             opening_thread: OnceLock::new(),
             _hold: hold,
         }
+    }
+
+    pub fn note_unsynced_write(&self, thread: u32, offset: u64) {
+        let mut first = self.unsynced_from.lock();
+        if first.is_none_or(|(earlier, _)| earlier != thread) {
+            *first = Some((thread, offset));
+        }
+    }
+
+    /// Where the bytes begin that the thread's sync is for. If another thread has written meanwhile, it may be later or unknown.
+    pub fn take_unsynced_offset(&self, thread: u32) -> Option<u64> {
+        self.unsynced_from.lock().take_if(|(writer, _)| *writer == thread).map(|(_, offset)| offset)
     }
 
     /// Whether a seek to the file's end can have given this offset, at some time since the open.

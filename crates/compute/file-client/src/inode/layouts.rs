@@ -62,7 +62,7 @@ mod tests {
     fn a_layout_from_before_a_joined_append_is_not_kept_although_its_version_is_current() {
         let before =
             Attributes { kind: FileKind::Regular, size: 10, ..crate::inode::directory(InodeId(9), 0) };
-        let mut state = State::new(before, Instant::now());
+        let mut state = State::new(before, crate::inode::Sharing::Shared, Instant::now());
         state.learn_own_commit(Attributes { size: 20, ..before }, Instant::now());
         state.learn_layout(0, Layout::empty(before), Instant::now());
         assert!(state.layouts.covering(0).is_none());

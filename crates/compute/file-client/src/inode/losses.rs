@@ -222,7 +222,12 @@ impl Losses {
 
     /// Whether the handle's user may count on bytes that are lost.
     pub fn are_missed_by(&self, file: &OpenFile) -> bool {
-        self.last_of_accepted > file.losses_at_open && self.of(file).is_err()
+        self.missed_since(file.losses_at_open, file).is_some()
+    }
+
+    /// The same for the losses after the first `count`. Gives their error.
+    pub fn missed_since(&self, count: u64, file: &OpenFile) -> Option<FileError> {
+        self.concerning(file, count).err().filter(|_| self.last_of_accepted > count)
     }
 
     /// Gives any loss of accepted bytes that their writer has not heard of, once.

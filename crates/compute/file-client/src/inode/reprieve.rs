@@ -1,57 +1,73 @@
-//! Keeps a scratch file's writes that were sent early, for a checkpoint or a move, and then found no room.
+//! Spares a scratch file's writes that were sent early, as for a checkpoint or a move, and then found no room.
 //!
-//! Left alone, the job might have deleted the file before it was sent. So the refusal goes to whoever hurried the writes,
-//! and they get the time that they would have had.
+//! Left alone, the job might have deleted the file before it was sent. So the refusal goes to whoever hurried the writes.
+//! Young writes then get the time that they would have had, and [kept](crate::files::kept_writes) ones stay until they are needed.
 
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use sk_protocol::storage::FileError;
 use tokio::sync::oneshot;
 
-use super::Inode;
+use super::{Inode, State};
 
-/// Most scratch files are deleted sooner than this, and so are never sent.
+/// A scratch file's writes stay in the write buffers for this long, and are then kept or sent.
 pub const SCRATCH_WRITE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Reprieve {
-    listener: Mutex<Option<oneshot::Sender<FileError>>>,
+    listener: Option<oneshot::Sender<FileError>>,
     /// When the file's job was last known to be frozen, and so unable to delete it.
-    frozen_at: Mutex<Option<Instant>>,
+    frozen_at: Option<Instant>,
 }
 
 impl Reprieve {
     /// The next refusal goes to the receiver, and loses no writes even if that has been dropped.
-    pub fn grant(&self) -> oneshot::Receiver<FileError> {
+    pub fn grant(&mut self) -> oneshot::Receiver<FileError> {
         let (sender, receiver) = oneshot::channel();
-        *self.listener.lock() = Some(sender);
+        self.listener = Some(sender);
         receiver
     }
 
-    pub fn note_frozen_job(&self) {
-        *self.frozen_at.lock() = Some(Instant::now());
+    pub fn note_frozen_job(&mut self, now: Instant) {
+        self.frozen_at = Some(now);
     }
 
-    pub fn withdraw(&self) {
-        self.listener.lock().take();
+    pub fn withdraw(&mut self) {
+        self.listener = None;
+    }
+
+    /// Says whether there was a listener.
+    fn tell(&mut self, error: FileError) -> bool {
+        self.listener.take().map(|listener| listener.send(error)).is_some()
     }
 }
 
 impl Inode {
-    /// Says whether writes that met this error should be sent again, and waits if so.
+    /// Says whether writes that met this error should be sent again, and waits if so. Kept ones are left to [`State::take_back_if_kept`].
     pub async fn is_reprieved(&self, error: FileError) -> bool {
-        if !matches!(error, FileError::OverQuota | FileError::NoSpace) {
-            return false;
+        let is_reprieved = {
+            let State { reprieve, pending, .. } = &mut *self.state.lock();
+            let was_frozen = reprieve.frozen_at.is_some_and(|at| at.elapsed() < SCRATCH_WRITE_DELAY);
+            is_for_lack_of_room(error) && !pending.is_kept() && (reprieve.tell(error) || was_frozen)
+        };
+        if is_reprieved {
+            tokio::time::sleep(SCRATCH_WRITE_DELAY).await;
         }
-        let was_frozen = self.reprieve.frozen_at.lock().is_some_and(|at| at.elapsed() < SCRATCH_WRITE_DELAY);
-        let listener = self.reprieve.listener.lock().take();
-        match listener {
-            Some(listener) => _ = listener.send(error),
-            None if was_frozen => {}
-            None => return false,
-        }
-        tokio::time::sleep(SCRATCH_WRITE_DELAY).await;
-        true
+        is_reprieved
     }
+}
+
+impl State {
+    /// For a commit that has failed. Says whether its batch is kept again, and so is not lost.
+    pub fn take_back_if_kept(&mut self, error: FileError) -> bool {
+        let is_kept = is_for_lack_of_room(error) && self.pending.reopen_if_kept();
+        if is_kept {
+            self.reprieve.tell(error);
+        }
+        is_kept
+    }
+}
+
+fn is_for_lack_of_room(error: FileError) -> bool {
+    matches!(error, FileError::OverQuota | FileError::NoSpace)
 }

@@ -66,6 +66,7 @@ impl IncomingWrite {
                 printed_by: None,
                 sequence: request.request_id().0,
                 thread: request.pid(),
+                continues: false,
             },
             sync: source == Source::Direct && is_synchronous,
             clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
@@ -199,6 +200,9 @@ impl Volume {
             && (is_for_snapshot(&self.client)
                 || self.client.session.is_short_of_room()
                 || self.client.session.is_near_quota(known.uid));
+        if write.is_awaited && write.source == Source::WriteThrough {
+            file.note_unsynced_write(write.thread, write.offset);
+        }
         write.is_awaited |= waits;
         // Nobody tells a login machine of a `munmap`, but that waits for its write-backs.
         let saves_stores = write.source == Source::WriteBack
@@ -218,8 +222,8 @@ impl Volume {
         let is_placed_unseen = self.root.is_unsupervised() && write.source != Source::WriteBack;
         let may_have_own_flags = is_placed_unseen && placement::is_in_doubt(&file, write, length);
         let end = (write.thread, write.offset + u64::from(length));
-        let continues =
-            is_placed_unseen && file.last_write.lock().replace(end) == Some((write.thread, write.offset));
+        write.continues = write.source != Source::WriteBack
+            && file.last_write.lock().replace(end) == Some((write.thread, write.offset));
         // `fcntl` can set `O_APPEND` after the `open`.
         let is_new_appender = write.append && write.source != Source::WriteBack && file.note_appending();
         // A job with too many waiting writes is killed, which is worse than a late time.
@@ -243,7 +247,7 @@ impl Volume {
                         let paused = pause(&file, write, length);
                         client.writer.drop_stale_pages(&file.inode, stale).await;
                         if commits {
-                            client.committer.finish_write(&file).await?;
+                            client.committer.finish_write(&file, write.hides_error(length)).await?;
                         }
                         Ok(prepare_answer(&client, &file, paused, growth).await)
                     };
@@ -253,13 +257,15 @@ impl Volume {
                     // A drop may have begun and ended since the pause, and must not count against the write's next request.
                     file.inode.state.lock().exposure.settle();
                 }
+                // The answer can hand this CPU to the program, whose own time must not count as a wait for files.
+                drop(caller);
                 reply.written(length);
                 drop(promise);
                 // A write-back does not say whose `close` has caused it.
                 if length > SMALL_WRITE_BYTES {
                     sk_colocation::unpin();
                 } else if write.source != Source::WriteBack {
-                    self.colocation.follow(caller.thread);
+                    self.colocation.follow(write.thread);
                 }
                 return;
             }
@@ -286,7 +292,7 @@ impl Volume {
                 _ = client.session.recall_leases(file.inode.id).await;
             }
             if may_have_own_flags {
-                write = placement::place(&client, &file, write, &data, continues).await?;
+                write = placement::place(&client, &file, write, &data).await?;
             }
             let stale = client.writer.write(&file, write, &data).await?;
             let paused = pause(&file, write, length);
@@ -297,12 +303,12 @@ impl Volume {
             match (sync, waits || is_for_snapshot(&client)) {
                 (true, _) => {
                     client.prepare_for_sync(&file).await?;
-                    let syncing = client.files.sync_write(&file, write.thread, length);
+                    let syncing = client.files.sync_write(&file, write, length);
                     client.truncations.make_way_during(&file.inode, syncing).await?
                 }
                 // We would never learn whether the kernel passed an error on, so a loss is left to the next call.
                 (false, true) if saves_stores => client.committer.commit_in_company(&file.inode).await,
-                (false, true) => client.committer.finish_write(&file).await?,
+                (false, true) => client.committer.finish_write(&file, write.hides_error(length)).await?,
                 (false, false) => {}
             }
             Ok(prepare_answer(&client, &file, paused, growth).await)

@@ -52,7 +52,7 @@ impl Volume {
             }
             client.inodes.note_parent(found.inode, parent);
             if found.kind == FileKind::Directory && !root.is_scratch() {
-                client.moved_folders.note_lookup(thread, found.inode, place.clone());
+                client.moved_folders.note_answer(thread, found.inode, place.clone());
             }
             if job.is_some() {
                 client.standbys.before_showing(found.inode, job.as_ref()).await?;
@@ -77,7 +77,9 @@ impl Volume {
         self.serve_entry(self.making(request, (parent, name.clone())), reply, async move |client| {
             let made = client.namespace.make(parent, name.clone(), inode, user.as_ref()).await?;
             client.inodes.note_parent(made.inode, parent);
-            client.namespace.note_made_or_moved(&made);
+            if made.kind == FileKind::Directory && !root.is_scratch() {
+                client.moved_folders.note_answer(thread, made.inode, (parent, name.clone()));
+            }
             client.loans.note_creation(made.inode, (parent, name), thread).await;
             Ok((made, root.lifetimes()))
         });
@@ -127,12 +129,8 @@ impl Volume {
                     client.files.prepare_rename(job.as_ref(), &to).await?;
                 }
             }
-            let (parent, moves_both) = (from.0, is_shared && mode == RenameMode::Exchange && from.0 != to.0);
-            let other = if moves_both { client.moved_folders.folder_at(to.0, &to.1).await } else { None };
             let found = client.moved_folders.take_found(thread, [&from, &to]);
-            client.namespace.rename(from, to, mode, found, user.as_ref(), thread).await?;
-            other.inspect(|&folder| client.moved_folders.note_parent(folder, parent));
-            Ok(())
+            client.namespace.rename(from, to, mode, found, user.as_ref(), thread).await
         });
     }
 

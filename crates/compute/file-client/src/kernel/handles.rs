@@ -185,7 +185,7 @@ impl Volume {
                 if file.inode.is_shared() {
                     client.files.commit_stores_of(file.job().as_ref()).await;
                 }
-                client.files.fsync(&file).await
+                client.files.fsync(&file, thread).await
             };
             // It may be waiting for the mapping of a node whose truncation waits for this lock.
             KernelCache::lend_lock_during(&file.inode, syncing).await
@@ -284,7 +284,7 @@ async fn note_opener(
         // While the file's attributes are lent, reads of its cached pages send no request.
         file.inode.state.lock().ceiling.note_reader(thread);
     } else {
-        client.loans.note_writer(&file.inode);
+        client.loans.recall_attributes(&file.inode);
     }
     let is_ours = job.is_none() && !client.jobs.all().is_empty() && system_calls::is_in_this_process(thread);
     file.is_ours.store(is_ours, Ordering::Relaxed);

@@ -29,21 +29,13 @@ pub fn is_in_doubt(file: &OpenFile, write: Write, length: u32) -> bool {
 }
 
 /// For a write that is in doubt. Fails with `Invalid` if it could land where its caller did not mean it to.
-///
-/// It `continues` if it begins where its thread's last request for this handle ended.
-pub async fn place(
-    client: &Client,
-    file: &OpenFile,
-    write: Write,
-    data: &[u8],
-    continues: bool,
-) -> Result<Write> {
+pub async fn place(client: &Client, file: &OpenFile, write: Write, data: &[u8]) -> Result<Write> {
     if let Some(append) = system_calls::appends(write.thread, write.append).await? {
         return Ok(Write { append, ..write });
     }
     // The kernel sends a long write in several requests, and raises its size only after the last.
     let end = client.kernel_cache.prober().kernel_size(file.inode.id).await;
-    let may_append = end.is_none_or(|end| write.offset == end || (write.offset > end && continues));
+    let may_append = end.is_none_or(|end| write.offset == end || (write.offset > end && write.continues));
     match (write.append, may_append) {
         (true, false) => Err(FileError::Invalid),
         (false, true) => {
@@ -82,7 +74,7 @@ pub async fn refuse_rollback(client: &Client, inode: &Inode, size: u64, thread: 
 async fn commit_at_end(client: &Client, file: &OpenFile, write: Write, data: &[u8]) -> Result<()> {
     let Write { offset, clears_set_id, .. } = write;
     let (session, inode) = (&client.session, &file.inode);
-    client.committer.finish_write(file).await?;
+    client.committer.finish_write(file, write.hides_error(data.len() as u32)).await?;
     let chunks = [session.store_or_inline(Bytes::copy_from_slice(data)).await?];
     let extent = Extent { offset, length: data.len() as u32, chunk: chunks[0].id(), chunk_offset: 0 };
     let mut attributes = inode.state.lock().attributes();

@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
@@ -248,23 +248,28 @@ impl Prober {
         outcome.await.unwrap_or_default()
     }
 
-    /// Has the kernel look up a path from `start`, each name until that is not `ESTALE` or this is dropped.
-    pub async fn look_up(&self, start: InodeId, path: Vec<Name>) {
-        let (start, waiter) = (self.number_of(start), Arc::new(()));
+    /// Has the kernel look up these paths in turn, each name until that is not `ESTALE` or this is dropped. Gives what the last has led to.
+    pub async fn look_up(&self, paths: impl IntoIterator<Item = (InodeId, Vec<Name>)>) -> Option<InodeId> {
+        let paths: Vec<_> = paths.into_iter().map(|(start, path)| (self.number_of(start), path)).collect();
+        let waiter = Arc::new(());
         let wanted = Arc::downgrade(&waiter);
-        let ended = self.on_own_thread(move |root| {
+        let found = self.on_own_thread(move |root| {
             let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            path.iter().try_fold(locate_fuse_inode(root.as_fd(), start.0)?, |folder, name| {
-                loop {
-                    match openat(&folder, &name[..], flags, Mode::empty()) {
-                        Err(Errno::STALE) if wanted.strong_count() > 0 => std::thread::sleep(LOOKUP_INTERVAL),
-                        outcome => return outcome,
-                    }
+            let step = |folder: OwnedFd, name: &Name| loop {
+                match openat(&folder, &name[..], flags, Mode::empty()) {
+                    Err(Errno::STALE) if wanted.strong_count() > 0 => std::thread::sleep(LOOKUP_INTERVAL),
+                    outcome => return outcome,
                 }
-            })?;
-            Ok(())
+            };
+            let mut last = None;
+            for (start, path) in paths {
+                let start = locate_fuse_inode(root.as_fd(), start.0).ok();
+                last = start.and_then(|start| path.iter().try_fold(start, step).ok());
+            }
+            let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            Ok(InodeId(statx(last.ok_or(Errno::NOENT)?, "", how, StatxFlags::INO)?.stx_ino))
         });
-        _ = ended.await;
+        found.await.ok()
     }
 
     /// `call` is given the top of the mount. If it fails or is never made, so does the receiver.

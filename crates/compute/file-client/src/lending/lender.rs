@@ -38,6 +38,7 @@ pub fn start(loans: Arc<Loans>, mount: PathBuf) -> io::Result<()> {
             let mut lender = Lender { loans: &loans, top, folders: Vec::new() };
             while let Some(order) = loans.orders.next() {
                 lender.carry_out(order);
+                loans.prune_lent_names();
             }
         }
     })?;

@@ -5,6 +5,7 @@
 
 mod expirer;
 mod lender;
+mod lent_names;
 mod orders;
 mod trial;
 
@@ -12,12 +13,14 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use sk_protocol::storage::{Attributes, FileKind, InodeId, Place};
 use sk_storage_client::Session;
 
 use self::expirer::Expirer;
+use self::lent_names::LentNames;
 use self::orders::Orders;
 use self::trial::Trial;
 use crate::callers::standbys::Standbys;
@@ -38,6 +41,8 @@ pub struct Loans {
     lender_thread: AtomicU32,
     orders: Orders,
     expirer: OnceLock<Expirer>,
+    /// An inode's state is locked first.
+    lent_names: Mutex<LentNames>,
 }
 
 impl Loans {
@@ -47,8 +52,19 @@ impl Loans {
         kernel_cache: Arc<KernelCache>,
         standbys: Arc<Standbys>,
     ) -> Self {
-        let (is_lending, trial, lender_thread, orders, expirer) = Default::default();
-        Self { session, inodes, kernel_cache, standbys, is_lending, trial, lender_thread, orders, expirer }
+        let (is_lending, trial, lender_thread, orders, expirer, lent_names) = Default::default();
+        Self {
+            session,
+            inodes,
+            kernel_cache,
+            standbys,
+            is_lending,
+            trial,
+            lender_thread,
+            orders,
+            expirer,
+            lent_names,
+        }
     }
 
     /// For a compute node's shared mount, at `mount` in the calling thread's namespace.
@@ -87,6 +103,9 @@ impl Loans {
         let mut state = inode.state.lock();
         let standing = self.standing(&state);
         let lifetimes = state.lease.answer_lookup(standing, place, self.asker(thread));
+        if lifetimes.is_some_and(|it| !it.name.is_zero()) {
+            self.lent_names.lock().note_loan(id, place.clone(), Instant::now());
+        }
         if state.lease.take_order() && !self.orders.add_earned(id) {
             state.lease.cancel_order();
         }
@@ -94,6 +113,18 @@ impl Loans {
             self.orders.add_for_idle_time(id, || state.lease.await_idle_time());
         }
         Some((state.attributes(), lifetimes?))
+    }
+
+    /// The inode that the kernel was last lent at this name, and when. The loan may be over.
+    pub fn last_lent_at(&self, place: &Place) -> Option<(InodeId, Instant)> {
+        self.lent_names.lock().at(place)
+    }
+
+    /// For the lender, since nothing may be lent meanwhile.
+    fn prune_lent_names(&self) {
+        let Some(mut inodes) = self.lent_names.lock().due_for_pruning() else { return };
+        inodes.retain(|&id| self.inodes.get(id).is_err());
+        self.lent_names.lock().prune(inodes);
     }
 
     /// Gives the answer and its lifetime, unless nothing is lent.
@@ -107,7 +138,6 @@ impl Loans {
     /// The state's lock must be held until the loan is noted, so that a recall which begins meanwhile finds it.
     fn standing(&self, state: &State) -> Standing {
         let known = &state.attributes();
-        let is_in_place = state.place.parent().is_none_or(|parent| parent == known.parent);
         Standing {
             // We must hear of every look at a FIFO, or at a file whose writes a checkpoint may undo.
             lease_left: if self.session.leased(known.inode) == Some(*known)
@@ -120,7 +150,7 @@ impl Loans {
             },
             is_kernel_current: state.kernel_is_current()
                 && state.kernel_copy.has_links_of(known)
-                && is_in_place
+                && state.place.is_only_in(known.parent)
                 && state.kernel_size.get() == known.size,
             has_writer: state.handles.has_writer() || !state.pending.is_empty(),
         }
@@ -144,8 +174,7 @@ impl Loans {
             }
             return true;
         };
-        let kernel_parent = |id| self.inodes.get(id).ok()?.state.lock().place.parent();
-        strays.retain(|&id| kernel_parent(id).is_some_and(|parent| parent != folder.id));
+        strays.retain(|&id| self.inodes.get(id).is_ok_and(|it| !it.state.lock().place.is_only_in(folder.id)));
         let has_strays = !strays.is_empty();
         folder.state.lock().place.note_strays(strays);
         has_strays
@@ -159,10 +188,22 @@ impl Loans {
         }
     }
 
-    /// The same for a rename, which changes the inode and both folders.
-    pub fn note_rename(&self, id: InodeId, from: &Place, to: &Place, thread: u32) {
-        _ = self.inodes.get(id).map(|inode| inode.state.lock().lease.note_rename(from, to.clone()));
-        [id, from.0, to.0].into_iter().for_each(|id| self.note_change(id, thread));
+    /// The same for a rename. The kernel moves the inode that it has found at `from`, though another
+    /// machine may have swapped that away since. It then has a wrong name, for which nothing may stay lent.
+    pub async fn note_rename(&self, found: &Inode, from: &Place, to: &Place, thread: u32) {
+        let is_misplaced = self.session.leased_at(to) != Some(found.id);
+        {
+            let mut state = found.state.lock();
+            state.lease.note_rename(from, to.clone());
+            if state.attributes().kind == FileKind::Directory {
+                state.place.note_rename(from.0, to, thread, Instant::now());
+            }
+            self.lent_names.lock().note_rename(found.id, from, to.clone(), Instant::now());
+        }
+        self.note_change(found.id, thread);
+        if is_misplaced {
+            self.recall(found).await;
+        }
     }
 
     /// The same for a new inode.
@@ -178,8 +219,8 @@ impl Loans {
         }
     }
 
-    /// Call it once the file counts a new handle that can write.
-    pub fn note_writer(&self, inode: &Inode) {
+    /// Call it once the file counts a new handle that can write, or the kernel is about to move the folder.
+    pub fn recall_attributes(&self, inode: &Inode) {
         let ticket = inode.state.lock().lease.note_writer();
         self.drop_attributes(inode, ticket);
     }

@@ -163,12 +163,18 @@ impl Namespace {
             // A rename may have taken one of its links.
             self.refresh_attributes(&inode).await?;
         }
+        let is_cut = match changes.size {
+            Some(size) if !inode.is_shared() => Committer::erase_unsent(&inode, size..u64::MAX).await,
+            _ => false,
+        };
         if let Some(attributes) = self.defer_times(&inode, changes) {
             return Ok(attributes);
         }
         // An earlier write's commit must not clear the set-id bits that are set now.
         let sets_id = changes.mode.is_some_and(|mode| mode & 0o6000 != 0);
-        if changes.size.is_some() || changes.modified.is_some() || sets_id {
+        if (changes.size.is_some() && !is_cut)
+            || (inode.is_shared() && (changes.modified.is_some() || sets_id))
+        {
             self.committer.commit_all(&inode).await;
         } else if changes != (AttributeChanges { clears_set_id: true, ..Default::default() }) {
             self.settle_change_time(&inode).await;
@@ -221,10 +227,10 @@ impl Namespace {
             Some(SetTime::To(time)) => time,
             None => old,
         };
-        let modified = changes.modified.or(changes.size.map(|_| SetTime::Now));
+        // A truncation comes with a time just if the kernel has moved its own, which is the one that programs see.
         state.unsaved_times.set(Times {
             accessed: resolve(changes.accessed, old.accessed),
-            modified: resolve(modified, old.modified),
+            modified: resolve(changes.modified, old.modified),
             changed: changes.shown_changed.or(old.shown_changed),
         });
         self.inodes.mark_unsettled(inode);
@@ -276,14 +282,6 @@ impl Namespace {
         Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
     }
 
-    pub fn note_made_or_moved(&self, attributes: &Attributes) {
-        let is_shared_folder =
-            |inode: &Arc<Inode>| inode.is_shared() && attributes.kind == FileKind::Directory;
-        if let Some(inode) = self.inodes.get(attributes.inode).ok().filter(is_shared_folder) {
-            inode.state.lock().place.note_parent(attributes.parent);
-        }
-    }
-
     /// Gives the inode that has lost the name.
     pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<InodeId> {
         let unlink = Change::Unlink { parent, name: name.clone() };
@@ -332,7 +330,7 @@ impl Namespace {
         let ((parent, name), (new_parent, new_name)) = (from.clone(), to.clone());
         let (asked_at, is_shared) = (Instant::now(), self.inodes.get(parent)?.is_shared());
         let is_folder = |inode: &Arc<Inode>| inode.state.lock().attributes().kind == FileKind::Directory;
-        let replaced = target.filter(|_| mode == RenameMode::Replace);
+        let replaced = target.clone().filter(|_| mode == RenameMode::Replace);
         let victim = replaced.clone().filter(is_folder).map(|folder| folder.id);
         let has_last_name =
             |inode: &&Arc<Inode>| is_folder(inode) || inode.state.lock().attributes().links == 1;
@@ -347,23 +345,18 @@ impl Namespace {
         if let Some((id, hold)) = hold.filter(|(id, _)| *id != moved.inode) {
             self.inodes.note_removal(id, &to, hold);
         }
-        match source.filter(|inode| inode.id != moved.inode && is_folder(inode)) {
-            // Another machine has just swapped it away. The kernel moves it even so, and its next `getattr` corrects that.
-            Some(mistaken) => mistaken.state.lock().place.note_parent(to.0),
-            None => self.note_made_or_moved(&moved),
-        }
         if !is_shared {
             return Ok(());
         }
         // The kernel counts its links down, as after an `unlink`.
         replaced.inspect(|inode| inode.state.lock().kernel_copy.forget_links());
-        self.loans.note_rename(moved.inode, &from, &to, thread);
-        // Only a delegation lets a leased inode be exchanged, and then the lease knows its new name.
-        if mode == RenameMode::Exchange
-            && let Some(other) = self.session.leased_at(&from)
-        {
-            self.loans.note_rename(other, &to, &from, thread);
+        if let Some(source) = source.or_else(|| self.inodes.get(moved.inode).ok()) {
+            self.loans.note_rename(&source, &from, &to, thread).await;
         }
+        if let Some(target) = target.filter(|_| mode == RenameMode::Exchange) {
+            self.loans.note_rename(&target, &to, &from, thread).await;
+        }
+        [moved.inode, from.0, to.0].into_iter().for_each(|id| self.loans.note_change(id, thread));
         // Programs publish a file by a rename, and many never sync the directory.
         self.session.flush().await
     }
