@@ -139,7 +139,7 @@ pub struct Budget {
     sums: Sums,
     pub(crate) copies: Copies,
     limit: Counter,
-    reservation: u64,
+    reservation: Counter,
     /// How much more than the least is kept free. A scan needs plenty, but random misses pay for every page of it.
     extra_headroom: Counter,
     others_local_bytes: Counter,
@@ -161,7 +161,7 @@ pub struct Budget {
 
 impl Budget {
     pub(crate) fn new(limit: u64, reservation: u64) -> Self {
-        Self { limit: Counter(limit.into()), reservation, ..Self::default() }
+        Self { limit: Counter(limit.into()), reservation: Counter(reservation.into()), ..Self::default() }
     }
 
     pub fn geometry(&self) -> Geometry {
@@ -169,7 +169,7 @@ impl Budget {
     }
 
     pub fn reservation(&self) -> u64 {
-        self.reservation
+        self.reservation.get()
     }
 
     pub fn now(&self) -> Tick {
@@ -282,18 +282,18 @@ impl Budget {
     }
 
     pub fn may_be_outgrown(&self) -> bool {
-        self.total_pages() > self.reservation
+        self.total_pages() > self.reservation.get()
     }
 
     /// By more than guesses explain, though evictions may yet show that its pages hold only zeros.
     pub(crate) fn may_be_far_outgrown(&self) -> bool {
-        let margin = (self.reservation / 16).max(4 * REGION);
-        self.total_pages().saturating_sub(self.sums.inherited.get() + margin) > self.reservation
+        let margin = (self.reservation.get() / 16).max(4 * REGION);
+        self.total_pages().saturating_sub(self.sums.inherited.get() + margin) > self.reservation.get()
     }
 
     /// No eviction could bring the job within its reservation.
     pub fn is_outgrown_by_others(&self) -> bool {
-        self.others_total_bytes.get() / PAGE > self.reservation
+        self.others_total_bytes.get() / PAGE > self.reservation.get()
     }
 
     pub fn peaks(&self) -> Peaks {
@@ -306,6 +306,10 @@ impl Budget {
 
     pub fn set_limit(&self, pages: u64) {
         self.limit.set(pages);
+    }
+
+    pub fn raise_reservation(&self, pages: u64) {
+        self.reservation.update(|old| old.max(pages));
     }
 
     /// Has room made for somebody who has yet to take it.
@@ -324,11 +328,20 @@ impl Budget {
         let cached = self.sums.cached.get();
         // Relatives each cache their own copy of a stored page, so the cache can hold more than the total.
         let total = if is_counted { self.charged_total() } else { cached.min(self.charged_total()) };
-        let unpaged = self.unpaged() + self.immovable.get().max(self.pinned.get().min(cached));
         let raise = |peak: &Counter, pages: u64| peak.update(|old| old.max(pages));
         raise(&self.peak_cached, self.charged_pages().saturating_sub(overcharged));
-        raise(&self.peak_total, total.saturating_sub(overcharged).min(self.reservation));
-        raise(&self.peak_unpaged, unpaged);
+        raise(&self.peak_total, total.saturating_sub(overcharged).min(self.reservation.get()));
+        raise(&self.peak_unpaged, self.unevictable());
+    }
+
+    /// How many pages would stay on the node for now, however small the limit.
+    pub fn unevictable(&self) -> u64 {
+        self.unpaged() + self.immovable.get().max(self.pinned.get().min(self.sums.cached.get()))
+    }
+
+    /// How many pages may not be evicted once they have been touched. Nearly all of them are those that the job has locked.
+    pub fn pinned(&self) -> u64 {
+        self.pinned.get()
     }
 
     pub(crate) fn record_peaks(&self) {
@@ -338,7 +351,7 @@ impl Budget {
 
     /// Whether pages may be filled that the job has not touched, and may never.
     pub(crate) fn may_grow_on_a_guess(&self) -> bool {
-        self.total_pages() + 8 * REGION < self.reservation
+        self.total_pages() + 8 * REGION < self.reservation.get()
     }
 
     /// Counts fills, and returns the time after them.
@@ -407,9 +420,9 @@ impl Budget {
     /// The node holds a job to its reservation, with only a little more for page tables and our records of pages.
     /// So however large the cache is, neither guesses nor relatives' copies of stored pages may fill more of it.
     fn left_by_tables(&self) -> u64 {
-        match self.sums.tables.get().saturating_sub(FREE_TABLE_PAGES + self.reservation / 128) {
-            0 => self.reservation.saturating_add(FREE_TABLE_PAGES + self.headroom()),
-            excess => self.reservation.saturating_sub(excess),
+        match self.sums.tables.get().saturating_sub(FREE_TABLE_PAGES + self.reservation.get() / 128) {
+            0 => self.reservation.get().saturating_add(FREE_TABLE_PAGES + self.headroom()),
+            excess => self.reservation.get().saturating_sub(excess),
         }
     }
 

@@ -10,7 +10,8 @@ use sk_protocol::page::{DigestKey, SpaceId};
 
 use crate::budget::Budget;
 use crate::buffers::{Bytes, Guarantee, Pool};
-use crate::host::{Fatal, Host, PageStore, SpinLock};
+use crate::exhaustion::Exhaustion;
+use crate::host::{Host, PageStore, SpinLock};
 use crate::policy::Policies;
 use crate::policy::displacement::Displacement;
 use crate::policy::fork_server::ForkServer;
@@ -68,6 +69,7 @@ pub struct Cache {
     pub(crate) is_in_doubt: AtomicBool,
     /// It seems far too large, and its faults wait for the evictions that will tell. It could otherwise outrun them.
     pub(crate) is_being_weighed: AtomicBool,
+    pub(crate) exhaustion: Exhaustion,
     /// Dirty shared pages are waiting to be saved, perhaps for a buffer.
     pub(crate) must_save: Arc<AtomicBool>,
     prefetches: Queue<Prefetch>,
@@ -81,6 +83,8 @@ pub enum Prefetch {
     Window(SpaceId, Range<Page>),
     /// Up to [`Prefetch::MOST_SCATTERED`] pages that a thread is expected to use.
     Scattered(SpaceId, Vec<Page>),
+    /// The same, on a thread's way down a column.
+    Column(SpaceId, Vec<Page>),
 }
 
 impl Prefetch {
@@ -145,6 +149,7 @@ impl Cache {
             stream_life: u64::MAX.into(),
             is_in_doubt: false.into(),
             is_being_weighed: false.into(),
+            exhaustion: Exhaustion::default(),
             must_save: Arc::default(),
             prefetches: Queue::default(),
             waiting_for_room: Queue::default(),
@@ -181,7 +186,7 @@ impl Cache {
         let budget = &self.budget;
         self.release_if_there_is_room();
         if budget.is_outgrown_by_others() {
-            self.host.kill(Fatal::OutOfMemory);
+            self.host.ran_out_of_memory();
         }
         if budget.shortfall() > 0 || self.must_be_judged() || self.has_prefetches() {
             self.host.has_work();
@@ -194,7 +199,7 @@ impl Cache {
     pub fn prefetch(&self, prefetches: impl IntoIterator<Item = Prefetch>) {
         self.prefetches.edit(&*self.host, |queue| {
             for prefetch in prefetches {
-                if matches!(prefetch, Prefetch::Scattered(..)) || !queue.contains(&prefetch) {
+                if !matches!(prefetch, Prefetch::Window(..)) || !queue.contains(&prefetch) {
                     queue.drain(..(queue.len() + 1).saturating_sub(MOST_PREFETCHES));
                     queue.push_back(prefetch);
                 }
@@ -296,12 +301,27 @@ impl Cache {
         self.pools().iter().for_each(|pool| pool.free_idle());
     }
 
+    /// Whether the job has been found to be too large, and has not freed enough since.
+    pub fn is_out_of_memory(&self) -> bool {
+        self.exhaustion.persists_at(self.budget.total_pages()) || self.budget.is_outgrown_by_others()
+    }
+
+    /// Lets the faults of a job that is too large go on, since a process that is to die may wait for one of them.
+    pub fn set_lenient(&self, is_lenient: bool) {
+        self.exhaustion.set_lenient(is_lenient);
+        self.release_if_there_is_room();
+    }
+
     pub(crate) fn must_be_judged(&self) -> bool {
-        self.budget.may_be_outgrown() || self.withholds_room()
+        self.budget.may_be_outgrown() && !self.exhaustion.is_on() || self.awaits_verdict()
+    }
+
+    fn awaits_verdict(&self) -> bool {
+        (self.is_in_doubt.load(SeqCst) || self.is_being_weighed.load(SeqCst)) && !self.host.is_killed()
     }
 
     pub(crate) fn withholds_room(&self) -> bool {
-        (self.is_in_doubt.load(SeqCst) || self.is_being_weighed.load(SeqCst)) && !self.host.is_killed()
+        self.awaits_verdict() || self.exhaustion.holds_faults() && !self.host.is_killed()
     }
 
     pub(crate) fn has_room_for_batch(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Brings pages in: claims them under a shard's lock, installs them with none, and finishes under it again.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -11,15 +11,16 @@ use sk_protocol::page::{PAGE_BYTES, PageVersion};
 use crate::buffers::Bytes;
 use crate::cache::Cache;
 use crate::host::{Fatal, lock_events};
+use crate::install::{Outcome, conclude, install, land, take_page};
 use crate::outgoing::Outgoing;
 use crate::policy::displacement::Returns;
 use crate::policy::hit_density::Return;
 use crate::policy::{Heuristic, Reason};
-use crate::process::{Piece, Process, Slot, Stop};
+use crate::process::{Piece, Slot};
 use crate::shard::{Parked, Part, Shard};
 use crate::shards::Locked;
 use crate::space::{AddressSpace, ForkState, Space, Waiter};
-use crate::table::{Entry, Extent, Origin, PAGE, Page, REGION, Region, STRIPE, Tick, region_pages};
+use crate::table::{Entry, Extent, Origin, PAGE, Page, REGION, Region, Tick, region_pages};
 
 /// A region is filled write-protected once this many more of its pages have left unchanged than changed.
 const READ_ONLY: i8 = 16;
@@ -83,14 +84,19 @@ impl Fill {
         reason: impl Fn(Page) -> Reason,
     ) {
         let now = cache.budget.advance(pages.len() as u64);
+        let entry = locked.shard.part(self.space.id).0.table.entry(pages[0]);
+        cache.refaults.record(&cache.budget, entry, pages.len() as u64, now);
         self.claim_at(now, cache, locked, pages, reason);
         cache.displacement.add(std::mem::take(&mut self.returns));
     }
 
     /// As [`Self::claim`] for each of `pages` by itself, but with one write to the counters that all CPUs share.
-    pub(crate) fn claim_each(&mut self, cache: &Cache, locked: &mut Locked, pages: &[Page]) {
+    pub(crate) fn claim_each(&mut self, cache: &Cache, locked: &mut Locked, pages: &[Page], reason: Reason) {
         let now = cache.budget.advance(pages.len() as u64);
-        pages.iter().for_each(|&page| self.claim_at(now, cache, locked, &[page], |_| Reason::Miss));
+        // An atomic change waits for all earlier stores. Between the claims it would make each wait for another CPU's cache.
+        let table = &locked.shard.part(self.space.id).0.table;
+        pages.iter().for_each(|&page| cache.refaults.record(&cache.budget, table.entry(page), 1, now));
+        pages.iter().for_each(|&page| self.claim_at(now, cache, locked, &[page], |_| reason));
         cache.displacement.add(std::mem::take(&mut self.returns));
     }
 
@@ -125,7 +131,6 @@ impl Fill {
             | if is_guess { Entry::GUESSED } else { 0 }
             | if is_clean { Entry::CLEAN } else { 0 };
         let geometry = cache.budget.geometry();
-        cache.refaults.record(&cache.budget, region.entry(span.start), pages.len() as u64, now);
         self.record_returns(cache, region, pages, now);
         for &page in pages {
             let source = match region.version(page).map(|stored| extent.version(page, stored)) {
@@ -274,7 +279,12 @@ impl Fill {
             match self.slot {
                 Some(slot) if process.stage_more(slot, &contents) => {}
                 Some(_) => self.outcome.missing.extend(pages.iter().map(|(page, _)| page)),
-                None => self.slot = process.stage(&contents, self.is_prefetch),
+                None => {
+                    if self.is_prefetch {
+                        process.expect_fault(self.pages[0].0);
+                    }
+                    self.slot = process.stage(&contents, self.is_prefetch);
+                }
             }
             if self.slot.is_some() {
                 return;
@@ -345,14 +355,6 @@ impl Fill {
     }
 }
 
-/// What did not go as planned in an install.
-#[derive(Default)]
-struct Outcome {
-    missing: Vec<Page>,
-    /// The kernel had them already. What it has is newer than anything of ours, and is not protected.
-    existing: Vec<Page>,
-}
-
 /// Joins `pages` where they lie together both in the process and here. `loaded` has the contents from a place on.
 fn pieces<'a>(
     pages: &'a [(Page, Source)],
@@ -375,121 +377,6 @@ fn pieces<'a>(
         Piece { first: run[0].0, contents, is_protected: is_protected(run[0].0) }
     };
     pages.chunk_by(lie_together).map(piece).collect()
-}
-
-/// Cuts one page out of the piece that has it.
-fn take_page<'a>(pieces: &mut Vec<Piece<'a>>, page: Page) -> Option<Piece<'a>> {
-    let offset_in = |piece: &Piece| {
-        Some(page.checked_sub(piece.first)? as usize * PAGE_BYTES)
-            .filter(|&offset| offset < piece.contents.len())
-    };
-    let (offset, piece) = pieces.iter_mut().find_map(|piece| Some((offset_in(piece)?, piece)))?;
-    let (whole, (before, rest)) = (*piece, piece.contents.split_at(offset));
-    piece.contents = before;
-    pieces.push(Piece { first: page + 1, contents: &rest[PAGE_BYTES..], ..whole });
-    Some(Piece { first: page, contents: &rest[..PAGE_BYTES], ..whole })
-}
-
-fn install(process: &dyn Process, mut piece: Piece, outcome: &mut Outcome) {
-    while !piece.contents.is_empty() {
-        let Err(stopped) = process.install(&piece) else { return };
-        let pages = piece.contents.len() / PAGE_BYTES;
-        let done = match stopped.why {
-            _ if stopped.pages > 0 => stopped.pages,
-            Stop::Exists => {
-                outcome.existing.push(piece.first);
-                1
-            }
-            Stop::Split if pages > 1 => {
-                install(
-                    process,
-                    Piece { contents: &piece.contents[..pages / 2 * PAGE_BYTES], ..piece },
-                    outcome,
-                );
-                pages / 2
-            }
-            _ => return outcome.missing.extend(piece.first..piece.first + pages as u64),
-        };
-        piece = Piece {
-            first: piece.first + done as u64,
-            contents: &piece.contents[done * PAGE_BYTES..],
-            ..piece
-        };
-    }
-}
-
-pub(crate) fn land(cache: &Cache, space: &Space, parked: Parked) -> Vec<Waiter> {
-    let pages: Vec<Page> = region_pages(parked.region).collect();
-    let missing = space.process.land(parked.slot, &region_pages(parked.region));
-    cache.shards.with(pages[0], |locked| {
-        let (part, ledger) = locked.shard.part(space.id);
-        let region = part.table.region_mut(pages[0], ledger);
-        region.refuses_huge = !missing.is_empty();
-        region.unite(pages[0], cache.budget.now());
-    });
-    conclude(cache, space, &pages, &Outcome { missing, ..Outcome::default() })
-}
-
-/// Ends a fill in the books, and returns those who should fault again.
-fn conclude(cache: &Cache, space: &Space, pages: &[Page], outcome: &Outcome) -> Vec<Waiter> {
-    let mut ready = Vec::new();
-    for pages in pages.chunk_by(|a, b| a / STRIPE == b / STRIPE) {
-        let among = |others: &[Page]| {
-            others.iter().copied().filter(|page| page / STRIPE == pages[0] / STRIPE).collect::<Vec<_>>()
-        };
-        cache.shards.with(pages[0], |locked| {
-            let (part, ledger) = locked.shard.part(space.id);
-            part.table.update(pages, ledger, |entry| entry.without(Entry::BUSY));
-            part.table.update(&among(&outcome.missing), ledger, never_came);
-            for page in among(&outcome.existing) {
-                let region = part.table.region_mut(page, ledger);
-                region.set(page, region.entry(page).without(Entry::CLEAN), ledger);
-                region.forget_exclusive();
-            }
-            let mut waiters = part.release(|page| pages.binary_search(&page).is_ok());
-            if !outcome.missing.is_empty() {
-                hold_back(cache, &locked.spaces[&space.id], part, &mut waiters);
-            }
-            ready.append(&mut waiters);
-        });
-    }
-    cache.host.progressed();
-    if cache.host.is_killed() {
-        ready
-            .iter()
-            .filter(|waiter| outcome.missing.contains(&waiter.page))
-            .for_each(|waiter| refuse(space, waiter.page));
-    }
-    ready
-}
-
-/// The entry of a page that was not installed after all. Unless it is stored, nothing shows that it is even mapped.
-fn never_came(entry: Entry) -> Entry {
-    if entry.has(Entry::STORED) { entry.without(Entry::RESIDENCY) } else { Entry::default() }
-}
-
-/// Leaves in `waiters` only those who should fault again at once, after the kernel has refused something.
-///
-/// It refuses us while it has an event to report, and it reports faults first. So a thread that is woken before the
-/// fork or the change has ended could keep the event from ever being read. The supervisor is the one who ends those,
-/// so it must try again instead. A killed job's threads wait for their signal, but the supervisor gets none.
-pub(crate) fn hold_back(cache: &Cache, space: &AddressSpace, part: &mut Part, waiters: &mut Vec<Waiter>) {
-    let is_killed = cache.host.is_killed();
-    if space.change.is_some() || space.is_forking() || is_killed {
-        let is_supervisors =
-            |page: Page| if is_killed { space.is_pinned(page) } else { space.is_in_hand(&(page..page + 1)) };
-        waiters
-            .extract_if(.., |waiter| !is_supervisors(waiter.page))
-            .for_each(|waiter| part.add_waiter(waiter));
-    }
-}
-
-/// Makes the access to an absent page fail. The job cannot end while its supervisor waits for one.
-pub(crate) fn refuse(space: &Space, page: Page) {
-    let outcome = space.process.poison(page).map_err(|error| error.kind());
-    if let Err(ErrorKind::AlreadyExists | ErrorKind::WouldBlock) = outcome {
-        space.process.wake(&(page..page + 1));
-    }
 }
 
 fn read_pages(file: &File, offset: u64, into: &mut [u8]) -> io::Result<usize> {

@@ -81,7 +81,8 @@ impl ForkServer {
             {
                 let skip = (step - cached % step) % step;
                 if skip < region.cached() {
-                    let places = region.cached_places().skip(skip as usize).step_by(step as usize);
+                    let places =
+                        region.cached_places().into_iter().skip(skip as usize).step_by(step as usize);
                     sample.extend(places.map(|place| staleness(region.entry(place))));
                 }
                 cached += region.cached();

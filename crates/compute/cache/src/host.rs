@@ -69,6 +69,11 @@ pub trait Host: Send + Sync {
         false
     }
 
+    /// A host that makes room, and does not kill the job, calls [`Reclaimer::judge_afresh`](crate::reclaim::Reclaimer::judge_afresh) afterwards.
+    fn ran_out_of_memory(&self) {
+        self.kill(Fatal::OutOfMemory)
+    }
+
     fn kill(&self, reason: Fatal);
 
     fn is_killed(&self) -> bool;

@@ -3,24 +3,35 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use sk_protocol::page::{PAGE_BYTES, PageVersion, SpaceId};
+use sk_protocol::page::{PAGE_BYTES, PageNumber, PageVersion, SpaceId};
 use slab::Slab;
 
 use crate::cache::{Cache, Prefetch};
 use crate::chunk::{CHUNK_PAGES, Chunk, ChunkBuffers};
-use crate::fill::{self, Fill};
+use crate::early::EarlyRequests;
+use crate::fill::Fill;
 use crate::host::Fatal;
+use crate::install;
 use crate::miss::{Deferred, Fault, FaultKind, Plan, Planner};
+use crate::policy::Reason;
 use crate::prefetching::{self, NoRoom};
 use crate::shard::Protection;
 use crate::space::{Reading, Space, Waiter};
-use crate::table::{Inheritance, Origin, PAGE, Page, SHARED_SPACE, STRIPE};
+use crate::table::{Inheritance, Origin, PAGE, Page, REGION, SHARED_SPACE, STRIPE};
 use crate::trace::Event;
 
 /// Reads pages from the memory nodes, and never waits.
 pub trait Fetcher {
     /// Has exactly these versions put side by side in `chunk`.
     fn submit(&mut self, wanted: Vec<PageVersion>, chunk: Chunk, is_prefetch: bool);
+
+    /// A hint that the next [`submit`](Self::submit) will want these pages of one region. The nodes may not have them.
+    fn ask_early(&mut self, _pages: &[PageVersion]) {}
+
+    /// Names the memory node that a prefetch would ask for this page.
+    fn source_of(&self, _number: PageNumber) -> Option<u16> {
+        None
+    }
 
     /// While this is set, requests may be kept back, to be sent together.
     fn set_corked(&mut self, _is_corked: bool) {}
@@ -34,6 +45,7 @@ pub trait Fetcher {
 pub struct Lane<F> {
     cache: Arc<Cache>,
     pub fetcher: F,
+    early: EarlyRequests,
     buffers: Arc<ChunkBuffers>,
     /// Each with the number of its chunks that have yet to come.
     fills: Slab<(Fill, usize)>,
@@ -66,6 +78,7 @@ impl<F: Fetcher> Lane<F> {
         Self {
             cache,
             fetcher,
+            early: EarlyRequests::default(),
             buffers,
             fills,
             demands: 0,
@@ -81,6 +94,16 @@ impl<F: Fetcher> Lane<F> {
     }
 
     pub fn fault(&mut self, fault: Fault) -> Missed {
+        if let Some(pages) = self.early.guess(&self.cache, &fault) {
+            self.fetcher.ask_early(pages);
+        }
+        let missed = self.plan_and_start(fault);
+        // Unless it has been judged by a fetch, the guess was wrong.
+        self.early.learn(&[]);
+        missed
+    }
+
+    fn plan_and_start(&mut self, fault: Fault) -> Missed {
         let (cache, waiter) = (&*self.cache, &fault.waiter);
         let mut deferred = Deferred::default();
         let plan = cache.threads.with(&*cache.host, waiter.thread, |thread| {
@@ -92,6 +115,7 @@ impl<F: Fetcher> Lane<F> {
             self.shared_prefetches
                 .extend(deferred.ahead.drain(..).map(|it| Prefetch::Window(SHARED_SPACE, it)));
         }
+        let column = std::mem::take(&mut deferred.column);
         follow_up(cache, waiter.space.id, deferred);
         let mut missed = Missed::Other;
         match plan {
@@ -104,9 +128,10 @@ impl<F: Fetcher> Lane<F> {
                 });
                 missed = Missed::Fill { pages: fill.len(), fetched: fill.wanted.len() };
                 self.start(fill, relative);
+                self.prefetch_column(waiter.space.id, column);
                 self.cache.settle();
             }
-            Plan::Land(parked) => self.ready.extend(fill::land(cache, &waiter.space, parked)),
+            Plan::Land(parked) => self.ready.extend(install::land(cache, &waiter.space, parked)),
             Plan::Unprotect(protection) => self.ready.extend(unprotect(cache, waiter, &protection)),
             Plan::Wait => {}
             Plan::WaitForRoom(pages) => {
@@ -123,12 +148,36 @@ impl<F: Fetcher> Lane<F> {
             Plan::Ignore => missed = Missed::Ignored,
             Plan::GrowStack => {
                 grow_stack(cache, &waiter.space, waiter.page);
-                return self.fault(fault);
+                return self.plan_and_start(fault);
             }
-            Plan::Refuse => fill::refuse(&waiter.space, waiter.page),
+            Plan::Refuse => install::refuse(&waiter.space, waiter.page),
             Plan::Vanished => cache.host.kill(Fatal::DroppedUnseen { address: waiter.page * PAGE }),
         }
         missed
+    }
+
+    /// Orders pages by the memory node that has them, and then by address.
+    ///
+    /// Cut into prefetches, they then take a request or two each, not one for each node.
+    pub fn sort_by_source(&self, space: SpaceId, pages: &mut [Page]) {
+        sort_by_region(pages, |firsts| {
+            let numbers = self.cache.shards.with_space(space, |space| {
+                Vec::from_iter(firsts.iter().map(|&page| Some(space.layout.at(page)?.number(page))))
+            });
+            let source = |index: usize| self.fetcher.source_of(numbers.as_ref()?[index]?);
+            (0..firsts.len()).map(source).collect()
+        })
+    }
+
+    /// Queues the absent pages of a column. The cached ones do not count as used, as that made a matrix product miss twice as often.
+    fn prefetch_column(&self, space: SpaceId, column: Vec<Page>) {
+        if column.is_empty() || space == SHARED_SPACE {
+            return;
+        }
+        let mut absent = prefetching::absent(&self.cache, space, &column);
+        self.sort_by_source(space, &mut absent);
+        self.cache
+            .prefetch(absent.chunks(Prefetch::MOST_SCATTERED).map(|it| Prefetch::Column(space, it.into())));
     }
 
     /// Starts the oldest prefetch that is still of use, and says whether there was one with room.
@@ -158,7 +207,10 @@ impl<F: Fetcher> Lane<F> {
                 (prefetching::claim_window(cache, *space, window), 4 * geometry.batch)
             }
             Prefetch::Scattered(space, pages) => {
-                (prefetching::claim_scattered(cache, *space, pages), 8 * pages.len() as u64)
+                (prefetching::claim_scattered(cache, *space, pages, Reason::Miss), 8 * pages.len() as u64)
+            }
+            Prefetch::Column(space, pages) => {
+                (prefetching::claim_scattered(cache, *space, pages, Reason::Stride), 8 * pages.len() as u64)
             }
         };
         match claimed {
@@ -178,7 +230,7 @@ impl<F: Fetcher> Lane<F> {
             .cache
             .shards
             .with(page, |locked| locked.shard.parts.get_mut(&space.id)?.unpark(&(page..page + 1)));
-        self.ready.extend(parked.into_iter().flat_map(|parked| fill::land(&self.cache, space, parked)));
+        self.ready.extend(parked.into_iter().flat_map(|parked| install::land(&self.cache, space, parked)));
     }
 
     /// Takes in what has arrived, and says whether that completed a chunk.
@@ -214,6 +266,7 @@ impl<F: Fetcher> Lane<F> {
 
     fn fetch(&mut self, mut fill: Fill) {
         let (wanted, is_prefetch) = (std::mem::take(&mut fill.wanted), fill.is_prefetch);
+        self.early.learn(&wanted);
         *(if is_prefetch { &mut self.prefetches } else { &mut self.demands }) += 1;
         let key = self.fills.insert((fill, wanted.len().div_ceil(CHUNK_PAGES)));
         self.fetcher.set_corked(true);
@@ -244,8 +297,19 @@ impl<F: Fetcher> Lane<F> {
     }
 }
 
+/// Orders pages by their regions' keys, and then by address. `keys_of` is given one page of each region.
+fn sort_by_region<K: Ord>(pages: &mut [Page], keys_of: impl FnOnce(&[Page]) -> Vec<K>) {
+    pages.sort_unstable();
+    let regions = Vec::from_iter(pages.chunk_by(|a, b| a / REGION == b / REGION));
+    let keys = keys_of(&Vec::from_iter(regions.iter().map(|pages| pages[0])));
+    let mut regions = Vec::from_iter(keys.into_iter().zip(regions));
+    regions.sort_unstable();
+    let sorted = Vec::from_iter(regions.into_iter().flat_map(|(_, pages)| pages).copied());
+    pages.copy_from_slice(&sorted);
+}
+
 /// Passes a stream on to the shard where it will miss next, and queues what it wants ahead of that.
-fn follow_up(cache: &Cache, space: SpaceId, Deferred { ahead, stream }: Deferred) {
+fn follow_up(cache: &Cache, space: SpaceId, Deferred { ahead, stream, .. }: Deferred) {
     if let Some((stream, first)) = stream {
         let adopt = |&from: &Page| {
             cache.shards.with(from, |locked| {
@@ -271,7 +335,7 @@ fn unprotect(cache: &Cache, waiter: &Waiter, protection: &Protection) -> Vec<Wai
         let part = locked.shard.part(waiter.space.id).0;
         let mut ready = part.end_protection(protection);
         if has_failed {
-            fill::hold_back(cache, &locked.spaces[&waiter.space.id], part, &mut ready);
+            install::hold_back(cache, &locked.spaces[&waiter.space.id], part, &mut ready);
         }
         ready
     });
@@ -291,4 +355,25 @@ fn grow_stack(cache: &Cache, space: &Space, page: Page) {
             space.grown.push(page);
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stretch_that_is_sorted_by_source_takes_about_one_request_for_each_prefetch() {
+        let source = |page: &Page| page / REGION % 3;
+        let requests = |pages: &[Page]| -> usize {
+            let nodes =
+                |pages: &[Page]| std::collections::BTreeSet::from_iter(pages.iter().map(source)).len();
+            pages.chunks(Prefetch::MOST_SCATTERED).map(nodes).sum()
+        };
+        let mut listed = Vec::from_iter((0..512).map(|index| index * 7919 % (100 * REGION)));
+        let mut sorted = listed.clone();
+        sort_by_region(&mut sorted, |firsts| firsts.iter().map(source).collect());
+        assert_eq!([requests(&listed), requests(&sorted)], [24, 10]);
+        listed.sort_unstable_by_key(|page| (source(page), *page));
+        assert_eq!(sorted, listed);
+    }
 }

@@ -19,7 +19,7 @@
 //! | `shard`, `shards` | A stripe's records, operations and waiters; the locks, and the barrier across them |
 //! | `cache` | One job's parts, together |
 //! | `forecast` | The uses that runahead has foreseen, and when to fetch their pages |
-//! | `fill`, `miss`, `lane` | Bringing pages in |
+//! | `fill`, `miss`, `early`, `lane` | Bringing pages in |
 //! | `sharing`, `fork_server`, `banks`, `reclaim` | Making room |
 //! | `control` | Layout changes, forks and pins |
 //! | `footprint` | How large each space is |
@@ -32,11 +32,14 @@ mod cache;
 mod chunk;
 pub mod control;
 mod copies;
+mod early;
+mod exhaustion;
 mod fill;
 pub mod footprint;
 pub mod forecast;
 mod fork_server;
 mod host;
+mod install;
 mod lane;
 mod lineage;
 pub mod load;

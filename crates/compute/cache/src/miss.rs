@@ -79,6 +79,7 @@ pub enum Plan {
 #[derive(Default)]
 pub struct Deferred {
     pub ahead: Vec<Range<Page>>,
+    pub column: Vec<Page>,
     pub stream: Option<(prefetch::Stream, Page)>,
 }
 
@@ -193,7 +194,8 @@ impl Planner<'_, '_> {
             if let Some(advice) =
                 part.prefetchers.iter_mut().find_map(|it| it.reached(&miss, parked.is_none()))
             {
-                *self.deferred = Deferred { ahead: advice.ahead, stream: advice.stream };
+                *self.deferred =
+                    Deferred { ahead: advice.ahead, column: advice.column, stream: advice.stream };
             }
         }
         self.wait(parked.map_or(Plan::Wait, Plan::Land), false)
@@ -210,7 +212,7 @@ impl Planner<'_, '_> {
         if !is_urgent && room < batch as i64 && wants_batch() {
             return Plan::WaitForRoom(batch);
         }
-        let Advice { mut pages, reason, ahead, stream } = match admission {
+        let Advice { mut pages, reason, ahead, column, stream } = match admission {
             _ if is_urgent => Advice::new(vec![page], Reason::Miss),
             Admission::OnePage => Advice::new(vec![page], Reason::Miss),
             _ => self.advise(space, in_bulk),
@@ -243,7 +245,7 @@ impl Planner<'_, '_> {
             (false, true) => (stream, pages[0].saturating_sub(1)),
             (false, false) => (stream, from.min(pages[0].saturating_sub(1))),
         };
-        *self.deferred = Deferred { ahead, stream: stream.map(beyond) };
+        *self.deferred = Deferred { ahead, column, stream: stream.map(beyond) };
 
         let mut fill = Fill::new(space, false);
         fill.missed = Some(page);
@@ -331,7 +333,9 @@ impl Planner<'_, '_> {
     /// Forked workers often read the same heap, and write to it only to put things back.
     fn relative_with(&self, fill: &Fill) -> Option<Reading> {
         let (parts, id) = (&self.locked.shard.parts, self.id());
+        // Under load control the relatives are held, and their pages have left.
         if parts.len() == 1
+            || self.cache.is_in_force.load(Relaxed)
             || !self.cache.settings.policies.has(Heuristic::SiblingCopies)
             || !(1..=MOST_COPIED_PAGES).contains(&fill.wanted.len())
         {

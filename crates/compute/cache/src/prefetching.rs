@@ -8,7 +8,7 @@ use crate::cache::{Cache, Prefetch};
 use crate::chunk::CHUNK_PAGES;
 use crate::fill::Fill;
 use crate::policy::Reason;
-use crate::table::{Entry, Origin, Page, STRIPE};
+use crate::table::{Entry, Origin, Page, REGION, Region, STRIPE};
 
 /// There is no room for a prefetch, or no buffer.
 pub struct NoRoom;
@@ -52,8 +52,28 @@ pub fn claim_window(cache: &Cache, id: SpaceId, window: &Range<Page>) -> Result<
     })
 }
 
+/// Those of the ascending `pages` that are not cached.
+pub fn absent(cache: &Cache, id: SpaceId, pages: &[Page]) -> Vec<Page> {
+    let mut absent = Vec::with_capacity(pages.len());
+    for stripe in pages.chunk_by(|a, b| a / STRIPE == b / STRIPE) {
+        cache.shards.peek(stripe[0], |_, shard| {
+            let Some(part) = shard.parts.get(&id) else { return };
+            for pages in stripe.chunk_by(|a, b| a / REGION == b / REGION) {
+                let cached = part.table.region(pages[0]).map(Region::cached_places).unwrap_or_default();
+                absent.extend(pages.iter().filter(|&&page| !cached.has(page)));
+            }
+        });
+    }
+    absent
+}
+
 /// Claims those of a few pages that are still absent.
-pub fn claim_scattered(cache: &Cache, id: SpaceId, pages: &[Page]) -> Result<Option<Fill>, NoRoom> {
+pub fn claim_scattered(
+    cache: &Cache,
+    id: SpaceId,
+    pages: &[Page],
+    reason: Reason,
+) -> Result<Option<Fill>, NoRoom> {
     if cache.budget.room() < 2 * pages.len() as i64 {
         return Err(NoRoom);
     }
@@ -82,7 +102,7 @@ pub fn claim_scattered(cache: &Cache, id: SpaceId, pages: &[Page]) -> Result<Opt
             } else if !wanted.is_empty() {
                 let fill = fill.get_or_insert_with(|| Fill::new(space, true));
                 let before = fill.wanted.len();
-                fill.claim_each(cache, locked, &wanted);
+                fill.claim_each(cache, locked, &wanted, reason);
                 locked.shard.traffic.fetched_pages += (fill.wanted.len() - before) as u64;
             }
         });

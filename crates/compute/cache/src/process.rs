@@ -58,6 +58,9 @@ pub trait Process: Send + Sync {
     /// Puts further pieces into a staged huge page, and says whether they are all there.
     fn stage_more(&self, slot: Slot, pieces: &[Piece]) -> bool;
 
+    /// Says that a thread is likely to fault on the absent `page`, in a region that has no pages. It changes no page.
+    fn expect_fault(&self, _page: Page) {}
+
     /// Gives up a staged huge page, and returns the pages of its `region` that the process does not have.
     fn unstage(&self, slot: Slot, region: &Range<Page>) -> Vec<Page>;
 

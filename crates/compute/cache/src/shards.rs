@@ -69,6 +69,12 @@ impl Shards {
         result
     }
 
+    /// As [`Self::with`], for work that changes nothing.
+    pub fn peek<T>(&self, page: Page, look: impl FnOnce(&Spaces, &Shard) -> T) -> T {
+        let (shard, spaces) = &*self.slots[index_of(page, self.slots.len())].0.lock(&*self.host);
+        look(spaces.as_deref().expect("only the barrier takes them"), shard)
+    }
+
     /// Locks one shard after another.
     pub fn for_each(&self, mut work: impl FnMut(&mut Locked)) {
         (0..self.slots.len() as u64).for_each(|index| self.with(index * STRIPE, &mut work));

@@ -70,8 +70,7 @@ impl Job {
         let (PagerState { digest_key, next_space }, resources) =
             (inherited.unwrap_or_else(fresh), &granted.resources);
         let cpus = resources.cpus as usize;
-        let signals =
-            Arc::new(Signals::new(cpus, resources.memory, kill).expect("a job can have four descriptors"));
+        let signals = Arc::new(Signals::new(cpus, kill).expect("a job can have four descriptors"));
         let pages = client.open_job(granted.memory_id(), digest_key, resources.memory.0);
         let told = Arc::downgrade(&signals);
         pages.on_failure(move |lost| {

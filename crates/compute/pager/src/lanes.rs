@@ -68,11 +68,13 @@ impl Lanes {
         ready: &mut Vec<Waiter>,
         work: impl FnOnce(&mut Lane) -> T,
     ) -> (T, Load) {
-        let began = Instant::now();
+        let mut began = None;
         let mut lane = loop {
             match self.lane(index).try_lock() {
                 Some(lane) => break lane,
-                None if began.elapsed() > 10 * UNATTENDED => self.job.signals.contended(),
+                None if began.get_or_insert_with(Instant::now).elapsed() > 10 * UNATTENDED => {
+                    self.job.signals.contended()
+                }
                 None => std::hint::spin_loop(),
             }
         };

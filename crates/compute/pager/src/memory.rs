@@ -32,6 +32,10 @@ pub struct JobMemory {
 /// What the node needs to know to choose a job's cache.
 pub struct Demand {
     pub local_bytes: u64,
+    /// The part of that which no smaller cache would free, such as locked pages.
+    pub unevictable_bytes: u64,
+    /// What the job has locked, whether or not it has touched that yet.
+    pub locked_bytes: u64,
     /// The cache that would hold the whole job.
     pub bytes_to_fit: u64,
     /// How much later the job will end because of the paging since the last call.
@@ -60,6 +64,45 @@ impl JobMemory {
         self.job.cache.settle();
     }
 
+    pub fn reservation_bytes(&self) -> u64 {
+        self.job.cache.budget().reservation() * PAGE
+    }
+
+    pub fn raise_reservation(&self, bytes: u64) {
+        self.job.cache.budget().raise_reservation(bytes / PAGE);
+        self.excuse_overdraft();
+        self.judge_afresh();
+    }
+
+    /// For a job that is to outlive running out of memory. It passes its reservation by a little before we find out, and while
+    /// a victim dies. A memory node that is short of DRAM would end the whole job for that.
+    pub fn excuse_overdraft(&self) {
+        const LEAST_OVERDRAFT_BYTES: u64 = 48 << 20;
+        let reserved = self.reservation_bytes();
+        self.job.pages.set_reservation(reserved.saturating_add(reserved / 8 + LEAST_OVERDRAFT_BYTES));
+    }
+
+    /// From now on a job that outgrows its reservation is not killed. Its faults wait, and `tell` is called, perhaps many
+    /// times and under our locks. Whoever hears that must call [`Self::judge_afresh`] or kill the job.
+    pub fn on_out_of_memory(&self, tell: impl Fn() + Send + Sync + 'static) {
+        _ = self.job.signals.on_out_of_memory.set(Box::new(tell));
+    }
+
+    /// See [`sk_cache::Cache::is_out_of_memory`].
+    pub fn is_out_of_memory(&self) -> bool {
+        self.job.cache.is_out_of_memory()
+    }
+
+    /// See [`sk_cache::Cache::set_lenient`].
+    pub fn set_lenient(&self, is_lenient: bool) {
+        self.job.cache.set_lenient(is_lenient);
+    }
+
+    /// See [`sk_cache::reclaim::Reclaimer::judge_afresh`].
+    pub fn judge_afresh(&self) {
+        self.job.reclaimer.judge_afresh(&self.job.cache);
+    }
+
     pub fn take_demand(&self) -> Demand {
         let budget = self.job.cache.budget();
         let mut sizes = self.job.cache.refaults.recent(budget.now());
@@ -74,6 +117,8 @@ impl JobMemory {
             sparing_sizes: sizes.into_iter().map(|(pages, weight)| (pages * PAGE, weight)).collect(),
             used_limit_bytes: (local_pages + local_pages / 16).min(budget.geometry().limit) * PAGE,
             local_bytes: self.cached_bytes(),
+            unevictable_bytes: budget.unevictable() * PAGE,
+            locked_bytes: budget.pinned() * PAGE,
             bytes_to_fit: budget.pages_to_fit() * PAGE,
             lost: self.job.signals.statistics.take_delay(),
             is_paging: self.job.space_count() > 0 || self.job.shared.needs_driver(),

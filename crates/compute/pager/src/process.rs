@@ -12,7 +12,7 @@ use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use sk_cache::table::{PAGE, Page, addresses_of, pages_of};
 use sk_cache::{Frame, HeldFrames, Kept, Piece, Slot, Stop, Stopped};
 use sk_protocol::page::{PAGE_BYTES, REGION_BYTES};
-use sk_sys::agent::{Agent, MAX_WORDS, Syscall, checked};
+use sk_sys::agent::{Agent, MAX_WORDS, MIN_WORDS, Syscall, checked};
 use sk_sys::frame_pipe::MOST_FRAMES;
 use sk_sys::pagemap::Pagemap;
 use sk_sys::process_memory::ProcessMemory;
@@ -215,6 +215,12 @@ impl sk_cache::Process for Process {
         is_huge.then_some(slot)
     }
 
+    /// Where a mapping may have huge pages, a fault that finds no page table clears a whole huge page, and frees it again,
+    /// before the kernel tells us.
+    fn expect_fault(&self, page: Page) {
+        self.uffd.make_page_table(page * PAGE);
+    }
+
     fn stage_more(&self, slot: Slot, pieces: &[Piece]) -> bool {
         let _timer = time!("install: stage a huge page");
         self.inside().and_then(|inside| inside.write_to(slot, pieces)).is_ok()
@@ -278,8 +284,10 @@ impl Inside {
             let resident = are_resident(&pages);
             let places: Vec<usize> =
                 (0..pages.len()).filter(|&at| resident[at] && addresses[at] % PAGE <= PAGE - 8).collect();
-            if places.len() >= 2 {
-                let read = self.agent.read_words(&places.iter().map(|&at| addresses[at]).collect::<Vec<_>>());
+            if let Some(&last) = places.last() {
+                let mut wanted = Vec::from_iter(places.iter().map(|&at| addresses[at]));
+                wanted.resize(wanted.len().max(MIN_WORDS), addresses[last]);
+                let read = self.agent.read_words(&wanted);
                 places
                     .into_iter()
                     .zip(read.unwrap_or_default())

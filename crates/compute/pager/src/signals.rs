@@ -59,17 +59,14 @@ pub struct Signals {
     is_killed: AtomicBool,
     is_closed: AtomicBool,
     on_kill: Box<dyn Fn(KillReason) + Send + Sync>,
-    reservation: ByteSize,
+    /// Without this, a job that runs out of memory is killed.
+    pub on_out_of_memory: OnceLock<Box<dyn Fn() + Send + Sync>>,
     unsent: Mutex<Vec<Arc<Outgoing>>>,
     late_frees: Mutex<LateFrees>,
 }
 
 impl Signals {
-    pub fn new(
-        cpus: usize,
-        reservation: ByteSize,
-        on_kill: Box<dyn Fn(KillReason) + Send + Sync>,
-    ) -> std::io::Result<Self> {
+    pub fn new(cpus: usize, on_kill: Box<dyn Fn(KillReason) + Send + Sync>) -> std::io::Result<Self> {
         let bell = || eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK);
         let (epoll, doorbell, alarm) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, bell()?, bell()?);
         epoll::add(
@@ -102,7 +99,7 @@ impl Signals {
             is_killed,
             is_closed,
             on_kill,
-            reservation,
+            on_out_of_memory: OnceLock::new(),
             unsent,
             late_frees: Mutex::new(LateFrees::new(Instant::now())),
         })
@@ -250,12 +247,19 @@ impl Host for Signals {
         frees.may_come(now, || is_discarding || late_frees::is_mount_busy())
     }
 
+    fn ran_out_of_memory(&self) {
+        self.on_out_of_memory.get().map_or_else(|| Host::kill(self, Fatal::OutOfMemory), |tell| tell())
+    }
+
     fn kill(&self, reason: Fatal) {
         Signals::kill(
             self,
             match reason {
                 Fatal::OutOfMemory => {
-                    KillReason::OutOfMemory { limit: ByteSize(self.reservation.0 / PAGE * PAGE) }
+                    let cache = self.cache.get().and_then(Weak::upgrade);
+                    KillReason::OutOfMemory {
+                        limit: ByteSize(cache.map_or(0, |it| it.budget().reservation() * PAGE)),
+                    }
                 }
                 Fatal::DroppedUnseen { address } => KillReason::dropped_unseen(address),
                 Fatal::NotEvicted(error) => {

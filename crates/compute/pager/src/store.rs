@@ -96,6 +96,14 @@ impl sk_cache::Fetcher for Fetcher {
         );
     }
 
+    fn ask_early(&mut self, pages: &[PageVersion]) {
+        self.reads.ask_early(&self.pages, pages);
+    }
+
+    fn source_of(&self, number: PageNumber) -> Option<u16> {
+        self.reads.source_of(&self.pages, number).map(|node| node.name.index)
+    }
+
     fn set_corked(&mut self, is_corked: bool) {
         self.reads.set_corked(is_corked);
     }

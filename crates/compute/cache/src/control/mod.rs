@@ -13,7 +13,7 @@ use std::sync::Arc;
 use sk_protocol::page::SpaceId;
 
 use crate::cache::Cache;
-use crate::fill;
+use crate::install;
 use crate::shard::Part;
 use crate::space::{AddressSpace, Space};
 use crate::table::{ALL_PAGES, Layout, Page};
@@ -53,7 +53,7 @@ pub fn is_quiet(cache: &Cache, id: SpaceId, ranges: &[Range<Page>]) -> bool {
         if parked.is_empty() {
             return is_quiet;
         }
-        parked.iter().for_each(|(space, parked)| cache.resume(fill::land(cache, space, *parked)));
+        parked.iter().for_each(|(space, parked)| cache.resume(install::land(cache, space, *parked)));
     }
 }
 

@@ -21,7 +21,9 @@ use crate::cache::Cache;
 use crate::policy::windows::{self, Windows};
 use crate::table::Page;
 
+/// In uses: after the cursor, and before it.
 const LONGEST_SEARCH: usize = 4096;
+const LONGEST_SEARCH_BEHIND: usize = 16384;
 
 /// Uses are numbered by their *positions*. In rising order come the thread's position, the *cursor* up to which absent pages have been
 /// asked for, and the end.
@@ -29,7 +31,7 @@ pub struct Forecast {
     windows: Arc<Windows>,
     slot: usize,
     directory: Directory,
-    /// Those from the cursor to the end.
+    /// Those from the thread's position to the end.
     uses: VecDeque<Key>,
     start: u64,
     thread: u64,
@@ -65,7 +67,7 @@ impl Forecast {
     ///
     /// If that says yes, no forecast takes the page for absent again until it has come and gone.
     pub fn next_absent(&mut self, will_fetch: impl FnOnce(Page, u64) -> bool) {
-        while let Some(key) = self.uses.pop_front() {
+        while let Some(&key) = self.uses.get(self.handed_out()) {
             let (page, outlook) = self.directory.get(key);
             self.cursor += 1;
             outlook.note_use(page);
@@ -80,12 +82,13 @@ impl Forecast {
 
     /// Whether any use is listed after the cursor.
     pub fn has_more(&self) -> bool {
-        !self.uses.is_empty()
+        self.cursor < self.end()
     }
 
     /// The position of a page's next use after the cursor, if fewer than `absent` uses of absent pages come before that.
     pub fn find(&self, page: Page, mut absent: usize) -> Option<u64> {
-        let near = self.uses.iter().take(LONGEST_SEARCH).map(|&key| self.directory.get(key));
+        let near =
+            self.uses.range(self.handed_out()..).take(LONGEST_SEARCH).map(|&key| self.directory.get(key));
         let mut near = near.take_while(|(other, outlook)| {
             absent = absent.saturating_sub(outlook.is_absent(*other).into());
             absent > 0
@@ -93,10 +96,21 @@ impl Forecast {
         Some(self.cursor + near.position(|(other, _)| other == page)? as u64)
     }
 
+    /// Whether the page has a use between the thread's position and the cursor, and so should have been there.
+    pub fn has_provided(&self, page: Page) -> bool {
+        let mut behind = self.uses.range(..self.handed_out()).take(LONGEST_SEARCH_BEHIND);
+        behind.any(|&key| self.directory.get(key).0 == page)
+    }
+
+    /// How many uses lie between the thread's position and the cursor.
+    fn handed_out(&self) -> usize {
+        (self.cursor - self.thread) as usize
+    }
+
     /// The thread has come to `position`. Pages that are not listed from there on may leave.
     pub fn pass(&mut self, position: u64) {
         let position = position.clamp(self.thread, self.end());
-        self.uses.drain(..position.saturating_sub(self.cursor) as usize);
+        self.uses.drain(..(position - self.thread) as usize);
         self.windows.count_passed(position - self.thread);
         (self.thread, self.cursor) = (position, self.cursor.max(position));
         self.windows.set(self.slot, self.thread..self.end());
@@ -106,7 +120,7 @@ impl Forecast {
     }
 
     pub fn end(&self) -> u64 {
-        self.cursor + self.uses.len() as u64
+        self.thread + self.uses.len() as u64
     }
 
     /// How many uses the thread has passed.

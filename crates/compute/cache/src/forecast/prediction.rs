@@ -115,18 +115,31 @@ impl Prediction {
         self.strands.iter_mut().filter_map(|strand| strand.missed(page, self.boldness)).count() > 0
     }
 
-    /// A page had to be fetched by itself.
+    /// The thread has missed `page` by itself, and not as a marker.
+    ///
+    /// If that page was foreseen, and came late or left early, then the thread is still in the loop.
+    pub fn missed_alone(&mut self, page: Page) {
+        if self.strands.iter().any(|strand| strand.forecast.has_provided(page)) {
+            self.credit(-1.0);
+        } else {
+            self.strayed();
+        }
+    }
+
+    /// A page that was not foreseen had to be fetched by itself.
     pub fn strayed(&mut self) {
         self.trouble += PAGES_PER_STRAY;
     }
 
-    /// Hands out the pages that should be fetched now.
-    pub fn take_due(&mut self) -> Vec<Page> {
-        let (stretch, mut pages) = (self.stretch(), Vec::new());
-        self.strands.iter_mut().for_each(|strand| strand.take_due(stretch, &mut pages));
-        self.fetched += pages.len() as u64;
-        self.trouble = self.trouble.saturating_sub(pages.len() as u64);
-        pages
+    /// Hands out the pages that should be fetched now, a stretch at a time. Within a stretch their order does not matter.
+    pub fn take_due(&mut self) -> Vec<Vec<Page>> {
+        let (stretch, mut stretches) = (self.stretch(), Vec::new());
+        self.strands.iter_mut().for_each(|strand| strand.take_due(stretch, &mut stretches));
+        let pages = stretches.iter().map(Vec::len).sum::<usize>() as u64;
+        self.fetched += pages;
+        self.trouble = self.trouble.saturating_sub(pages);
+        stretches.retain(|pages| !pages.is_empty());
+        stretches
     }
 
     /// How many of the last prefetches the thread will not need before it comes to its next marker.
@@ -170,9 +183,10 @@ impl Strand {
         Some(())
     }
 
-    fn take_due(&mut self, stretch: u64, pages: &mut Vec<Page>) {
+    fn take_due(&mut self, stretch: u64, stretches: &mut Vec<Vec<Page>>) {
         // Where few pages are absent, the thread's position is still needed often, as only that releases pages.
         let longest = (self.forecast.useful_lead() / FEWEST_STRETCHES_A_LEAD).max(FIRST_LEAD);
+        let mut pages = Vec::new();
         while self.markers.len() < STRETCHES_AHEAD && self.forecast.has_more() {
             self.forecast.next_absent(|page, position| {
                 let (start, count) = self.open_stretch;
@@ -182,13 +196,15 @@ impl Strand {
                 let is_marker = count >= stretch || position - start > longest;
                 self.open_stretch = if is_marker { (position, 0) } else { (start, count + 1) };
                 if is_marker {
-                    self.markers.push_back((page, position))
+                    self.markers.push_back((page, position));
+                    stretches.push(std::mem::take(&mut pages));
                 } else {
                     pages.push(page)
                 }
                 !is_marker
             });
         }
+        stretches.push(pages);
     }
 
     /// Its lead grows only as it proves right.

@@ -65,9 +65,8 @@ fn pages_not_awaited(cache: &Cache) -> Vec<Page> {
     let (awaited, mut pages) = (cache.windows.awaited(), Vec::new());
     cache.shards.for_each(|locked| {
         for (index, region) in &locked.shard.parts[&SPACE].table.regions {
-            pages.extend(
-                region.cached_places_except(awaited.all_in(region)).map(|place| index * REGION + place),
-            );
+            let others = region.cached_places() & !awaited.among(region, region.cached_places());
+            pages.extend(others.into_iter().map(|place| index * REGION + place));
         }
     });
     pages
@@ -95,13 +94,13 @@ fn run(cache: &Cache, count: usize) -> Outcome {
         misses += 1;
         set(cache, page, Entry::CACHED);
         if !prediction.missed(page) {
-            prediction.strayed();
+            prediction.missed_alone(page);
         }
-        let mut due = prediction.take_due();
+        let mut due = prediction.take_due().concat();
         while prediction.needs().next().is_some() {
             prediction.extend(cache, 0, &uses[foreseen..][..256]);
             foreseen += 256;
-            due.extend(prediction.take_due());
+            due.extend(prediction.take_due().concat());
         }
         due.iter().for_each(|&page| set(cache, page, Entry::CACHED));
         fetched += due.len() as u64 + 1;
@@ -163,6 +162,20 @@ fn it_is_given_up_soon_after_its_thread_has_left_the_loop_and_then_keeps_no_page
     assert!((pages_not_awaited(&cache).len() as u64) < LIMIT / 4);
     drop(prediction);
     assert_eq!(pages_not_awaited(&cache).len() as u64, cache.budget.counts().cached);
+}
+
+#[test]
+fn it_outlasts_misses_on_pages_that_it_asked_for_but_not_on_others() {
+    let cache = half_cached_table();
+    let mut prediction = Prediction::new(vec![Forecast::new(&cache, SPACE).unwrap()], 1, 64, 8.0);
+    prediction.extend(&cache, 0, &Vec::from_iter(2..4096));
+    prediction.credit(256.0);
+    let late = prediction.take_due().concat();
+    assert!(late.len() >= 128);
+    late.iter().for_each(|&page| prediction.missed_alone(page));
+    assert!(!prediction.is_over());
+    late.iter().for_each(|&page| prediction.missed_alone(page + 2048));
+    assert!(prediction.is_over());
 }
 
 /// The agent would wait for such a page, while evictions wait for the agent.

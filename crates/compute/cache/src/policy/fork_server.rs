@@ -31,11 +31,13 @@ pub(crate) struct State {
 }
 
 impl ForkServer {
+    #[inline]
     pub fn id(&self) -> Option<SpaceId> {
         self.id.load(Relaxed).checked_sub(1).map(SpaceId)
     }
 
     /// Whether a cached page should stay for later workers. To evict it from a worker alone would free no frame.
+    #[inline]
     pub fn keeps(&self, space: SpaceId, entry: Entry) -> bool {
         self.id().is_some_and(|server| space == server || entry.has(Entry::SHARED))
     }

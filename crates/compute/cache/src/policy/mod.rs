@@ -45,6 +45,8 @@ pub enum Heuristic {
     LoadControl,
     /// A thread spins in its lone misses, while a vacant CPU serves them.
     Spinning,
+    /// A small miss asks for its pages before it is planned.
+    EarlyRequests,
 }
 
 pub struct Policies {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64};
 
 use crate::budget::Budget;
-use crate::table::{Page, PageBits, REGION, Region, Tick, bits_where};
+use crate::table::{Places, REGION, Region, Tick};
 
 const SLOTS: usize = 32;
 /// Epochs wrap, so a page that has gone unused for millions of uses may seem awaited for a while.
@@ -136,16 +136,12 @@ impl Windows {
 }
 
 impl Awaited {
-    pub(crate) fn has(&self, region: &Region, page: Page) -> bool {
-        region
-            .outlook()
-            .and_then(|it| it.marks())
-            .is_some_and(|marks| self.includes(&marks[(page % REGION) as usize]))
-    }
-
-    pub(crate) fn all_in(&self, region: &Region) -> PageBits {
+    /// Those of a region's `places` that are awaited.
+    pub(crate) fn among(&self, region: &Region, places: Places) -> Places {
         let marks = region.outlook().and_then(|it| it.marks());
-        marks.map_or_else(PageBits::default, |marks| bits_where(marks, |mark| self.includes(mark)))
+        let awaited =
+            |marks: &[AtomicU16; _]| places.filter(|place| self.includes(&marks[(place % REGION) as usize]));
+        marks.map_or_else(Places::default, awaited)
     }
 
     /// Whether a sample shows several of the region's pages to be awaited.

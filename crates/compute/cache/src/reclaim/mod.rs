@@ -23,8 +23,8 @@ pub use self::flush::{Flushed, regions_to_flush};
 use self::overdraft::{Holdings, Overdraft, Verdict};
 use self::sweep::{Aim, Sweep};
 use crate::cache::{Cache, Queue};
-use crate::fill;
-use crate::host::{Fatal, SpinLock};
+use crate::host::SpinLock;
+use crate::install;
 use crate::sharing::{self, Census};
 use crate::table::{SHARED_SPACE, Tick};
 
@@ -109,6 +109,18 @@ impl Reclaimer {
         has_worked
     }
 
+    /// For a job that has run out of memory, and may since have freed some or been given more. Its faults wait for the verdict.
+    pub fn judge_afresh(&self, cache: &Cache) {
+        let mut overdraft = self.overdraft.lock(&*cache.host);
+        if cache.exhaustion.is_on() {
+            cache.is_in_doubt.store(true, SeqCst);
+            cache.exhaustion.end();
+            *overdraft = Overdraft::default();
+        }
+        drop(overdraft);
+        cache.settle();
+    }
+
     /// Makes room for a forked child, if that can be done without evicting.
     pub fn count_shared_pages(&self, cache: &Cache) {
         if cache.budget.shortfall() > 0 {
@@ -175,7 +187,7 @@ impl Reclaimer {
                 None => return false,
             }
         }
-        if is_outgrown && self.judge_growth(cache) {
+        if is_outgrown && !cache.exhaustion.is_on() && self.judge_growth(cache) {
             return true;
         }
         let aim = match (budget.shortfall(), counts.fresh) {
@@ -199,7 +211,7 @@ impl Reclaimer {
         let mut overdraft = self.overdraft.lock(&*cache.host);
         // What is doubted is given the benefit: what an eviction or a recount might yet find. Behind the barrier
         // no shard's change is half published.
-        let (holdings, is_discarding) = cache.shards.with_all(|all| {
+        let (holdings, total_pages, is_discarding) = cache.shards.with_all(|all| {
             let counts = budget.counts();
             let doubted = counts.fresh + counts.inherited + self.pages_in_flush();
             let mut sure = budget.total_pages().saturating_sub(doubted);
@@ -211,18 +223,23 @@ impl Reclaimer {
             let regions = parts.flat_map(|part| part.table.regions.values());
             let shared = regions.map(|region| region.stored() + 1).sum::<u64>().min(sure);
             let is_discarding = all.spaces.get(&SHARED_SPACE).is_some_and(|space| space.change.is_some());
-            (Holdings { private: sure - shared, shared }, is_discarding)
+            (Holdings { private: sure - shared, shared }, budget.total_pages(), is_discarding)
         });
         let verdict = overdraft.judge(holdings, budget.reservation() + slack);
-        let was_in_doubt = cache.is_in_doubt.swap(matches!(verdict, Verdict::InDoubt { .. }), SeqCst);
         let is_outgrown = match verdict {
             Verdict::Fits => false,
             Verdict::InDoubt { is_new } => !cache.host.awaits_frees(is_new, is_discarding),
             Verdict::Outgrown => true,
         };
+        if is_outgrown {
+            let excess =
+                (holdings.private + holdings.shared).saturating_sub(budget.reservation() + slack + 1);
+            cache.exhaustion.begin(total_pages.saturating_sub(excess));
+        }
+        let was_in_doubt = cache.is_in_doubt.swap(!is_outgrown && verdict != Verdict::Fits, SeqCst);
         drop(overdraft);
         if is_outgrown {
-            cache.host.kill(Fatal::OutOfMemory);
+            cache.host.ran_out_of_memory();
         }
         is_outgrown || was_in_doubt && verdict == Verdict::Fits
     }
@@ -267,6 +284,6 @@ fn land_forgotten(cache: &Cache, since: Tick) -> bool {
     });
     // Landing in a process can wait for a thread that waits for shared pages.
     forgotten.sort_by_key(|(space, _)| space.id != SHARED_SPACE);
-    forgotten.iter().for_each(|(space, parked)| cache.resume(fill::land(cache, space, *parked)));
+    forgotten.iter().for_each(|(space, parked)| cache.resume(install::land(cache, space, *parked)));
     !forgotten.is_empty()
 }

@@ -10,7 +10,7 @@ use sk_protocol::page::SpaceId;
 use super::victims::{Batch, Judge, Search};
 use crate::buffers::Buffer;
 use crate::cache::Cache;
-use crate::table::{Entry, Page, REGION, Region};
+use crate::table::{Entry, Page, Places, REGION, Region};
 
 /// For each space, the pages whose frames a relative has given up, in ascending order.
 #[derive(Default)]
@@ -19,9 +19,13 @@ pub struct Sharers(BTreeMap<SpaceId, Vec<Page>>);
 struct StillShared<'a>(&'a [Page]);
 
 impl Judge for StillShared<'_> {
-    fn is_victim(&mut self, _: SpaceId, region: &Region, page: Page) -> bool {
-        let entry = region.entry(page);
-        entry.is_settled() && entry.has(Entry::SHARED) && self.0.binary_search(&page).is_ok()
+    fn victims(&mut self, _: SpaceId, index: u64, region: &Region, places: Places) -> Places {
+        places.filter(|place| {
+            let entry = region.entry(place);
+            entry.is_settled()
+                && entry.has(Entry::SHARED)
+                && self.0.binary_search(&(index * REGION + place)).is_ok()
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use crate::fork_server::Excess;
 use crate::policy::Heuristic;
 use crate::policy::hit_density::Learner;
 use crate::space::AddressSpace;
-use crate::table::{ALL_PAGES, Entry, Page, REGION, Region, SHARED_SPACE, STRIPE};
+use crate::table::{ALL_PAGES, Entry, Page, Places, REGION, Region, SHARED_SPACE, STRIPE};
 
 const SAMPLES: u64 = 256;
 /// Forecasts leave only a few pages to choose from, and the others cost little to rank.
@@ -135,7 +135,7 @@ impl Sweep {
         for attempt in 0..3 {
             if attempt == 2 {
                 // The stalest pages are all pinned or busy.
-                (self.survey.threshold, self.survey_lasts) = (Rank::Awaited, 0);
+                (self.survey.threshold, self.survey_lasts) = (Rank::Due, 0);
             } else if attempt == 1 || self.survey_lasts == 0 {
                 self.take_survey(cache);
             }
@@ -167,7 +167,7 @@ impl Sweep {
         let step = (cache.budget.counts().cached / wanted) | 1;
         let (mut skip, mut samples, mut stripes) = (now.0 % step, Vec::new(), Vec::new());
         cache.shards.for_each(|locked| {
-            let mut ranking = Ranking::new(cache, self.learner.as_deref_mut());
+            let ranking = Ranking::new(cache, self.learner.as_deref_mut());
             for (&id, part) in &mut locked.shard.parts {
                 part.table.regions.values_mut().for_each(|region| {
                     region.collect_uses(now);
@@ -177,13 +177,17 @@ impl Sweep {
                     let stripe = (id, index * REGION / STRIPE * STRIPE);
                     stripes.extend(Some(stripe).filter(|_| stripes.last() != Some(&stripe)));
                     if skip < region.cached() {
-                        let sampled = region.cached_places().skip(skip as usize).step_by(step as usize);
-                        // Pinned pages only grow staler, and would set a threshold that no others reach.
-                        let sampled =
-                            sampled.filter(|place| !locked.spaces[&id].is_pinned(index * REGION + place));
-                        samples.extend(sampled.filter_map(|place| {
-                            let rank = ranking.of(id, region, index * REGION + place)?;
-                            spare += u32::from(rank != Rank::Awaited && region.is_forecast);
+                        let mut sampled = Places::default();
+                        for place in
+                            region.cached_places().into_iter().skip(skip as usize).step_by(step as usize)
+                        {
+                            // Pinned pages only grow staler, and would set a threshold that no others reach.
+                            sampled.set(place, !locked.spaces[&id].is_pinned(index * REGION + place));
+                        }
+                        let ranking = ranking.within(id, region, sampled);
+                        samples.extend(sampled.into_iter().filter_map(|place| {
+                            let rank = ranking.of(place)?;
+                            spare += u32::from(rank > Rank::Awaited && region.is_forecast);
                             Some((rank, region.entry(place)))
                         }));
                         skip += (region.cached() - skip).div_ceil(step) * step;
@@ -193,10 +197,11 @@ impl Sweep {
             }
         });
         stripes.sort_unstable();
-        samples.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));
-        let others = samples.partition_point(|&(rank, _)| rank > Rank::Awaited);
-        let threshold =
-            samples.get((samples.len() / ELIGIBLE_SHARE).min(others / 2)).map_or(Rank::Awaited, |it| it.0);
+        let others = samples.iter().filter(|&&(rank, _)| rank > Rank::Awaited).count();
+        let threshold = match (samples.len() / ELIGIBLE_SHARE).min(others / 2) {
+            _ if samples.is_empty() => Rank::Due,
+            place => samples.select_nth_unstable_by_key(place, |&(rank, _)| std::cmp::Reverse(rank)).1.0,
+        };
         cache.windows.adjust_lead(spare as f32 / samples.len().max(1) as f32, others < samples.len() / 2);
         cache.stream_life.store(stream_life(cache, samples.iter().map(|&(_, entry)| entry)), Relaxed);
         (self.survey, self.survey_lasts) = (Survey { threshold, stripes }, geometry.limit / 32);
@@ -233,9 +238,11 @@ fn stream_life(cache: &Cache, sample: impl Iterator<Item = Entry>) -> u64 {
     let (now, geometry) = (cache.budget.now(), cache.budget.geometry());
     let mut staleness: Vec<u64> =
         sample.map(|entry| cache.policies().replacement.staleness(entry, now, &geometry)).collect();
-    staleness.sort_unstable();
-    let upper_quartile = staleness.get(staleness.len() * 3 / 4).filter(|&&staleness| staleness > 0);
-    upper_quartile.map_or(u64::MAX, |staleness| 2 * staleness + geometry.grace())
+    let place = staleness.len() * 3 / 4;
+    let upper_quartile = (!staleness.is_empty()).then(|| *staleness.select_nth_unstable(place).1);
+    upper_quartile
+        .filter(|&staleness| staleness > 0)
+        .map_or(u64::MAX, |staleness| 2 * staleness + geometry.grace())
 }
 
 /// Nothing could go. If no operation is the cause, what is cached is pinned, and the job gets room beside it.

@@ -10,7 +10,7 @@ use crate::cache::Cache;
 use crate::shard::{Part, Protection, Shard};
 use crate::space::{AddressSpace, Space};
 use crate::table::{
-    ALL_PAGES, Entry, Extent, Page, PageBits, REGION, Region, SHARED_SPACE, STRIPE, aligned_around, overlap,
+    ALL_PAGES, Entry, Extent, Page, Places, REGION, Region, SHARED_SPACE, STRIPE, aligned_around, overlap,
     overlaps, region_pages, regions_of, runs,
 };
 
@@ -65,11 +65,12 @@ impl Batch {
 
 /// Says which cached pages a search may take.
 pub trait Judge {
-    fn is_victim(&mut self, space: SpaceId, region: &Region, page: Page) -> bool;
+    /// Those of `places` that it may, in the region with this index.
+    fn victims(&mut self, space: SpaceId, index: u64, region: &Region, places: Places) -> Places;
 
-    /// Pages that are surely no victims. Under a forecast nearly all are such, and asking about each would take too long.
-    fn spared(&self, _region: &Region) -> PageBits {
-        PageBits::default()
+    /// Those of `places` that are surely no victims, whatever their neighbours are.
+    fn spared(&self, _region: &Region, _places: Places) -> Places {
+        Places::default()
     }
 
     /// These pages of one region are about to be claimed.
@@ -77,8 +78,8 @@ pub trait Judge {
 }
 
 impl<F: Fn(Entry) -> bool> Judge for F {
-    fn is_victim(&mut self, _: SpaceId, region: &Region, page: Page) -> bool {
-        self(region.entry(page))
+    fn victims(&mut self, _: SpaceId, _: u64, region: &Region, places: Places) -> Places {
+        places.filter(|place| self(region.entry(place)))
     }
 }
 
@@ -191,37 +192,34 @@ impl<'a, V: Judge> Search<'a, V> {
             if pages.is_empty() {
                 break;
             }
+            let (id, cached) = (space.handle.id, region.cached_places());
+            let pages_at = |places: Places| places.into_iter().map(move |place| index * REGION + place);
             let pins: Vec<_> = space.pins.iter().filter(|pin| overlaps(pin, &region_pages(index))).collect();
             let span = victims.first().copied().unwrap_or(pages.start)..pages.end;
             let goes_alone = pins.is_empty() && self.goes_alone(space, region, &region_pages(index));
-            if !(self.in_scope)((space.handle.id, index), region)
+            if !(self.in_scope)((id, index), region)
                 || goes_alone
                 || (!victims.is_empty() && !may_protect(&span))
             {
                 let is_due = goes_alone
-                    && (self.in_scope)((space.handle.id, index), region)
+                    && (self.in_scope)((id, index), region)
                     && region.typical().is_some_and(|place| {
-                        self.judge.is_victim(space.handle.id, region, index * REGION + place)
+                        self.judge.victims(id, index, region, Places::of(&(place..place + 1))).has(place)
                     })
-                    && region.cached_places_except(self.judge.spared(region)).count() as u64
+                    && (cached & !self.judge.spared(region, cached)).count()
                         >= region.cached() / WHOLE_VICTIM_SHARE;
                 match victims.is_empty() {
                     true if is_due && !region.has_busy_pages() && may_protect(&region_pages(index)) => {
-                        return Some((
-                            region.cached_places().map(|place| index * REGION + place).collect(),
-                            true,
-                        ));
+                        return Some((pages_at(cached).collect(), true));
                     }
                     true => continue,
                     false => break,
                 }
             }
             let is_clear = may_protect(&pages);
-            let is_free = |page: &Page| pages.contains(page) && !pins.iter().any(|pin| pin.contains(page));
-            let cached =
-                region.cached_places_except(self.judge.spared(region)).map(|place| index * REGION + place);
+            let is_free = |page: &Page| !pins.iter().any(|pin| pin.contains(page));
             for page in
-                cached.filter(|page| self.judge.is_victim(space.handle.id, region, *page) && is_free(page))
+                pages_at(self.judge.victims(id, index, region, cached & Places::of(&pages))).filter(is_free)
             {
                 // Another batch may have the first part of this region.
                 if !is_clear && !may_protect(&(victims.first().copied().unwrap_or(page)..page + 1)) {
@@ -293,7 +291,11 @@ pub fn next_to_flush(cache: &Cache, id: SpaceId, within: Range<Page>) -> Result<
         let first_in = |shard: &Shard| {
             let mut regions = shard.parts[&id].table.regions.range(regions_of(&within));
             regions.find_map(|(index, region)| {
-                region.cached_places().map(|place| index * REGION + place).find(|page| within.contains(page))
+                region
+                    .cached_places()
+                    .into_iter()
+                    .map(|place| index * REGION + place)
+                    .find(|page| within.contains(page))
             })
         };
         let next =

@@ -274,7 +274,9 @@ fn admit(
         }
         let kept = || run.clone().zip(&entries).filter(|(page, _)| need(*page).is_kept);
         let new = kept().filter(|(_, entry)| !entry.has(Entry::CACHED)).count() as u64;
-        if new > 0 && !locked.take_room(new, 0) && !is_urgent {
+        // A page that was never stored causes no fault, and so must wait here for the verdict on a job that seems too large.
+        let is_withheld = !is_urgent && cache.withholds_room();
+        if new > 0 && (is_withheld || !locked.take_room(new, 0) && !is_urgent) {
             return Err(Obstacle::Room(run.start, new));
         }
         let (now, geometry) = (cache.budget.advance(new), cache.budget.geometry());

@@ -36,6 +36,7 @@ impl Entry {
     pub const RESIDENCY: u32 = Self::CACHED | Self::BUSY | Self::GUESSED | Self::INHERITED | Self::PROTECTED;
     pub const TOP_SCORE: u32 = 7;
 
+    #[inline]
     pub fn has(self, any_of: u32) -> bool {
         self.0 & any_of != 0
     }
@@ -49,6 +50,7 @@ impl Entry {
     }
 
     /// The kernel has the page, and no operation is under way on it.
+    #[inline]
     pub fn is_settled(self) -> bool {
         self.0 & (Self::CACHED | Self::BUSY) == Self::CACHED
     }
@@ -59,11 +61,13 @@ impl Entry {
     }
 
     /// It may wrongly say no, once in millions.
+    #[inline]
     pub fn has_been_cached(self) -> bool {
         self != Self::default()
     }
 
     /// How much reuse the replacement policy expects of it.
+    #[inline]
     pub fn score(self) -> u32 {
         self.0 >> SCORE_SHIFT & Self::TOP_SCORE
     }
@@ -81,15 +85,14 @@ impl Entry {
     }
 
     /// How many pages have been filled since this one was stamped.
+    #[inline]
     pub fn age(self, now: Tick) -> u64 {
         let stamps = self.stamps_before(now);
-        if self.has_been_cached() && stamps > STAMP_MASK - FUTURE_STAMPS {
-            0
-        } else {
-            stamps * PAGES_PER_STAMP
-        }
+        let is_ahead = self.has_been_cached() & (stamps > STAMP_MASK - FUTURE_STAMPS);
+        std::hint::select_unpredictable(is_ahead, 0, stamps * PAGES_PER_STAMP)
     }
 
+    #[inline]
     fn stamps_before(self, now: Tick) -> u64 {
         (now.0 / PAGES_PER_STAMP).wrapping_sub(u64::from(self.0 >> STAMP_SHIFT)) & STAMP_MASK
     }

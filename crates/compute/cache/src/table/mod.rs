@@ -9,6 +9,7 @@ mod layout;
 mod ledger;
 mod outlook;
 mod page_table;
+mod places;
 mod region;
 
 use std::ops::Range;
@@ -17,8 +18,9 @@ pub use entry::{Entry, Tick};
 pub use history::History;
 pub use layout::{Extent, Inheritance, Layout, Origin};
 pub use ledger::{Counts, Ledger};
-pub(crate) use outlook::{Outlook, PageBits, bits_where, places_in};
+pub(crate) use outlook::Outlook;
 pub use page_table::PageTable;
+pub use places::Places;
 pub use region::{Record, Region, Stored};
 use sk_protocol::page::{PAGE_BYTES, REGION_PAGES, SpaceId};
 

@@ -1,15 +1,12 @@
 //! What one region shares with runahead, which looks at many millions of pages a second and takes no lock for that.
 
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 
 use sk_protocol::page::REGION_PAGES;
 
-use super::{Entry, Page, REGION};
-
-/// A bit for each page of a region.
-pub type PageBits = [u64; REGION_PAGES / 64];
+use super::{Entry, Page, Places, REGION};
 
 pub struct Outlook {
     groups: [Group; REGION_PAGES / 64],
@@ -24,7 +21,7 @@ pub struct Outlook {
 struct Group {
     /// An exact copy of [`Entry::is_settled`].
     settled: AtomicU64,
-    /// Those that have been evicted, and that no forecast has asked for since.
+    /// Those that have been evicted, and that no forecast has asked for since. A race may forget that one has, and it asks again.
     absent: AtomicU64,
     /// Those whose entries have yet to be stamped for a use. Racing writers may lose a bit, which is only a hint.
     used: AtomicU64,
@@ -34,38 +31,19 @@ fn bit(page: Page) -> u64 {
     1 << (page % 64)
 }
 
+/// Only for the holder of the region's shard. An atomic change would stall its CPU until the cache line has come.
 fn assign(word: &AtomicU64, page: Page, value: bool) {
-    let _ = if value { word.fetch_or(bit(page), AcqRel) } else { word.fetch_and(!bit(page), AcqRel) };
+    word.store(word.load(Relaxed) & !bit(page) | if value { bit(page) } else { 0 }, Release);
 }
 
 fn is_absent(entry: Entry) -> bool {
     !entry.has(Entry::CACHED) && entry.has_been_cached()
 }
 
-/// Tests each page's item with no branches.
-#[inline(always)]
-pub fn bits_where<T>(items: &[T; REGION_PAGES], holds: impl Fn(&T) -> bool) -> PageBits {
-    let halves = items.as_chunks::<32>().0;
-    let half =
-        |index: usize| (0..32).fold(0, |bits, place| bits | u32::from(holds(&halves[index][place])) << place);
-    std::array::from_fn(|index| u64::from(half(2 * index)) | u64::from(half(2 * index + 1)) << 32)
-}
-
-/// The places of the bits that are set.
-pub fn places_in(bits: PageBits) -> impl Iterator<Item = u64> {
-    bits.into_iter().zip((0..).step_by(64)).flat_map(|(mut word, first)| {
-        std::iter::from_fn(move || {
-            let index = (word != 0).then(|| word.trailing_zeros())?;
-            word &= word - 1;
-            Some(first + u64::from(index))
-        })
-    })
-}
-
 impl Outlook {
     pub(super) fn of(entries: &[Entry; REGION_PAGES]) -> Self {
-        let (settled, absent) =
-            (bits_where(entries, |it| it.is_settled()), bits_where(entries, |&it| is_absent(it)));
+        let Places(settled) = Places::matching(entries, |entry| entry.is_settled());
+        let Places(absent) = Places::matching(entries, |&entry| is_absent(entry));
         let group = |index: usize| Group {
             settled: settled[index].into(),
             absent: absent[index].into(),
@@ -87,8 +65,19 @@ impl Outlook {
         self.is_orphaned.store(true, Relaxed);
     }
 
-    pub(super) fn take_uses(&self) -> PageBits {
-        self.groups.each_ref().map(|it| if it.used.load(Relaxed) == 0 { 0 } else { it.used.swap(0, Relaxed) })
+    /// The pages whose uses have been noted since they were last taken.
+    pub fn uses(&self) -> Places {
+        Places(self.groups.each_ref().map(|group| group.used.load(Relaxed)))
+    }
+
+    pub(super) fn take_uses(&self) -> Places {
+        let Places(uses) = self.uses();
+        self.groups
+            .iter()
+            .zip(uses)
+            .filter(|&(_, uses)| uses != 0)
+            .for_each(|(it, _)| it.used.store(0, Relaxed));
+        Places(uses)
     }
 
     pub fn is_orphaned(&self) -> bool {
@@ -106,7 +95,7 @@ impl Outlook {
     }
 
     pub fn note_request(&self, page: Page) {
-        assign(&self.group(page).absent, page, false);
+        self.group(page).absent.fetch_and(!bit(page), Relaxed);
     }
 
     /// Says whether another use has been noted since they were last taken.

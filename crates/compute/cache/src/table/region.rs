@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sk_protocol::page::{Bank, Digest, REGION_PAGES};
 
-use super::{Entry, History, Ledger, Outlook, Page, PageBits, REGION, Tick, bits_where, places_in};
+use super::{Entry, History, Ledger, Outlook, Page, Places, REGION, Tick};
 
 pub struct Region {
     entries: Box<[Entry; REGION_PAGES]>,
@@ -14,10 +14,12 @@ pub struct Region {
     banks: Option<Arc<[Bank; REGION_PAGES]>>,
     /// The frames of the `SHARED` pages.
     frames: Option<Box<[u32; REGION_PAGES]>>,
-    /// A bit for each page that [is exclusive](Self::is_exclusive).
-    exclusive: [u64; REGION_PAGES / 64],
-    /// And for each that it [has lost itself](Self::has_lost_own).
-    lost_own: [u64; REGION_PAGES / 64],
+    /// A copy of the entries' `CACHED` flags, which is read without bringing all entries from another CPU.
+    cached_places: Places,
+    /// The pages that [are exclusive](Self::is_exclusive).
+    exclusive: Places,
+    /// Those that it [has lost itself](Self::has_lost_own).
+    lost_own: Places,
     /// It has one while runahead comes to it.
     outlook: Option<Arc<Outlook>>,
     cached: u16,
@@ -55,6 +57,7 @@ pub struct Record {
     frame: Option<u32>,
 }
 
+#[inline]
 fn slot(page: Page) -> usize {
     (page % REGION) as usize
 }
@@ -66,6 +69,7 @@ impl Default for Region {
             digests: None,
             banks: None,
             frames: None,
+            cached_places: Default::default(),
             exclusive: Default::default(),
             lost_own: Default::default(),
             outlook: None,
@@ -87,6 +91,7 @@ impl Default for Region {
 }
 
 impl Region {
+    #[inline]
     pub fn entry(&self, page: Page) -> Entry {
         self.entries[slot(page)]
     }
@@ -95,18 +100,13 @@ impl Region {
         &self.entries
     }
 
-    pub fn cached_places(&self) -> impl Iterator<Item = u64> {
-        self.cached_places_except(PageBits::default())
-    }
-
-    pub fn cached_places_except(&self, others: PageBits) -> impl Iterator<Item = u64> {
-        let cached = bits_where(&self.entries, |entry| entry.has(Entry::CACHED));
-        places_in(std::array::from_fn(|index| cached[index] & !others[index]))
+    pub fn cached_places(&self) -> Places {
+        self.cached_places
     }
 
     /// The place of a cached page. Those of a whole region nearly all have the same age and score.
     pub fn typical(&self) -> Option<u64> {
-        (REGION / 2..REGION).chain(0..REGION / 2).find(|&place| self.entry(place).has(Entry::CACHED))
+        (REGION / 2..REGION).chain(0..REGION / 2).find(|&place| self.cached_places.has(place))
     }
 
     pub fn cached(&self) -> u64 {
@@ -189,12 +189,12 @@ impl Region {
     /// That is known only of a page that we copied in. It ends with a fork, and when all of the region is cached: the
     /// kernel may then make a huge page of it, split that again, and map its zero page wherever it finds zeros.
     pub fn is_exclusive(&self, page: Page) -> bool {
-        self.exclusive[slot(page) / 64] >> (page % 64) & 1 != 0
+        self.exclusive.has(page)
     }
 
     /// For a page that a fill has just claimed, with no fork under way.
     pub fn mark_exclusive(&mut self, page: Page) {
-        self.exclusive[slot(page) / 64] |= u64::from(self.cached() < REGION) << (page % 64);
+        self.exclusive.set(page, self.cached() < REGION);
     }
 
     pub fn forget_exclusive(&mut self) {
@@ -203,7 +203,7 @@ impl Region {
 
     /// Whether this space has had a frame of its own for a page, and lost that. A forked child begins with no such page.
     pub fn has_lost_own(&self, page: Page) -> bool {
-        self.lost_own[slot(page) / 64] >> (page % 64) & 1 != 0
+        self.lost_own.has(page)
     }
 
     /// The one place where an entry's flags change, so that every count follows.
@@ -220,6 +220,7 @@ impl Region {
         let old = std::mem::replace(&mut self.entries[slot(page)], new);
         ledger.record(old, new);
         self.outlook.iter().for_each(|outlook| outlook.update(page, old, new));
+        self.cached_places.set(page, new.has(Entry::CACHED));
         let count = |counter: &mut u16, flag| {
             *counter = *counter + u16::from(new.has(flag)) - u16::from(old.has(flag))
         };
@@ -236,9 +237,9 @@ impl Region {
             self.forget_exclusive();
         }
         if !new.has(Entry::CACHED) {
-            self.exclusive[slot(page) / 64] &= !(1 << (page % 64));
+            self.exclusive.set(page, false);
             let was_own = old.has(Entry::CACHED) && !old.has(Entry::SHARED | Entry::INHERITED);
-            self.lost_own[slot(page) / 64] |= u64::from(was_own) << (page % 64);
+            self.lost_own.set(page, was_own || self.lost_own.has(page));
         }
         if self.shared == 0 {
             self.frames = None;
@@ -257,10 +258,8 @@ impl Region {
     pub(crate) fn collect_uses(&mut self, now: Tick) {
         let Some(uses) = self.outlook().map(Outlook::take_uses) else { return };
         self.outlook.take_if(|outlook| Arc::strong_count(outlook) == 1);
-        for place in places_in(uses) {
-            if !self.whole && self.entry(place).has(Entry::CACHED) {
-                self.stamp(place, now);
-            }
+        if !self.whole {
+            (uses & self.cached_places).into_iter().for_each(|place| self.stamp(place, now));
         }
     }
 

@@ -105,7 +105,7 @@ impl Continuous {
             if is_foreseen {
                 state.last_followed = job.cache.budget().now();
             } else if is_lone {
-                state.prediction.strayed();
+                state.prediction.missed_alone(page);
             }
             is_foreseen
         });
@@ -188,7 +188,9 @@ impl Continuous {
 
     fn queue_due_pages(&self, context: &Context) {
         let taken = self.with(|state| (state.prediction.take_due(), state.prediction.fetched()));
-        if let Some((due, fetched)) = taken.filter(|(due, _)| !due.is_empty()) {
+        if let Some((mut stretches, fetched)) = taken.filter(|(stretches, _)| !stretches.is_empty()) {
+            context.with_lane(|lane| stretches.iter_mut().for_each(|it| lane.sort_by_source(self.space, it)));
+            let due = stretches.concat();
             self.fetched.store(fetched, Relaxed);
             context.job.cache.count_predicted(self.thread, due.len() as u64);
             context.prefetch(self.space, self.thread, &due);
@@ -261,10 +263,7 @@ impl Supplied<'_, '_, '_> {
 
     /// Starts a prefetch ahead of the queue. Says whether any of it was left to do, unless there is no room.
     fn start(&self, prefetch: &Prefetch) -> Option<bool> {
-        let (Context { job, lanes, lane, .. }, mut ready) = (&*self.context, Vec::new());
-        let (is_started, _) = lanes.with(*lane, &mut ready, |lane| lane.try_prefetch(prefetch));
-        ready.into_iter().for_each(|waiter| job.signals.resume(waiter));
-        is_started
+        self.context.with_lane(|lane| lane.try_prefetch(prefetch))
     }
 
     /// Takes one step towards having the page and its neighbours. Says whether there is hope of that.

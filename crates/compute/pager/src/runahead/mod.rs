@@ -213,6 +213,14 @@ impl Context<'_> {
             && (has_started || has_reclaimed || load.prefetches > 0 || job.cache.budget().spare_room() < 0)
     }
 
+    /// Works on this loop's lane, and wakes the threads that can then go on.
+    fn with_lane<T>(&self, work: impl FnOnce(&mut lanes::Lane) -> T) -> T {
+        let mut ready = Vec::new();
+        let (result, _) = self.lanes.with(self.lane, &mut ready, work);
+        ready.into_iter().for_each(|waiter| self.job.signals.resume(waiter));
+        result
+    }
+
     fn prefetch(&self, space: SpaceId, thread: u32, pages: &[u64]) {
         if !pages.is_empty() {
             self.job.signals.record(space, &|| Event::Predicted { thread, pages: pages.into() });

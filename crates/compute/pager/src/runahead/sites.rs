@@ -18,6 +18,8 @@ const DEEPEST: u64 = 1024;
 const LONG_EPISODE: u32 = 64;
 /// And this share of its site's probes must have been missed in time.
 const ACCURATE: f32 = 0.75;
+/// A slice is given the chance to prove that, while its share is above this.
+const PLAUSIBLE: f32 = 0.4;
 const LONGEST_PAUSE: u32 = 2048;
 const LONGEST_COMPILED_WAIT: u32 = 32;
 const MOST_SITES: usize = 1024;
@@ -45,6 +47,8 @@ struct Site {
     accuracy: f32,
     /// What its recent episodes have saved, on average.
     gain: f32,
+    /// The share of its recent episodes that found as many pages as they were allowed to.
+    reach: f32,
     episodes: u32,
     /// How many misses to let pass before the next episode, and how many it was last time.
     resting: u32,
@@ -62,6 +66,7 @@ impl Site {
             depth: SHALLOWEST,
             accuracy: 0.5,
             gain: 0.0,
+            reach: 1.0,
             episodes: 0,
             resting: 4,
             pause: 4,
@@ -69,6 +74,15 @@ impl Site {
             wait: 0,
             has_compiled: false,
         }
+    }
+
+    fn is_in_long_loop(&self) -> bool {
+        self.reach > 0.5 && self.depth >= LONG_EPISODE as f32
+    }
+
+    /// Whether a few more episodes of this slice are likely to lead to continuous runahead.
+    fn may_come_to_continue(&self) -> bool {
+        self.reach > 0.5 && self.accuracy > PLAUSIBLE && self.waiting <= 1
     }
 }
 
@@ -113,11 +127,14 @@ impl Sites {
 
     fn choose_mode(&mut self, instruction: u64) -> Option<Mode> {
         let is_curious = rand::random_ratio(1, 16);
+        let is_long = self.sites.get(&(instruction, Mode::Full)).is_some_and(Site::is_in_long_loop);
         let appeal = |mode| {
             let site = self.sites.entry((instruction, mode)).or_insert_with(Site::new);
             site.resting = site.resting.saturating_sub(1);
             // One that has been losing is tried when its rest is over, or it could never win again.
-            let promise = if site.gain > 0.0 { site.gain } else { f32::INFINITY };
+            // Only a slice can go on continuously, which gains far more than its short episodes show.
+            let is_on_its_way = mode == Mode::Slice && is_long && site.may_come_to_continue();
+            let promise = if site.gain > 0.0 && !is_on_its_way { site.gain } else { f32::INFINITY };
             (site.resting == 0).then(|| (if is_curious { rand::random() } else { promise }, mode))
         };
         [Mode::Full, Mode::Slice]
@@ -144,6 +161,7 @@ impl Sites {
             false => (site.pause, LONGEST_PAUSE.min(site.pause + site.pause.div_ceil(2))),
         };
         let was_cut_short = found < site.depth as u32;
+        site.reach = MEMORY * site.reach + if was_cut_short { 0.0 } else { 1.0 - MEMORY };
         if was_cut_short {
             site.depth = site.depth.min(2.0 * found as f32).max(0.9 * site.depth);
         }
@@ -180,5 +198,43 @@ impl Sites {
             };
             site.waiting = site.wait;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The modes of a loop's episodes, until one goes on continuously. A slice finds at most `slice_finds` pages.
+    fn modes(slice_finds: u32) -> Vec<Mode> {
+        let (mut sites, geometry, mut modes) = (Sites::default(), Geometry::new(1 << 14), Vec::new());
+        // A mode that starts behind is tried at random, and may take some hundreds of episodes to catch up.
+        for probe in 0..20_000 {
+            let Some((mode, depth)) = sites.plan(1, &geometry) else { continue };
+            modes.push(mode);
+            let (mut tally, found) =
+                (Tally::default(), if mode == Mode::Slice { depth.min(slice_finds) } else { depth });
+            (0..found).for_each(|_| tally.add_find());
+            if found == depth && sites.favours_continuing((1, mode), found) && mode == Mode::Slice {
+                break;
+            }
+            sites.returned((1, mode), tally, Some(probe), Tick(0));
+            sites.missed(probe, Tick(0), &geometry);
+        }
+        modes
+    }
+
+    #[test]
+    fn a_long_loop_is_soon_followed_continuously_whichever_mode_gains_first() {
+        for _ in 0..200 {
+            let episodes = modes(u32::MAX).len();
+            assert!(episodes < 60, "{episodes}");
+        }
+    }
+
+    #[test]
+    fn a_loop_whose_slice_finds_little_is_interpreted_in_full() {
+        let modes = modes(4);
+        assert!(modes.iter().filter(|&&mode| mode == Mode::Slice).count() < modes.len() / 8);
     }
 }

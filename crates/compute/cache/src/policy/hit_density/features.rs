@@ -1,6 +1,6 @@
 //! Describes a cached page by a few small numbers. None is an address, and all times are relative to the cache's size.
 
-use crate::table::{Entry, Page, REGION, Region, Tick};
+use crate::table::{Entry, Page, Region, Tick};
 
 /// Every feature is below this.
 pub const VALUES: usize = 32;
@@ -21,24 +21,29 @@ pub struct Features {
 }
 
 /// The log density that is assumed before anything has been learnt. It ranks pages as their reuse scores do.
+#[inline]
 pub fn prior(&[age, state, ..]: &PageFeatures) -> f32 {
     0.35 * (f32::from(state % 8) - 2.0 - (f32::from(age) - ONE_CACHE as f32) / 2.0)
 }
 
+#[derive(Clone, Copy)]
 pub struct Clock {
     pub now: Tick,
     pub limit: u64,
-    offset: i32,
+    /// The times, in fills, at which the scale begins and ends.
+    shortest: f32,
+    longest: f32,
 }
 
-/// About twice the binary logarithm: a float's exponent, and the first bit after it.
-fn half_octaves(fills: u64) -> i32 {
-    ((fills as i64 as f32).to_bits() >> 22) as i32
-}
+/// A float's bits from this one on are its exponent and the first bit after it: about twice its binary logarithm.
+const HALF_OCTAVE: u32 = 22;
 
 impl Clock {
     pub fn new(now: Tick, limit: u64) -> Self {
-        Self { now, limit, offset: ONE_CACHE - half_octaves(limit) }
+        let first = ((limit.max(1) as f32).to_bits() >> HALF_OCTAVE) - ONE_CACHE as u32;
+        let [shortest, longest] =
+            [0, NEVER - 1].map(|step| f32::from_bits((first + u32::from(step)) << HALF_OCTAVE));
+        Self { now, limit, shortest, longest }
     }
 
     pub fn of_region(&self, region: &Region) -> RegionFeatures {
@@ -54,11 +59,12 @@ impl Clock {
         ]
     }
 
+    #[inline(always)]
     pub fn of_page(&self, region: &Region, page: Page) -> PageFeatures {
         let entry = region.entry(page);
         let flag = |entry: Entry, flag, value| u8::from(entry.has(flag)) * value;
         // The region's two ends count as neighbours.
-        let [below, above] = [REGION - 1, 1].map(|distance| region.entry(page % REGION + distance));
+        let (below, above) = (region.entry(page.wrapping_sub(1)), region.entry(page.wrapping_add(1)));
         let neighbour = |entry: Entry| flag(entry, Entry::CACHED, 16) + self.scale(entry.age(self.now)) / 2;
         [
             self.scale(entry.age(self.now)),
@@ -68,7 +74,10 @@ impl Clock {
         ]
     }
 
+    #[inline(always)]
     fn scale(&self, fills: u64) -> u8 {
-        (half_octaves(fills) + self.offset).clamp(0, i32::from(NEVER) - 1) as u8
+        // Unlike an integer, a float is clamped with no branch.
+        let fills = (fills as i64 as f32).clamp(self.shortest, self.longest);
+        (fills.to_bits().wrapping_sub(self.shortest.to_bits()) >> HALF_OCTAVE) as u8
     }
 }

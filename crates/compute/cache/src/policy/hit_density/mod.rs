@@ -12,11 +12,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use sk_protocol::page::SpaceId;
 
-use self::features::{Clock, Features, PageFeatures};
+pub use self::features::Clock;
+use self::features::Features;
 use self::model::{Model, Sum};
 use self::outcomes::SLOTS;
 pub use self::outcomes::{Outcomes, Return};
-use crate::table::{Page, REGION, Region, Tick};
+use crate::table::{Page, Places, REGION, Region, Tick};
 
 /// A return counts for `e` times less after each so many fills, as a share of the cache.
 const HORIZON: f32 = 0.35;
@@ -47,29 +48,19 @@ struct Sample {
     left: Tick,
 }
 
-/// Estimates one page after another. It does the work that neighbours have in common only once.
-pub struct Estimator {
+/// Estimates the pages of one region at one moment. What they have in common is worked out once.
+pub struct Estimator<'a> {
+    model: &'a Model,
     clock: Clock,
-    region: Option<((SpaceId, u64), Sum)>,
-    last: Option<(PageFeatures, f32)>,
+    region: &'a Region,
+    sum: Sum,
 }
 
-impl Estimator {
-    pub fn new(now: Tick, limit: u64) -> Self {
-        Self { clock: Clock::new(now, limit), region: None, last: None }
-    }
-
+impl Estimator<'_> {
     /// The natural logarithm of a cached page's hit density, in misses for each cache's worth of fills.
-    pub fn log_density(&mut self, learner: &Learner, space: SpaceId, region: &Region, page: Page) -> f32 {
-        let key = (space, page / REGION);
-        if self.region.take_if(|(known, _)| *known != key).is_some() {
-            self.last = None;
-        }
-        let (_, sum) =
-            self.region.get_or_insert_with(|| (key, learner.model.sum_of(&self.clock.of_region(region))));
-        let features = self.clock.of_page(region, page);
-        self.last.take_if(|(last, _)| *last != features);
-        self.last.get_or_insert_with(|| (features, learner.model.predict(sum, &features))).1
+    #[inline(always)]
+    pub fn log_density(&self, page: Page) -> f32 {
+        self.model.predict(&self.sum, &self.clock.of_page(self.region, page))
     }
 }
 
@@ -88,28 +79,34 @@ impl Learner {
         }
     }
 
-    /// Whether a page should leave although it seems worth keeping. One page in `looks_per_victim` leaves in the usual way.
-    pub fn explores(&mut self, page: Page, limit: u64, looks_per_victim: u64) -> bool {
-        if let Some(fewer) = self.looks_until_exploration.checked_sub(1) {
-            self.looks_until_exploration = fewer;
-            return false;
+    pub fn estimator<'a>(&'a self, clock: Clock, region: &'a Region) -> Estimator<'a> {
+        Estimator { model: &self.model, clock, region, sum: self.model.sum_of(&clock.of_region(region)) }
+    }
+
+    /// Picks a few pages of the region with this index, which are to leave although they seem worth keeping. `kept` has those
+    /// that do seem so. One page in `looks_per_victim` leaves in the usual way.
+    pub fn explore(&mut self, index: u64, kept: Places, limit: u64, looks_per_victim: u64) -> Places {
+        let (mut picked, mut left, mut kept) = (Places::default(), kept.count(), kept.into_iter());
+        while let Some(place) = kept.nth(self.looks_until_exploration as usize) {
+            left -= self.looks_until_exploration + 1;
+            let mean = looks_per_victim * sampling_interval(limit) * SAMPLES_PER_EXPLORATION;
+            self.looks_until_exploration = self.random.random_range(0..2 * mean);
+            self.explored.push(index * REGION + place);
+            picked.set(place, true);
         }
-        let mean = looks_per_victim * sampling_interval(limit) * SAMPLES_PER_EXPLORATION;
-        self.looks_until_exploration = self.random.random_range(0..2 * mean);
-        self.explored.push(page);
-        true
+        self.looks_until_exploration -= left;
+        picked
     }
 
     /// Samples some of the victims that are about to leave one region.
     pub fn watch(
         &mut self,
         outcomes: &Outcomes,
-        estimator: &Estimator,
+        clock: Clock,
         space: SpaceId,
         region: &Region,
         victims: &[Page],
     ) {
-        let clock = &estimator.clock;
         for &page in victims {
             match self.victims_until_sample.checked_sub(1) {
                 _ if self.explored.contains(&page) => {}
@@ -161,13 +158,13 @@ mod tests {
         let mut advantages = Vec::new();
         for round in 0..100 {
             let now = Tick(2 * LIMIT + round * 2 * REGION);
-            let mut estimator = Estimator::new(now, LIMIT);
+            let clock = Clock::new(now, LIMIT);
             let [old, young] = [(2 * round, LIMIT), (2 * round + 1, LIMIT / 16)].map(|(index, age)| {
                 let (mut region, pages) = (Region::default(), Vec::from_iter(region_pages(index)));
                 let entry = Entry::default().with(Entry::CACHED).stamped(Tick(now.0 - age));
                 pages.iter().for_each(|&page| region.set(page, entry, &mut Ledger::default()));
-                learner.watch(&outcomes, &estimator, space, &region, &pages);
-                estimator.log_density(&learner, space, &region, pages[7])
+                learner.watch(&outcomes, clock, space, &region, &pages);
+                learner.estimator(clock, &region).log_density(pages[7])
             });
             region_pages(2 * round)
                 .for_each(|page| outcomes.returned(space, page, Tick(now.0 + LIMIT / 8), Return::Missed));

@@ -16,6 +16,8 @@ const LARGEST_ERROR: f32 = 3.0;
 pub type Sum = [f32; HIDDEN];
 type Table = [[Sum; VALUES]; 4];
 
+/// Aligned so that each row is one cache line.
+#[repr(C, align(64))]
 pub struct Model {
     region: Table,
     page: Table,
@@ -37,6 +39,7 @@ impl Model {
     }
 
     /// The logarithm of the rate at which such pages cost something while they are away.
+    #[inline(always)]
     pub fn predict(&self, region: &Sum, page: &PageFeatures) -> f32 {
         self.output_for(&self.hidden(region, page)) + prior(page)
     }
@@ -57,12 +60,14 @@ impl Model {
         self.bias = (self.bias + step).clamp(-LARGEST_WEIGHT, LARGEST_WEIGHT);
     }
 
+    #[inline(always)]
     fn hidden(&self, region: &Sum, page: &PageFeatures) -> Sum {
         let mut hidden = add_rows(*region, &self.page, page);
         hidden.iter_mut().for_each(|sum| *sum = if *sum > 0.0 { *sum } else { 0.0 });
         hidden
     }
 
+    #[inline(always)]
     fn output_for(&self, hidden: &Sum) -> f32 {
         // Four partial sums let the compiler use vector instructions.
         let mut sums = [0.0; 4];
@@ -71,9 +76,11 @@ impl Model {
     }
 }
 
+#[inline(always)]
 fn add_rows(mut sum: Sum, table: &Table, values: &[u8; 4]) -> Sum {
-    for (rows, &value) in table.iter().zip(values) {
-        sum.iter_mut().zip(&rows[usize::from(value) % VALUES]).for_each(|(sum, weight)| *sum += weight);
+    for feature in 0..values.len() {
+        let row = &table[feature][usize::from(values[feature]) % VALUES];
+        (0..HIDDEN).for_each(|unit| sum[unit] += row[unit]);
     }
     sum
 }

@@ -26,6 +26,10 @@ const MEMORY: f32 = 0.95;
 
 type Site = (u64, u64);
 
+fn site_of((instruction, address): (u64, u64)) -> Site {
+    (instruction, address % PAGE * PARTS_OF_A_PAGE / PAGE)
+}
+
 pub struct Companions {
     /// The share of recent probes at each distance that were wanted.
     wanted: FxHashMap<Site, [f32; DISTANCES.len()]>,
@@ -45,6 +49,13 @@ impl Prefetcher for Companions {
     fn advise(&mut self, miss: &Miss, advice: &mut Option<Advice>) {
         self.settle(miss);
         advice.get_or_insert_with(|| Advice::new(self.pages(miss), Reason::Miss));
+    }
+
+    fn add_companions(&self, site: (u64, u64), page: Page, pages: &mut Vec<Page>) {
+        let wanted = self.wanted.get(&site_of(site)).into_iter().flatten().zip(DISTANCES);
+        pages.extend(
+            wanted.filter(|&(&share, _)| share > WORTHWHILE).map(|(_, it)| page.wrapping_add_signed(it)),
+        );
     }
 
     fn is_last_resort(&self) -> bool {
@@ -80,11 +91,10 @@ impl Companions {
     /// The page that was missed, and its companions.
     fn pages(&mut self, miss: &Miss) -> Vec<Page> {
         let mut pages = vec![miss.page];
-        let Some((instruction, address)) = miss.site else { return pages };
+        let Some(site) = miss.site.map(site_of) else { return pages };
         if self.wanted.len() >= MOST_SITES {
             self.wanted.clear();
         }
-        let site = (instruction, address % PAGE * PARTS_OF_A_PAGE / PAGE);
         let (wanted, is_probing) =
             (self.wanted.entry(site).or_default(), self.random.random_ratio(1, MISSES_PER_PROBE));
         let neighbours = DISTANCES.map(|distance| miss.page.wrapping_add_signed(distance));

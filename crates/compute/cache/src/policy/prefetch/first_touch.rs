@@ -10,4 +10,8 @@ impl Prefetcher for FirstTouch {
             *advice = Some(miss.scan(miss.least_window()));
         }
     }
+
+    fn is_last_resort(&self) -> bool {
+        true
+    }
 }

@@ -38,6 +38,9 @@ pub trait Prefetcher: Send {
         false
     }
 
+    /// Adds the pages that it would want with a miss that follows no pattern, if they are absent. It learns nothing from this.
+    fn add_companions(&self, _site: (u64, u64), _page: Page, _pages: &mut Vec<Page>) {}
+
     /// A fault has reached a region that was prefetched. It `waits` if that has not arrived yet.
     fn reached(&mut self, _miss: &Miss, _waits: bool) -> Option<Advice> {
         None
@@ -81,6 +84,8 @@ pub struct Advice {
     pub reason: Reason,
     /// Parts of further regions to fetch in the background, nearest first.
     pub ahead: Vec<Range<Page>>,
+    /// Pages of further regions that a walk down a column will come to. Some may be cached.
+    pub column: Vec<Page>,
     /// The stream that the miss belongs to, and the first page beyond its window.
     pub stream: Option<(Stream, Page)>,
 }
@@ -110,7 +115,7 @@ pub fn advise(
 
 impl Advice {
     pub fn new(pages: Vec<Page>, reason: Reason) -> Self {
-        Self { pages, reason, ahead: Vec::new(), stream: None }
+        Self { pages, reason, ahead: Vec::new(), column: Vec::new(), stream: None }
     }
 }
 

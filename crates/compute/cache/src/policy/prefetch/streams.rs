@@ -159,7 +159,7 @@ fn is_fresh(miss: &Miss, entry: Entry) -> bool {
 /// up through each and down through memory.
 fn start_by_regions(miss: &Miss) -> Option<Stream> {
     let cached = miss.table.region(miss.page).map_or(0, |region| region.cached());
-    if miss.geometry.batch < REGION || miss.is_first_touch() || cached > REGION / 8 || 1u64 == 0 {
+    if miss.geometry.batch < REGION || miss.is_first_touch() || cached > REGION / 8 {
         return None;
     }
     // Regions that were filled in turn have rising sums of their pages' ages.

@@ -45,14 +45,28 @@ impl Program {
         }
     }
 
+    /// Its pages were once filled with zeros, and evicted untouched.
+    pub fn guessed_in_vain(pages: u64) -> Self {
+        let mut program = Self { pages, now: Tick(1 << 20), ..Self::evicted(0) };
+        let left = |entry: Entry| entry.stamped(Tick(1 << 10));
+        program.table.update(&Vec::from_iter(0..pages), &mut program.ledger, left);
+        assert!(program.table.entry(0).has_been_cached());
+        program
+    }
+
     pub fn touch(&mut self, page: Page) {
+        self.touch_at(page * PAGE);
+    }
+
+    pub fn touch_at(&mut self, address: u64) {
+        let page = address / PAGE;
         if self.table.entry(page).has(Entry::CACHED) {
             return;
         }
         self.misses += 1;
         let (geometry, now) = (Geometry::new(32 << 10), self.now);
         let (table, mapping) = (&self.table, 0..self.pages);
-        let (site, stream_life) = (Some((1, page * PAGE)), geometry.soon());
+        let (site, stream_life) = (Some((1, address)), geometry.soon());
         let miss = Miss {
             table,
             page,
@@ -66,8 +80,11 @@ impl Program {
             is_roomy: false,
             fits: false,
         };
-        let Advice { pages, stream, .. } = advise(&miss, &mut self.by_address, &mut self.by_thread);
+        let Advice { mut pages, column, stream, .. } =
+            advise(&miss, &mut self.by_address, &mut self.by_thread);
         assert!(pages.contains(&page) && pages.is_sorted());
+        pages.extend(column.into_iter().filter(|&page| !self.table.entry(page).has(Entry::CACHED)));
+        pages.sort_unstable();
         self.fetched += pages.len() as u64;
         self.now.0 += pages.len() as u64;
         let now = self.now;
