@@ -339,7 +339,7 @@ async fn talk_to_run(
     loop {
         let message = tokio::select! {
             Some((stream, flow)) = outbox.recv() => FromJob::Stream(stream, flow),
-            Ok(outcome) = &mut *outcome, if !outcome.is_terminated() => FromJob::Ended(outcome),
+            Ok(outcome) = &mut *outcome, if !outcome.is_terminated() => FromJob::Ended(outcome.into()),
             _ = alive.tick() => FromJob::Alive,
         };
         conversation.send(message).await;

@@ -1,28 +1,30 @@
 //! The attempts that this node holds, as the rest of the monitor sees them.
 
+mod running;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use sk_file_client::{Checkpoint, JobFiles};
+use sk_file_client::Checkpoint;
 use sk_protocol::checkpoints::Generation;
 use sk_protocol::codec;
 use sk_protocol::compute::Attach;
 use sk_protocol::ids::{AttemptId, Epoch};
-use sk_protocol::job::{
-    JobReport, JobSpec, JobState, OVER_ITS_TIME, Program, Progress, Recipients, Usage, VirtualNode,
-};
+use sk_protocol::job::{JobSpec, JobState, Program, Progress, Recipients, Resources, VirtualNode};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::memory::JobKey;
+use sk_protocol::size::ByteSize;
 use sk_protocol::storage::FileError;
 use sk_transport::{AsyncLink, LinkCredential, Peer};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
-use crate::control::{Launch, OutputMark, ToInit};
+pub use self::running::Running;
+use crate::control::{OutputMark, ToInit};
 use crate::run_clock::RunClock;
 use crate::sandbox::pid_namespace_of;
-use crate::shim::{Shim, Status};
+use crate::shim::Shim;
 use crate::step_registry::Registry;
 use crate::stop::Stop;
 
@@ -62,6 +64,10 @@ pub struct Job {
     pub checkpoint_loss: OnceLock<String>,
     /// `scontrol update` can change it while the job runs.
     pub time_limit: watch::Sender<Option<Duration>>,
+    /// Its reservation, which may have grown beyond the one in `node`.
+    pub memory: watch::Sender<ByteSize>,
+    /// What its shim has last asked for.
+    pub wanted_memory: watch::Sender<Option<ByteSize>>,
     /// Signals and the like, on their way to pid 1. Whoever talks to it holds the lock.
     pub for_init: tokio::sync::Mutex<mpsc::Receiver<ToInit>>,
     to_init: mpsc::Sender<ToInit>,
@@ -82,6 +88,7 @@ pub enum Wanted {
     /// If that fails, it is to run on.
     Moved {
         stay: u16,
+        is_unasked: bool,
     },
 }
 
@@ -142,44 +149,12 @@ struct Fate {
     is_over: bool,
 }
 
-pub struct Running {
-    pub shim: Shim,
-    pub since: Instant,
-    pub clock: RunClock,
-    pub pid_namespace: u64,
-    /// A visitor is started much as the job was.
-    pub launch: Arc<Launch>,
-    pub files: JobFiles,
-    /// For its stays on other nodes.
-    pub earlier_report: Option<JobReport>,
-}
-
-impl Running {
-    pub fn check_holds_no_locks(&self) -> anyhow::Result<()> {
-        anyhow::ensure!(!self.files.holds_locks(), "it holds a lock on one of the rack's files");
-        Ok(())
-    }
-
-    pub fn report(&self) -> JobReport {
-        let wall_seconds = self.clock.elapsed().as_secs_f64();
-        let Status { report, delays, largest_cache_bytes, .. } = self.shim.last_status();
-        let (file_read_bytes, file_written_bytes) = self.files.bytes_read_and_written();
-        let here = JobReport {
-            delay_seconds: delays.delay_with(0).min(wall_seconds),
-            miss_curve: delays.points_from(largest_cache_bytes),
-            wall_seconds,
-            file_wait_seconds: self.files.waited().as_secs_f64(),
-            usage: report.usage.map(|usage| Usage { file_read_bytes, file_written_bytes, ..usage }),
-            ..report
-        };
-        self.earlier_report.iter().fold(here, JobReport::after)
-    }
-}
-
 impl Job {
     pub fn new(node: VirtualNode, spec: Arc<JobSpec>, arrival: Arrival) -> Self {
         let (to_init, for_init) = mpsc::channel(WAITING_MESSAGES_MAX);
         Self {
+            memory: watch::Sender::new(node.resources.memory),
+            wanted_memory: watch::Sender::default(),
             node,
             for_init: for_init.into(),
             to_init,
@@ -200,6 +175,15 @@ impl Job {
             spec,
             arrival,
         }
+    }
+
+    /// As they are now.
+    pub fn resources(&self) -> Resources {
+        Resources { memory: *self.memory.borrow(), ..self.node.resources.clone() }
+    }
+
+    pub fn raise_memory(&self, memory: ByteSize) {
+        self.memory.send_modify(|old| *old = memory.max(*old));
     }
 
     /// The attempt whose steps run here: this one, or the one whose sandbox it is.
@@ -274,7 +258,9 @@ impl Job {
                 let answer =
                     tokio::time::timeout(OVERDUE_TIMEOUT, tokio::spawn(is_limit_current(reached))).await;
                 if !matches!(answer, Ok(Ok(false))) {
-                    let stop = Stop { state: JobState::Timeout, reason: OVER_ITS_TIME.into() };
+                    let report = job.upgrade().and_then(|job| job.running.get().map(Running::report));
+                    let stop =
+                        Stop { state: JobState::Timeout, reason: report.unwrap_or_default().why_overdue() };
                     return job.upgrade().into_iter().for_each(|job| job.terminate(stop.clone(), kill_wait));
                 }
                 _ = tokio::time::timeout(
@@ -448,7 +434,7 @@ pub fn may_see(peer: &Peer, owner: u32) -> bool {
 #[cfg(test)]
 pub mod tests {
     use sk_protocol::ids::{Incarnation, JobId, NodeId};
-    use sk_protocol::job::{Resources, User};
+    use sk_protocol::job::User;
 
     use super::*;
 

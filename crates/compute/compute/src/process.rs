@@ -1,6 +1,7 @@
 //! The monitor's conversation with a job's pid 1.
 
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -100,6 +101,14 @@ impl InitProcess {
             };
             match message {
                 Ok(FromInit::Drained(mark)) => job.note_drained(mark),
+                Ok(FromInit::OomKill(reason)) => {
+                    tracing::info!(job = %job.node.attempt.job, reason, "a process was killed");
+                    let mut kills = job.running.get().expect("it was launched").oom_kills.lock();
+                    *kills = (kills.0.saturating_add(1), Some(reason));
+                }
+                Ok(FromInit::LogIsEmpty) => {
+                    job.running.get().expect("it was launched").log_is_empty.store(true, Ordering::Relaxed)
+                }
                 Ok(FromInit::Exiting) => job.note_exit(),
                 Ok(FromInit::Killed) => {
                     // The shim tells its reason before it kills, and so before it answers this.

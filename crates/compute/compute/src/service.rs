@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use crate::checkpoints::standby;
 use crate::control::ToInit;
 use crate::jobs::{Job, may_see};
+use crate::lock_holders;
 use crate::monitor::Monitor;
 use crate::shim::{FreezerOrder, Shim, Status};
 
@@ -35,6 +36,10 @@ pub async fn answer(monitor: Arc<Monitor>, peer: Peer, request: Request) -> Resu
             jobs.sort_by_key(|job| job.attempt);
             Ok(Response::LiveJobs(jobs))
         }
+        Request::LockHolder { inode, lock } if peer.node().is_some() => {
+            Ok(Response::LockHolder(lock_holders::find_among(visible_jobs(), inode, &lock)))
+        }
+        Request::LockHolder { .. } => Err("only a node may ask who holds a lock".into()),
         Request::Flush(id) => flush(id, visible_jobs().rfind(|job| job.node.attempt.job == id)).await,
         Request::ReadLog { attempt, offset } => read_log(&monitor, &peer, attempt, offset).await,
         Request::Signal { .. }

@@ -40,6 +40,7 @@ const DEFAULT_CACHE_BYTES: u64 = GIB;
 
 pub async fn run(context: NodeContext) -> anyhow::Result<()> {
     // A node that cannot run jobs must not join the rack.
+    crate::sandbox::site_folders::check_machine(&context.config)?;
     let secrets = Secrets::new(&context.rack_dir, &context.config, image::mount_points(&context.config)?)?;
     priority::raise_monitors()?;
     let cgroups = Cgroups::take_over()
@@ -198,7 +199,9 @@ impl Monitor {
                 Order::Suspend { attempt, unless_locking } => {
                     self.jobs.want(attempt, Wanted::Suspended { order: number, unless_locking })
                 }
-                Order::Save { attempt, stay } => self.jobs.want(attempt, Wanted::Moved { stay }),
+                Order::Save { attempt, stay, is_unasked } => {
+                    self.jobs.want(attempt, Wanted::Moved { stay, is_unasked })
+                }
                 Order::Rehearse { virtual_node, spec, array_task, progress } => {
                     let job = Job::new(virtual_node, spec, Arrival::Move);
                     job.go_on_from(*progress);
@@ -212,6 +215,9 @@ impl Monitor {
                     self.jobs
                         .get(attempt)
                         .inspect(|job| _ = job.time_limit.send_replace(time_limit(seconds)));
+                }
+                Order::RaiseMemory { attempt, memory } => {
+                    self.jobs.get(attempt).inspect(|job| job.raise_memory(memory));
                 }
                 Order::Resume { attempt } => self.jobs.want(attempt, Wanted::Running),
             }

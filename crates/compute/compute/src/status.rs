@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use sk_protocol::manager::NodeStatus;
 
+use crate::cache_use::{CacheGauge, Sample};
 use crate::idleness::Idleness;
 use crate::monitor::Monitor;
 
@@ -16,6 +17,8 @@ pub async fn keep_reporting(monitor: &Monitor) {
     let cached_bytes = metrics.gauge("job_cached_bytes", "Job memory that is on this node");
     let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
     let mut idleness = Idleness::default();
+    let (cache_bytes, cpus) = (monitor.cache.lock().bytes(), monitor.cpus.lock().size());
+    let mut gauge = CacheGauge::new(cache_bytes, cpus, &monitor.context.config, Instant::now());
     loop {
         // A job passes through these in this order, so none is missed.
         let last_order = *monitor.last_order.lock();
@@ -32,6 +35,10 @@ pub async fn keep_reporting(monitor: &Monitor) {
             Some((job.node.attempt, usage.user_cpu_seconds + usage.system_cpu_seconds))
         });
         let idle_jobs = idleness.observe(Instant::now(), cpu_times);
+        let samples = jobs.iter().filter_map(|job| {
+            Some(Sample::of(job.node.attempt, &job.node.resources, &job.running.get()?.shim.last_status()))
+        });
+        let cache_use = gauge.observe(Instant::now(), samples.collect());
         drop(jobs);
         monitor.membership.report(NodeStatus {
             epoch: monitor.membership.view().epoch,
@@ -41,6 +48,7 @@ pub async fn keep_reporting(monitor: &Monitor) {
             details: BTreeMap::from([("job_memory_bytes".into(), used)]),
             idle_after: (!has_jobs && !has_attachments).then_some(last_order),
             idle_jobs,
+            cache_use,
             ..NodeStatus::default()
         });
         monitor.cpus.lock().observe(&std::fs::read_to_string("/proc/stat").unwrap_or_default());

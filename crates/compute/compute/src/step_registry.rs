@@ -2,7 +2,7 @@
 //!
 //! It is kept only in memory, since a job on several nodes is never moved, and ends with its first node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use sk_protocol::ids::{AttemptId, NodeName};
@@ -12,12 +12,22 @@ use tokio::sync::watch;
 pub struct Registry {
     steps: AtomicU32,
     sandboxes: watch::Sender<BTreeMap<NodeName, SandboxState>>,
+    /// The job's own nodes, beginning with this one.
+    held: Vec<NodeName>,
+    /// Changed only while `sandboxes` is locked.
+    lineup: watch::Sender<Vec<NodeName>>,
 }
 
 impl Registry {
-    pub fn new(nodes: &[NodeName]) -> Self {
-        let sandboxes = nodes.iter().map(|&node| (node, SandboxState::Opening)).collect();
-        Self { steps: AtomicU32::new(0), sandboxes: watch::Sender::new(sandboxes) }
+    pub fn new(first: NodeName, others: &[NodeName]) -> Self {
+        let sandboxes = others.iter().map(|&node| (node, SandboxState::Opening)).collect();
+        let held = [&[first], others].concat();
+        Self {
+            steps: AtomicU32::new(0),
+            sandboxes: watch::Sender::new(sandboxes),
+            lineup: watch::Sender::new(held.clone()),
+            held,
+        }
     }
 
     pub fn next_number(&self) -> u32 {
@@ -35,6 +45,40 @@ impl Registry {
     pub async fn none_is_opening(&self) {
         let is_done = |all: &BTreeMap<_, _>| all.values().all(|state| *state != SandboxState::Opening);
         _ = self.sandboxes.subscribe().wait_for(is_done).await;
+    }
+
+    pub fn lineup(&self) -> Vec<NodeName> {
+        self.lineup.borrow().clone()
+    }
+
+    /// As [`Request::Lineup`](sk_protocol::steps::Request::Lineup) says.
+    pub fn change_lineup(&self, seen: &[NodeName], wanted: Vec<NodeName>) {
+        self.sandboxes.send_if_modified(|all| {
+            let may_go =
+                |node| self.held.contains(node) && all.get(node).is_some_and(|it| !it.has_been_entered());
+            let is_sound = *self.lineup.borrow() == seen
+                && wanted.len() <= self.held.len()
+                && BTreeSet::from_iter(&wanted).len() == wanted.len()
+                && seen.iter().all(|node| wanted.contains(node) || may_go(node));
+            if is_sound {
+                for &stand_in in wanted.iter().filter(|node| !self.held.contains(node)) {
+                    all.entry(stand_in).or_insert(SandboxState::Opening);
+                }
+                self.lineup.send_replace(wanted);
+            }
+            is_sound
+        });
+    }
+
+    /// Waits for a stand-in that is not among these.
+    pub async fn next_stand_in(&self, known: &[NodeName]) -> NodeName {
+        let find = |lineup: &Vec<_>| {
+            lineup.iter().copied().find(|node| !self.held.contains(node) && !known.contains(node))
+        };
+        let mut lineup = self.lineup.subscribe();
+        let found =
+            lineup.wait_for(|lineup| find(lineup).is_some()).await.ok().and_then(|lineup| find(&lineup));
+        found.expect("the sender is ours")
     }
 
     /// For a sandbox that no step has entered.
@@ -74,7 +118,7 @@ mod tests {
     fn a_sandbox_is_replaced_only_if_no_step_can_have_entered_it() {
         let node = NodeName::new(Role::Compute, 1);
         let [first, second] = [2, 3].map(|id| AttemptId { job: JobId(id), attempt: 0 });
-        let registry = Registry::new(&[node]);
+        let registry = Registry::new(NodeName::new(Role::Compute, 0), &[node]);
         registry.set(node, SandboxState::Empty(first));
         assert!(registry.note_failure(node, "it crashed".into()));
 
@@ -85,5 +129,29 @@ mod tests {
         registry.note_entry(second);
         assert!(!registry.note_failure(node, "it crashed".into()));
         assert_eq!(registry.sandboxes()[&node], SandboxState::Lost { reason: "it crashed".into() });
+    }
+
+    #[test]
+    fn the_lineup_keeps_its_stand_ins_and_the_nodes_that_have_had_a_step() {
+        let [first, unused, used, spare, other] =
+            [0, 1, 2, 3, 4].map(|index| NodeName::new(Role::Compute, index));
+        let registry = Registry::new(first, &[unused, used]);
+        registry.set(used, SandboxState::Entered(AttemptId { job: JobId(2), attempt: 0 }));
+        let (before, after) = ([first, unused, used], [first, spare, used]);
+        for wanted in [
+            &[first, unused, spare][..],
+            &[spare, unused, used],
+            &[first, used, used],
+            &[first, unused, used, spare],
+        ] {
+            registry.change_lineup(&before, wanted.into());
+            assert_eq!(registry.lineup(), before);
+        }
+        for (seen, wanted) in [(before, after), (before, [first, other, used]), (after, [first, other, used])]
+        {
+            registry.change_lineup(&seen, wanted.into());
+            assert_eq!(registry.lineup(), after);
+        }
+        assert_eq!(Vec::from_iter(registry.sandboxes().into_keys()), [unused, used, spare]);
     }
 }

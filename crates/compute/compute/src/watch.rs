@@ -35,15 +35,16 @@ pub async fn keep_watching(
     job: &Job,
     running: &Running,
     shim_pid: u32,
-    bounds: Bounds,
+    nodes_bounds: Bounds,
     jobs: &Jobs,
     grace: Duration,
 ) -> Infallible {
     let (mut answers, mut silent_rounds, mut stuck_rounds) = (0, 0, 0);
     let (mut debt, mut debt_for_slowness) = (0u32, 0u32);
     let (mut own_stalls, mut silent_shim, mut is_stuck_on_its_shim) = (StallFinder::default(), None, false);
-    running.files.limit_waiting_writes(bounds.bytes / FILE_RECORDS_SHARE);
     loop {
+        let bounds = nodes_bounds.of_job(&job.resources());
+        running.files.limit_waiting_writes(bounds.bytes / FILE_RECORDS_SHARE);
         tokio::time::sleep(INTERVAL).await;
         if running.files.record_bytes() > bounds.bytes / FILE_RECORDS_SHARE
             || running.files.had_too_many_waiting_writes()

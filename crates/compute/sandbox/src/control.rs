@@ -56,6 +56,8 @@ pub struct Launch {
     pub rack_dir: PathBuf,
     /// Rack folders, by the path at which the job also sees them.
     pub mounts: BTreeMap<PathBuf, PathBuf>,
+    /// The machine's own folders to which the job may write.
+    pub site_folders: Vec<PathBuf>,
     /// Without this, the monitor has sent the three standard streams.
     pub batch: Option<BatchOutput>,
     /// Pid 1 keeps those streams, and gives the job a terminal that leads to them.
@@ -123,7 +125,7 @@ pub struct OutputMark {
 /// The part of a log or an output file that has been added since the program began.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct OutputSpan {
-    /// Zero for a log, and for a file that is gone.
+    /// Zero for a log, for a file in a site folder, and for a file that is gone.
     pub inode: u64,
     pub start: u64,
     pub end: u64,
@@ -195,10 +197,14 @@ pub enum FromInit {
     Forked(Vec<u64>),
     Drained(OutputMark),
     OutputReady,
+    /// A process was killed for this reason, as the job was out of memory.
+    OomKill(String),
     /// The first process has ended by itself, and the others are about to be killed.
     Exiting,
     /// The first process was killed, perhaps by the shim. The answer is `Kill` if there is a reason, or else `Go`.
     Killed,
+    /// It comes just before `Ended`, if the job's output went to its log and there was none.
+    LogIsEmpty,
     Ended(Exit),
     /// Pid 1 could not go on, and the job dies with it.
     Failed(String),

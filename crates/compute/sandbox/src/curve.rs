@@ -37,15 +37,6 @@ impl Curve {
         self.above(bytes).fold(0.0, |sum, (_, seconds)| sum + seconds)
     }
 
-    /// The smallest cache that would have lost no more than this.
-    pub fn smallest_within(&self, mut allowed_seconds: f64) -> u64 {
-        let is_too_much = |(_, seconds): &(&u64, &f64)| {
-            allowed_seconds -= **seconds;
-            allowed_seconds < 0.0
-        };
-        self.0.iter().rev().find(is_too_much).map_or(0, |(&bytes, _)| bytes)
-    }
-
     /// The larger cache that would have saved most for each byte added, and those seconds a byte. It may lie beyond a plateau.
     pub fn best_step_from(&self, bytes: u64) -> Option<(u64, f64)> {
         let steps = self.above(bytes).scan(0.0, |saved, (size, seconds)| {
@@ -99,7 +90,6 @@ mod tests {
         let mut curve = Curve::default();
         curve.add(Duration::from_secs(10), &[(200, 1), (400, 8), (900, 1)]);
         assert_eq!([100, 200, 399, 900].map(|bytes| curve.delay_with(bytes)), [10.0, 9.0, 9.0, 0.0]);
-        assert_eq!([0.5, 1.0, 20.0].map(|seconds| curve.smallest_within(seconds)), [900, 400, 0]);
         assert_eq!(curve.best_step_from(100), Some((400, 0.03)));
         assert_eq!(curve.points_from(100).last().unwrap().delay_seconds, 0.0);
     }

@@ -11,10 +11,12 @@ use sk_manifest::Refusal;
 use sk_protocol::checkpoints::Generation;
 use sk_protocol::compute::LiveStep;
 use sk_protocol::ids::NodeId;
-use sk_protocol::job::{JobReport, VirtualNode};
+use sk_protocol::job::{JobReport, StepNote, StepRecords, VirtualNode};
 use sk_protocol::placement::GroupId;
+use sk_protocol::size::ByteSize;
 use sk_protocol::storage::CodeFile;
 use sk_protocol::view::RackView;
+use sk_protocol::view_change::ViewChange;
 use sk_transport::CallError;
 
 use crate::bounds::Bounds;
@@ -45,12 +47,19 @@ pub struct Ready {
 pub enum ToShim {
     /// The answer has the same number.
     Ask(u64, Question),
-    View(Arc<RackView>),
+    /// From the view that the shim was last given. It has no use for the checkpoints.
+    View(Box<ViewChange>),
     CacheBytes(u64),
     /// The shim kills its job after this long, unless it hears this again.
     RunFor(std::time::Duration),
     /// The answer to the [`Notice::MustVoid`] with this number.
     Voided(u64),
+    /// The job's reservation has been raised to so many bytes.
+    Reservation(u64, Bounds),
+    /// The answer to a [`Notice::WantsMemory`]. A grant comes after its `Reservation`.
+    Grown(Result<(), String>),
+    /// From one of the job's processes, so it may say anything.
+    Step(StepNote),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +78,8 @@ pub enum Question {
         patience: Duration,
     },
     Steps,
+    /// Counts the job's threads, and measures its CPU time anew for the next status.
+    Count,
     Freezer(FreezerOrder),
     /// The job's processes are gone. The shim gives its last status, and exits.
     Finish,
@@ -117,6 +128,10 @@ pub struct Admission {
     pub view: Arc<RackView>,
     pub checkpoint: Option<Source>,
     pub has_standbys: bool,
+    /// Steps with lower numbers than this get a record. With 0, the job's report says nothing of steps.
+    pub recorded_steps: u32,
+    /// From the job's earlier nodes.
+    pub earlier_steps: Option<Box<StepRecords>>,
 }
 
 /// What a job is to be rebuilt from.
@@ -151,6 +166,7 @@ pub enum Answer {
     Flushed,
     Visited,
     Steps(Vec<LiveStep>),
+    Tasks(u64),
     /// To a [`FreezerOrder`].
     Obeyed,
     /// With the rack's files whose code the job runs.
@@ -167,6 +183,8 @@ pub enum Notice {
     /// The same, because some of its pages are gone for good, and not merely out of reach.
     PagesLost(String),
     Unreachable(NodeId, CallError),
+    /// The job has outgrown its reservation, and its `--mem-max` allows this one.
+    WantsMemory(ByteSize),
     /// A thread is about to do what others could see. It waits until no checkpoint that the job has had can be used.
     MustVoid {
         number: u64,
@@ -179,8 +197,13 @@ pub struct Status {
     /// Counts the shim's answers.
     pub number: u64,
     pub stalls: Stalls,
+    pub reservation_bytes: u64,
     pub used_bytes: u64,
     pub cached_bytes: u64,
+    /// The part of that which no smaller cache would free, such as locked pages.
+    pub unevictable_bytes: u64,
+    /// What the job has locked, whether or not it has touched that yet.
+    pub locked_bytes: u64,
     /// The cache that would hold all of the job.
     pub bytes_to_fit: u64,
     /// How much paging has delayed the job so far.
@@ -202,5 +225,7 @@ pub struct Saved {
     pub standby_obstacle: Option<String>,
     /// Why the job must not leave this node while it is suspended, if there is a reason.
     pub tie_to_node: Option<String>,
+    /// It has a TCP port on an address other than loopback.
+    pub is_listening: bool,
     pub code: Vec<sk_protocol::storage::CodeFile>,
 }

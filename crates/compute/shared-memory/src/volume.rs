@@ -35,7 +35,7 @@ const NAME_BYTES: u64 = 1024;
 /// Nothing here waits. A request that needs the network or more room is answered later, by the pager.
 pub struct Volume {
     pub number: u64,
-    pub size_bytes: u64,
+    least_size_bytes: u64,
     pub page_cache: Arc<PageCache>,
     pub shared: Shared,
     pub memory: JobMemory,
@@ -65,7 +65,7 @@ impl Volume {
         let (memory, inodes, touches) = (memory.clone(), AtomicU64::new(0), Mutex::default());
         Self {
             number,
-            size_bytes,
+            least_size_bytes: size_bytes,
             page_cache,
             shared,
             memory,
@@ -78,6 +78,11 @@ impl Volume {
             names,
             inodes,
         }
+    }
+
+    /// It grows with the job's reservation.
+    pub fn size_bytes(&self) -> u64 {
+        self.least_size_bytes.max(self.memory.reservation_bytes())
     }
 
     pub fn root(&self) -> INodeNo {
@@ -218,7 +223,7 @@ impl Volume {
                 self.shared.objects(),
                 object,
                 pages_of(&bytes),
-                self.size_bytes / PAGE,
+                self.size_bytes() / PAGE,
             ) {
                 return Err(Errno::ENOSPC);
             }

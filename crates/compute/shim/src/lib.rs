@@ -17,11 +17,13 @@ mod freezer;
 mod holdings;
 mod init;
 mod inspection;
+mod out_of_memory;
 mod sampler;
 mod saving;
 mod serve;
 mod spare_files;
 mod start;
+mod steps;
 mod zygote;
 
 pub use init::{job_idle, job_visit};

@@ -51,9 +51,12 @@ struct Process {
 /// What the sampler and the rest of the shim tell each other.
 #[derive(Default)]
 pub struct Sampler {
+    /// Set by [`Self::start`].
+    bounds: Mutex<Option<Bounds>>,
     survey: Mutex<Survey>,
     stalls: Mutex<Stalls>,
     cpu_time: Mutex<Usage>,
+    cpu_wait: Mutex<Duration>,
     memory_was_slow: AtomicBool,
 }
 
@@ -64,13 +67,18 @@ impl Sampler {
         uid: u32,
         stop: impl FnOnce(Stop) + Send + 'static,
     ) -> io::Result<()> {
+        self.set_bounds(bounds);
         let sampler = self.clone();
         let watch = move || {
-            stop(wait_for_excess(bounds, uid, &sampler));
+            stop(wait_for_excess(uid, &sampler));
             std::thread::sleep(STOP_TIMEOUT);
             std::process::exit(1)
         };
         std::thread::Builder::new().name("sampler".into()).spawn(watch).map(drop)
+    }
+
+    pub fn set_bounds(&self, bounds: Bounds) {
+        *self.bounds.lock() = Some(bounds);
     }
 
     pub fn stalls(&self) -> Stalls {
@@ -80,6 +88,11 @@ impl Sampler {
     /// As of the last survey, or the last call of [`Self::measure_cpu_time`].
     pub fn cpu_time(&self) -> Usage {
         *self.cpu_time.lock()
+    }
+
+    /// See [`Starvation::job_delay`].
+    pub fn cpu_wait(&self) -> Duration {
+        *self.cpu_wait.lock()
     }
 
     pub fn measure_cpu_time(&self) {
@@ -111,6 +124,7 @@ impl Sampler {
                 }
                 let threads = job_threads();
                 let is_starved = starvation.look(&threads);
+                *sampler.cpu_wait.lock() = starvation.job_delay();
                 let mut stalls =
                     Stalls { folders: folders.look(&threads), ..finder.look(&threads, is_starved) };
                 stalls.lingers_with_a_lock &= !is_starved && !memory.is_under_load_control();
@@ -157,13 +171,14 @@ struct Survey {
     ports: u64,
 }
 
-fn wait_for_excess(bounds: Bounds, uid: u32, sampler: &Arc<Sampler>) -> Stop {
+fn wait_for_excess(uid: u32, sampler: &Arc<Sampler>) -> Stop {
     let (mut interval, mut over_since, mut surveyor) = (SHORTEST_INTERVAL, None, None);
     let first_survey = Instant::now() + LONGEST_INTERVAL;
     loop {
         std::thread::sleep(interval);
         let (began, survey) = (Instant::now(), *sampler.survey.lock());
         let processes = list_processes();
+        let bounds = sampler.bounds.lock().expect("the sampler has been started");
         let tasks: u64 = processes.iter().map(|process| process.threads).sum();
         if tasks > bounds.tasks {
             return bounds.out_of_tasks();

@@ -72,7 +72,7 @@ pub fn write(
     let script_time = fs::metadata(in_image(SCRIPT_PATH)).and_then(|script| script.modified());
     description.manifest.script_time = script_time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     description.manifest.check_readable_by(version)?;
-    let tie_to_node = holdings::tie_to_node(&description.manifest);
+    let tie_to_node = holdings::tie_to_node(&description.manifest).or(description.tie_to_node.take());
     let work = || {
         if with_spare_files && tie_to_node.is_none() {
             spare_files::save(&description, path)?;
@@ -96,7 +96,9 @@ pub fn write(
         description.manifest.has_datagram_socket().then(|| "it has a datagram socket".into());
     let code = holdings::code_files(&description.manifest);
     let inputs = holdings::input_files(&description.manifest);
-    Ok(Saved { in_rack, in_tmp, inputs, code, standby_obstacle, tie_to_node })
+    let is_listening =
+        holdings::own_ports(&description.manifest).iter().any(|it| !it.ip().to_canonical().is_loopback());
+    Ok(Saved { in_rack, in_tmp, inputs, code, standby_obstacle, tie_to_node, is_listening })
 }
 
 /// Asks the memory nodes for the pages of a saved job.

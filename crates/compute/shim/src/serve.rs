@@ -14,11 +14,12 @@ use sk_membership::Observer;
 use sk_memory_client::{MemoryClient, MemoryLost};
 use sk_pager::{Account, JobMemory, KillReason, Pager, Usage};
 use sk_protocol::checkpoints::Generation;
-use sk_protocol::config::RackConfig;
+use sk_protocol::config::{RackConfig, Sharing};
 use sk_protocol::job::{JobReport, JobState};
+use sk_protocol::size::ByteSize;
 use sk_protocol::view::RackView;
 use sk_shared_memory::{JobFolder, SharedMemory};
-use sk_supervisor::{Checkpoint, Machine, PagingScope, ProcFolders, Standby, Supervisor, Void};
+use sk_supervisor::{Checkpoint, Machine, PagingScope, ProcFolders, SiteFolder, Standby, Supervisor, Void};
 use sk_sys::lifeline::Lifeline;
 use sk_transport::Endpoint;
 use tokio::io::AsyncWriteExt;
@@ -33,8 +34,10 @@ use super::{saving, spare_files};
 use crate::announcements::Announcements;
 use crate::bounds::process_table;
 use crate::curve::{Curve, Mean};
+use crate::out_of_memory::{KillNotices, OutOfMemory};
 use crate::sampler::Sampler;
 use crate::sandbox::{PROCESS_FILES_DIR, in_image, pid_namespace_of};
+use crate::steps::Steps;
 use crate::stop::Stop;
 use crate::{control, self_fence};
 
@@ -52,6 +55,7 @@ pub struct Prepared {
     /// For the supervisor, to ask pid 1 for more pids.
     pub pid_requests: UnixStream,
     pub announcements: Announcements,
+    pub kill_notices: Arc<KillNotices>,
     pub endpoint: Endpoint,
     pub config: RackConfig,
     pub shared_memory: SharedMemory,
@@ -64,6 +68,9 @@ struct Tenant {
     init: i32,
     machine: Machine,
     memory: JobMemory,
+    memory_max: Option<ByteSize>,
+    /// Takes the answers to [`Notice::WantsMemory`], once the job is traced.
+    grants: Option<mpsc::Sender<Result<(), String>>>,
     shared_memory: JobFolder,
     /// Until the supervisor takes it.
     checkpoint: Option<Checkpoint>,
@@ -74,6 +81,7 @@ struct Tenant {
     supervisor: Option<Arc<Supervisor>>,
     freezer: Option<Freezer>,
     sampler: Arc<Sampler>,
+    steps: Steps,
     deadline: Arc<Mutex<Instant>>,
     statuses_given: u64,
     delays: Curve,
@@ -130,8 +138,9 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
     loop {
         let (number, question) = match control::receive_async(&mut monitor).await? {
             ToShim::Ask(number, question) => (number, question),
-            ToShim::View(view) => {
-                tenant.views.send_replace(view);
+            ToShim::View(change) => {
+                let view = change.apply(&tenant.views.borrow(), Default::default());
+                tenant.views.send_replace(Arc::new(view));
                 continue;
             }
             ToShim::RunFor(time) => {
@@ -142,8 +151,23 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
                 tenant.voided.send_replace(number);
                 continue;
             }
+            ToShim::Reservation(bytes, bounds) => {
+                tenant.sampler.set_bounds(bounds);
+                tenant.memory.raise_reservation(bytes);
+                continue;
+            }
+            ToShim::Grown(answer) => {
+                _ = tenant.grants.as_ref().map(|grants| grants.try_send(answer));
+                continue;
+            }
+            ToShim::Step(note) => {
+                tenant.steps.note(note);
+                continue;
+            }
             ToShim::CacheBytes(bytes) => {
+                let is_smaller = bytes < tenant.memory.cache_bytes();
                 tenant.memory.set_cache_bytes(bytes);
+                tenant.supervisor.iter().filter(|_| is_smaller).for_each(|it| it.note_smaller_cache());
                 continue;
             }
         };
@@ -160,6 +184,14 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
             }
             Question::Steps => {
                 answer_later(number, outbox.clone(), || Ok(Answer::Steps(process_table::steps())));
+                continue;
+            }
+            Question::Count => {
+                let sampler = tenant.sampler.clone();
+                answer_later(number, outbox.clone(), move || {
+                    sampler.measure_cpu_time();
+                    Ok(Answer::Tasks(process_table::own_tasks()))
+                });
                 continue;
             }
             Question::Flush { is_for_saving } => {
@@ -197,7 +229,8 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
 
 impl Tenant {
     fn admit(prepared: &Prepared, admission: Admission, outbox: &Outbox) -> anyhow::Result<Self> {
-        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: source, has_standbys } = admission;
+        let Admission { node, cpus, cache_bytes, bounds, view, checkpoint: source, has_standbys, .. } =
+            admission;
         let open = |path| Checkpoint::open(Reader::new(File::open(path)?)?);
         let mut checkpoint = source.as_ref().map(|it| open(&it.path)).transpose()?;
         rustix::thread::set_name(c"job-shim")?;
@@ -230,8 +263,10 @@ impl Tenant {
         init_account.set(Usage { local_bytes: INIT_BYTES, total_bytes: INIT_BYTES });
         sampler.start(bounds, node.user.uid, move |reason| stop(reason))?;
         sampler.start_looking_for_stalls(memory.clone())?;
-        let memory_bytes = node.resources.memory.0;
-        let shared_memory = prepared.shared_memory.open(&memory, memory_bytes);
+        let memory_max = node.resources.memory_max;
+        // Its size must not refuse a file that the job could grow to hold.
+        let shared_memory =
+            prepared.shared_memory.open(&memory, memory_max.unwrap_or_default().max(node.resources.memory).0);
         if let Some(checkpoint) = &mut checkpoint {
             checkpoint.restore_shared_tree(&shared_memory.files())?;
             checkpoint
@@ -254,11 +289,25 @@ impl Tenant {
             });
         }
         let proc_folders = ProcFolders { jobs: in_image("/proc"), covers: PROCESS_FILES_DIR.into() };
+        let site_folders = prepared.config.site_folders.iter().map(|(path, &sharing)| SiteFolder {
+            path: path.clone(),
+            mount: in_image(path),
+            is_shared: sharing == Sharing::Shared,
+        });
         Ok(Self {
             init: prepared.init,
-            machine: Machine { memory_bytes, cpus, proc_folders, most_tasks: bounds.tasks },
+            machine: Machine {
+                cpus,
+                proc_folders,
+                most_tasks: bounds.tasks,
+                pinned_cache_bytes: node.resources.cache.map(|size| size.0),
+                site_folders: site_folders.collect(),
+            },
+            memory_max,
+            grants: None,
             shared_memory,
             checkpoint,
+            steps: Steps::new(admission.recorded_steps, admission.earlier_steps, memory.clone()),
             memory,
             views,
             has_standbys,
@@ -296,6 +345,19 @@ impl Tenant {
         );
         let supervisor = Arc::new(supervisor.context("cannot trace its first process")?);
         tokio::spawn(prepared.announcements.serve(supervisor.clone())?);
+        let (grant, grants) = mpsc::channel(1);
+        self.grants = Some(grant);
+        OutOfMemory {
+            memory: self.memory.clone(),
+            memory_max: self.memory_max,
+            grace: Duration::from_secs(prepared.config.grace_seconds),
+            supervisor: supervisor.clone(),
+            views: self.views.subscribe(),
+            outbox: outbox.clone(),
+            grants,
+            notices: prepared.kill_notices.clone(),
+        }
+        .start();
         self.freezer = Some(Freezer::start(
             self.init,
             supervisor.clone(),
@@ -317,11 +379,15 @@ impl Tenant {
         // Pages that forked processes share are counted again for each, but not in the peak.
         let mean_bytes = self.memory_over_time.add(Instant::now(), demand.bytes_to_fit);
         let report = self.memory.report();
+        self.supervisor.iter().for_each(|supervisor| self.steps.keep_surveying(supervisor));
         Status {
             number: self.statuses_given,
             stalls: self.sampler.stalls(),
+            reservation_bytes: self.memory.reservation_bytes(),
             used_bytes: self.memory.used_bytes(),
             cached_bytes: demand.local_bytes,
+            unevictable_bytes: demand.unevictable_bytes,
+            locked_bytes: demand.locked_bytes,
             bytes_to_fit: demand.bytes_to_fit,
             delays: self.delays.clone(),
             largest_cache_bytes: self.largest_cache_bytes,
@@ -329,6 +395,8 @@ impl Tenant {
             report: JobReport {
                 mean_memory_bytes: mean_bytes.min(report.peak_memory_bytes),
                 usage: Some(self.sampler.cpu_time()),
+                cpu_wait_seconds: self.sampler.cpu_wait().as_secs_f64(),
+                steps: self.steps.records(report.peak_memory_bytes),
                 ..report
             },
         }

@@ -18,6 +18,7 @@ use super::messages::{Readiness, Ready};
 use super::serve::{self, Prepared};
 use crate::announcements::{self, Announcements};
 use crate::bounds::priority;
+use crate::out_of_memory::KillNotices;
 use crate::sandbox::SHARED_MEMORY_DIR;
 use crate::{control, init};
 
@@ -34,17 +35,19 @@ pub struct Inherited {
 
 pub fn become_shim(Inherited { monitor, inits_socket, cgroup, config }: Inherited) -> ! {
     let (announcer, announcements) = announcements::pair().expect("a new shim has descriptors to spare");
+    let (kills_heard, kill_notices) = KillNotices::pair().expect("a new shim has descriptors to spare");
     let forked = match fork_init() {
         Ok((None, pid_requests)) => {
-            drop((monitor, announcements));
-            init::job_init(&inits_socket.into(), pid_requests, &announcer, cgroup.as_deref())
+            drop((monitor, announcements, kill_notices));
+            init::job_init(&inits_socket.into(), pid_requests, &announcer, kills_heard, cgroup.as_deref())
         }
         Ok((Some(init), pid_requests)) => Ok((init, pid_requests)),
         Err(error) => Err(error),
     };
-    drop((inits_socket, announcer));
-    let prepared =
-        forked.and_then(|(init, pid_requests)| prepare(init, pid_requests, announcements, config, &monitor));
+    drop((inits_socket, announcer, kills_heard));
+    let prepared = forked.and_then(|(init, pid_requests)| {
+        prepare(init, pid_requests, announcements, kill_notices, config, &monitor)
+    });
     let ready = |it: &Prepared| Ready {
         connection: it.shared_memory.connection(),
         lifeline: it.lifeline.1.as_raw_fd(),
@@ -81,6 +84,7 @@ fn prepare(
     init: i32,
     pid_requests: UnixStream,
     announcements: Announcements,
+    kill_notices: KillNotices,
     config: RackConfig,
     monitor: &UnixStream,
 ) -> anyhow::Result<Prepared> {
@@ -89,5 +93,14 @@ fn prepare(
     sk_sys::heap::map_blocks_from(FUSE_BUFFER_BYTES);
     let lifeline = Lifeline::new()?;
     let shared_memory = SharedMemory::mount(Path::new(SHARED_MEMORY_DIR)).context("cannot mount /dev/shm")?;
-    Ok(Prepared { init, pid_requests, announcements, endpoint, config, shared_memory, lifeline })
+    Ok(Prepared {
+        init,
+        pid_requests,
+        announcements,
+        kill_notices: kill_notices.into(),
+        endpoint,
+        config,
+        shared_memory,
+        lifeline,
+    })
 }

@@ -22,6 +22,8 @@ pub struct Description {
     spaces: Vec<(File, Option<Space>)>,
     /// For each regular file that is not shared memory, a link in `/proc` that leads to it.
     pub links: HashMap<InodeIndex, PathBuf>,
+    /// Why it must stay on this node while it is suspended, if the manifest alone does not show that.
+    pub tie_to_node: Option<String>,
 }
 
 /// Where a checkpoint may have a copy of one of the job's files, in case that has changed since.
@@ -44,8 +46,9 @@ impl Description {
         manifest: Manifest,
         spaces: Vec<(File, Option<Space>)>,
         links: HashMap<InodeIndex, PathBuf>,
+        tie_to_node: Option<String>,
     ) -> Self {
-        Self { manifest, spaces, links }
+        Self { manifest, spaces, links, tie_to_node }
     }
 
     /// The job must have stayed frozen since it was described, and have been flushed since.

@@ -61,12 +61,28 @@ impl<'a> Borrowed<'a> {
         Self { stops, tracee, position, registers, blocked_signals, missed_job_control }.give_back().map(drop)
     }
 
+    pub fn stack_pointer(&self) -> u64 {
+        self.registers.rsp
+    }
+
+    /// Takes a thread that has just been borrowed to a trapped call, unless it is at one.
+    pub fn reach_trap(&mut self) -> io::Result<()> {
+        match self.position {
+            Position::Trapped => Ok(()),
+            Position::Paused => self.run_from(self.syscall_instruction()?, FINAL_CALL),
+        }
+    }
+
+    fn syscall_instruction(&self) -> io::Result<u64> {
+        match self.position {
+            Position::Trapped => Ok(call_site(&self.registers)),
+            Position::Paused => syscall_instruction_in_vdso(self.tracee),
+        }
+    }
+
     /// Maps an agent's area and puts its code there.
     pub fn install_agent_code(&mut self) -> io::Result<Area> {
-        let instruction = match self.position {
-            Position::Trapped => call_site(&self.registers),
-            Position::Paused => syscall_instruction_in_vdso(self.tracee)?,
-        };
+        let instruction = self.syscall_instruction()?;
         let mut last_error = io::ErrorKind::AlreadyExists.into();
         for (attempt, area) in Area::CANDIDATES.into_iter().enumerate() {
             if attempt > 0 || self.position == Position::Paused {
@@ -122,9 +138,9 @@ impl<'a> Borrowed<'a> {
         self.call_and_trap_at(area.entry() + offset.expect("an agent makes calls") as u64, number, arguments)
     }
 
-    /// The same with no agent, for a thread that was borrowed at a trapped call.
+    /// The same with no agent.
     pub fn call_in_place(&mut self, number: i64, arguments: &[u64]) -> io::Result<i64> {
-        self.call_and_trap_at(call_site(&self.registers), number, arguments)
+        self.call_and_trap_at(self.syscall_instruction()?, number, arguments)
     }
 
     fn call_and_trap_at(&mut self, instruction: u64, number: i64, arguments: &[u64]) -> io::Result<i64> {

@@ -16,6 +16,7 @@ use crate::Machine;
 use crate::pids::Pids;
 use crate::resumed::Resumed;
 use crate::segments::Segments;
+use crate::site_folders::SiteFolders;
 use crate::sizes::Sizes;
 use crate::standby::Standby;
 use crate::subreapers::Subreapers;
@@ -45,11 +46,14 @@ pub struct Job {
     pub has_locked_open_files: Cell<bool>,
     pub resumed: RefCell<Resumed>,
     pub standby: Arc<Standby>,
+    pub site_folders: RefCell<SiteFolders>,
     /// The device and inode of each standard stream that its first process began with.
     pub streams: OnceCell<[(u64, u64); 3]>,
     /// See [`crate::uncached_mounts`].
     pub uncached_devices: OnceCell<Vec<u64>>,
     pub machine: Machine,
+    /// This node's RAM and swap.
+    node_bytes: u64,
     pub userfaultfd_device: File,
     pub agent_filter: Vec<Instruction>,
     /// Passes descriptors to agents. Taken from the first process when it has installed the filter.
@@ -74,7 +78,9 @@ impl Job {
             io::Error::new(error.kind(), text)
         })?;
         let (segments, subreapers, unpaged_shared_bytes, notification_fd) = Default::default();
+        let node = rustix::system::sysinfo();
         Ok(Self {
+            node_bytes: (node.totalram + node.totalswap) * u64::from(node.mem_unit),
             memory,
             shared_files,
             pids: pids.into(),
@@ -91,6 +97,7 @@ impl Job {
             has_locked_open_files: Cell::new(false),
             resumed: RefCell::default(),
             standby: standby.into(),
+            site_folders: SiteFolders::new(machine.site_folders.clone()).into(),
             streams: OnceCell::new(),
             uncached_devices: OnceCell::new(),
             machine,
@@ -119,11 +126,17 @@ impl Job {
     /// The same, for a fork. Light relatives are each charged for the pages that they share, and only the pager counts those
     /// once, so their charge must stay small beside the reservation, however large the cache.
     pub fn light_fork_limit(&self) -> u64 {
-        self.light_total_limit().min(self.machine.memory_bytes / 8)
+        self.light_total_limit().min(self.memory.reservation_bytes() / 8)
     }
 
     pub fn has_cache_to_spare(&self) -> bool {
         self.free_cache_bytes() >= self.memory.cache_bytes() / 4
+    }
+
+    /// What it can grow by before its cache must evict, or its reservation is used up.
+    pub fn room_bytes(&self) -> u64 {
+        let in_cache = self.free_cache_bytes().saturating_sub(self.memory.cache_bytes() / 16);
+        in_cache.min(self.memory.reservation_bytes().saturating_sub(self.memory.used_bytes()))
     }
 
     fn free_cache_bytes(&self) -> u64 {
@@ -135,13 +148,12 @@ impl Job {
     /// Linux refuses one larger than RAM and swap together. We are laxer, so that a job that asks for
     /// more than `--mem` is told so when it uses it, instead of failing in its own way.
     pub fn largest_commitment(&self) -> u64 {
-        self.machine.memory_bytes.max(1 << 40)
+        self.memory.reservation_bytes().max(1 << 40)
     }
 
     /// Whether one mapping that fits its `--mem` can be more than this node's kernel will reserve.
     pub fn is_larger_than_its_node(&self) -> bool {
-        let node = rustix::system::sysinfo();
-        self.machine.memory_bytes > (node.totalram + node.totalswap) * u64::from(node.mem_unit)
+        self.memory.reservation_bytes() > self.node_bytes
     }
 
     pub fn note_unsaved(&self, feature: &'static str) {

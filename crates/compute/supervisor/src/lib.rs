@@ -24,6 +24,7 @@ mod inject;
 mod job;
 mod live_core;
 mod loader;
+mod oom;
 mod opens;
 mod output_files;
 mod paged;
@@ -39,6 +40,7 @@ mod restart;
 mod resumed;
 mod segments;
 mod shared_futex;
+mod site_folders;
 mod sizes;
 mod socket_options;
 mod standby;
@@ -68,25 +70,32 @@ use sk_sys::ptrace::Tracee;
 pub use crate::description::{Checkpoint, Description, Spare};
 pub use crate::filter::Extras;
 use crate::job::Job;
+pub use crate::oom::{OomKill, Victim};
 pub use crate::paging_scope::PagingScope;
 use crate::pids::Pids;
 pub use crate::pids::{PidRange, PidRequest};
 pub use crate::requests::Hold;
 use crate::requests::{Purpose, Requests};
+pub use crate::site_folders::SiteFolder;
 pub use crate::sizes::ProcFolders;
 use crate::sizes::Sizes;
 pub use crate::standby::{Standby, Void};
 use crate::tracer::Tracer;
 
+/// A tracer that has not answered by then is busy, and so puts no scan off.
+const SCAN_PATIENCE: Duration = Duration::from_millis(20);
+
 /// The virtual node, as its programs see it.
 #[derive(Clone, Debug)]
 pub struct Machine {
-    pub memory_bytes: u64,
     /// The real numbers of its CPUs.
     pub cpus: Vec<usize>,
     pub proc_folders: ProcFolders,
     /// With more processes and threads than this, agents included, the job is killed.
     pub most_tasks: u64,
+    /// Its `--cache`.
+    pub pinned_cache_bytes: Option<u64>,
+    pub site_folders: Vec<SiteFolder>,
 }
 
 /// The sender is told when the processes in that scope are paged, or why that cannot be.
@@ -159,6 +168,11 @@ impl Supervisor {
         self.requests.hold(Purpose::Signal(signal), timeout)
     }
 
+    /// Call it after making the job's cache smaller, so that its light processes are looked at in time.
+    pub fn note_smaller_cache(&self) {
+        self.requests.wake();
+    }
+
     /// Parks every thread of the job until the result is dropped.
     ///
     /// Gives nothing, and lets all go on, if one has not paused within `timeout`. Ask for one freeze at a time.
@@ -192,6 +206,24 @@ impl Supervisor {
         admitted.try_recv().map_err(|_| io::Error::other("it has ended, or its supervisor is too busy"))?
     }
 
+    /// For a job that is out of memory. `announce` is called just before a kill. Gives nothing after `timeout`.
+    pub fn kill_largest_process(
+        &self,
+        announce: impl FnOnce(Victim) + Send + 'static,
+        timeout: Duration,
+    ) -> Option<OomKill> {
+        let (reply, outcome) = mpsc::sync_channel(1);
+        self.requests.hold(Purpose::KillLargest(Box::new(announce), reply), timeout);
+        outcome.try_recv().ok()
+    }
+
+    /// The bytes of each address space, wherever its pages are, with one of its processes. Gives nothing after `timeout`.
+    pub fn sizes(&self, timeout: Duration) -> Option<Vec<(Tracee, u64)>> {
+        let (reply, sizes) = mpsc::sync_channel(1);
+        self.requests.hold(Purpose::Sizes(reply), timeout);
+        sizes.try_recv().ok()
+    }
+
     /// Writes `core.PID` to the process's working directory. The job must be frozen and paged.
     pub fn dump_core(&self, process: Tracee, timeout: Duration) -> io::Result<()> {
         live_core::write(process, timeout, |core| {
@@ -209,6 +241,7 @@ impl Supervisor {
             .paging_requests
             .try_send((scope, report))
             .ok()
+            .inspect(|()| drop(self.requests.hold(Purpose::Scan, SCAN_PATIENCE)))
             .and_then(|()| done.recv_timeout(timeout).ok());
         answer.unwrap_or_else(|| Err("its processes did not hold still to be paged; try again".into()))
     }

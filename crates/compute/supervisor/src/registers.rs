@@ -3,6 +3,8 @@
 use sk_sys::ptrace::Registers;
 
 pub const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+/// A function may keep data in so many bytes below its stack pointer.
+pub const RED_ZONE: u64 = 128;
 
 pub fn arguments(registers: &Registers) -> [u64; 6] {
     [registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9]

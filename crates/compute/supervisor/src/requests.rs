@@ -26,8 +26,14 @@ pub enum Purpose {
     Visit(Tracee, SyncSender<std::io::Result<()>>),
     /// The job is frozen already, and a little more of this core file is to be written.
     WriteCore(Arc<Mutex<LiveCore>>),
+    /// The job is out of memory. The answer is sent before the request is granted.
+    KillLargest(Box<dyn FnOnce(crate::oom::Victim) + Send>, SyncSender<crate::oom::OomKill>),
+    /// The size of each address space, with one of its processes, is sent before the request is granted.
+    Sizes(SyncSender<Vec<(Tracee, u64)>>),
     /// A job that has been rebuilt may run.
     Release,
+    /// The next scan is not to be put off.
+    Scan,
 }
 
 /// Asks that threads be kept parked.
@@ -80,6 +86,11 @@ impl Requests {
     pub fn to(tracer: Waker) -> (Self, Receiver<Request>) {
         let (queue, requests) = mpsc::sync_channel(REQUESTS_MAX);
         (Self { queue, tracer }, requests)
+    }
+
+    /// Has the tracer look at the time again. That is lost if it is just going to sleep.
+    pub fn wake(&self) {
+        self.tracer.wake();
     }
 
     /// Gives nothing, and leaves no thread parked, unless the request is granted within `timeout`.

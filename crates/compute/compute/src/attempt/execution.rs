@@ -4,12 +4,14 @@ use std::convert::Infallible;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use sk_file_client::JobFiles;
+use sk_protocol::archive::EMPTY_LOGS_GO_SINCE;
 use sk_protocol::checkpoints::Schedule;
-use sk_protocol::job::{Exit, JobState, OpenMode, Outcome, Program};
+use sk_protocol::job::{Exit, JobReport, JobState, OpenMode, Outcome, Program, VirtualNode};
 use sk_protocol::steps::ATTEMPT_VARIABLE;
 use sk_protocol::storage::PRINTERS_SINCE;
 
@@ -24,17 +26,21 @@ use crate::process::InitProcess;
 use crate::program::describe_job;
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{arriving, sandbox, self_fence, suspension, watch};
+use crate::{arriving, growth, lock_holders, sandbox, self_fence, suspension, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A job that takes longer to start may be waiting for ever, as for the other end of a FIFO that is its input.
 const SLOW_START: Duration = Duration::from_secs(5);
+/// The managers hold the records of a job's steps for a while, and those of an array's tasks until the last has ended.
+const RECORDED_STEPS: u32 = 256;
+const RECORDED_STEPS_OF_A_TASK: u32 = 16;
 
 impl Attempt {
     /// Lends the job a shim, its CPUs, memory and folders, runs it, and takes them back.
     pub(super) async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
-        let (monitor, node) = (&self.monitor, &self.job.node);
+        let (monitor, node) =
+            (&self.monitor, &VirtualNode { resources: self.job.resources(), ..self.job.node.clone() });
         describe_job(&mut program, node, &self.spec, self.array_task);
         program.set_variable(
             ATTEMPT_VARIABLE,
@@ -52,21 +58,35 @@ impl Attempt {
         };
         monitor.memory.delegate(node.memory_id());
         let mut views = monitor.membership.watch();
+        let view = views.borrow_and_update().clone();
         let admission = Admission {
             node: node.clone(),
             cpus: monitor.cpus.lock().take(node.memory_id(), node.resources.cpus as usize),
             cache_bytes: monitor.cache.lock().add(node, Instant::now()),
             bounds: monitor.bounds.of_job(&node.resources),
-            view: views.borrow_and_update().clone(),
+            view: view.clone(),
             checkpoint: source,
             has_standbys,
+            recorded_steps: match self.array_task {
+                _ if view.version < JobReport::DETAILS_SINCE => 0,
+                Some(_) => RECORDED_STEPS_OF_A_TASK,
+                None => RECORDED_STEPS,
+            },
+            earlier_steps: self.job.earlier.get().and_then(|it| it.report.steps.clone()),
         };
         let (cpus, bounds) = (admission.cpus.clone(), admission.bounds);
         let (shim, admitted) = Shim::admit(socket, admission, self.listener());
         _ = self.job.shim.set(shim.clone());
         let boot_time = self.job.earlier.get().and_then(|it| it.boot_time);
-        let machine_files =
-            monitor.machine_files.open(shim.clone(), node.resources.memory.0, cpus.clone(), boot_time);
+        let job = Arc::downgrade(&self.job);
+        let report = Box::new(move || job.upgrade()?.running.get().map(Running::report));
+        let machine_files = monitor.machine_files.open(
+            shim.clone(),
+            report,
+            node.resources.memory.0,
+            cpus.clone(),
+            boot_time,
+        );
         let (streams, terminal, batch) = match wiring {
             Wiring::Attached(streams, terminal) => (streams.into(), terminal, None),
             Wiring::Batch => (Vec::new(), None, self.spec.batch.as_ref().map(|it| self.batch_output(it))),
@@ -97,6 +117,7 @@ impl Attempt {
                 shared_memory: shared_memory?,
                 machine_files: machine_files.path.clone(),
                 mounts: monitor.context.config.mounts.clone(),
+                site_folders: monitor.context.config.site_folders.keys().cloned().collect(),
                 batch,
                 terminal,
                 script: self.spec.batch.as_ref().and_then(|batch| batch.script.clone()),
@@ -133,18 +154,20 @@ impl Attempt {
             tokio::select! {
                 exit = init.run(&self.job, &shim) => exit,
                 () = suspension::follow_orders(monitor, &self.job, running, &rehearse) => anyhow::bail!("it has left"),
-                never = watch::keep_watching(&self.job, running, process.pid(), bounds, &monitor.jobs, grace) => match never {},
+                never = watch::keep_watching(&self.job, running, process.pid(), monitor.bounds, &monitor.jobs, grace) => match never {},
+                never = lock_holders::keep_finding(monitor, running) => match never {},
                 never = shim.keep_asking() => match never {},
+                failure = growth::keep_following(monitor, &self.job, &shim, process.group.as_ref(), node.resources.memory) => match failure? {},
             }
         };
         let exit = tokio::select! {
             exit = run => exit,
             death = process.death() => Err(death),
-            never = shim.keep_showing(views) => match never {},
+            never = shim.keep_showing(view, views) => match never {},
             never = self.stop_if_isolated(&shim) => match never {},
         };
         self.job.note_over();
-        let outcome = self.conclude(exit, process, &shim, bounds).await;
+        let outcome = self.conclude(exit, process, &shim, monitor.bounds.of_job(&self.job.resources())).await;
         monitor.cpus.lock().give_back(node.memory_id());
         monitor.cache.lock().remove(node.memory_id());
         tokio::task::spawn_blocking(move || drop(machine_files));
@@ -193,6 +216,10 @@ impl Attempt {
             since,
             clock: self.job.clock.clone(),
             earlier_report: self.job.earlier.get().map(|it| it.report.clone()),
+            oom_kills: Default::default(),
+            has_detailed_report: self.monitor.membership.view().version >= JobReport::DETAILS_SINCE,
+            lock_holder: Default::default(),
+            log_is_empty: false.into(),
             pid_namespace,
             launch,
             files,
@@ -237,7 +264,12 @@ impl Attempt {
             true => Outcome::killed(JobState::OutOfMemory, bounds.out_of_memory().reason),
             false => self.outcome(exit, self.job.running.get().is_some()),
         };
-        outcome.report = self.job.running.get().map(Running::report);
+        let may_say = self.monitor.membership.view().version >= EMPTY_LOGS_GO_SINCE;
+        outcome.report = self.job.running.get().map(|running| JobReport {
+            log_is_empty: may_say && running.log_is_empty.load(Ordering::Relaxed),
+            ..running.report()
+        });
+        outcome.account_for_oom_kills(self.job.running.get().and_then(|it| it.oom_kills.lock().1.clone()));
 
         let (monitor, job, attempt) = (self.monitor.clone(), self.job.clone(), self.job.node.memory_id());
         let ending = tokio::spawn(async move {
@@ -280,6 +312,9 @@ impl Attempt {
                     running.files.void_checkpoint(&reason).await;
                     running.shim.voided(number).await
                 });
+            }
+            Notice::WantsMemory(wanted) => {
+                _ = job.upgrade().map(|job| job.wanted_memory.send_replace(Some(wanted)))
             }
             Notice::Unreachable(peer, error) => membership.unreachable(peer, &error),
         }

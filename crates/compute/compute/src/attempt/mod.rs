@@ -101,6 +101,7 @@ impl Attempt {
         {
             // This one has the peaks of the job's other nodes too.
             outcome.report = ended.report.or(outcome.report);
+            outcome.account_for_oom_kills(None);
         }
         _ = tell_run.send(outcome);
         if answer.is_err() {
@@ -196,7 +197,7 @@ impl Attempt {
             }
             manager.begin(node, attempt).await?;
             if steps::should_have_sandboxes(&self.monitor.membership, &self.job).await {
-                _ = self.job.registry.set(Registry::new(&self.job.node.other_nodes));
+                _ = self.job.registry.set(Registry::new(node.name, &self.job.node.other_nodes));
             }
             anyhow::Ok(())
         };

@@ -33,7 +33,7 @@ pub async fn store(
         job.clock.set_running(false);
         // The original is given up only once it is known that it can be rebuilt.
         files.offer_scratch(mounts, attempt).await?;
-        let node = VirtualNode { stay, ..job.node.clone() };
+        let node = VirtualNode { stay, resources: job.resources(), ..job.node.clone() };
         let trial = Job::new(node, job.spec.clone(), Arrival::Trial { folder: folder.name() });
         trial.go_on_from(progress);
         let trial = rehearse(trial).await?;

@@ -1,9 +1,11 @@
 //! What the files that describe a machine say of a virtual node. Formats are from proc(5) and cgroups(7).
 //!
-//! A text never changes its length. The kernel learns a file's size and its bytes separately, so while several
+//! A text changes its length only when the job's reservation gains a digit. The kernel learns a file's size and its bytes separately, so while several
 //! threads read, one could get a new text at the old size.
 
 use std::fmt::Write;
+
+use sk_protocol::job::Usage;
 
 use crate::cpus::cpu_line;
 
@@ -14,6 +16,9 @@ pub struct Machine<'a> {
     pub memory_bytes: u64,
     pub used_bytes: u64,
     pub peak_bytes: u64,
+    pub usage: Usage,
+    pub oom_kills: u32,
+    pub tasks: u64,
     /// Under their real numbers, which `sched_getcpu` and `rseq` would give away in any case.
     pub cpus: &'a [usize],
     /// That of the job's first machine, if it has been rebuilt. Its processes' start times count from then.
@@ -123,10 +128,38 @@ impl Machine<'_> {
         format!("anon {used}\nactive_anon {used}\n{none}unevictable 0{padding}\n")
     }
 
+    /// The job is never throttled, since its CPUs are its own.
+    pub fn cpu_stat(&self) -> String {
+        let [user, system] =
+            [self.usage.user_cpu_seconds, self.usage.system_cpu_seconds].map(|it| (it * 1e6).round() as u64);
+        let counts = format!("usage_usec {}\nuser_usec {user}\nsystem_usec {system}\n", user + system);
+        padded(format!("{counts}nr_periods 0\nnr_throttled 0\nthrottled_usec 0"))
+    }
+
+    pub fn memory_events(&self) -> String {
+        padded(format!("low 0\nhigh 0\nmax {0}\noom {0}\noom_kill {0}\noom_group_kill 0", self.oom_kills))
+    }
+
+    /// The rack's files have no device, and their requests are not counted.
+    pub fn io_stat(&self) -> String {
+        let Usage { file_read_bytes: read, file_written_bytes: written, .. } = self.usage;
+        padded(format!("0:0 rbytes={read} wbytes={written} rios=0 wios=0 dbytes=0 dios=0"))
+    }
+
+    pub fn pids_current(&self) -> String {
+        format!("{:\n<8}", self.tasks)
+    }
+
     /// Such as `0-3,8`.
     pub fn cpu_list(&self) -> String {
         sk_sys::cpus::format_list(self.cpus.iter().copied()) + "\n"
     }
+}
+
+/// For a text that has up to three counters, and ends in a zero. More zeros keep its length the same.
+fn padded(text: String) -> String {
+    let letters = text.bytes().filter(|byte| !byte.is_ascii_digit()).count();
+    format!("{text:0<width$}\n", width = letters + 3 * WORD_BYTES + 8)
 }
 
 #[cfg(test)]
@@ -137,6 +170,14 @@ mod tests {
         memory_bytes: 1 << 30,
         used_bytes: 1 << 20,
         peak_bytes: 1 << 20,
+        usage: Usage {
+            user_cpu_seconds: 1.5,
+            system_cpu_seconds: 0.25,
+            file_read_bytes: 0,
+            file_written_bytes: 0,
+        },
+        oom_kills: 0,
+        tasks: 1,
         cpus: &[1, 2, 5],
         boot_time: None,
     };
@@ -152,6 +193,14 @@ mod tests {
         assert_eq!(large(0), large(150 << 30));
         let stat = |used_bytes| Machine { used_bytes, ..MACHINE }.memory_stat().len();
         assert_eq!(stat(0), stat(1 << 30));
+        let usage = Usage { user_cpu_seconds: 1e12, file_read_bytes: u64::MAX, ..MACHINE.usage };
+        let lengths = |it: Machine| {
+            [it.cpu_stat(), it.io_stat(), it.memory_events(), it.pids_current()].map(|it| it.len())
+        };
+        assert_eq!(
+            lengths(MACHINE),
+            lengths(Machine { usage, oom_kills: u32::MAX, tasks: 4 << 20, ..MACHINE })
+        );
         let current = |used_bytes| Machine { used_bytes, ..MACHINE }.memory_current();
         assert_eq!([current(9999999), current(2 << 30)], ["9999999\n\n\n\n", "1073741824\n"]);
         assert_eq!(MACHINE.stat("cpu1 9\nintr 9 9\n").len(), MACHINE.stat("cpu1 10\nintr 10 9 1\n").len());

@@ -10,14 +10,16 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, Request,
+    LockOwner, Notifier, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEntry, ReplyXattr, Request,
 };
 use parking_lot::Mutex;
 use sk_fuse::{Mount, MountSettings, fresh_attributes};
+use sk_protocol::job::{JobReport, StepNote};
 use tokio::runtime::Handle;
 
 use self::contents::Machine;
@@ -26,15 +28,16 @@ use crate::shim::Shim;
 const FOREVER: Duration = Duration::from_secs(u32::MAX as u64);
 /// A file's contents are made anew at most this often, so that the reads of one reader seldom mix two versions.
 const SNAPSHOT_LIFE: Duration = Duration::from_millis(10);
+const COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An inode's number is its folder's, plus its place in [`INODES`].
-const INODES_EACH: u64 = 16;
+const INODES_EACH: u64 = 32;
 const ROOT: usize = 0;
 const CGROUP: usize = 1;
 
 type Render = fn(&Server, &Machine) -> String;
 
 /// The parent, name and contents of a job's inodes. Folders have no contents.
-const INODES: [(usize, &str, Option<Render>); 16] = [
+const INODES: [(usize, &str, Option<Render>); 23] = [
     (usize::MAX, "", None),
     (ROOT, "cgroup", None),
     (ROOT, "meminfo", Some(|_, machine| machine.meminfo())),
@@ -45,7 +48,7 @@ const INODES: [(usize, &str, Option<Render>); 16] = [
         Some(|_, machine| machine.stat(&std::fs::read_to_string("/proc/stat").unwrap_or_default())),
     ),
     (ROOT, "online", Some(|_, machine| machine.cpu_list())),
-    (CGROUP, "cgroup.controllers", Some(|_, _| "cpuset cpu memory\n".into())),
+    (CGROUP, "cgroup.controllers", Some(|_, _| "cpuset cpu memory pids\n".into())),
     (CGROUP, "cpu.max", Some(|_, machine| format!("{}00000 100000\n", machine.cpus.len()))),
     (CGROUP, "cpuset.cpus.effective", Some(|_, machine| machine.cpu_list())),
     (CGROUP, "memory.current", Some(|_, machine| machine.memory_current())),
@@ -55,16 +58,36 @@ const INODES: [(usize, &str, Option<Render>); 16] = [
     (CGROUP, "memory.stat", Some(|_, machine| machine.memory_stat())),
     (CGROUP, "memory.swap.current", Some(|_, _| "0\n".into())),
     (CGROUP, "memory.swap.max", Some(|_, _| "0\n".into())),
+    (CGROUP, "memory.low", Some(|_, _| "0\n".into())),
+    (CGROUP, "memory.min", Some(|_, _| "0\n".into())),
+    (CGROUP, "memory.events", Some(|_, machine| machine.memory_events())),
+    (CGROUP, "cpu.stat", Some(|_, machine| machine.cpu_stat())),
+    (CGROUP, "io.stat", Some(|_, machine| machine.io_stat())),
+    (CGROUP, "cpuset.cpus", Some(|_, machine| machine.cpu_list())),
+    (CGROUP, "pids.current", Some(|_, machine| machine.pids_current())),
 ];
 
 type Folders = Arc<Mutex<HashMap<u64, Folder>>>;
 
+/// The job's figures, with those of its earlier nodes. It has none until it runs.
+type Reporter = Box<dyn Fn() -> Option<JobReport> + Send>;
+
 struct Folder {
     shim: Shim,
+    report: Reporter,
+    tasks: Arc<Tasks>,
     memory_bytes: u64,
     cpus: Vec<usize>,
     boot_time: Option<u64>,
     snapshots: HashMap<usize, Snapshot>,
+}
+
+/// The job's threads, as last counted.
+#[derive(Default)]
+struct Tasks {
+    count: AtomicU64,
+    /// The job can make a count take long, so it gets one at a time.
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 struct Snapshot {
@@ -115,15 +138,25 @@ impl MachineFiles {
     pub fn open(
         &self,
         shim: Shim,
+        report: Reporter,
         memory_bytes: u64,
         cpus: Vec<usize>,
         boot_time: Option<u64>,
     ) -> MachineFolder {
         let mut number = self.opened.lock();
         *number += 1;
-        self.folders
-            .lock()
-            .insert(*number, Folder { shim, memory_bytes, cpus, boot_time, snapshots: HashMap::new() });
+        self.folders.lock().insert(
+            *number,
+            Folder {
+                shim,
+                report,
+                tasks: Arc::default(),
+                memory_bytes,
+                cpus,
+                boot_time,
+                snapshots: HashMap::new(),
+            },
+        );
         let path = self.mount.directory().join(number.to_string());
         MachineFolder {
             path,
@@ -146,6 +179,16 @@ struct Server {
     folders: Folders,
     host_cpuinfo: Arc<str>,
     runtime: Handle,
+}
+
+/// A count that its reader has given up goes on, and later readers get its result in place of one of their own.
+async fn count(shim: Shim, tasks: Arc<Tasks>) {
+    let Ok(turn) = tasks.turn.clone().try_lock_owned() else { return drop(tasks.turn.lock().await) };
+    let counting = async move {
+        shim.count().await.inspect(|&count| tasks.count.store(count, Relaxed));
+        drop(turn);
+    };
+    _ = tokio::spawn(counting).await;
 }
 
 fn place_of(ino: INodeNo) -> usize {
@@ -182,14 +225,24 @@ impl Server {
     fn attributes(&self, ino: INodeNo) -> Option<FileAttr> {
         let Some(render) = INODES[place_of(ino)].2 else { return Some(blank_attributes(ino)) };
         let mut folders = self.folders.lock();
-        let Folder { shim, memory_bytes, cpus, boot_time, snapshots } =
+        let Folder { shim, report, tasks, memory_bytes, cpus, boot_time, snapshots } =
             folders.get_mut(&(ino.0 / INODES_EACH))?;
         if snapshots.get(&place_of(ino)).is_none_or(|snapshot| snapshot.taken.elapsed() > SNAPSHOT_LIFE) {
             let status = shim.last_status();
-            let (used_bytes, peak_bytes) = (status.used_bytes, status.report.peak_memory_bytes);
+            *memory_bytes = status.reservation_bytes.max(*memory_bytes);
+            let report = report().unwrap_or(status.report);
             let text = render(
                 self,
-                &Machine { memory_bytes: *memory_bytes, used_bytes, peak_bytes, cpus, boot_time: *boot_time },
+                &Machine {
+                    memory_bytes: *memory_bytes,
+                    used_bytes: status.used_bytes,
+                    peak_bytes: report.peak_memory_bytes,
+                    usage: report.usage.unwrap_or_default(),
+                    oom_kills: report.oom_kills,
+                    tasks: tasks.count.load(Relaxed),
+                    cpus,
+                    boot_time: *boot_time,
+                },
             );
             snapshots
                 .insert(place_of(ino), Snapshot { text, taken: Instant::now(), modified: SystemTime::now() });
@@ -222,14 +275,20 @@ impl Filesystem for Server {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let shim = self.folders.lock().get(&(ino.0 / INODES_EACH)).map(|folder| folder.shim.clone());
-        match shim.filter(|_| {
-            matches!(INODES[place_of(ino)].1, "meminfo" | "memory.current" | "memory.peak" | "memory.stat")
-        }) {
+        let name = INODES[place_of(ino)].1;
+        let is_counted = matches!(name, "cpu.stat" | "pids.current");
+        let needs_shim =
+            is_counted || matches!(name, "meminfo" | "memory.current" | "memory.peak" | "memory.stat");
+        let folder =
+            self.folders.lock().get(&(ino.0 / INODES_EACH)).map(|it| (it.shim.clone(), it.tasks.clone()));
+        match folder.filter(|_| needs_shim) {
             // This thread serves all jobs, and must wait for the shim of none.
-            Some(shim) => {
+            Some((shim, tasks)) => {
                 let server = self.clone();
                 self.runtime.spawn(async move {
+                    if is_counted {
+                        _ = tokio::time::timeout(COUNT_TIMEOUT, count(shim.clone(), tasks)).await;
+                    }
                     _ = shim.refresh().await;
                     server.reply_attributes(ino, reply);
                 });
@@ -254,6 +313,21 @@ impl Filesystem for Server {
             folders.get(&(ino.0 / INODES_EACH)).and_then(|folder| folder.snapshots.get(&place_of(ino)));
         let Some(snapshot) = snapshot else { return reply.error(Errno::ESRCH) };
         reply.data(sk_fuse::part_of(snapshot.text.as_bytes(), offset, size));
+    }
+
+    /// No file has attributes, but this is how `srun` tells of its steps.
+    fn getxattr(&self, _: &Request, ino: INodeNo, name: &OsStr, _: u32, reply: ReplyXattr) {
+        let note = name.to_str().and_then(|name| name.strip_prefix(StepNote::PREFIX));
+        let shim = self.folders.lock().get(&(ino.0 / INODES_EACH)).map(|folder| folder.shim.clone());
+        let Some((shim, note)) = shim.zip(note.and_then(|note| serde_json::from_str(note).ok())) else {
+            return reply.error(Errno::EOPNOTSUPP);
+        };
+        self.runtime.spawn(async move {
+            shim.note_step(note).await;
+            // The note is judged by the job's peak, so the step must not grow before the shim has read it.
+            _ = shim.refresh().await;
+            reply.size(0);
+        });
     }
 
     fn readdir(&self, _: &Request, ino: INodeNo, _: FileHandle, offset: u64, mut reply: ReplyDirectory) {

@@ -14,6 +14,7 @@ use sk_protocol::compute::LiveStep;
 use sk_protocol::placement::GroupId;
 use sk_protocol::storage::CodeFile;
 use sk_protocol::view::RackView;
+use sk_protocol::view_change::ViewChange;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -84,6 +85,16 @@ impl Shim {
         }
     }
 
+    /// Gives the number of the job's threads. Later statuses have its CPU time as of now.
+    pub async fn count(&self) -> Option<u64> {
+        if let Ok(Answer::Tasks(tasks)) = self.ask(Question::Count).await { Some(tasks) } else { None }
+    }
+
+    /// Any later status has it.
+    pub async fn note_step(&self, note: sk_protocol::job::StepNote) {
+        _ = self.outbox.send(Outgoing::Tell(ToShim::Step(note))).await;
+    }
+
     pub async fn flush(&self) -> anyhow::Result<()> {
         self.ask(Question::Flush { is_for_saving: false }).await.map(drop)
     }
@@ -150,16 +161,32 @@ impl Shim {
         self.last_status.lock().clone()
     }
 
-    pub async fn keep_showing(&self, mut views: watch::Receiver<Arc<RackView>>) -> Infallible {
+    /// `shown` is the view that the shim was admitted with.
+    pub async fn keep_showing(
+        &self,
+        mut shown: Arc<RackView>,
+        mut views: watch::Receiver<Arc<RackView>>,
+    ) -> Infallible {
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
-            _ = self.outbox.send(Outgoing::Tell(ToShim::View(view))).await;
+            let change = ViewChange::between(&shown, &view);
+            _ = self.outbox.send(Outgoing::Tell(ToShim::View(change.into()))).await;
+            shown = view;
         }
         std::future::pending().await
     }
 
     pub async fn set_cache_bytes(&self, bytes: u64) {
         _ = self.outbox.send(Outgoing::Tell(ToShim::CacheBytes(bytes))).await;
+    }
+
+    pub async fn raise_reservation(&self, bytes: u64, bounds: crate::bounds::Bounds) {
+        _ = self.outbox.send(Outgoing::Tell(ToShim::Reservation(bytes, bounds))).await;
+    }
+
+    /// Answers a [`Notice::WantsMemory`].
+    pub async fn grown(&self, answer: Result<(), String>) {
+        _ = self.outbox.send(Outgoing::Tell(ToShim::Grown(answer))).await;
     }
 
     pub async fn run_for(&self, time: Duration) {
@@ -231,6 +258,8 @@ mod tests {
         let ((ours, mut theirs), views) = (UnixStream::pair().unwrap(), watch::Sender::default());
         let (node, bounds) = (virtual_node(), Bounds::of_node(0));
         let admission = Admission {
+            recorded_steps: 0,
+            earlier_steps: None,
             node,
             cpus: Vec::new(),
             cache_bytes: 0,
@@ -244,7 +273,7 @@ mod tests {
         news.mark_changed();
         let first = tokio::select! {
             biased;
-            never = shim.keep_showing(news) => match never {},
+            never = shim.keep_showing(Arc::default(), news) => match never {},
             _ = admitted => panic!("nobody has answered"),
             first = control::receive_async::<ToShim>(&mut theirs) => first.unwrap(),
         };

@@ -44,6 +44,10 @@ fn answer(
             entering.inspect(|&sandbox| registry.note_entry(sandbox));
             Response::Sandboxes(registry.sandboxes())
         }
+        Request::Lineup { change } => {
+            change.into_iter().for_each(|(seen, wanted)| registry.change_lineup(&seen, wanted));
+            Response::Lineup(registry.lineup())
+        }
         Request::TasksLost { state, reason } => {
             stop_for_lost_tasks(job, state, &reason);
             Response::Killed

@@ -1,9 +1,10 @@
-//! Keeps a sandbox open on each of a job's other nodes. The managers close them when the job has ended.
+//! Keeps a sandbox open on each of a job's other nodes, and on their stand-ins. The managers close them when the job has ended.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use sk_membership::{ManagerError, Membership};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::NodeName;
@@ -51,11 +52,18 @@ pub fn idle_program(step: &Program) -> Program {
 }
 
 pub async fn keep_open(membership: &Membership, job: &Job) -> Infallible {
-    if let Some(registry) = job.registry.get() {
-        join_all(job.node.other_nodes.iter().map(|&node| keep_one_open(membership, job, registry, node)))
-            .await;
+    let Some(registry) = job.registry.get() else { return std::future::pending().await };
+    let keep = |node| keep_one_open(membership, job, registry, node);
+    let mut keepers = FuturesUnordered::from_iter(job.node.other_nodes.iter().copied().map(keep));
+    let mut stand_ins = Vec::new();
+    loop {
+        let stand_in = tokio::select! {
+            Some(()) = keepers.next() => continue,
+            stand_in = registry.next_stand_in(&stand_ins) => stand_in,
+        };
+        stand_ins.push(stand_in);
+        keepers.push(keep(stand_in));
     }
-    std::future::pending().await
 }
 
 /// Returns once the node's sandbox is lost for good. If its node has failed, the job goes on until a step needs it.

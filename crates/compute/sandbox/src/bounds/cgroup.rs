@@ -128,14 +128,18 @@ impl JobGroup {
 
     pub fn limit(&self, bounds: Bounds, cpus: &[usize]) -> io::Result<()> {
         let set = |name, value: &str| fs::write(self.0.join(name), value);
-        set("memory.max", &(bounds.bytes + FILE_CACHE_BYTES).to_string())?;
-        // A job that lost only one process might take that for an answer.
+        self.limit_memory(bounds)?;
+        // The shim chooses a process when the job outgrows its reservation. This bound is for what it cannot see.
         set("memory.oom.group", "1")?;
         set("pids.max", &(bounds.tasks - SHIM_TASKS.min(bounds.tasks / 2)).to_string())?;
         // A kernel may have neither.
         _ = set("memory.swap.max", "0");
         _ = set("cpuset.cpus", &cpus.iter().map(usize::to_string).collect::<Vec<_>>().join(","));
         Ok(())
+    }
+
+    pub fn limit_memory(&self, bounds: Bounds) -> io::Result<()> {
+        fs::write(self.0.join("memory.max"), (bounds.bytes + FILE_CACHE_BYTES).to_string())
     }
 
     pub fn ran_out_of_memory(&self) -> bool {

@@ -5,7 +5,7 @@ use std::ffi::CStr;
 use std::time::Duration;
 
 use nix::time::ClockId;
-use sk_protocol::compute::LiveStep;
+use sk_protocol::compute::{LiveStep, STEP_RELAY_NAME};
 use sk_protocol::job::Usage;
 
 use super::procfs::{numbers_in, read};
@@ -24,9 +24,15 @@ pub struct Process {
     /// In user mode and in the kernel, with the children that it has waited for.
     cpu_ticks: [u64; 2],
     start_ticks: u64,
+    threads: u64,
 }
 
 impl Process {
+    /// In user mode and in the kernel, with the children that it has waited for.
+    pub fn cpu_ms(&self) -> [u64; 2] {
+        self.cpu_ticks.map(|ticks| ticks * (1000 / TICKS_A_SECOND))
+    }
+
     /// One of the pager's, which is not the job's own.
     pub fn is_agent(&self) -> bool {
         self.name == "sk-agent"
@@ -35,6 +41,11 @@ impl Process {
     /// Whether it is the `srun` of a step's part that has come from another node.
     pub fn has_keeper_among(&self, processes: &[Self]) -> bool {
         processes.iter().any(|it| it.pid == self.parent && it.is_step_keeper())
+    }
+
+    /// Whether it stands for a step's tasks on another node.
+    pub fn is_relay(&self) -> bool {
+        self.name.as_bytes() == STEP_RELAY_NAME.to_bytes()
     }
 
     fn is_step_keeper(&self) -> bool {
@@ -68,6 +79,7 @@ pub fn processes() -> Vec<Process> {
             parent: field(4)? as i32,
             cpu_ticks: [field(14)? + field(16)?, field(15)? + field(17)?],
             start_ticks: field(22)?,
+            threads: field(20)?,
         })
     };
     numbers_in("/proc").filter_map(describe).collect()
@@ -102,6 +114,11 @@ pub fn steps() -> Vec<LiveStep> {
         })
     };
     processes.iter().filter_map(describe).collect()
+}
+
+/// The threads that the job itself can see in its `/proc`. For the shim.
+pub fn own_tasks() -> u64 {
+    processes().iter().filter(|it| it.pid as u32 != std::process::id()).map(|it| it.threads).sum()
 }
 
 /// Of all but the calling process. As in `time`, it lacks the processes that nobody waited for.

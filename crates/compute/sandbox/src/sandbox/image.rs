@@ -10,7 +10,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt, PermissionsExt, chown, symlink};
 use std::os::unix::net::UnixListener;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -24,11 +24,9 @@ use sk_protocol::config::RackConfig;
 
 use super::mounts::{Access, attach, bind, copy_of, make_read_only};
 use super::secrets::Secrets;
-use super::{IMAGE_DIR, in_image};
+use super::{IMAGE_DIR, NOT_FROM_HOST, in_image, is_plain, site_folders};
 
 const OWN_BINARY: &str = "/proc/self/exe";
-/// Jobs get their own. The host's `/run` is full of sockets, which a read-only mount doesn't protect.
-const NOT_FROM_HOST: [&str; 7] = ["/dev", "/proc", "/rack", "/run", "/sys", "/tmp", "/var/tmp"];
 const DEVICES: [(&str, u32, u32); 6] =
     [("null", 1, 3), ("zero", 1, 5), ("full", 1, 7), ("random", 1, 8), ("urandom", 1, 9), ("tty", 5, 0)];
 const DEVICE_LINKS: [(&str, &str); 5] = [
@@ -74,6 +72,10 @@ enum Part {
         is_folder: bool,
         inode: u64,
     },
+    /// It is bound too, and jobs may write to it.
+    SiteFolder {
+        inode: u64,
+    },
 }
 
 impl Image {
@@ -96,7 +98,7 @@ impl Image {
     pub fn refresh(&mut self) -> anyhow::Result<u64> {
         self.secrets.check()?;
         let empty = mount_points(&self.config)?;
-        let host = Host::read(&empty)?;
+        let host = Host::read(&empty, &self.config.site_folders.keys().cloned().collect())?;
         if self.built_from.as_ref() != Some(&host) {
             self.built_from = None;
             _ = rustix::mount::unmount(IMAGE_DIR, UnmountFlags::DETACH);
@@ -109,7 +111,7 @@ impl Image {
 }
 
 impl Host {
-    fn read(empty: &BTreeSet<PathBuf>) -> anyhow::Result<Self> {
+    fn read(empty: &BTreeSet<PathBuf>, writable: &BTreeSet<PathBuf>) -> anyhow::Result<Self> {
         let table = fs::read("/proc/thread-self/mountinfo")?;
         // The fifth field is the mount point: proc_pid_mountinfo(5).
         let is_shown = |line: &&[u8]| {
@@ -118,7 +120,7 @@ impl Host {
         };
         Ok(Self {
             mounts: table.split(|&byte| byte == b'\n').filter(is_shown).map(Vec::from).collect(),
-            parts: parts_of(Path::new("/"), empty)?,
+            parts: parts_of(Path::new("/"), empty, writable)?,
             resolver: fs::read(RESOLVER).unwrap_or_default(),
         })
     }
@@ -180,12 +182,8 @@ fn add_commands(binary: Option<OwnedFd>) -> anyhow::Result<()> {
 }
 
 fn check_mount_point(path: &Path, taken: &BTreeSet<PathBuf>) -> anyhow::Result<()> {
-    let plain = path.components().skip(1).all(|part| matches!(part, Component::Normal(_)));
     ensure!(
-        path.is_absolute()
-            && plain
-            && path.parent().is_some()
-            && !taken.iter().any(|other| path.starts_with(other)),
+        is_plain(path) && !taken.iter().any(|other| path.starts_with(other)),
         "rack.toml puts a folder at {}; use an absolute path outside {} and the other mounts",
         path.display(),
         NOT_FROM_HOST.join(", ")
@@ -193,16 +191,22 @@ fn check_mount_point(path: &Path, taken: &BTreeSet<PathBuf>) -> anyhow::Result<(
     Ok(())
 }
 
-/// What a host folder holds, entry by entry where one of the `empty` folders must be made below.
-fn parts_of(folder: &Path, empty: &BTreeSet<PathBuf>) -> anyhow::Result<BTreeMap<PathBuf, Part>> {
+/// What a host folder holds, entry by entry where an `empty` or a `writable` folder lies below.
+fn parts_of(
+    folder: &Path,
+    empty: &BTreeSet<PathBuf>,
+    writable: &BTreeSet<PathBuf>,
+) -> anyhow::Result<BTreeMap<PathBuf, Part>> {
     let mut parts = BTreeMap::new();
     for entry in fs::read_dir(folder).with_context(|| format!("cannot list {}", folder.display()))? {
         let entry = entry?;
         let (source, kind) = (entry.path(), entry.file_type()?);
         let part = if empty.contains(&source) {
             None
-        } else if empty.iter().any(|path| path.starts_with(&source)) {
-            parts.append(&mut parts_of(&source, empty)?);
+        } else if writable.contains(&source) {
+            kind.is_dir().then(|| Part::SiteFolder { inode: entry.ino() })
+        } else if empty.iter().chain(writable).any(|path| path.starts_with(&source)) {
+            parts.append(&mut parts_of(&source, empty, writable)?);
             let (host, mut acl) = (fs::metadata(&source)?, vec![0; 64 << 10]);
             let length = match rustix::fs::getxattr(&source, ACL, &mut acl) {
                 Err(Errno::NODATA | Errno::OPNOTSUPP) => 0,
@@ -235,6 +239,11 @@ fn add_part(source: &Path, part: &Part) -> anyhow::Result<()> {
         Part::Bound { is_folder: true, .. } => {
             fs::create_dir(&target)?;
             bind(source, &target, Access::ReadOnlyTree)?;
+        }
+        Part::SiteFolder { .. } => {
+            fs::create_dir(&target)?;
+            bind(source, &target, Access::ReadOnlyTree)?;
+            site_folders::make_writable(source)?;
         }
         Part::Bound { .. } => {
             File::create(&target)?;

@@ -21,10 +21,11 @@ pub mod image;
 pub mod mounts;
 pub mod scratch;
 pub mod secrets;
+pub mod site_folders;
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::Context;
 use nix::sched::CloneFlags;
@@ -49,12 +50,20 @@ pub const CONTAINER_IMAGE_DIR: &str = "/tmp/container-image";
 pub const BOOT_ID: &str = "/tmp/boot-id";
 pub const PID_TABLE: &str = "/tmp/pids";
 
+/// Jobs get their own. The host's `/run` is full of sockets, which a read-only mount doesn't protect.
+const NOT_FROM_HOST: [&str; 7] = ["/dev", "/proc", "/rack", "/run", "/sys", "/tmp", "/var/tmp"];
 const WAITING_TASKS_MAX: usize = 256;
 
 /// Where a job's path is, before the job steps into the image.
 pub fn in_image(path: impl AsRef<Path>) -> PathBuf {
     let path = path.as_ref();
     Path::new(IMAGE_DIR).join(path.strip_prefix("/").unwrap_or(path))
+}
+
+/// Whether it is absolute, is not the root, and has no `..`.
+fn is_plain(path: &Path) -> bool {
+    let has_only_names = path.components().skip(1).all(|part| matches!(part, Component::Normal(_)));
+    path.is_absolute() && has_only_names && path.parent().is_some()
 }
 
 type Task = Box<dyn FnOnce() + Send>;

@@ -241,7 +241,7 @@ impl Filesystem for Kernel {
     }
 
     fn statfs(&self, _: &Request, ino: INodeNo, reply: ReplyStatfs) {
-        let sizes = |volume: Arc<Volume>| (volume.size_bytes / PAGE, volume.taken_pages());
+        let sizes = |volume: Arc<Volume>| (volume.size_bytes() / PAGE, volume.taken_pages());
         let ((pages, used), names) = (self.volume(ino).map_or((0, 0), sizes), self.with(ino, |tree| Ok(tree.size() / 2)));
         let (free, names) = (pages.saturating_sub(used), names.unwrap_or(0));
         reply.statfs(pages, free, free, NAMES_MAX, NAMES_MAX.saturating_sub(names), PAGE as u32, 255, PAGE as u32);

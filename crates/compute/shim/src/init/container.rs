@@ -11,7 +11,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use rustix::fs::{CWD, Dir, FileType, Mode, OFlags, ResolveFlags, fstat, openat};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, ResolveFlags, StatxFlags, fstat, openat, statx};
 use rustix::mount::{MountFlags, MoveMountFlags, OpenTreeFlags, move_mount, open_tree};
 use sk_manifest::{ImageEntry, Seed};
 
@@ -66,7 +66,7 @@ pub fn replace_root(image: &Path, seed: Option<&Seed>, launch: &Launch) -> anyho
 
     let mut paths: Vec<_> =
         KEPT.map(Path::new).into_iter().chain(launch.mounts.keys().map(PathBuf::as_path)).collect();
-    paths.push(&launch.rack_dir);
+    paths.extend(launch.site_folders.iter().chain([&launch.rack_dir]).map(PathBuf::as_path));
     paths.sort();
     paths.dedup_by(|later, earlier| later.starts_with(earlier));
     let mut kept = BTreeMap::new();
@@ -176,7 +176,9 @@ fn add_entry(source: &OwnedFd, path: &Path, kept: &[&Path], launch: &Launch) -> 
 
 /// It fails if the name is taken, as by a link from a folder that has listed that name twice.
 fn make_mount_point(target: &Path, source: &OwnedFd) -> std::io::Result<()> {
-    match FileType::from_raw_mode(fstat(source)?.st_mode) {
+    // A site folder's server may have hung.
+    let found = statx(source, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
+    match FileType::from_raw_mode(found.stx_mode.into()) {
         FileType::Directory => fs::create_dir(target),
         _ => File::create_new(target).map(drop),
     }

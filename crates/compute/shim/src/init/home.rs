@@ -24,12 +24,14 @@ impl EarlyName {
     }
 }
 
-/// The caller's own home if that is on the rack. Otherwise the user's folder among the homes, which is made if need be.
+/// The caller's own home if that is on the rack or in a site folder. Otherwise the user's folder among the homes, which is made if need be.
 pub fn find(launch: &Launch, EarlyName(name): EarlyName) -> anyhow::Result<PathBuf> {
-    let is_on_rack =
-        |path: &Path| path.starts_with("/rack") || launch.mounts.keys().any(|at| path.starts_with(at));
+    let is_lasting = |path: &Path| {
+        path.starts_with("/rack")
+            || launch.mounts.keys().chain(&launch.site_folders).any(|at| path.starts_with(at))
+    };
     let inherited = launch.program.variable("HOME").map(Path::new);
-    if let Some(home) = inherited.filter(|home| is_on_rack(home) && is_folder_of(home, launch.user.uid)) {
+    if let Some(home) = inherited.filter(|home| is_lasting(home) && is_folder_of(home, launch.user.uid)) {
         return Ok(home.into());
     }
     let is_mounted = launch.mounts.contains_key(Path::new(MOUNTED_HOMES));

@@ -35,7 +35,8 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::process::{DumpableBehavior, Signal, WaitOptions, WaitStatus};
 use sk_manifest::Seed;
-use sk_protocol::job::{Exit, Recipients};
+use sk_protocol::ids::JobId;
+use sk_protocol::job::{Exit, Recipients, kill_message};
 use sk_sys::launch::{close_others_on_exec, reset_signals, send_signal};
 
 use self::log::PlannedLog;
@@ -48,18 +49,21 @@ pub use self::visitor::job_visit;
 use crate::announcements::Announcer;
 use crate::bounds::cgroup;
 use crate::control::{self, FromInit, Launch, OutputMark, ToInit};
+use crate::out_of_memory::KillNotices;
 
 /// Must be called before any thread is started.
 pub fn job_init(
     monitor: &UnixStream,
     pid_requests: UnixStream,
     shim: &Announcer,
+    kills: KillNotices,
     cgroup: Option<&Path>,
 ) -> ! {
-    let last_word = match start(monitor, pid_requests, cgroup).and_then(|init| init.serve(monitor, shim)) {
-        Ok(exit) => FromInit::Ended(exit),
-        Err(error) => FromInit::Failed(format!("{error:#}")),
-    };
+    let last_word =
+        match start(monitor, pid_requests, kills, cgroup).and_then(|init| init.serve(monitor, shim)) {
+            Ok(exit) => FromInit::Ended(exit),
+            Err(error) => FromInit::Failed(format!("{error:#}")),
+        };
     std::process::exit(control::send(monitor, &last_word).is_err().into())
 }
 
@@ -72,6 +76,10 @@ pub fn job_idle() -> ! {
 }
 
 struct Init {
+    job: JobId,
+    kills: KillNotices,
+    /// Why the latest process was killed for want of memory.
+    oom_reason: Option<String>,
     first_process: i32,
     parent: Parent,
     runs_script: bool,
@@ -90,7 +98,12 @@ struct Init {
     _image_files: Vec<std::fs::File>,
 }
 
-fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) -> anyhow::Result<Init> {
+fn start(
+    monitor: &UnixStream,
+    pid_requests: UnixStream,
+    kills: KillNotices,
+    cgroup: Option<&Path>,
+) -> anyhow::Result<Init> {
     die_with_shim()?;
     rustix::thread::set_name(c"job-init")?;
     cgroup.map(cgroup::join).transpose().context("cannot join its cgroup")?;
@@ -170,6 +183,9 @@ fn start(monitor: &UnixStream, pid_requests: UnixStream, cgroup: Option<&Path>) 
         privileges::keep_only_kill()?;
     }
     Ok(Init {
+        job: launch.attempt.job,
+        kills,
+        oom_reason: None,
         first_process,
         parent,
         runs_script: launch.script.is_some(),
@@ -199,7 +215,9 @@ impl Init {
     fn serve(mut self, monitor: &UnixStream, shim: &Announcer) -> anyhow::Result<Exit> {
         let mut kill_reason = None;
         let exit = loop {
-            if self.wait_for_work(monitor)? {
+            let has_order = self.wait_for_work(monitor)?;
+            self.pass_on_oom_kills(monitor)?;
+            if has_order {
                 match control::receive(monitor).context("the compute monitor is gone")? {
                     ToInit::Go => {
                         self.create_log()?;
@@ -259,6 +277,8 @@ impl Init {
             self.outputs.copy()?;
             self.terminal.take_if(|terminal| !terminal.copy());
         };
+        self.pass_on_oom_kills(monitor)?;
+        let oom_reason = self.oom_reason.take().map(|reason| kill_message(self.job, exit, &reason));
         if exit != Exit::KILLED {
             control::send(monitor, &FromInit::Exiting)?;
         } else if kill_reason.is_none() {
@@ -269,8 +289,20 @@ impl Init {
         while rustix::io::retry_on_intr(|| rustix::process::wait(any_child())).is_ok() {}
         self.create_log()?;
         self.terminal.into_iter().for_each(Terminal::finish);
-        self.outputs.finish(kill_reason.as_deref())?;
+        let last_line = kill_reason.or(oom_reason);
+        self.outputs.finish(last_line.as_deref())?;
+        if last_line.is_none() && self.outputs.log().is_some_and(|log| log.length() == 0) {
+            control::send(monitor, &FromInit::LogIsEmpty)?;
+        }
         Ok(exit)
+    }
+
+    fn pass_on_oom_kills(&mut self, monitor: &UnixStream) -> io::Result<()> {
+        while let Some(reason) = self.kills.next() {
+            control::send(monitor, &FromInit::OomKill(reason.clone()))?;
+            self.oom_reason = Some(reason);
+        }
+        Ok(())
     }
 
     fn send(&self, shim: &Announcer, recipients: Recipients, signal: i32) {
@@ -289,7 +321,9 @@ impl Init {
 
     /// Returns whether the monitor has something to say.
     fn wait_for_work(&self, monitor: &UnixStream) -> io::Result<bool> {
-        let sources = [monitor.as_fd(), self.deaths.as_fd()].into_iter().chain(self.outputs.pipes());
+        let sources = [monitor.as_fd(), self.deaths.as_fd(), self.kills.as_fd()]
+            .into_iter()
+            .chain(self.outputs.pipes());
         let mut sources: Vec<_> =
             sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)).collect();
         sources.extend(self.terminal.iter().flat_map(Terminal::awaited));

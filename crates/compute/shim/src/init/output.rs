@@ -85,12 +85,12 @@ pub fn reopen(mark: &OutputMark, paths: &BTreeMap<u64, PathBuf>) -> io::Result<E
     mark.spans.iter().map(|span| span.map(reopen).transpose()).collect()
 }
 
-/// Gives nothing unless it is one of the rack's files.
+/// Gives nothing unless it is a regular file.
 fn first_span(file: &File) -> io::Result<Option<OutputSpan>> {
     let found = file.metadata()?;
-    let is_in_rack = found.is_file() && found.dev() == std::fs::metadata("/rack")?.dev();
-    Ok(is_in_rack.then(|| OutputSpan {
-        inode: found.ino(),
+    let is_in_rack = found.dev() == std::fs::metadata("/rack")?.dev();
+    Ok(found.is_file().then(|| OutputSpan {
+        inode: if is_in_rack { found.ino() } else { 0 },
         start: found.len(),
         end: found.len(),
         own_bytes: 0,
@@ -137,7 +137,8 @@ impl Outputs {
     pub fn begin_again(&mut self, may_empty: bool) -> anyhow::Result<()> {
         let Some(notice) = self.notice.clone() else { return Ok(()) };
         for (file, span) in self.files().flatten().filter(|(_, span)| span.end > 0) {
-            match may_empty.then(|| file.set_len(0)) {
+            // Only for the rack's own files is it known who else has written to them.
+            match (may_empty && span.inode != 0).then(|| file.set_len(0)) {
                 Some(Ok(())) => (span.start, span.end) = (0, 0),
                 Some(Err(error)) if error.kind() != ErrorKind::AlreadyExists => {
                     return Err(error).context("its output file could not be emptied");
@@ -247,7 +248,7 @@ impl Outputs {
     }
 
     /// Copies the rest, once no process is left to write more.
-    pub fn finish(mut self, kill_reason: Option<&str>) -> anyhow::Result<()> {
+    pub fn finish(&mut self, kill_reason: Option<&str>) -> anyhow::Result<()> {
         self.copy_all()?;
         if let Some((target, reason)) =
             self.sinks.last().and_then(|sink| sink.target.as_ref()).zip(kill_reason)

@@ -1,6 +1,6 @@
 //! Sends signals to a job's processes.
 
-use sk_protocol::compute::{Relayed, STEP_RELAY_NAME};
+use sk_protocol::compute::Relayed;
 use sk_protocol::job::Recipients;
 use sk_sandbox::termination::{announce_termination, is_job_terminating};
 use sk_sys::launch::send_signal;
@@ -72,11 +72,7 @@ pub fn relay_to_step_of(visitor: i32, relayed: Relayed) {
 /// A target that stands for a step's tasks on another node is told what to pass on. Only `SIGKILL` is for the relay itself,
 /// with which those tasks die.
 fn send_or_relay(processes: &[Process], targets: Vec<i32>, signal: i32, relayed: Relayed) {
-    let relays: Vec<_> = processes
-        .iter()
-        .filter(|it| it.name.as_bytes() == STEP_RELAY_NAME.to_bytes())
-        .map(|it| it.pid)
-        .collect();
+    let relays: Vec<_> = processes.iter().filter(|it| it.is_relay()).map(|it| it.pid).collect();
     for target in targets {
         let is_relay = signal != libc::SIGKILL && relays.contains(&target.abs());
         if !is_relay || signal_queue::send(target.abs(), libc::SIGRTMAX(), relayed.to_value()).is_err() {

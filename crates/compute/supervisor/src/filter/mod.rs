@@ -2,7 +2,9 @@
 
 mod bpf;
 pub mod later;
+mod lean;
 pub mod own;
+pub mod site_changes;
 pub mod unsaved;
 
 use libc::*;
@@ -42,9 +44,6 @@ pub struct Extras {
 
 pub fn program(Extras { is_resumed, has_standbys }: Extras) -> Vec<Instruction> {
     let mut rules = layout_rules();
-    for (_, clauses) in &mut rules {
-        clauses.splice(0..0, Area::CANDIDATES.map(|area| (made_by_agent(area), Allow)));
-    }
     // Rules are tried in order, and this call is the most frequent.
     rules.insert(0, (SYS_futex, futex_clauses()));
     rules.push((NotificationFd::CALL, Area::CANDIDATES.map(|area| (made_by_agent(area), Notify)).into()));
@@ -59,16 +58,21 @@ pub fn program(Extras { is_resumed, has_standbys }: Extras) -> Vec<Instruction> 
     rules.extend(if has_standbys { peer_rules() } else { vec![(SYS_socket, refused_families())] });
     rules.extend(refusals());
     rules.extend(unsaved::rules());
+    // A job is rebuilt when its first process stops at an `execve`.
+    if !is_resumed {
+        lean::spare(&mut rules);
+    }
     bpf::compile(&rules, Allow)
 }
 
-/// An agent's own filter, which leaves it nothing but its memory, its socket, its pipe and the limit on core files.
+/// An agent's own filter, which leaves it nothing but its memory, its socket, its pipe, its signals and the limit on core files.
 ///
 /// Its program can take it over, and may by then have given up a user, a capability or calls that the agent still has.
 pub fn for_agent() -> Vec<Instruction> {
     let on_memory = [SYS_madvise, SYS_process_madvise, SYS_mmap, SYS_munmap, SYS_mremap, SYS_brk];
     let on_mappings = [SYS_mprotect, SYS_pkey_mprotect, SYS_mlock2, SYS_msync];
-    let others = [NotificationFd::CALL, SYS_close, SYS_exit];
+    let others =
+        [NotificationFd::CALL, SYS_close, SYS_exit, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_sigaltstack];
     let mut rules: Rules =
         on_memory.iter().chain(&on_mappings).chain(&others).map(|&it| (it, always(Allow))).collect();
     let on_descriptors = [
@@ -85,7 +89,7 @@ pub fn for_agent() -> Vec<Instruction> {
 
 type Rules = Vec<(i64, Vec<Clause>)>;
 
-/// The calls that the agent makes too.
+/// The calls that the agent makes too, and with no stop.
 fn layout_rules() -> Rules {
     let (protection, flags) = (argument(2), argument(3));
     let mmap = vec![
@@ -107,7 +111,7 @@ fn layout_rules() -> Rules {
     // What kernels before 6.13 accepted.
     let hints = [MADV_COLD, MADV_PAGEOUT, MADV_WILLNEED, MADV_COLLAPSE];
     let prctl = vec![(vec![argument(0).is(PR_SET_MEMORY_MERGE)], Refuse(EINVAL)), unsaved::prctl_clause()];
-    vec![
+    let mut rules = vec![
         (SYS_mmap, mmap),
         (SYS_munmap, always(Trap)),
         (SYS_mremap, always(Trap)),
@@ -120,7 +124,11 @@ fn layout_rules() -> Rules {
         (SYS_clone, always(Trap)),
         (SYS_prctl, prctl),
         (SYS_ioctl, vec![(vec![argument(1).is(USERFAULTFD_IOC_NEW)], Refuse(EPERM))]),
-    ]
+    ];
+    for (_, clauses) in &mut rules {
+        clauses.splice(0..0, Area::CANDIDATES.map(|area| (made_by_agent(area), Allow)));
+    }
+    rules
 }
 
 fn process_rules() -> Rules {
@@ -174,6 +182,7 @@ fn process_rules() -> Rules {
         (SYS_waitid, wait(argument(0).is(P_ALL as i32), 3)),
         (SYS_getrusage, vec![(vec![argument(0).is(RUSAGE_CHILDREN)], Trap)]),
         (SYS_sched_setaffinity, always(Trap)),
+        (SYS_ptrace, always(Trap)),
         (SYS_pidfd_send_signal, to_process(1)),
         (SYS_kill, [to_process(1), probe].concat()),
         (SYS_tkill, to_thread(1)),

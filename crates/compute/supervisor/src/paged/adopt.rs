@@ -175,6 +175,9 @@ pub(super) fn start_agent(
     // That one thread may have tied itself to one CPU.
     let _ = rustix::thread::sched_setaffinity(Pid::from_raw(agent.pid()), &job.cpu_set());
     let resources = agent.set_up(job.notification_fd()?, source, own_pid)?;
+    if crate::filter::own::has_own_filter(thread.tracee().0).unwrap_or(true) {
+        agent.forbid_signal_handler();
+    }
     agent.confine(&job.agent_filter)?;
     if may_stage {
         agent.map_staging()?;

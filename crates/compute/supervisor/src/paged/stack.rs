@@ -45,7 +45,7 @@ impl Paged {
         let limits = procfs::Limits::of(tracee.0).or_else(|_| procfs::Limits::of(self.agent.pid()))?;
         let limit = |name| limits.get(name).map(|limit| limit.current.unwrap_or(u64::MAX));
         let bottom = |bytes: u64| end.saturating_sub(bytes / PAGE * PAGE).max(floor);
-        let allowed = limit("Max stack size")?.min(job.machine.memory_bytes);
+        let allowed = limit("Max stack size")?.min(job.memory.reservation_bytes());
         let wanted = bottom(allowed.min(LARGEST_GROWTH).min(limit("Max address space")? / 8));
 
         let stack = &mut mappings[lowest].range;

@@ -58,6 +58,11 @@ pub fn heap_start(pid: i32) -> io::Result<u64> {
     stat_field(pid, 47)?.parse().map_err(|_| malformed())
 }
 
+/// Where the stack pointer was when its program began.
+pub fn stack_start(pid: i32) -> io::Result<u64> {
+    stat_field(pid, 28)?.parse().map_err(|_| malformed())
+}
+
 pub fn arguments_and_environment(pid: i32) -> io::Result<[Range<u64>; 2]> {
     let address = |field| stat_field(pid, field)?.parse::<u64>().map_err(|_| malformed());
     Ok([address(48)?..address(49)?, address(50)?..address(51)?])

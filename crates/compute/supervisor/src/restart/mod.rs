@@ -35,6 +35,8 @@ const EINTR: u64 = -libc::EINTR as u64;
 const ERESTARTNOHAND: u64 = -514i64 as u64;
 /// The same, except that a handler with `SA_RESTART` restarts it too.
 const ERESTARTSYS: u64 = -512i64 as u64;
+/// The same, except that any handler does.
+pub const ERESTARTNOINTR: u64 = -513i64 as u64;
 
 /// What an interrupted `poll` gives.
 const ERESTART_RESTARTBLOCK: u64 = -516i64 as u64;
@@ -211,6 +213,16 @@ impl Restart {
         tracee.set_registers(&Registers { rax: ERESTARTNOHAND, ..again })
     }
 
+    /// Gives the thread its own registers back, if [`Self::on_interruption`] has just changed them. That must then follow again.
+    pub fn take_back(&mut self, tracee: Tracee) -> io::Result<()> {
+        let registers = tracee.registers()?;
+        let Some(followed) = self.followed.as_mut().filter(|it| it.has_yet_to_restart(&registers)) else {
+            return Ok(());
+        };
+        followed.phase = Phase::InterruptedAgain;
+        tracee.set_registers(&followed.registers)
+    }
+
     /// The thread is entering or leaving a call. Returns whether [`Self::on_interruption`] must follow.
     pub fn on_syscall(&mut self, thread: &ThreadMemory) -> io::Result<bool> {
         let tracee = thread.tracee;
@@ -335,6 +347,12 @@ pub fn end_replaced_wait(tracee: Tracee, entry: &Registers, result: u64) -> io::
     tracee.set_registers(&Registers { rax: ERESTARTSYS, ..*entry })?;
     // The kernel looks at that only on its way to a signal, which another thread may have taken.
     tracee.interrupt()
+}
+
+/// Whether the kernel will make the call again that a thread with these registers is leaving, unless a handler runs.
+pub fn will_restart(registers: &Registers) -> bool {
+    registers.orig_rax as i64 >= 0
+        && [ERESTARTSYS, ERESTARTNOINTR, ERESTARTNOHAND, ERESTART_RESTARTBLOCK].contains(&registers.rax)
 }
 
 /// Whether a pause has taken the thread out of `sigwait`, or has come just as that timed out.

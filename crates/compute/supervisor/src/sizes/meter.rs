@@ -58,6 +58,11 @@ impl Meter {
         self.shared.lock().clone()
     }
 
+    /// The pages of shared memory that the space has used, cached or not.
+    pub fn shared_pages(&self) -> u64 {
+        self.shared().map_or(0, |shared| shared.used_pages())
+    }
+
     /// By the addresses at which the mappings start.
     pub fn shared_footprints(&self) -> HashMap<u64, Footprint> {
         self.shared().iter().flat_map(SharedMappings::footprints).collect()

@@ -22,6 +22,10 @@ impl SharedMappings {
         self.within(&ALL_ADDRESSES).iter().map(|(_, part)| self.files.evicted_pages(part)).sum()
     }
 
+    pub fn used_pages(&self) -> u64 {
+        self.within(&ALL_ADDRESSES).iter().map(|(_, part)| self.files.touches().sharing(part).own).sum()
+    }
+
     /// Gives each mapping's address, and also how far other processes have used its pages.
     pub fn footprints(&self) -> impl Iterator<Item = (u64, Footprint)> {
         self.within(&ALL_ADDRESSES).into_iter().map(|(address, part)| {

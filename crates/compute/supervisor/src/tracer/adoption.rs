@@ -155,9 +155,10 @@ pub fn show_true_size(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -
     processes.iter().try_for_each(|&process| {
         job.sizes.borrow_mut().watch(process, paged.meter(), &job.shared_files, paged.agent().pid())
     })?;
-    rewire(thread, paged, &job.sizes.borrow(), space.users.len() == 1)?;
+    rewire(thread, paged, &job.sizes.borrow(), space.users.len() == 1, tracees.task(tracee).is_lean())?;
     processes.retain(|&process| process != tracees.task(tracee).process);
     tracees.space_of_mut(tracee).left_out = processes;
+    tracees.note_all_traps(tracee);
     Ok(())
 }
 
@@ -168,13 +169,23 @@ pub fn rewire_if_left_out(
     tracees: &mut Tracees,
     tracee: Tracee,
 ) -> io::Result<()> {
-    let process = tracees.task(tracee).process;
-    let space = tracees.space_of_mut(tracee);
-    let was_left_out = space.left_out.extract_if(.., |other| *other == process).count() > 0;
-    let Some(paged) = space.paged().filter(|_| was_left_out) else { return Ok(()) };
+    let space = tracees.space_of(tracee);
+    if space.paged().is_none() || !space.left_out.contains(&tracees.task(tracee).process) {
+        return Ok(());
+    }
     let mut thread = Borrowed::new(stops, tracee, Position::Trapped)?;
-    rewire(&mut thread, paged, &job.sizes.borrow(), space.users.len() == 1)?;
+    rewire_parent(job, tracees, &mut thread)?;
+    tracees.note_all_traps(tracee);
     give_back(tracees, thread)
+}
+
+/// The same for a thread that has been borrowed, and is at a trapped call in a paged space.
+pub fn rewire_parent(job: &Job, tracees: &mut Tracees, thread: &mut Borrowed) -> io::Result<()> {
+    let task = tracees.task(thread.tracee());
+    let (process, is_lean) = (task.process, task.is_lean());
+    let space = tracees.space_of_mut(thread.tracee());
+    space.left_out.retain(|&other| other != process);
+    rewire(thread, space.paged().expect("it is paged"), &job.sizes.borrow(), space.users.len() == 1, is_lean)
 }
 
 pub fn give_back(tracees: &mut Tracees, thread: Borrowed) -> io::Result<()> {

@@ -4,6 +4,7 @@ use std::io;
 
 use sk_sys::ptrace::{Registers, Stop, Tracee};
 
+use super::site_changes::{self, Exit};
 use super::tracees::ExitAction;
 use super::traps::{self, Trap};
 use super::{Tracer, effects, file_mappings, large_programs, layout_calls, usage};
@@ -14,6 +15,10 @@ use crate::{opens, output_files, procfs};
 
 impl Tracer {
     pub(super) fn on_trap(&mut self, tracee: Tracee) -> io::Result<()> {
+        let entry = traps::entry(&self.job, tracee)?;
+        if i64::from(entry.orig_rax as i32) == libc::SYS_ptrace {
+            return self.on_ptrace(tracee, entry);
+        }
         let Self {
             job,
             stops,
@@ -27,7 +32,6 @@ impl Tracer {
             colocation,
             ..
         } = self;
-        let entry = traps::entry(job, tracee)?;
         file_mappings::forget_ends_of_files(tracees.space_of(tracee))?;
         Trap {
             tracee,
@@ -48,9 +52,23 @@ impl Tracer {
 
     /// A thread that we follow call by call is entering or leaving one.
     pub(super) fn on_syscall(&mut self, tracee: Tracee) -> io::Result<()> {
+        if !self.follow_debuggers_call(tracee)? {
+            return Ok(());
+        }
         self.tracees.task_mut(tracee).restart.give_owed_error(tracee)?;
         if !effects::admit_exit(&self.job, &mut self.errands, &mut self.tracees, tracee)? {
             return Ok(());
+        }
+        match site_changes::judge_exit(&self.job, &mut self.errands, &mut self.tracees, tracee)? {
+            Exit::GoesOn => {}
+            Exit::IsParked => return Ok(()),
+            Exit::Repeats(entry) => {
+                if let Some(ExitAction::EndResize) = self.tracees.task_mut(tracee).exit_action.take() {
+                    self.remote_writes.forget(tracee);
+                }
+                tracee.set_registers(&postponed(&entry))?;
+                return self.tracees.resume(tracee, 0);
+            }
         }
         if self.tracees.is_in_layout_call(tracee) {
             layout_calls::on_exit(&self.job, &mut self.tracees, &mut self.remote_writes, tracee)?;

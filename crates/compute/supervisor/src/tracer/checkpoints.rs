@@ -7,7 +7,7 @@ use sk_manifest::Refusal;
 use sk_sys::ptrace::Tracee;
 
 use super::freeze::Freeze;
-use super::tracees::Tracees;
+use super::tracees::{Tracees, Traps};
 use super::{Tracer, describe, paging_orders, rebuild};
 use crate::description::{Checkpoint, Description};
 use crate::job::Job;
@@ -21,6 +21,9 @@ impl Tracer {
         }
         if !self.visitors.is_empty() {
             return Ok(Err(Refusal::NotNow("a program of `srun --jobid` runs in it".into())));
+        }
+        if self.debuggers.is_any_attached() {
+            return Ok(Err(Refusal::NotNow("a debugger is attached to one of its processes".into())));
         }
         self.handle_ready_stops()?;
         if let Err(obstacle) = self.page_frozen(|job, tracees| paging_orders::choose(scope, job, tracees))? {
@@ -79,6 +82,7 @@ impl Tracer {
         report: &SyncSender<Result<(), String>>,
     ) -> io::Result<()> {
         (self.freeze, self.has_begun) = (Freeze::Rebuilt, true);
+        self.tracees.task_mut(self.first).traps = Traps::All;
         self.job.standby.note_checkpoint();
         let rebuilt = rebuild::rebuild(&self.job, &mut self.stops, &mut self.tracees, self.first, checkpoint);
         let rebuilt =

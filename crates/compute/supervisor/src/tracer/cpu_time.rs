@@ -13,12 +13,11 @@ use super::tracees::Tracees;
 use super::virtual_node;
 use crate::job::Job;
 use crate::procfs;
+use crate::registers::RED_ZONE;
 use crate::resumed::time_on_this_node;
 
 /// How often [`enforce_limits`] should be called. Limits are in whole seconds.
 pub const LIMITS_PERIOD: Duration = Duration::from_millis(100);
-/// A function may keep data in so many bytes below its stack pointer.
-const RED_ZONE: u64 = 128;
 
 /// For the entry to a `timer_settime` or `clock_nanosleep` with an absolute time. If that is on the CPU clock of a rebuilt
 /// task, this gives the call with the same moment by this node's clock. The copy lies where a signal's frame would.

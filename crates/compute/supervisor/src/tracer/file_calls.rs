@@ -18,7 +18,7 @@ use sk_sys::rack_files;
 
 use super::errands::{Errands, Verdict};
 use super::tracees::Tracees;
-use crate::call::{Call, LayoutCall};
+use crate::call::{Call, LayoutCall, Map};
 use crate::filter::own::has_own_filter;
 use crate::procfs;
 use crate::thread_memory::ThreadMemory;
@@ -99,12 +99,8 @@ impl FileCalls {
         let request = match call {
             Call::Sync(None) => Some(Request::SaveAll),
             Call::Sync(Some(descriptor)) => self.inode(tracee, *descriptor).map(|_| Request::SaveAll),
-            Call::Layout(LayoutCall::Map(map)) if map.is_shared() && !map.has(libc::MAP_ANONYMOUS) => {
-                let can_write = |_: &u64| {
-                    procfs::descriptor_flags(tracee.0, map.descriptor)
-                        .is_some_and(|it| it & libc::O_RDWR != 0)
-                };
-                let inode = self.inode(tracee, map.descriptor).filter(can_write);
+            Call::Layout(LayoutCall::Map(map)) => {
+                let inode = self.stored_to_through(tracee, map);
                 let bytes = map.offset..map.offset.saturating_add(map.length);
                 inode.map(|inode| Request::NoteMapping { inode, bytes, is_writable: map.is_writable() })
             }
@@ -131,6 +127,15 @@ impl FileCalls {
         }
         requests.extend(request);
         Ok(self.begin(errands, tracee, Stop::Trapped, requests))
+    }
+
+    /// The rack's file to which the thread could store through this new mapping, now or after an `mprotect`.
+    pub fn stored_to_through(&self, tracee: Tracee, map: &Map) -> Option<u64> {
+        (map.is_shared() && !map.has(libc::MAP_ANONYMOUS)).then_some(())?;
+        let can_write = |_: &u64| {
+            procfs::descriptor_flags(tracee.0, map.descriptor).is_some_and(|it| it & libc::O_RDWR != 0)
+        };
+        self.inode(tracee, map.descriptor).filter(can_write)
     }
 
     /// Returns true if the thread is to stay at its exit for now, since that will end its process's mappings.

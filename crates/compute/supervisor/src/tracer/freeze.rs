@@ -62,7 +62,9 @@ impl Freeze {
             Self::Freezing(claim, granted) => {
                 pause_the_rest(tracees);
                 let is_still = |thread: Tracee, process: Tracee| {
-                    tracees.paused_stop(thread).is_some() || thread == process && procfs::has_exited(thread.0)
+                    tracees.paused_stop(thread).is_some()
+                        || tracees.is_held_by_debugger(thread)
+                        || thread == process && procfs::has_exited(thread.0)
                 };
                 if !has_signals && tracees.tasks().all(|(thread, task)| is_still(thread, task.process)) {
                     _ = granted.send(());

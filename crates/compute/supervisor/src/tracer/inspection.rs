@@ -4,6 +4,7 @@ use std::io;
 
 use sk_sys::ptrace::Tracee;
 
+use super::tracees::Traps;
 use super::{Tracer, crashes};
 use crate::core_file::{CoreFile, CrashedProcess};
 use crate::live_core::{LiveCore, Stage};
@@ -14,7 +15,9 @@ impl Tracer {
         if self.freeze.is_on() || !self.has_begun {
             return Err(io::Error::new(io::ErrorKind::WouldBlock, "it is paused, or has yet to start"));
         }
-        self.tracees.add_light_process(Tracee::seize(visitor.0)?);
+        // The monitor has voided the job's checkpoint, and a visitor lacks the filter that would take the seals off.
+        self.job.site_folders.borrow_mut().unseal()?;
+        self.tracees.add_light_process(Tracee::seize(visitor.0)?, Traps::Lean);
         self.visitors.push(visitor);
         self.job.sizes.borrow_mut().counters.note_birth(visitor, visitor);
         self.job.unfiltered_visitors.borrow_mut().insert(visitor);
@@ -33,7 +36,9 @@ impl Tracer {
 
     fn stage_after(&self, process: Tracee, stage: Stage) -> io::Result<Stage> {
         let own = self.tracees.tasks().filter(|(_, task)| task.process == process).map(|(thread, _)| thread);
-        let mut threads: Vec<_> = own.filter(|&thread| self.tracees.paused_stop(thread).is_some()).collect();
+        let mut threads: Vec<_> = own
+            .filter(|&it| self.tracees.paused_stop(it).is_some() || self.tracees.is_held_by_debugger(it))
+            .collect();
         threads.sort_by_key(|&thread| (thread != process, thread.0));
         let &first = threads.first().ok_or_else(|| io::Error::other("the job has no such process"))?;
         let paged = self.tracees.space_of(first).paged().ok_or_else(|| io::Error::other("it is ending"))?;

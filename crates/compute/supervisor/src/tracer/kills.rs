@@ -147,6 +147,7 @@ impl Kills {
             let is_ready = |thread: &mut Tracee| {
                 !tracees.contains(*thread)
                     || tracees.paused_stop(*thread).is_some()
+                    || tracees.is_held_by_debugger(*thread)
                     || must_look
                         && is_out_of_writes(*thread)
                         && !has_signal(*thread)
@@ -200,6 +201,11 @@ impl Kills {
             taker.is_some() || coming.into_iter().any(|it| would_take(it, *signals))
         });
         takers
+    }
+
+    /// For a process that is being debugged. On Linux too its threads run on until the debugger has passed the signal on.
+    pub fn end_delivery(&mut self, process: Tracee) {
+        self.deliveries.remove(&process);
     }
 
     pub fn is_idle(&self) -> bool {

@@ -94,7 +94,9 @@ pub fn begin(
             if map.flags & !(libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE)
                 == libc::MAP_PRIVATE | libc::MAP_ANONYMOUS
             {
-                space.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
+                if !returns_at_once(tracee, entry) {
+                    space.layout_call = Some(CallInProgress { tracee, registers: *entry, effect: None });
+                }
                 tracee.set_registers(&Registers { r10: entry.r10 | libc::MAP_NORESERVE as u64, ..*entry })?;
             }
         }
@@ -125,6 +127,17 @@ pub fn begin(
             Ok(None)
         }
     }
+}
+
+/// Whether the code after the thread's call only checks for an error and returns, as the C library's does. No caller expects
+/// a function to keep the register with the call's flags, so that needs no stop to be put back.
+fn returns_at_once(tracee: Tracee, entry: &Registers) -> bool {
+    let mut code = [0; 9];
+    // The next page may be one that the storage nodes would have to send.
+    (entry.rip - 1) % PAGE + (code.len() as u64) < PAGE
+        && tracee.read(entry.rip, &mut code).is_ok()
+        // cmp rax, -4096; ja failure; ret
+        && matches!(code, [0x48, 0x3d, 0x00, 0xf0, 0xff, 0xff, 0x77, _, 0xc3])
 }
 
 /// The thread is on its way out of its layout call.

@@ -40,10 +40,18 @@ pub fn add_child(
     let holds_up_parent = flags & libc::CLONE_VFORK != 0;
     let is_vfork_child = !is_fork && holds_up_parent;
     let is_guest = !is_fork && process == child;
-    let creator = Some(parent);
+    let (creator, traps) = (Some(parent), tracees.task(parent).traps);
     tracees.add(
         child,
-        Task { creator, tid_address, is_vfork_child, holds_up_parent, is_guest, ..Task::new(process, space) },
+        Task {
+            traps,
+            creator,
+            tid_address,
+            is_vfork_child,
+            holds_up_parent,
+            is_guest,
+            ..Task::new(process, space)
+        },
     );
     job.shared_files.touches().note_thread(child.0 as u32, process.0 as u32);
     job.pids.borrow_mut().end_clone(parent);

@@ -21,7 +21,9 @@ use crate::registers::failure;
 fn allowance(job: &Job, tracees: &Tracees, tracee: Tracee) -> io::Result<Option<u64>> {
     let own = tracees.space_of(tracee).paged().map_or(0, Paged::locked_bytes);
     let others = tracees.paged().map(Paged::locked_bytes).sum::<u64>() - own;
-    let in_cache = (job.memory.cache_bytes() / 2).saturating_sub(others);
+    // A pinned cache can be cut for a neighbour's locks, which must not change what this job's calls answer.
+    let cache_bytes = job.machine.pinned_cache_bytes.unwrap_or_else(|| job.memory.cache_bytes());
+    let in_cache = (cache_bytes / 2).saturating_sub(others);
     let is_exempt =
         Fields::of(tracee.0, "status")?.number("CapEff:", 16)? & CapabilitySet::IPC_LOCK.bits() != 0;
     Ok(match soft_limit(tracee, "Max locked memory").filter(|_| !is_exempt) {

@@ -9,6 +9,7 @@
 //! | `errands` | What other threads do for a parked one, such as the requests of `file_calls` and `effects` |
 //! | `freeze` | Whether the whole job is held still |
 //! | `crashes` | Core files that are being written |
+//! | `debuggers` | Which threads have attached to which, by `ptrace` |
 //! | `scan` | When to look next at what no stop announces |
 //!
 //! The other modules have no state, and are given the parts that they work on. Begin with `traps` and `lifecycle`.
@@ -19,6 +20,7 @@ mod charges;
 mod checkpoints;
 mod cpu_time;
 mod crashes;
+mod debuggers;
 mod describe;
 mod direct_io;
 mod effects;
@@ -34,9 +36,11 @@ mod kills;
 mod large_programs;
 mod late_exits;
 mod layout_calls;
+mod lean;
 mod lifecycle;
 mod mapping_settings;
 mod memory_locks;
+mod oom;
 mod paging_orders;
 mod rebuild;
 mod remote_writes;
@@ -45,6 +49,7 @@ mod scan;
 mod seals;
 mod signal_waits;
 mod signals;
+mod site_changes;
 mod spent_edges;
 mod thread_settings;
 mod thread_stops;
@@ -66,6 +71,7 @@ use sk_sys::ptrace::{self, Resume, Stop, Tracee};
 
 use self::charges::Charges;
 use self::crashes::Crashes;
+use self::debuggers::Debuggers;
 use self::errands::Errands;
 use self::file_calls::FileCalls;
 use self::freeze::Freeze;
@@ -74,7 +80,7 @@ use self::remote_writes::RemoteWrites;
 use self::scan::Scan;
 use self::seals::Sealing;
 use self::signals::kill;
-use self::tracees::{Reason, Tracees};
+use self::tracees::{Reason, Tracees, Traps};
 use self::unclaimed::Unclaimed;
 use crate::description::Checkpoint;
 use crate::job::Job;
@@ -93,6 +99,8 @@ pub struct Tracer {
     has_begun: bool,
     /// The other processes whose parents are outside the job.
     visitors: Vec<Tracee>,
+    /// The threads of the process that was last killed for want of memory.
+    oom_victims: Vec<Tracee>,
     stops: Stops,
     requests: Receiver<Request>,
     colocation: Colocation,
@@ -105,6 +113,7 @@ pub struct Tracer {
     file_calls: FileCalls,
     errands: Errands,
     crashes: Crashes,
+    debuggers: Debuggers,
     charges: Charges,
     scan: Scan,
 }
@@ -119,11 +128,12 @@ impl Tracer {
         let (stops, job, mut tracees) =
             (Stops::new(job.machine.cpus.len())?, Rc::new(job), Tracees::default());
         let first = Tracee::seize(pid)?;
-        tracees.add_light_process(first);
+        tracees.add_light_process(first, Traps::Lean);
         Ok(Self {
             first,
             has_begun: false,
             visitors: Vec::new(),
+            oom_victims: Vec::new(),
             stops,
             requests,
             colocation: Colocation::default(),
@@ -136,6 +146,7 @@ impl Tracer {
             file_calls: FileCalls::new(pid)?,
             errands: Errands::default(),
             crashes: Crashes::new(job.clone()),
+            debuggers: Debuggers::default(),
             charges: Charges::new(job.clone()),
             scan: Scan::new(job.clone(), paging_requests),
             job,
@@ -159,12 +170,14 @@ impl Tracer {
         loop {
             let looks = self.kills.next_look().into_iter().chain(self.sealing.next_look());
             let looks = looks.chain(self.errands.next_look()).chain(self.freeze.next_look());
+            let looks = looks.chain(self.debuggers.next_look());
             let due = looks.fold(self.scan.due(), Instant::min);
             let has_more =
                 self.crashes.write_core_files(&mut self.tracees, self.remote_writes.is_under_way());
             match if has_more { self.stops.ready() } else { self.stops.next_among(self.tracees.count(), due) }
             {
                 Ok(Some((tracee, stop))) => {
+                    self.scan.note_activity();
                     self.handle_with_followers(tracee, stop)?;
                     handled += 1;
                 }
@@ -190,6 +203,7 @@ impl Tracer {
                 self.unpark(tracee)?;
             }
             self.advance_sealing()?;
+            self.advance_debuggers()?;
             self.release_parked()?;
             let now = Instant::now();
             if now >= self.scan.due() {
@@ -203,13 +217,19 @@ impl Tracer {
                         .try_for_each(|it| self.unpark(it))?;
                 }
                 self.unclaimed.kill_overdue(now, self.tracees.count() > 0);
+                // We are not always woken when a hold ends.
+                if self.freeze.is_on() || !self.kills.is_idle() {
+                    self.scan.note_activity();
+                }
             }
         }
     }
 
     fn take_requests(&mut self) -> io::Result<()> {
         while let Ok(Request { purpose, claim, granted }) = self.requests.try_recv() {
+            self.scan.note_activity();
             match purpose {
+                Purpose::Scan => _ = granted.send(()),
                 Purpose::Signal(signal) => {
                     self.kills.expect(&mut self.tracees, signal, &claim, Grant(granted))
                 }
@@ -228,6 +248,14 @@ impl Tracer {
                 }
                 Purpose::WriteCore(core) => {
                     self.advance_live_core(&mut core.lock());
+                    _ = granted.send(());
+                }
+                Purpose::KillLargest(announce, reply) => {
+                    _ = reply.send(self.kill_largest_process(announce));
+                    _ = granted.send(());
+                }
+                Purpose::Sizes(reply) => {
+                    _ = reply.send(self.sizes_of_spaces());
                     _ = granted.send(());
                 }
                 Purpose::Release => {
@@ -275,6 +303,7 @@ impl Tracer {
                 !self.holds(Reason::Pause(self.tracees.task(thread).process))
                     && signal_waits::is_left_for_waiter(&self.tracees, thread, signal)
             }
+            Reason::Debugger(thread) => self.debuggers.keeps_parked(&self.tracees, thread),
             Reason::OwnCall => true,
         }
     }
@@ -340,14 +369,20 @@ impl Tracer {
             return self.unclaimed.on_stop(tracee, stop);
         }
         self.tracees.parking.unpark(tracee);
+        self.debuggers.note_stop(&mut self.tracees, tracee, stop);
         if stop == Stop::Trapped && traps::refuse_if_not_ours(&self.job, tracee)? {
             return self.tracees.resume(tracee, 0);
         }
         if self.finish_exec(tracee, stop)? {
             return Ok(());
         }
-        if signal_waits::return_signal(&mut self.tracees, tracee, stop)?
-            || self.remote_writes.defer(&mut self.tracees, tracee, stop)
+        if !self.debuggers.has_released(tracee)
+            && signal_waits::return_signal(&mut self.tracees, tracee, stop)?
+        {
+            return Ok(());
+        }
+        let Some(stop) = self.consult_debugger(tracee, stop)? else { return Ok(()) };
+        if self.remote_writes.defer(&mut self.tracees, tracee, stop)
             || self.kills.defer(&mut self.tracees, tracee, stop)?
             || self.freeze.defer(&mut self.tracees, tracee, stop)
             || !self.freeze.is_on() && signal_waits::defer(&mut self.tracees, tracee, stop)

@@ -53,8 +53,10 @@ fn obstacle(job: &Job, tracees: &Tracees, user: Tracee, agents: u64) -> Option<S
     if tracees.space_of(user).light().is_some_and(|light| light.has_refused_agent || light.stays_light()) {
         return Some(format!("one of its processes could not be paged; check {ADVICE}"));
     }
-    let (tasks, unused_bytes) =
-        (tracees.count() as u64 + agents, job.machine.memory_bytes.saturating_sub(job.memory.used_bytes()));
+    let (tasks, unused_bytes) = (
+        tracees.count() as u64 + agents,
+        job.memory.reservation_bytes().saturating_sub(job.memory.used_bytes()),
+    );
     let room = AGENTS_FREE_BYTES + (unused_bytes / 2).min(AGENTS_MORE_BYTES);
     if tasks > job.machine.most_tasks / 4 * 3 || agents * AGENT_BYTES > room {
         return Some(format!("its node has no room to page {agents} of its processes"));

@@ -19,7 +19,13 @@ use crate::sizes::{Kind, Sizes};
 const RSEQ_BYTES: u64 = 32;
 
 /// The process's files must have been covered. No layout call may be under way in it.
-pub fn rewire(thread: &mut Borrowed, paged: &Paged, sizes: &Sizes, is_alone: bool) -> io::Result<()> {
+pub fn rewire(
+    thread: &mut Borrowed,
+    paged: &Paged,
+    sizes: &Sizes,
+    is_alone: bool,
+    is_lean: bool,
+) -> io::Result<()> {
     let (tracee, area) = (thread.tracee(), paged.agent().area());
     // The kernel stores there as the thread goes on, and a fault that waited for room could be waiting for us.
     let rseq = tracee.rseq_area().ok().filter(|&address| address != 0);
@@ -29,7 +35,7 @@ pub fn rewire(thread: &mut Borrowed, paged: &Paged, sizes: &Sizes, is_alone: boo
     if is_alone && !has_own_filter(tracee.0)? {
         reopen_descriptors(thread, area, sizes)?;
     }
-    for filter in later::lacking(tracee.0)? {
+    for filter in later::lacking_of_all(tracee.0, is_lean)? {
         tracee.write(area.scratch(), &seccomp::encode(&filter, area.scratch()))?;
         checked(thread.call(
             area,

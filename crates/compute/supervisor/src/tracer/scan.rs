@@ -1,4 +1,7 @@
 //! The periodic scan: what the tracer does by the clock, because no stop announces it.
+//!
+//! A job is *calm* while none of its threads stops and nothing waits for a scan. Its next scan is then put off for as long as
+//! it could not use up its room.
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -8,10 +11,11 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use sk_pager::Space;
 use sk_sys::ptrace::Tracee;
 
 use super::charges::Charges;
-use super::tracees::{ExitAction, Tracees};
+use super::tracees::{AddressSpace, ExitAction, Tracees};
 use super::{cpu_time, file_mappings, ignored_signals, paging_orders};
 use crate::PagingRequest;
 use crate::filter::LARGE_FILE_MAPPING;
@@ -20,6 +24,10 @@ use crate::paged::WORTH_PAGING;
 
 /// How long a light process can grow its stack, or touch what it has mapped, unnoticed.
 const INTERVAL: Duration = Duration::from_millis(20);
+/// The longest that a calm job's scan is put off.
+const CALM_INTERVAL: Duration = Duration::from_millis(250);
+/// No thread touches new memory faster.
+const GROWTH_BYTES_A_SECOND: f64 = (4u64 << 30) as f64;
 /// Scans may take at most this share of the tracer's time.
 const TIME_SHARE: u32 = 50;
 /// And this share while processes keep starting.
@@ -31,6 +39,8 @@ pub struct Scan {
     /// New processes bring the next scan no further forward than this.
     earliest: Instant,
     cpu_limits_due: Instant,
+    /// When the last scan began, if the job has been calm since.
+    calm_since: Option<Instant>,
     /// Each asks that some processes be paged, and is told when they are.
     paging_requests: Receiver<PagingRequest>,
     /// The one that is being carried out, and the processes that the job had when that began. It waits for no others,
@@ -46,13 +56,23 @@ impl Scan {
             due: now + INTERVAL,
             earliest: now,
             cpu_limits_due: now,
+            calm_since: None,
             paging_requests,
             paging_request: None,
         }
     }
 
+    /// It comes sooner if the job's cache shrinks.
     pub fn due(&self) -> Instant {
-        self.due
+        let Some(since) = self.calm_since else { return self.due };
+        let growth = GROWTH_BYTES_A_SECOND * self.job.machine.cpus.len() as f64;
+        let time_to_fill = Duration::from_secs_f64(self.job.room_bytes() as f64 / growth);
+        self.due.max(since + time_to_fill.min(CALM_INTERVAL))
+    }
+
+    /// For each stop, and each request.
+    pub fn note_activity(&mut self) {
+        self.calm_since = None;
     }
 
     /// Whether somebody waits for processes to be paged.
@@ -61,7 +81,7 @@ impl Scan {
     }
 
     pub fn no_later_than(&mut self, deadline: Instant) {
-        self.due = self.due.min(deadline);
+        (self.due, self.calm_since) = (self.due.min(deadline), None);
     }
 
     pub fn look_soon(&mut self) {
@@ -108,8 +128,20 @@ impl Scan {
         let took = now.elapsed();
         self.due = now + INTERVAL.max(took * TIME_SHARE).min(Duration::from_millis(500));
         self.earliest = self.due.min(now + took * BUSY_TIME_SHARE);
+        self.calm_since = (!keeps_mappings && self.may_rest(tracees)).then_some(now);
         self.end_restarted_waits(tracees, now);
         Ok(())
+    }
+
+    /// Whether the next scan has nothing to do but measure. It also keeps a resumed job's limits on CPU time.
+    fn may_rest(&self, tracees: &Tracees) -> bool {
+        let is_past_an_end = |space: &Space| space.needs_watch() || space.has_poison();
+        self.paging_request.is_none()
+            && self.job.notification_fd.get().is_some()
+            && self.job.resumed.borrow().generation == 0
+            && !tracees.has_orphans()
+            && !tracees.spaces().filter_map(AddressSpace::space).any(is_past_an_end)
+            && tracees.tasks().all(|(_, task)| task.shield().is_none() && !task.must_pause)
     }
 
     /// Interrupts the light processes that the request is for, and answers it once they and the forked children are paged.

@@ -193,7 +193,10 @@ pub fn is_left_for_waiter(tracees: &Tracees, thread: Tracee, signal: i32) -> boo
     let is_awaited = tracees.awaited_signals(task.process) & signals != 0
         || since.is_some_and(|since| since.elapsed() < TIME_TO_COME_BACK)
             && soon_awaited(tracees, task.process) & signals != 0;
-    is_awaited && Signals::of(thread.0).is_ok_and(|it| it.pending & signals != 0)
+    is_awaited
+        && Signals::of(thread.0).is_ok_and(|it| it.pending & signals != 0)
+        // A debugger that holds the waiter may be waiting for this thread to stop too.
+        && !tracees.threads_of(task.process).any(|it| tracees.is_held_by_debugger(it))
 }
 
 impl Tracer {

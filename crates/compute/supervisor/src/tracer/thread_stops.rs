@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use sk_sys::ptrace::{Registers, Resume, Stop, Tracee};
 
-use super::tracees::Reason;
+use super::tracees::{Reason, Traps};
 use super::{
-    Tracer, adoption, crashes, file_mappings, ignored_signals, killed_writes, layout_calls, lifecycle,
+    Tracer, adoption, crashes, file_mappings, ignored_signals, killed_writes, layout_calls, lean, lifecycle,
 };
 use crate::inject::{Borrowed, Position};
 use crate::registers::failure;
@@ -22,6 +22,9 @@ impl Tracer {
         self.claim(parent, child, &registers)?;
         let process = self.tracees.task(child).process;
         ignored_signals::foresee_timers(&mut self.tracees, process);
+        if self.hold_at_clone(parent, child, &registers) {
+            return Ok(());
+        }
         self.tracees.resume(parent, 0)
     }
 
@@ -44,8 +47,9 @@ impl Tracer {
         crashes::restore_core_filter(self.tracees.space_of(tracee), tracee);
         let former = self.tracees.task_mut(tracee);
         let kept = (former.creator, std::mem::take(&mut former.timers));
+        let traps = if former.is_lean() { Traps::Lean } else { Traps::All };
         self.remove(tracee)?;
-        self.tracees.add_light_process(tracee);
+        self.tracees.add_light_process(tracee, traps);
         let task = self.tracees.task_mut(tracee);
         (task.creator, task.timers) = kept;
         self.scan.look_soon();
@@ -55,6 +59,7 @@ impl Tracer {
             formers.into_iter().try_for_each(|former| self.remove(former))?;
         }
         lifecycle::begin_program(&self.job, &mut self.tracees, &self.charges, tracee)?;
+        self.note_exec_for_debuggers(tracee);
         self.tracees.resume(tracee, 0)
     }
 
@@ -116,6 +121,17 @@ impl Tracer {
             let thread = Borrowed::new(&mut self.stops, tracee, Position::Paused)?;
             return adoption::adopt(&self.job, &mut self.tracees, &self.charges, thread);
         }
+        if self.tracees.task(tracee).traps == Traps::Owed {
+            if !self.tracees.admit(tracee, Stop::Paused { job_control }) {
+                return Ok(());
+            }
+            // So does this.
+            let thread = Borrowed::new(&mut self.stops, tracee, Position::Paused)?;
+            return lean::end(&self.job, &mut self.tracees, thread);
+        }
+        if self.tracees.task(tracee).pace.is_some() {
+            return self.on_debugged_pause(tracee, job_control);
+        }
         self.hide_interruption(tracee, None)?;
         if job_control {
             tracee.resume_unless_killed(Resume::WhenContinued, 0)
@@ -125,6 +141,7 @@ impl Tracer {
     }
 
     pub(super) fn on_signal(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {
+        self.debuggers.forget_release(tracee);
         if signal == libc::SIGBUS && self.job.memory.is_killed() {
             // It may have touched a page that the pager gave up. It stays stopped until it dies.
             return Ok(());
@@ -136,11 +153,12 @@ impl Tracer {
         ignored_signals::on_signal(&mut self.tracees, tracee, signal)?;
         self.hide_interruption(tracee, Some(signal))?;
         self.crashes.before_signal(&self.tracees, tracee, signal)?;
+        self.debuggers.set_pace(&mut self.tracees, tracee, signal);
         self.tracees.resume(tracee, signal)
     }
 
     /// Sets going again a call that was interrupted only because the thread is traced.
-    fn hide_interruption(&mut self, tracee: Tracee, signal: Option<i32>) -> io::Result<()> {
+    pub(super) fn hide_interruption(&mut self, tracee: Tracee, signal: Option<i32>) -> io::Result<()> {
         let thread = self.tracees.memory_of(tracee);
         let restart = &mut self.tracees.task_mut(tracee).restart;
         restart.on_interruption(&thread, signal, Instant::now())?;

@@ -16,7 +16,7 @@ use super::seals::{Begun, Sealing};
 use super::tracees::{ExitAction, Memory, Reason, Tracees};
 use super::{
     adoption, cpu_time, direct_io, effects, file_mappings, former_sockets, ignored_signals, large_programs,
-    layout_calls, seals, signal_waits, signals, unsaved_options, usage, virtual_node,
+    layout_calls, lean, seals, signal_waits, signals, site_changes, unsaved_options, usage, virtual_node,
 };
 use crate::call::{Call, LayoutCall};
 use crate::filter;
@@ -96,6 +96,12 @@ impl Trap<'_> {
             Verdict::Allow => effects::judge_entry(self.job, self.errands, self.tracees, tracee, &call),
             verdict => verdict,
         };
+        let verdict = match verdict {
+            Verdict::Allow => {
+                site_changes::judge_entry(self.job, self.errands, self.tracees, tracee, (&call, &self.entry))
+            }
+            verdict => verdict,
+        };
         let answer = match verdict {
             Verdict::Allow => None,
             Verdict::Wait => {
@@ -144,10 +150,13 @@ impl Trap<'_> {
         self.tracees.resume(tracee, 0)
     }
 
-    /// Allocators and interpreters can map and unmap thousands of times in a row. Nothing else is worth following.
+    /// Allocators and interpreters can map, unmap or open thousands of times in a row, or ask as often where they are or what
+    /// they have used. Nothing else is worth following.
     fn colocate(&self, call: &Call) {
-        let is_small = matches!(call, Call::Layout(call) if *call != LayoutCall::Fork);
-        if is_small && self.tracees.space_of(self.tracee).paged().is_some() {
+        let is_small = matches!(call, Call::Layout(call) if *call != LayoutCall::Fork)
+            || matches!(call, Call::OpenToRead);
+        let is_question = matches!(call, Call::Usage | Call::NameWorkingFolder);
+        if is_question || is_small && self.tracees.space_of(self.tracee).paged().is_some() {
             self.colocation.follow(self.tracee.0 as u32);
         } else {
             sk_colocation::unpin();
@@ -157,6 +166,9 @@ impl Trap<'_> {
     /// Returns the call's result if we answer it ourselves, and `None` if the kernel is to run it.
     fn begin(&mut self, call: Call) -> io::Result<Option<i64>> {
         let (job, tracee) = (self.job, self.tracee);
+        if lean::is_ended_by(job, self.tracees, self.file_calls, tracee, &self.entry, &call) {
+            lean::end(job, self.tracees, Borrowed::new(self.stops, tracee, Position::Trapped)?)?;
+        }
         if matches!(call, Call::CloneInSpace | Call::Layout(LayoutCall::Fork)) {
             job.pids.borrow_mut().begin_clone(tracee)?;
         }

@@ -17,7 +17,7 @@ pub fn describe(job: &Job, tracees: &Tracees, tracee: Tracee, address: u64) -> i
     let host = rustix::system::sysinfo();
     let uptime =
         procfs::clocks(tracee.0).map_or(host.uptime as u64, |it| it.boot.as_secs_f64().ceil() as u64);
-    let total = job.machine.memory_bytes;
+    let total = job.memory.reservation_bytes();
     let free = total.saturating_sub(job.memory.used_bytes());
     let ([load_1, load_5, load_15], threads) = (host.loads, tracees.count().min(0xffff) as u64);
     // `struct sysinfo`, with no shared memory, buffers, swap or high memory, in units of one byte.

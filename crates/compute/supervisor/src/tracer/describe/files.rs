@@ -94,6 +94,13 @@ impl<'a> Files<'a> {
             let locks = match self.inode_of(file).map(|inode| &self.inodes.all[inode.0]) {
                 Some(Inode::Stored { volume: Volume::Rack, .. }) => locks::listed_in(&details)
                     .and_then(|_| self.rack_locks.take(self.job, process, number, file))?,
+                // The original and its copy could not both have the lock, and a dead node's lock is soon another's.
+                Some(Inode::Local { path, .. })
+                    if self.job.site_folders.borrow().contain(path)
+                        && details.all("lock:").next().is_some() =>
+                {
+                    return not_now(format!("holds a lock on {path:?}"));
+                }
                 _ => locks::listed_in(&details)?,
             };
             self.seen_locks.extend(locks.iter().map(|lock| (file, lock.kind)));
@@ -121,6 +128,13 @@ impl<'a> Files<'a> {
             return lasting(format!("has mapped {path:?} for writing"));
         }
         if !self.mapped.contains_key(&(inode, may_write)) {
+            let site_folders = self.job.site_folders.borrow();
+            if let Inode::Local { path, .. } = &self.inodes.all[inode.0]
+                && site_folders.contain(path)
+                && site_folders.may_be_locked(link)?
+            {
+                return not_now(format!("has mapped {path:?}, and may hold a lock on it"));
+            }
             let flags = if may_write { libc::O_RDWR } else { libc::O_RDONLY };
             let file = self.add(flags, FileKind::Inode { inode, offset: 0 });
             self.mapped.insert((inode, may_write), file);

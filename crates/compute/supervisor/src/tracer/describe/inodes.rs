@@ -14,7 +14,7 @@ use sk_manifest::{Inode, InodeIndex, Volume};
 use sk_sys::ptrace::Tracee;
 
 use super::{Result, lasting, not_now};
-use crate::identity::{Identity, Mounts, fingerprint};
+use crate::identity::{Identity, Mounts};
 use crate::job::Job;
 use crate::procfs::own_path;
 
@@ -146,7 +146,8 @@ impl<'a> Inodes<'a> {
                 || kind.is_char_device() && found.major == MEMORY_DEVICES =>
             {
                 let device = self.job.resumed.borrow().shown_device(device);
-                Inode::Local { path, device, number, fingerprint: fingerprint(link)? }
+                let fingerprint = self.job.site_folders.borrow().fingerprint(&path, link)?;
+                Inode::Local { path, device, number, fingerprint }
             }
             (FileType::CharacterDevice, ..) => return lasting(format!("has a terminal open, {shown:?}")),
             _ => {

@@ -24,7 +24,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use sk_manifest::{CpuTimes, Manifest, Pid, Process, Refusal, State};
+use sk_manifest::{CpuTimes, Inode, Manifest, Pid, Process, Refusal, State};
 use sk_sys::measuring::compare_descriptor_tables;
 use sk_sys::ptrace::Tracee;
 
@@ -61,6 +61,7 @@ pub fn describe(
     if let Some(feature) = job.unsaved_feature.get() {
         return lasting(format!("it has used {feature}"));
     }
+    job.site_folders.borrow().refuse_if_any_is_local()?;
     let family = family(tracees, first)?;
     refuse_output_to_a_fifo(first)?;
     let leaders: Vec<_> = family.iter().map(|(it, _)| *it).filter(|&it| tracees.contains(it)).collect();
@@ -145,11 +146,28 @@ pub fn describe(
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;
     crate::tripwires::refuse_other_notices(&manifest)?;
     events::refuse_shared_signal_watches(&manifest)?;
-    if job.standby.is_scheduled {
-        later::require_trapping_all_opens();
-        leaders.iter().try_for_each(|&leader| process::add_filters(stops, tracees, leader))?;
+    let mut site_folders = job.site_folders.borrow_mut();
+    // The filters would slow a job down for good, so one that writes to a site folder is refused first.
+    site_folders.seal()?;
+    let filtered = if job.standby.is_scheduled {
+        later::require_trapping_all_opens(!site_folders.is_empty());
+        leaders.iter().try_for_each(|&leader| process::add_filters(stops, tracees, leader))
+    } else {
+        Ok(())
+    };
+    // After the first success, every process has had the filters from its birth.
+    if !job.standby.is_scheduled || filtered.is_err() {
+        site_folders.unseal()?;
     }
-    Ok(Description::new(manifest, spaces, links))
+    filtered?;
+    // A suspended job would go on with a copy of a file that has changed meanwhile, as is right only for the system's.
+    let tie_to_node = manifest.inodes.iter().find_map(|inode| match inode {
+        Inode::Local { path, fingerprint: Some(_), .. } if site_folders.contain(path) => {
+            Some(format!("it uses {path:?}"))
+        }
+        _ => None,
+    });
+    Ok(Description::new(manifest, spaces, links, tie_to_node))
 }
 
 /// As this node's kernel has counted them, with its children's.

@@ -89,11 +89,12 @@ pub fn describe(
 
 /// Gives a process that has been described the filters that it lacks.
 pub fn add_filters(stops: &mut Stops, tracees: &mut Tracees, process: Tracee) -> Result<()> {
-    if later::lacking(process.0)?.is_empty() {
+    let is_lean = tracees.task(process).is_lean();
+    if later::lacking(process.0, is_lean)?.is_empty() {
         return Ok(());
     }
     with_workspace(stops, tracees, process, |stops, tracees, workspace| {
-        Ok(thread::borrow(stops, tracees, process, workspace, later::add_lacking)??)
+        Ok(thread::borrow(stops, tracees, process, workspace, |caller| later::add_lacking(caller, is_lean))??)
     })
 }
 

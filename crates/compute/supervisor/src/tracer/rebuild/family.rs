@@ -19,7 +19,7 @@ use crate::batch::{Caller, Workspace};
 use crate::inject::syscall_instruction_in_vdso;
 use crate::job::Job;
 use crate::stops::Stops;
-use crate::tracer::tracees::{Task, Tracees};
+use crate::tracer::tracees::{Task, Tracees, Traps};
 use crate::tracer::traps;
 use crate::{loader, procfs};
 
@@ -336,7 +336,7 @@ impl Builder<'_> {
         if flags == AS_THREAD {
             self.tracees.add(child, Task::new(creator, self.tracees.task(creator).space));
         } else {
-            self.tracees.add_light_process(child);
+            self.tracees.add_light_process(child, Traps::All);
             self.job.sizes.borrow_mut().peaks.note_birth(self.tracees.task(creator).process, child, pid);
         }
         self.job

@@ -16,7 +16,7 @@ use super::spares;
 use super::stash::{FIRST_NEW, SECOND_NEW, Stash, THIRD_NEW, renumber};
 use crate::batch::{Batch, Caller};
 use crate::description::Spare;
-use crate::identity::{Identity, fingerprint};
+use crate::identity::Identity;
 use crate::job::Job;
 use crate::procfs;
 
@@ -135,10 +135,18 @@ fn find(
                 removed.entry(path.clone()).or_default().push(place);
             }
         }
-        Inode::Local { path, fingerprint: wanted, .. } => {
+        Inode::Local { path, number, fingerprint, .. } => {
             locate(seed, path, place)?;
             let link = procfs::descriptor_path(seed.tracee.0, place as i32);
-            ensure!(fingerprint(&link)? == *wanted, "this node has another version of it");
+            let site_folders = job.site_folders.borrow();
+            ensure!(
+                !site_folders.contain(path) || Identity::of(&link)?.number == *number,
+                "it has been replaced"
+            );
+            ensure!(
+                site_folders.fingerprint(path, &link)? == *fingerprint,
+                "this node has another version of it"
+            );
         }
         Inode::Pipe { name, owner: [user, group], capacity, contents, mode } => {
             seed.make(|batch| {

@@ -59,7 +59,7 @@ impl Rebuilt<'_> {
         let process = self.leader().tracee;
         if live.space.is_light {
             self.tracees.space_of_mut(process).memory = Memory::Light(Light::rebuilt(&live.space));
-            later::add_lacking(&mut self.leader())?;
+            later::add_lacking(&mut self.leader(), false)?;
         } else {
             self.adopt(from, &paged_files).context("its memory could not be paged")?;
         }

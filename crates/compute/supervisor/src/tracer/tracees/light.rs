@@ -21,7 +21,7 @@ pub struct Light {
     pub resident_bytes: u64,
     /// What it surely holds, which is all that counts against the reservation.
     pub sure_bytes: u64,
-    /// Never less than its private writable mappings, its heap aside.
+    /// Never less than its private writable mappings, aside from its heap and the libraries that it has loaded while lean.
     pub mapped_bytes: u64,
     pub heap_start: Option<u64>,
     pub heap_bytes: u64,

@@ -14,7 +14,7 @@ pub use self::light::Light;
 use self::parking::Parking;
 pub use self::parking::Reason;
 pub use self::space::{AddressSpace, CallInProgress, Memory, SpaceKey};
-pub use self::task::{ExitAction, ReturnedSignal, Task};
+pub use self::task::{ExitAction, Pace, ReturnedSignal, Task, Traps};
 use crate::futex_words::FutexWords;
 use crate::paged::{OrphanedSpace, Paged};
 use crate::procfs;
@@ -47,9 +47,9 @@ impl Tracees {
     }
 
     /// Adds a process of one thread, which has not been measured yet.
-    pub fn add_light_process(&mut self, tracee: Tracee) {
+    pub fn add_light_process(&mut self, tracee: Tracee, traps: Traps) {
         let space = self.add_space(Memory::Light(Light::default()));
-        self.add(tracee, Task::new(tracee, space));
+        self.add(tracee, Task { traps, ..Task::new(tracee, space) });
     }
 
     pub fn remove(&mut self, tracee: Tracee) {
@@ -78,6 +78,10 @@ impl Tracees {
     /// Fails the accesses that wait in spaces with no threads left.
     pub fn fail_orphaned_accesses(&mut self) {
         self.orphans.retain(OrphanedSpace::fail_accesses);
+    }
+
+    pub fn has_orphans(&self) -> bool {
+        !self.orphans.is_empty()
     }
 
     pub fn count(&self) -> usize {
@@ -176,6 +180,10 @@ impl Tracees {
         self.parking.stop_of(thread, Reason::Pause(self.task(thread).process))
     }
 
+    pub fn is_held_by_debugger(&self, thread: Tracee) -> bool {
+        self.parking.stop_of(thread, Reason::Debugger(thread)).is_some()
+    }
+
     /// The space may be gone.
     pub fn has_layout_call(&self, key: SpaceKey) -> bool {
         self.spaces.get(&key).is_some_and(|space| space.layout_call.is_some())
@@ -237,6 +245,19 @@ impl Tracees {
         is_exposed
     }
 
+    /// The thread's process is no longer lean. Any that waits for it in `vfork` must not run on as a lean one.
+    pub fn note_all_traps(&mut self, tracee: Tracee) {
+        if std::mem::replace(&mut self.task_mut(tracee).traps, Traps::All) == Traps::All {
+            return;
+        }
+        for parent in self.space_of(tracee).users.clone() {
+            if self.task(parent).traps == Traps::Lean {
+                self.task_mut(parent).traps = Traps::Owed;
+                self.pause(parent);
+            }
+        }
+    }
+
     /// Lets the thread go on, with `signal` unless that is 0, to the next stop that we need of it.
     pub fn resume(&mut self, tracee: Tracee, signal: i32) -> io::Result<()> {
         let task = self.task(tracee);
@@ -246,10 +267,17 @@ impl Tracees {
         let is_followed = self.is_in_layout_call(tracee)
             || task.exit_action.is_some()
             || task.may_reach_out
+            || task.awaits_tracees
+            || task.call_under_seal.is_some()
             || task.restart.is_following()
             || task.restart.is_owed_an_error()
             || self.is_watched(tracee);
-        let how = if is_followed { Resume::ToSyscall } else { Resume::Freely };
+        let how = match task.pace {
+            Some(Pace::OneStep) => Resume::OneStep,
+            Some(Pace::ByCalls) => Resume::ToSyscall,
+            _ if is_followed => Resume::ToSyscall,
+            _ => Resume::Freely,
+        };
         self.ready_for_exit(tracee, || tracee.resume_unless_killed(how, signal))
     }
 

@@ -24,6 +24,8 @@ pub enum Reason {
     Pause(Tracee),
     /// Another thread's taking of the signal that this one has put back.
     ReturnedSignal(Tracee, i32),
+    /// The word of the debugger that has stopped this thread.
+    Debugger(Tracee),
     /// Work that is done for this thread alone. The part that does it unparks the thread by name.
     OwnCall,
 }

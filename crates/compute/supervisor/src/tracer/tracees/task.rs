@@ -23,6 +23,7 @@ pub struct Task {
     /// Its process's leader.
     pub process: Tracee,
     pub space: SpaceKey,
+    pub traps: Traps,
     /// The thread that made it.
     pub creator: Option<Tracee>,
     /// The word that the kernel clears when it exits.
@@ -38,8 +39,14 @@ pub struct Task {
     pub remote_write: Option<Box<RemoteWrite>>,
     /// It must reach a [`Stop::Paused`] before it runs its own code again.
     pub must_pause: bool,
+    /// It is a debugger, and must stop at every call so that `debuggers` sees its waits.
+    pub awaits_tracees: bool,
+    /// Present while a debugger is attached to it.
+    pub pace: Option<Pace>,
     /// Its call may give it a peer outside the job, so `effects` must see its exit.
     pub may_reach_out: bool,
+    /// Its call began while the site folders were sealed, with these registers. See `site_changes`.
+    pub call_under_seal: Option<Box<Registers>>,
     /// The arguments of an open that it is to make again. See `output_files`.
     pub refused_open: Option<[u64; 6]>,
     pub getcwd_repeats: Repeats,
@@ -67,6 +74,24 @@ pub struct Task {
     pub exit_words: Option<FutexWords>,
     /// It waits at its exit until its process's core file is written.
     pub is_held_for_core: bool,
+}
+
+/// At which calls a thread stops. See `lean`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Traps {
+    Lean,
+    /// It is lean, and must get the other traps at its next pause.
+    Owed,
+    All,
+}
+
+/// How far a thread may run for its debugger's sake.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    Free,
+    ByCalls,
+    /// One instruction, which is not a system call.
+    OneStep,
 }
 
 pub struct ReturnedSignal {
@@ -126,6 +151,7 @@ impl Task {
         Self {
             process,
             space,
+            traps: Traps::All,
             creator: None,
             tid_address: 0,
             restart: Restart::default(),
@@ -135,7 +161,10 @@ impl Task {
             exit_action: None,
             remote_write: None,
             must_pause: false,
+            awaits_tracees: false,
+            pace: None,
             may_reach_out: false,
+            call_under_seal: None,
             refused_open: None,
             getcwd_repeats: Repeats::default(),
             returned_signal: None,
@@ -168,6 +197,15 @@ impl Task {
 
     pub fn shield(&self) -> Option<&Shield> {
         if let Some(ExitAction::EndShield(shield)) = &self.exit_action { Some(shield) } else { None }
+    }
+
+    /// Whether it is between the calls that we have it make for one of its own. Its registers are then ours.
+    pub fn is_amid_our_calls(&self) -> bool {
+        self.exit_action.is_some() || self.remote_write.is_some()
+    }
+
+    pub fn is_lean(&self) -> bool {
+        self.traps != Traps::All
     }
 
     pub fn is_exiting(&self) -> bool {
