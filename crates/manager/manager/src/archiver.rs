@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use sk_protocol::archive::{ArchiveError, FILTER_JOBS_MAX, ManagersPast, Record, RecordFilter};
-use sk_protocol::ids::JobId;
+use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::{JobState, Timestamp};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::monitor::replica_id;
@@ -19,6 +20,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Each append makes a file, so ended attempts wait this long for company, unless there are this many.
 const APPEND_DELAY: Duration = Duration::from_secs(30);
 const APPEND_ATTEMPTS: usize = 1000;
+/// Each is for the attempts of one append.
+const WAITING_REMOVALS_MAX: usize = 256;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// While a replica lags, the archive stands in for it as the third copy of jobs' ends.
@@ -162,6 +165,19 @@ impl Monitor {
     /// A leader that fails between the append and its entry in the log leaves its successor to append those attempts
     /// again. Readers drop the duplicates.
     pub async fn archive_ended_attempts(self: Arc<Self>) {
+        let (empty_logs, mut to_remove) = mpsc::channel::<Vec<AttemptId>>(WAITING_REMOVALS_MAX);
+        // A removal may wait for a lease, which must not hold up the next append. A log that is missed expires like any other.
+        let remove = async {
+            while let Some(attempts) = to_remove.recv().await {
+                if let Err(error) = self.archive.remove_empty_logs(&attempts).await {
+                    tracing::warn!(%error, "some empty logs stay until they expire");
+                }
+            }
+        };
+        tokio::join!(self.keep_appending(empty_logs), remove);
+    }
+
+    async fn keep_appending(&self, empty_logs: mpsc::Sender<Vec<AttemptId>>) {
         let (mut idle_at, mut told_of_loss, mut is_failing) = (Instant::now(), None, false);
         loop {
             let waiting = self.read(|state| state.queue.unarchived().attempts());
@@ -178,7 +194,13 @@ impl Monitor {
                 sleep(LOOK_INTERVAL).await;
                 continue;
             }
-            let records = self.read(RackState::records_to_archive);
+            let (records, silent) = self.read(|state| {
+                let records = state.records_to_archive();
+                let silent = state.needless_logs_among(&records);
+                (records, silent)
+            });
+            // The operator's program is run only for the ends that the archive lacks.
+            self.announce_ends();
             let attempts: Vec<_> = records.iter().map(|record| record.attempt).collect();
             if let Err(error) = self.append_to_archive(records).await {
                 self.appends.finish(false);
@@ -189,6 +211,9 @@ impl Monitor {
                 continue;
             }
             (told_of_loss, is_failing) = (signs, false);
+            if !silent.is_empty() {
+                _ = empty_logs.try_send(silent);
+            }
             if attempts.len() >= waiting {
                 idle_at = Instant::now();
             }
@@ -198,6 +223,17 @@ impl Monitor {
             if !(is_noted && is_backlog) {
                 sleep(LOOK_INTERVAL).await;
             }
+        }
+    }
+
+    fn announce_ends(&self) {
+        self.end_hook.iter().for_each(|hook| self.read(|state| hook.announce(state)));
+    }
+
+    pub async fn keep_announcing_ends(self: Arc<Self>) {
+        while self.end_hook.is_some() {
+            self.announce_ends();
+            sleep(LOOK_INTERVAL).await;
         }
     }
 

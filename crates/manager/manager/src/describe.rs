@@ -4,12 +4,15 @@ use std::cell::OnceCell;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use sk_protocol::archive::{Record, SEGMENT_BYTES_MAX};
+use sk_protocol::archive::{EMPTY_LOGS_GO_SINCE, Record, SEGMENT_BYTES_MAX};
 use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{ArrayTask, Exit, JobInfo, JobSpec, JobState, Order, OutputFiles, VirtualNode};
-use sk_protocol::manager::{JobFilter, OrderNumber};
+use sk_protocol::job::{
+    ArrayTask, Exit, JobInfo, JobSpec, JobState, Order, Outcome, OutputFiles, Timestamp, VirtualNode,
+};
+use sk_protocol::manager::{JobFacts, JobFilter, OrderNumber};
 
+use crate::leader::Gauges;
 use crate::leader::explain::Outlook;
 use crate::state::RackState;
 use crate::state::queue::{Job, Queue, ROOT};
@@ -48,6 +51,18 @@ impl Job {
         self.start.iter().flat_map(|start| &start.other_nodes).map(|other| other.name).collect()
     }
 
+    fn shown_end(&self) -> Option<&(Timestamp, Outcome)> {
+        self.end.as_deref().filter(|_| self.state.has_ended())
+    }
+
+    /// A job that is stored has no node, until it ends.
+    fn shown_node(&self) -> Option<NodeId> {
+        self.start
+            .as_ref()
+            .filter(|start| !start.is_stored || self.shown_end().is_some())
+            .map(|start| start.node)
+    }
+
     fn array_task(&self) -> Option<ArrayTask> {
         self.array_index.map(|index| ArrayTask { array: self.submission, index })
     }
@@ -75,6 +90,19 @@ impl Queue {
     /// The jobs on a compute node, and the CPUs that they hold.
     pub fn load_of(&self, node: NodeName) -> (u32, u32) {
         self.loads.get(&node).map_or((0, 0), |load| (load.jobs.len() as u32, load.taken.cpus))
+    }
+
+    fn facts_of<'a>(&'a self, job: &'a Job) -> JobFacts<'a, impl Iterator<Item = NodeName>> {
+        let spec = self.spec_of(job);
+        JobFacts {
+            uid: spec.user.uid,
+            state: job.shown_state(),
+            name: &spec.name,
+            labels: &spec.labels,
+            qos: self.terms_of(job).queueing.qos,
+            nodes: job.shown_node().map(|node| node.name).into_iter().chain(job.other_nodes()),
+            ended: job.shown_end().map(|(at, _)| *at),
+        }
     }
 
     /// The order that started the node's latest job, which may have ended.
@@ -108,6 +136,10 @@ impl Queue {
                     terms.time_limit_order,
                     Order::LimitTime { attempt, seconds: terms.time_limit_seconds },
                 ));
+            }
+            let raise = job.terms.as_ref().and_then(|terms| terms.memory);
+            if let Some((memory, order)) = raise.filter(|&(_, order)| order > after.max(start.order)) {
+                orders.push((order, Order::RaiseMemory { attempt, memory }));
             }
             if let Some(stop) = job.stop.as_ref().filter(|stop| stop.order > after) {
                 orders.push((
@@ -155,9 +187,12 @@ impl Queue {
     fn order_to_move(&self, id: JobId, node: NodeId, after: OrderNumber) -> Option<(OrderNumber, Order)> {
         let job = &self.jobs[&id];
         let (start, attempt) = (job.start.as_ref()?, AttemptId { job: id, attempt: job.attempt });
-        let Move { stay, to, order, phase } = start.move_under_way().filter(|it| it.order > after)?.clone();
+        let Move { stay, to, order, phase, is_unasked } =
+            start.move_under_way().filter(|it| it.order > after)?.clone();
         match phase {
-            MovePhase::Saving if node == start.node => Some((order, Order::Save { attempt, stay })),
+            MovePhase::Saving if node == start.node => {
+                Some((order, Order::Save { attempt, stay, is_unasked }))
+            }
             MovePhase::Rehearsing(progress) if node == to.node => {
                 let (virtual_node, spec) = self.grant(attempt, node, stay);
                 Some((order, Order::Rehearse { virtual_node, spec, array_task: job.array_task(), progress }))
@@ -176,6 +211,16 @@ impl Queue {
         Some(Order::Restore { virtual_node, spec, array_task, from: listing.key, signals })
     }
 
+    pub fn script_of(&self, id: JobId, uid: u32) -> Result<Vec<u8>, String> {
+        let job = self.find(id, uid)?;
+        let script =
+            self.spec_of(job).batch.as_ref().and_then(|batch| batch.script.as_deref().map(Vec::from));
+        script.ok_or_else(|| match job.state.has_ended() {
+            true => format!("job {id} has ended, and scripts are kept only until then"),
+            false => format!("job {id} runs a command, and has no script"),
+        })
+    }
+
     pub fn end_of_forgotten(&self, job: JobId, uid: u32) -> Option<(JobState, Exit)> {
         self.history.end_of(job).filter(|&(owner, _)| uid == ROOT || uid == owner).map(|(_, end)| end)
     }
@@ -188,8 +233,13 @@ impl Queue {
 }
 
 impl RackState {
+    /// For a caller that does not care why the job waits.
     pub fn job(&self, id: JobId, uid: u32) -> Result<JobInfo, String> {
-        self.describe(id, uid, &OnceCell::new())
+        self.job_given(&Gauges::default(), id, uid)
+    }
+
+    pub fn job_given(&self, gauges: &Gauges, id: JobId, uid: u32) -> Result<JobInfo, String> {
+        self.describe(id, uid, gauges, &OnceCell::new())
     }
 
     /// The jobs of one page share an outlook, which is worked out for the first that waits.
@@ -197,13 +247,14 @@ impl RackState {
         &'a self,
         id: JobId,
         uid: u32,
+        gauges: &Gauges,
         outlook: &OnceCell<Outlook<'a>>,
     ) -> Result<JobInfo, String> {
         let job = self.queue.find(id, uid)?;
         let submission = &self.queue.submissions[&job.submission];
         let spec = self.queue.sized_spec_of(job);
-        let end = job.end.as_deref().filter(|_| job.state.has_ended());
-        let why_waiting = || outlook.get_or_init(|| Outlook::of(self)).why_waiting(id, job);
+        let end = job.shown_end();
+        let why_waiting = || outlook.get_or_init(|| Outlook::of(self, gauges)).why_waiting(id, job);
         let (hold, waits_for) = (job.state == JobState::Pending).then(why_waiting).unzip();
         let terms = self.queue.terms_of(job);
         let reason = match job.state {
@@ -214,7 +265,8 @@ impl RackState {
             }),
             JobState::Running => job.start.as_ref().and_then(|start| {
                 let needs_a_node = start.is_stored && self.queue.resuming.contains(&id);
-                let lack = needs_a_node.then(|| outlook.get_or_init(|| Outlook::of(self)).lack_of_nodes(job));
+                let lack = needs_a_node
+                    .then(|| outlook.get_or_init(|| Outlook::of(self, gauges)).lack_of_nodes(job));
                 lack.flatten().or_else(|| start.reason())
             }),
             _ => end.and_then(|(_, outcome)| outcome.reason.clone()),
@@ -242,11 +294,7 @@ impl RackState {
             reason,
             hold: hold.flatten(),
             queueing: terms.queueing,
-            compute: job
-                .start
-                .as_ref()
-                .filter(|start| !start.is_stored || end.is_some())
-                .map(|start| (start.node, address(start.node))),
+            compute: job.shown_node().map(|node| (node, address(node))),
             other_nodes: job.other_nodes(),
             exit: end.map(|(_, outcome)| outcome.exit),
             report: match end {
@@ -280,7 +328,12 @@ impl RackState {
     }
 
     /// One page of jobs, and whether there may be more.
-    pub fn jobs(&self, filter: &JobFilter, uid: u32) -> Result<(Vec<JobInfo>, bool), String> {
+    pub fn jobs(
+        &self,
+        gauges: &Gauges,
+        filter: &JobFilter,
+        uid: u32,
+    ) -> Result<(Vec<JobInfo>, bool), String> {
         let wanted = match filter.job {
             Some(id) => {
                 self.queue.find(id, uid)?;
@@ -300,14 +353,23 @@ impl RackState {
         let is_listed = |id| filter.with_sandboxes || filter.job.is_some() || !self.queue.is_sandbox(id);
         let shown = shown.filter(|&(&id, _)| is_listed(id));
         let own = shown.filter(|(_, job)| uid == ROOT || self.queue.spec_of(job).user.uid == uid);
+        let wanted = own.filter(|(_, job)| filter.criteria.are_met_by(self.queue.facts_of(job)));
         let outlook = OnceCell::new();
-        Ok(page_of(own.filter_map(|(&id, _)| self.describe(id, uid, &outlook).ok())))
+        Ok(page_of(wanted.filter_map(|(&id, _)| self.describe(id, uid, gauges, &outlook).ok())))
     }
 
     /// As many of the unarchived attempts as fit in one segment.
     pub fn records_to_archive(&self) -> Vec<Record> {
         let last = self.queue.unarchived().jobs.iter().filter_map(|&id| self.job(id, ROOT).ok());
         self.segment_of(self.earlier_attempts(Bound::Unbounded, ROOT).chain(last))
+    }
+
+    /// The attempts whose logs only show that they have run, which these records will show once they are stored.
+    pub fn needless_logs_among(&self, records: &[Record]) -> Vec<AttemptId> {
+        let may_go =
+            |record: &&Record| record.may_have_log && self.members.view.version >= EMPTY_LOGS_GO_SINCE;
+        let jobs = records.iter().filter(may_go).filter_map(|record| self.job(record.attempt.job, ROOT).ok());
+        jobs.filter(|job| !job.may_have_printed_to_log()).map(|job| job.attempt).collect()
     }
 
     /// For those of the batch jobs that are cancelled but have yet to stop. Older builds would take these for ends.
@@ -371,7 +433,7 @@ impl RackState {
                     suspensions: Vec::new(),
                     // That is not recorded, and requeued attempts are few.
                     has_outside_steps: true,
-                    ..self.describe(attempt.job, uid, &outlook).ok()?
+                    ..self.describe(attempt.job, uid, &Gauges::default(), &outlook).ok()?
                 })
             },
         )

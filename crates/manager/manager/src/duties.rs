@@ -14,11 +14,14 @@ use tokio::time::sleep;
 
 use crate::leader::lending::{Lenders, lenders_among};
 use crate::leader::moving::next_for_a_drain;
+use crate::leader::relief;
 use crate::leader::resuming::has_retry_due;
 use crate::monitor::Monitor;
 use crate::state::{Command, MemberChange, Past, RackState, Reply};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// As often as a compute node measures its jobs.
+const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 const CHECKPOINT_SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// Each report costs the names group a commit.
 const HIGH_WATER_PAUSE: Duration = Duration::from_millis(50);
@@ -51,8 +54,10 @@ impl Monitor {
                 leading.spawn(self.clone().outwait_fenced_nodes());
                 leading.spawn(self.clone().cancel_abandoned_jobs());
                 leading.spawn(self.clone().retry_moves());
+                leading.spawn(self.clone().follow_gauges());
                 leading.spawn(self.clone().forget_checkpoints());
                 leading.spawn(self.clone().archive_ended_attempts());
+                leading.spawn(self.clone().keep_announcing_ends());
                 leading.spawn(self.clone().maintain_archive());
                 leading.spawn(self.clone().adopt_lost_ends());
                 leading.spawn(self.clone().raise_version());
@@ -249,6 +254,22 @@ impl Monitor {
         }
     }
 
+    /// What jobs use changes with no entry, so that too needs an empty one, if it could let a job start or move.
+    async fn follow_gauges(self: Arc<Self>) {
+        let (mut decided_by, mut decided_at) = (Arc::default(), Instant::now());
+        loop {
+            let gauges = Arc::new(self.survey(|survey| survey.gauges()));
+            self.proposer.set_gauges(gauges.clone());
+            let is_short = gauges.has_lasting_shortage();
+            let is_due = (gauges != decided_by && (is_short || self.read(could_start_more)))
+                || (is_short && decided_at.elapsed() >= Duration::from_millis(relief::PAUSE_MS));
+            if is_due && self.propose(Command::Members(Vec::new())).await.is_ok() {
+                (decided_by, decided_at) = (gauges, Instant::now());
+            }
+            sleep(GAUGE_INTERVAL).await;
+        }
+    }
+
     /// Removes from the names group the checkpoints that no job will go on from.
     async fn forget_checkpoints(self: Arc<Self>) {
         let (mut listed, mut views) = (None, self.news.view.subscribe());
@@ -291,4 +312,10 @@ impl Monitor {
         *watched = queued.into_iter().map(|job| (job, last_asked(job).unwrap_or(now))).collect();
         watched.iter().filter(|(_, asked)| now - **asked > ABANDONED_AFTER).map(|(job, _)| *job).collect()
     }
+}
+
+/// Whether jobs wait although some CPU is free.
+fn could_start_more(RackState { members, queue, .. }: &RackState) -> bool {
+    !(queue.runnable.is_empty() && queue.resuming.is_empty())
+        && members.usable(Role::Compute).any(|(node, member)| queue.load_of(node.name).1 < member.cpus)
 }

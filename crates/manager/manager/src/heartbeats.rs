@@ -10,14 +10,18 @@ use sk_membership::spawn_urgent_thread;
 use sk_protocol::codec;
 use sk_protocol::ids::{Epoch, NodeId, NodeName, Role};
 use sk_protocol::manager::{Echo, HEARTBEATS, Heartbeat, Unheard, Unreachable};
-use sk_transport::{Endpoint, Link, NodeContext, Payload};
+use sk_transport::{Counter, Endpoint, Link, NodeContext};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::detector;
 use crate::monitor::{Monitor, replica_id};
+use crate::view_feed::{Edition, Feed};
 
 const ECHO_INTERVAL: Duration = Duration::from_secs(1);
+/// So a rack of 512 gets ten views a second at most.
+const VIEW_PAUSE_PER_NODE: Duration = Duration::from_micros(200);
 /// A node that was only slow makes a new link, so the old one need not be kept for ever.
 const LINK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A dying process closes its sockets in no useful order, so one probe that gets through proves nothing.
@@ -30,7 +34,9 @@ struct Hearing {
     monitor: Arc<Monitor>,
     endpoint: Endpoint,
     probing: Mutex<BTreeSet<NodeId>>,
-    encoded_view: Mutex<(Epoch, Payload)>,
+    /// The view that nodes are to be sent.
+    published: watch::Sender<Arc<Edition>>,
+    view_bytes: Counter,
 }
 
 impl Monitor {
@@ -39,11 +45,15 @@ impl Monitor {
             monitor: self.clone(),
             endpoint: context.endpoint.clone(),
             probing: Mutex::default(),
-            encoded_view: Mutex::default(),
+            published: watch::Sender::default(),
+            view_bytes: context
+                .metrics
+                .counter("manager_view_bytes", "Views, and changes to them, sent to nodes"),
         });
         let thread = spawn_urgent_thread("detector")?;
         let mut links = context.listener.accept(HEARTBEATS);
         thread.spawn(hearing.clone().keep_time());
+        thread.spawn(hearing.clone().publish_views());
         thread.spawn(async move {
             while let Some((peer, link)) = links.recv().await {
                 if let Some(name) = peer.node() {
@@ -71,8 +81,10 @@ impl Hearing {
     /// Tells the other replicas, and the group, whom this one does not hear.
     fn testify(&self) {
         let view = self.monitor.news.view.borrow().clone();
-        let testimony = self.monitor.detector.lock().testimony(&view);
-        self.monitor.group.set_handicap(testimony.len() as u32);
+        let detector = self.monitor.detector.lock();
+        let (testimony, handicap) = (detector.testimony(&view), detector.handicap(&view));
+        drop(detector);
+        self.monitor.group.set_handicap(handicap);
         self.monitor.heartbeats.testify(testimony);
         self.monitor.alarm.notify_one();
     }
@@ -94,32 +106,51 @@ impl Hearing {
         node: &mut Option<NodeId>,
     ) -> io::Result<()> {
         let mut link = link.into_async()?;
-        let mut views = self.monitor.news.view.subscribe();
+        let mut published = self.published.subscribe();
         let group = self.monitor.group.watch();
-        let mut echoed = Instant::now();
-        // The newest view that the node has or was sent. It is sent none before its first heartbeat.
-        let mut known = Epoch(u64::MAX);
+        let (mut feed, mut echoed) = (Feed::new(name), Instant::now());
         let mut ours_at_last_beat = Epoch(0);
         loop {
             let mut is_overdue = false;
             tokio::select! {
                 beat = timeout(LINK_TIMEOUT, link.receive::<Heartbeat>()) => {
                     let Some(beat) = beat??.filter(|beat| beat.node.name == name) else { return Ok(()) };
-                    known = if node.replace(beat.node).is_none() { beat.epoch } else { known.max(beat.epoch) };
-                    is_overdue = known < std::mem::replace(&mut ours_at_last_beat, views.borrow().epoch);
+                    *node = Some(beat.node);
+                    if name.role != Role::Manager {
+                        let find = || self.monitor.news.editions.lock().find(beat.epoch);
+                        feed.heard((beat.epoch, beat.view_digest), find);
+                    }
+                    is_overdue = feed.lacks(std::mem::replace(&mut ours_at_last_beat, published.borrow().epoch()));
                     self.hear(beat);
                 }
-                _ = views.changed() => {}
+                _ = published.changed(), if group.borrow().is_leader => {}
             }
+            let (latest, leads) = (published.borrow_and_update().clone(), group.borrow().is_leader);
             // Followers send a view only to a node that the leader's did not reach.
-            let has_news = name.role != Role::Manager && known < views.borrow_and_update().epoch;
-            let view = (has_news && (is_overdue || group.borrow().is_leader)).then(|| self.latest_view());
-            if view.is_some() || echoed.elapsed() > ECHO_INTERVAL {
-                known = view.as_ref().map_or(known, |(epoch, _)| *epoch);
-                let echo = Echo { view: view.map(|(_, view)| view), managers: self.addresses_of_managers() };
+            let has_news = (leads || is_overdue) && feed.has_news(&latest);
+            if has_news || echoed.elapsed() > ECHO_INTERVAL {
+                let mut echo = Echo { view: None, update: None, managers: self.addresses_of_managers() };
+                // A view that has only a new epoch for this node goes with an echo that is due anyway.
+                if leads || is_overdue {
+                    feed.fill(&latest, &mut echo);
+                }
+                if echo.view.is_some() || echo.update.is_some() {
+                    self.view_bytes.inc_by(codec::encoded_bytes(&echo) as u64);
+                }
                 timeout(LINK_TIMEOUT, link.send(&echo)).await??;
                 echoed = Instant::now();
             }
+        }
+    }
+
+    /// The first of a burst of views goes out at once. The rest are merged, and more of them in a larger rack.
+    async fn publish_views(self: Arc<Self>) {
+        let mut views = self.monitor.news.view.subscribe();
+        loop {
+            let nodes = views.borrow_and_update().members.len();
+            self.published.send_replace(self.monitor.news.editions.lock().latest());
+            sleep(VIEW_PAUSE_PER_NODE * nodes as u32).await;
+            views.changed().await.expect("the manager holds the sender");
         }
     }
 
@@ -153,15 +184,6 @@ impl Hearing {
             self.monitor.alarm.notify_one();
         }
         detector.heard(beat);
-    }
-
-    fn latest_view(&self) -> (Epoch, Payload) {
-        let view = self.monitor.news.view.borrow().clone();
-        let mut encoded = self.encoded_view.lock();
-        if encoded.0 != view.epoch {
-            *encoded = (view.epoch, codec::encode(&*view).into());
-        }
-        encoded.clone()
     }
 
     /// Finds out whether the node's port refuses connections, which shows a crash at once.

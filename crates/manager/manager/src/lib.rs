@@ -8,7 +8,9 @@ mod describe;
 pub mod detector;
 mod disk_room;
 mod duties;
+mod end_hook;
 mod heartbeats;
+mod id_blocks;
 mod layout;
 pub mod leader;
 mod metrics;
@@ -25,6 +27,7 @@ mod stored_pages;
 #[cfg(test)]
 mod tests;
 mod upgrade;
+mod view_feed;
 
 use sk_transport::{MonitorFuture, NodeContext};
 

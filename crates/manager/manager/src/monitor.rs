@@ -17,6 +17,8 @@ use sk_transport::{Client, Endpoint};
 use tokio::sync::{Notify, watch};
 
 use crate::detector::Detector;
+use crate::end_hook::EndHook;
+use crate::id_blocks::IdBlocks;
 use crate::leader::Ask;
 use crate::proposer::Proposer;
 use crate::replicated::{News, Replicated};
@@ -48,6 +50,7 @@ pub struct Monitor {
     /// When each queued attached job was last asked after, at this replica.
     pub watched: Mutex<BTreeMap<JobId, Instant>>,
     pub announcements: Announcements,
+    pub end_hook: Option<EndHook>,
 }
 
 /// How the archiver and the requests that wait for it tell each other.
@@ -66,6 +69,11 @@ pub struct Announcements {
     pub wanted: AtomicU64,
     /// A term, and the highest id that had been announced before it.
     pub earlier: tokio::sync::Mutex<Option<(u64, JobId)>>,
+    pub blocks: Mutex<IdBlocks>,
+    /// It is held during an announcement, so that those who wait for it can share the next.
+    pub announcing: tokio::sync::Mutex<()>,
+    /// The highest id that the storage nodes have been told was given. It is locked while they are being told.
+    pub reported: tokio::sync::Mutex<JobId>,
 }
 
 impl Monitor {

@@ -2,6 +2,7 @@
 //!
 //! Requests that arrive during one commit share the next entry, and so one scheduling pass.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sk_consensus::{Group, GroupError};
@@ -11,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::leader::lending::Lenders;
-use crate::leader::{Ask, Leader, Upgraded};
+use crate::leader::{Ask, Gauges, Leader, Upgraded};
 use crate::replicated::Replicated;
 use crate::state::{Command, Entry, Reply};
 
@@ -35,21 +36,32 @@ pub struct Proposer {
     whole_after: watch::Sender<Option<u64>>,
     upgraded: watch::Sender<Upgraded>,
     lenders: watch::Sender<Lenders>,
+    gauges: watch::Sender<Arc<Gauges>>,
 }
 
 impl Proposer {
     pub fn start(group: Group<Replicated>) -> Self {
         let (requests, waiting) = mpsc::channel(WAITING_MAX);
         let (whole_after, upgraded) = (watch::Sender::default(), watch::Sender::default());
-        let lenders = watch::Sender::default();
+        let (lenders, gauges) = (watch::Sender::default(), watch::Sender::default());
         tokio::spawn(serve(
             group,
             waiting,
             whole_after.subscribe(),
             upgraded.subscribe(),
             lenders.subscribe(),
+            gauges.subscribe(),
         ));
-        Self { requests, whole_after, upgraded, lenders }
+        Self { requests, whole_after, upgraded, lenders, gauges }
+    }
+
+    /// As the leader last knew them, so that it explains a wait by the figures that it decides by.
+    pub fn gauges(&self) -> Arc<Gauges> {
+        self.gauges.borrow().clone()
+    }
+
+    pub fn set_gauges(&self, gauges: Arc<Gauges>) {
+        self.gauges.send_replace(gauges);
     }
 
     pub fn set_lenders(&self, jobs: Lenders) {
@@ -83,6 +95,7 @@ async fn serve(
     whole_after: watch::Receiver<Option<u64>>,
     upgraded: watch::Receiver<Upgraded>,
     lenders: watch::Receiver<Lenders>,
+    gauges: watch::Receiver<Arc<Gauges>>,
 ) {
     let (mut status, mut leader, mut deadline) = (group.watch(), None, None);
     loop {
@@ -107,6 +120,7 @@ async fn serve(
                 current.hold_starts(*whole_after.borrow() != Some(*group.censuses().borrow()));
                 current.set_upgraded(upgraded.borrow().clone());
                 current.set_lenders(lenders.borrow().clone());
+                current.set_gauges(gauges.borrow().clone());
                 let is_applied = commit(&group, &mut current, request, &mut waiting).await;
                 deadline =
                     if is_applied { current.next_deadline() } else { deadline.or(current.next_deadline()) };

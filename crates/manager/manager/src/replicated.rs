@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sk_consensus::StateMachine;
 use sk_protocol::codec;
 use sk_protocol::ids::{JobId, NodeName};
@@ -9,12 +10,15 @@ use sk_protocol::view::RackView;
 use tokio::sync::{Notify, watch};
 
 use crate::state::{Entry, RackState};
+use crate::view_feed::Editions;
 
 /// Waiters share this many signals, so that a commit wakes few of them and none has to be registered.
 const SIGNALS: usize = 1024;
 
 pub struct News {
     pub view: watch::Sender<Arc<RackView>>,
+    /// It has each view before `view` does.
+    pub editions: Mutex<Editions>,
     jobs: [Notify; SIGNALS],
     orders: [Notify; SIGNALS],
 }
@@ -22,7 +26,12 @@ pub struct News {
 impl Default for News {
     fn default() -> Self {
         let signals = || std::array::from_fn(|_| Notify::new());
-        Self { view: watch::Sender::default(), jobs: signals(), orders: signals() }
+        Self {
+            view: watch::Sender::default(),
+            editions: Mutex::default(),
+            jobs: signals(),
+            orders: signals(),
+        }
     }
 }
 
@@ -51,6 +60,7 @@ impl Replicated {
         touched.jobs.into_iter().for_each(|job| self.news.of_job(job).notify_waiters());
         touched.nodes.into_iter().for_each(|node| self.news.of_orders(node).notify_waiters());
         if self.news.view.borrow().epoch != self.state.members.view.epoch {
+            self.news.editions.lock().add(self.state.members.view.clone());
             self.news.view.send_replace(self.state.members.view.clone());
         }
     }

@@ -15,6 +15,7 @@ use sk_transport::NodeContext;
 use tokio::sync::Notify;
 
 use crate::detector::{Detector, Timing};
+use crate::end_hook::EndHook;
 use crate::metrics;
 use crate::monitor::{Monitor, replica_id};
 use crate::proposer::Proposer;
@@ -48,6 +49,7 @@ pub async fn run(context: NodeContext) -> anyhow::Result<()> {
         storage_position: Mutex::default(),
         watched: Mutex::default(),
         announcements: Default::default(),
+        end_hook: context.config.jobs.on_end.as_deref().map(EndHook::start),
     });
     metrics::register(&monitor, &context.metrics);
     monitor.hear_heartbeats(&context)?;

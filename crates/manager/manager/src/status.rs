@@ -15,6 +15,8 @@ use sk_transport::Peer;
 use tokio::time::timeout;
 
 use crate::detector::{Detector, Sickness};
+use crate::leader::Gauges;
+use crate::leader::explain::Outlook;
 use crate::leader::moving::why_not_moved;
 use crate::monitor::{Monitor, replica_id};
 use crate::state::{ROOT, RackState};
@@ -59,6 +61,11 @@ impl Survey<'_> {
         let statuses =
             self.state.members.of_role(Role::Compute).filter_map(|(node, _)| self.heard(node.name));
         statuses.flat_map(|status| &status.idle_jobs).copied().collect()
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        let gauge = |(node, _): (NodeId, _)| Some((node.name, self.heard(node.name)?.cache_use.clone()));
+        Gauges(self.state.members.of_role(Role::Compute).filter_map(gauge).collect())
     }
 
     pub fn status(&self) -> RackStatus {
@@ -107,6 +114,11 @@ impl Survey<'_> {
             admitting: hold.is_none() && self.group.leader.is_some(),
             problems,
             pending_jobs: queue.pending_jobs() as u64,
+            waiting_for: if queue.runnable.is_empty() {
+                Vec::new()
+            } else {
+                Outlook::of(self.state, &self.gauges()).lacks()
+            },
             running_jobs: queue.running_jobs() as u64,
             reserved_bytes: queue.reserved_bytes(),
             reservable_bytes: members.reservable_bytes(),

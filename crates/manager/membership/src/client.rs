@@ -14,6 +14,7 @@ use sk_protocol::manager::{
     JOBS_AT_ONCE_MAX, JobFilter, OrderNumber, RackStatus, Request, Rerun, Response, Seen, Since, Token,
 };
 use sk_protocol::sharing::{Holder, JobChange, Setting, ShareInfo, TaskUpdate};
+use sk_protocol::size::ByteSize;
 use sk_protocol::view::RackView;
 use sk_transport::Endpoint;
 
@@ -150,6 +151,10 @@ impl ManagerClient {
 
     pub async fn shares(&self) -> Result<Vec<ShareInfo>, ManagerError> {
         ask!(self, Request::Shares { uid: self.uid }, Response::Shares(shares) => shares)
+    }
+
+    pub async fn script(&self, job: JobId) -> Result<Vec<u8>, ManagerError> {
+        ask!(self, Request::Script { job, uid: self.uid }, Response::Script(script) => script.into())
     }
 
     pub async fn requeue(&self, attempt: AttemptId, rerun: Option<Rerun>) -> Result<(), ManagerError> {
@@ -290,7 +295,7 @@ impl ManagerClient {
         let VirtualNode { compute: node, attempt, stay, .. } = *job;
         let client = Self { timeout: None, ..self.clone() };
         let response = client
-            .ask(Request::Ended { node, attempt, outcome, stay, age: Duration::ZERO })
+            .ask(Request::Ended { node, attempt, outcome: outcome.into(), stay, age: Duration::ZERO })
             .await
             .inspect_err(|error| {
                 tracing::error!(job = %attempt.job, "the manager refused a job's outcome: {error}");
@@ -302,6 +307,12 @@ impl ManagerClient {
     pub async fn overdue(&self, node: NodeId, attempt: AttemptId, limit: Duration) -> bool {
         let request = Request::Overdue { node, attempt, limit_seconds: Some(limit.as_secs()) };
         Self { timeout: None, ..self.clone() }.ask(request).await.is_ok()
+    }
+
+    /// Gives the job's new reservation. It waits for a leader for as long as it takes.
+    pub async fn grow_memory(&self, job: &VirtualNode, wanted: ByteSize) -> Result<ByteSize, ManagerError> {
+        let request = Request::GrowMemory { node: job.compute, attempt: job.attempt, wanted };
+        ask!(Self { timeout: None, ..self.clone() }, request, Response::Job(job) => job.resources.memory)
     }
 
     /// Waits until the move to this stay is over, and says whether the job is still where it was.

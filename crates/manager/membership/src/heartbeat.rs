@@ -10,9 +10,10 @@ use parking_lot::Mutex;
 use sk_protocol::codec;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::manager::{
-    Echo, HEARTBEAT_INTERVAL, HEARTBEATS, Heartbeat, NodeStatus, Unheard, Unreachable,
+    Echo, HEARTBEAT_INTERVAL, HEARTBEATS, Heartbeat, NodeStatus, Unheard, Unreachable, ViewUpdate,
 };
 use sk_protocol::view::RackView;
+use sk_protocol::view_change::ViewDigest;
 use sk_transport::{AsyncReader, AsyncWriter, Endpoint, Link, Listener, NodeContext};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -24,6 +25,8 @@ use crate::starvation::Starvation;
 /// Echoes come once a second. After an outage, TCP's backoff could leave the old link silent for as long again.
 const ECHO_TIMEOUT: Duration = Duration::from_millis(1500);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// A replica that has restarted must hear every node before it would take that for late.
+const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(400);
 pub const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(2);
 const URGENT_NICE: i32 = -20;
 
@@ -47,6 +50,8 @@ pub struct Heartbeats {
     thread: Handle,
     /// What the next beat will say. Receivers are woken only by what cannot wait for it.
     next: watch::Sender<Heartbeat>,
+    /// That of `view`, which changes only under this lock. `next` cannot serve for that: callers read it while they borrow the view.
+    view_digest: Mutex<ViewDigest>,
     last_echoes: Mutex<BTreeMap<NodeName, Instant>>,
     starvation: Mutex<Starvation>,
     pub(crate) view: watch::Sender<Arc<RackView>>,
@@ -55,9 +60,11 @@ pub struct Heartbeats {
 impl Heartbeats {
     pub fn start(context: &NodeContext, node: NodeId, view: RackView) -> io::Result<Arc<Self>> {
         context.endpoint.follow_view(&view);
+        let view_digest = ViewDigest::of(&view);
         let next = Heartbeat {
             node,
             epoch: view.epoch,
+            view_digest: Some(view_digest),
             status: NodeStatus::default(),
             unreachable: Vec::new(),
             unheard: Vec::new(),
@@ -70,6 +77,7 @@ impl Heartbeats {
             address: (context.name.role == Role::Manager).then(|| context.node().address.clone()),
             thread: spawn_urgent_thread("heartbeats")?,
             next: watch::Sender::new(next),
+            view_digest: Mutex::new(view_digest),
             last_echoes: Mutex::new(replicas.map(|(replica, _)| (replica, Instant::now())).collect()),
             starvation: Mutex::default(),
             view: watch::Sender::new(Arc::new(view)),
@@ -95,7 +103,7 @@ impl Heartbeats {
 
     pub(crate) fn start_again_as(&self, node: NodeId, view: RackView) {
         self.next.send_modify(|next| (next.node, next.status) = (node, NodeStatus::default()));
-        self.learn(view);
+        self.learn(ViewDigest::of(&view), view);
     }
 
     /// A replica's word on the nodes that it does not hear. News of a crash is sent at once.
@@ -119,6 +127,10 @@ impl Heartbeats {
 
     pub(crate) fn complains_of(&self, peer: NodeId) -> bool {
         self.next.borrow().unreachable.iter().any(|(known, _)| *known == peer)
+    }
+
+    pub(crate) fn complaint_count(&self) -> usize {
+        self.next.borrow().unreachable.len()
     }
 
     pub(crate) fn is_in_touch(&self) -> bool {
@@ -153,7 +165,8 @@ impl Heartbeats {
             };
             if let Some(error) = failure {
                 tracing::debug!(%replica, %error, "a heartbeat link failed");
-                sleep(RECONNECT_PAUSE).await;
+                let silence = self.last_echoes.lock()[&replica].elapsed();
+                sleep((silence / 20).clamp(RECONNECT_PAUSE, RECONNECT_PAUSE_MAX)).await;
             }
         }
     }
@@ -167,7 +180,6 @@ impl Heartbeats {
         let mut next = self.next.subscribe();
         loop {
             let mut beat = next.borrow_and_update().clone();
-            beat.epoch = self.view.borrow().epoch;
             beat.status.address.clone_from(&self.address);
             beat.status.domain = Some(self.domain.clone());
             beat.status.version = self.endpoint.versions().newest;
@@ -190,20 +202,40 @@ impl Heartbeats {
             echoes.notify_one();
             echo.managers.iter().for_each(|(name, address)| self.endpoint.learn_address(*name, address));
             if let Some(view) = echo.view {
-                self.learn(codec::decode(&view)?);
+                let view = codec::decode(&view)?;
+                self.learn(ViewDigest::of(&view), view);
+            }
+            if let Some(update) = echo.update {
+                self.apply(update)?;
             }
         }
         Err(io::ErrorKind::UnexpectedEof.into())
     }
 
-    fn learn(&self, view: RackView) {
+    fn apply(&self, update: ViewUpdate) -> io::Result<()> {
+        let (known, known_digest) = {
+            let digest = self.view_digest.lock();
+            (self.view.borrow().clone(), *digest)
+        };
+        match update.apply(&known, known_digest)? {
+            Some(view) => self.learn(update.digest, view),
+            // Another replica was quicker. A beat tells this one what to start from.
+            None => self.next.send_modify(|_| {}),
+        }
+        Ok(())
+    }
+
+    fn learn(&self, digest: ViewDigest, view: RackView) {
         self.endpoint.follow_view(&view);
-        self.view.send_if_modified(|known| {
-            let is_newer = view.epoch > known.epoch;
-            if is_newer {
-                *known = Arc::new(view);
-            }
-            is_newer
+        let (mut known_digest, epoch) = (self.view_digest.lock(), view.epoch);
+        if epoch <= self.view.borrow().epoch {
+            return;
+        }
+        *known_digest = digest;
+        self.view.send_replace(Arc::new(view));
+        self.next.send_if_modified(|next| {
+            (next.epoch, next.view_digest) = (epoch, Some(digest));
+            false
         });
     }
 }

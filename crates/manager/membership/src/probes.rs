@@ -24,12 +24,21 @@ use crate::exchange::{self, BUSY_TIMEOUT_FACTOR, Stopwatch};
 use crate::heartbeat::{Heartbeats, spawn_urgent_thread};
 
 const PAUSE_MIN: Duration = Duration::from_millis(100);
-const PAUSE_MAX: Duration = Duration::from_secs(2);
+const PAUSE_MAX: Duration = Duration::from_millis(400);
+/// Probes of a slow link are a greater burden.
+const PAUSE_MAX_IF_SLOW: Duration = Duration::from_secs(2);
+const PAUSE_MAX_IF_CROWDED: Duration = Duration::from_secs(5);
 /// A peer that has passed is left alone for this long, however many alarms there are.
 const REST: Duration = Duration::from_millis(300);
+/// The rest doubles with each false alarm in a row, up to this much for each node of the rack. An overloaded peer alarms
+/// all of them, so it then has to echo about a hundred probes a second at most.
+const REST_PER_NODE: Duration = Duration::from_millis(10);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many other peers a node tries, to show whether the fault is at its own end.
 const SURVEY_PEERS: usize = 3;
+/// So many complaints show all that a survey could. On an overloaded rack each survey would otherwise lead to more, until
+/// every node probed every other.
+const ENOUGH_COMPLAINTS: usize = 8;
 const SURVEY_INTERVAL: Duration = Duration::from_millis(800);
 
 /// Needs no membership, since peers may ask before this node has heard that it has joined.
@@ -49,6 +58,8 @@ pub struct Prober {
     limit: Duration,
     under_way: Mutex<BTreeSet<NodeId>>,
     surveyed: Mutex<BTreeMap<Role, Instant>>,
+    /// When each peer's last rest ended, and how long it was.
+    rests: Mutex<BTreeMap<NodeName, (Instant, Duration)>>,
 }
 
 impl Prober {
@@ -59,6 +70,7 @@ impl Prober {
             limit: Duration::from_millis(context.config.silence_ms) * 2 / 5,
             under_way: Mutex::default(),
             surveyed: Mutex::default(),
+            rests: Mutex::default(),
         });
         let observer = prober.clone();
         context.endpoint.on_trouble(move |name| {
@@ -97,7 +109,10 @@ impl Prober {
         let mut has_surveyed = false;
         let mut complain = |how| {
             self.heartbeats.complain(peer, Some(how));
-            if how != Unreachable::Refused && !std::mem::replace(&mut has_surveyed, true) {
+            if how != Unreachable::Refused
+                && !std::mem::replace(&mut has_surveyed, true)
+                && self.heartbeats.complaint_count() < ENOUGH_COMPLAINTS
+            {
                 self.survey(peer.name.role);
             }
         };
@@ -106,17 +121,30 @@ impl Prober {
             last = self.probe(peer.name, &address, is_late).await;
             let Some(how) = last else { break };
             complain(how);
-            // Only probes of a slow link are a burden.
-            sleep(if how == Unreachable::Slow { (began.elapsed() / 10).min(PAUSE_MAX) } else { PAUSE_MIN })
-                .await;
+            sleep(pause_after(how, began.elapsed(), self.heartbeats.complaint_count())).await;
         }
         self.heartbeats.complain(peer, None);
+        let rest_ends = Instant::now() + self.next_rest(peer.name, began);
         sleep(REST).await;
+        // A refusal is no false alarm, so it cuts a long rest short.
+        while Instant::now() < rest_ends && !self.heartbeats.complains_of(peer) {
+            sleep(REST).await;
+        }
         self.under_way.lock().remove(&peer);
         // A refusal that came meanwhile found this probe under way, and would otherwise stand for ever.
         if self.heartbeats.complains_of(peer) {
             self.check(peer);
         }
+    }
+
+    /// For a peer whose probes began at `alarm`, and have now passed.
+    fn next_rest(&self, peer: NodeName, alarm: Instant) -> Duration {
+        let longest = REST.max(REST_PER_NODE * self.view().members.len() as u32);
+        let mut rests = self.rests.lock();
+        let recent = rests.get(&peer).filter(|&&(ended, _)| alarm < ended + longest);
+        let rest = recent.map_or(REST, |&(_, last)| longest.min(2 * last));
+        rests.insert(peer, (Instant::now() + rest, rest));
+        rest
     }
 
     /// Calls `is_late` if that is clear before the outcome is.
@@ -203,6 +231,19 @@ impl Prober {
     fn view(&self) -> Arc<RackView> {
         self.heartbeats.view.borrow().clone()
     }
+}
+
+/// Before the next probe of a peer that has failed for this long, while so many complaints stand.
+fn pause_after(how: Unreachable, failing_for: Duration, complaints: usize) -> Duration {
+    let pause = failing_for / 10;
+    let pause = if how == Unreachable::Slow {
+        pause.min(PAUSE_MAX_IF_SLOW)
+    } else {
+        pause.clamp(PAUSE_MIN, PAUSE_MAX)
+    };
+    // The more peers fail, the likelier it is that overload is the cause, which probes add to.
+    let crowding = PAUSE_MAX * complaints.saturating_sub(ENOUGH_COMPLAINTS) as u32;
+    pause.max(crowding.min(failing_for).min(PAUSE_MAX_IF_CROWDED))
 }
 
 fn members(view: &RackView, role: Role, state: MemberState) -> impl Iterator<Item = NodeId> {

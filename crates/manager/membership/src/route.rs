@@ -15,7 +15,9 @@ use tokio::time::{Instant, sleep_until};
 
 /// A silent leader may be frozen or only slow, so we keep listening to it while we ask the others.
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(150);
+/// It grows to a tenth of the time that the request has waited.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_millis(500);
 /// If a follower still names a leader by then, our own link to that may be cut.
 const RELAY_AFTER: Duration = Duration::from_millis(400);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -104,11 +106,13 @@ impl Route {
                 Some(answer) = calls.next() => answer,
                 () = sleep_until(wake) => continue,
             };
+            plans[index].due =
+                Some(Instant::now() + (started.elapsed() / 10).clamp(ASK_AGAIN_AFTER, ASK_AGAIN_AFTER_MAX));
             match response {
                 Ok(Response::NotLeader { leader, reason }) => {
                     plans[index].relays = leader.is_some() && started.elapsed() > RELAY_AFTER;
                     why.stated = reason.or(why.stated);
-                    self.try_elsewhere(&mut plans, index, leader);
+                    self.try_elsewhere(&mut plans, leader);
                 }
                 Err(error @ CallError::TooLarge) => return Err(ManagerError::Refused(error.to_string())),
                 Err(error) if error.is_revocation() => return Err(ManagerError::Refused(error.to_string())),
@@ -118,11 +122,11 @@ impl Route {
                         return Err(ManagerError::Refused(reason));
                     }
                     why.stated = Some(reason);
-                    self.try_elsewhere(&mut plans, index, None);
+                    self.try_elsewhere(&mut plans, None);
                 }
                 Err(error) => {
                     why.last_error = Some(error);
-                    self.try_elsewhere(&mut plans, index, None);
+                    self.try_elsewhere(&mut plans, None);
                 }
                 Ok(Response::Refused(reason)) => return Err(ManagerError::Refused(reason)),
                 Ok(response) => {
@@ -133,10 +137,9 @@ impl Route {
         }
     }
 
-    /// Goes at once to the leader that the `failed` replica named, or else to all that have not been asked yet.
-    fn try_elsewhere(&self, plans: &mut [Plan], failed: usize, leader: Option<NodeName>) {
+    /// Goes at once to the leader that a replica has named, or else to all that have not been asked yet.
+    fn try_elsewhere(&self, plans: &mut [Plan], leader: Option<NodeName>) {
         let now = Instant::now();
-        plans[failed].due = Some(now + ASK_AGAIN_AFTER);
         for (plan, replica) in plans.iter_mut().zip(&self.replicas) {
             if !plan.asked && leader.is_none_or(|leader| leader == replica.name()) {
                 plan.due = Some(now);
@@ -182,7 +185,11 @@ impl WaitReason {
 fn must_outwait_an_upgrade(request: &Request) -> bool {
     matches!(
         request,
-        Request::Orders { .. } | Request::Begin { .. } | Request::Ended { .. } | Request::Overdue { .. }
+        Request::Orders { .. }
+            | Request::Begin { .. }
+            | Request::Ended { .. }
+            | Request::Overdue { .. }
+            | Request::GrowMemory { .. }
     )
 }
 

@@ -206,6 +206,19 @@ impl Hearing {
             .filter(move |heard| heard.node.name != me && self.is_prompt(heard.node))
     }
 
+    /// Whether this replica misses a node that another hears. If it hears no other, it cannot tell, and assumes so.
+    pub fn is_missed_only_here(&self, node: NodeId, me: NodeName) -> bool {
+        if self.is_prompt(node) {
+            return false;
+        }
+        // The others' word on it comes with their next beat.
+        let is_known_to_all =
+            self.unheard(node) >= Unheard::For(self.timing.late_after() + HEARTBEAT_INTERVAL);
+        let mut witnesses = self.witnesses(me).peekable();
+        witnesses.peek().is_none()
+            || (is_known_to_all && witnesses.any(|witness| !witness.testimony.contains_key(&node)))
+    }
+
     /// The other replicas that have long not heard a node that this one hears.
     pub fn deaf_witnesses(&self, me: NodeName) -> impl Iterator<Item = (NodeName, NodeName)> {
         self.witnesses(me).flat_map(move |witness| {

@@ -149,10 +149,16 @@ impl Detector {
         self.hearing.status(node)
     }
 
-    /// What this replica tells the others. The more it has to tell, the less fit it is to lead.
+    /// What this replica tells the others.
     pub fn testimony(&self, view: &RackView) -> Vec<(NodeId, Unheard)> {
         let missed = self.hearing.members(view).filter(|&node| !self.hearing.is_prompt(node));
         missed.map(|node| (node, self.hearing.unheard(node))).collect()
+    }
+
+    /// How many nodes another replica would serve better. One that is late for all of them is no reason to hand over.
+    pub fn handicap(&self, view: &RackView) -> u32 {
+        self.hearing.members(view).filter(|&node| self.hearing.is_missed_only_here(node, self.me)).count()
+            as u32
     }
 
     /// The links that have been bad for a while, between nodes that are alive.

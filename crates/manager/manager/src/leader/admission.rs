@@ -1,8 +1,9 @@
 //! What the rack refuses outright, and when it holds all new work back.
 
 use sk_protocol::codec::encoded_bytes;
+use sk_protocol::config::{RackConfig, TimeLimit};
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName, Role};
-use sk_protocol::job::{JobSpec, LAYOUTS_SINCE, OptionalVariable, Resources, Sizing};
+use sk_protocol::job::{JobSpec, LAYOUTS_SINCE, Labels, Mail, OptionalVariable, Resources, Sizing};
 use sk_protocol::placement::{COPIES, Pressure};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::storage::{self, DURABLE_COPIES};
@@ -39,7 +40,7 @@ pub fn admit(
     let RackState { members, queue, .. } = state;
     if let Some(attempt) = spec.sandbox_of {
         members.view.version.require(sk_protocol::steps::SINCE, "a sandbox")?;
-        let spec = queue.sandbox_for(attempt, spec.resources.node)?;
+        let spec = queue.sandbox_for(attempt, spec.resources.node, members)?;
         return Ok(Admitted { token, spec: spec.into(), kind: None, requeues_max: 0 });
     }
     check_spec(&spec)?;
@@ -52,6 +53,12 @@ pub fn admit(
     }
     if spec.resources.is_exclusive || !spec.resources.listed.is_empty() || spec.sizing != Sizing::default() {
         members.view.version.require(LAYOUTS_SINCE, "this choice of nodes")?;
+    }
+    spec.labels.mail.take_if(|_| members.view.version < Mail::SINCE);
+    spec.labels.submit_line.take_if(|_| members.view.version < Labels::SUBMIT_LINE_SINCE);
+    spec.labels.mail.iter().try_for_each(|mail| mail.check())?;
+    if spec.resources.memory_max.is_some() {
+        members.view.version.require(Resources::GROWTH_SINCE, "--mem-max")?;
     }
     // From here on, the limits and the rack's memory are judged against what an exclusive job would really take.
     spec.resources.other_cpus.clear();
@@ -82,6 +89,21 @@ pub fn admit(
         super::forgetting::check_archive_keeps_up(queue)?;
     }
     Ok(Admitted { token, spec: spec.into(), kind, requeues_max: REQUEUES_MAX })
+}
+
+/// The submitting command has filled in the defaults from its copy of `rack.toml`, but its user can change that copy.
+pub fn apply_partition(config: &RackConfig, spec: &mut JobSpec) -> Result<(), String> {
+    // A step or an attached child ends with its parent.
+    if spec.sandbox_of.is_some() || (spec.parent.is_some() && spec.batch.is_none()) {
+        return Ok(());
+    }
+    let asked = spec.time_limit_seconds.map(TimeLimit::Seconds);
+    let partition = config.choose_partition(spec.labels.partition.as_deref(), asked)?;
+    spec.time_limit_seconds = asked.unwrap_or(partition.max_time).seconds();
+    if !config.partitions.is_empty() {
+        spec.labels.partition = Some(partition.name);
+    }
+    Ok(())
 }
 
 /// Otherwise scripts that submit themselves again would outlive every `scancel --user`.
@@ -256,7 +278,7 @@ fn check_fits_its_other_nodes(spec: &JobSpec, members: &Members) -> Result<(), S
     Ok(())
 }
 
-fn check_fits_memory_nodes(spec: &JobSpec, members: &Members) -> Result<(), String> {
+pub(super) fn check_fits_memory_nodes(spec: &JobSpec, members: &Members) -> Result<(), String> {
     let capacities: Vec<_> =
         members.of_role(Role::Memory).map(|(node, member)| members.room(node, member).space_bytes).collect();
     let most = match capacities[..] {

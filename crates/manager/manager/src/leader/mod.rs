@@ -14,6 +14,8 @@ mod expectation;
 pub(crate) mod explain;
 mod fair_share;
 pub(crate) mod forgetting;
+mod gauges;
+mod growth;
 mod job_ids;
 mod ledger;
 pub(crate) mod lending;
@@ -21,6 +23,7 @@ mod limits;
 pub(crate) mod moving;
 mod pass;
 mod preemption;
+pub(crate) mod relief;
 pub(crate) mod resuming;
 mod retries;
 mod rooms;
@@ -29,15 +32,18 @@ mod stuck;
 mod updates;
 mod waiting;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, JobState, Outcome, Timestamp, shortened};
 use sk_protocol::manager::{JOBS_AT_ONCE_MAX, Since, Ticket, Token};
+use sk_protocol::size::ByteSize;
 use sk_protocol::version::Versions;
 use sk_protocol::view::MemberState;
 
 use self::draft::Draft;
+pub use self::gauges::Gauges;
 pub use self::job_ids::JobIds;
 pub use self::moving::{MoveRequest, Upgraded};
 use self::schedule::Scheduler;
@@ -62,6 +68,12 @@ pub enum Ask {
         node: NodeId,
         attempt: AttemptId,
         limit_seconds: u64,
+    },
+    /// See [`sk_protocol::manager::Request::GrowMemory`].
+    GrowMemory {
+        node: NodeId,
+        attempt: AttemptId,
+        wanted: ByteSize,
     },
     Command(Command),
     /// Takes effect at most once.
@@ -161,6 +173,11 @@ impl Leader {
                 updates::check_not_extended(self.draft.state(), attempt.job, limit_seconds)
                     .and_then(|()| self.command(by, Command::Overdue { node, attempt }))
             }
+            Ask::GrowMemory { node, attempt, wanted } => {
+                growth::grant(self.draft.state(), node, attempt, wanted).map(|update| {
+                    update.map_or(Reply::Done, |command| self.draft.record(Change { by, command }))
+                })
+            }
             Ask::Command(command) => may_ask.and_then(|()| self.command(by, command)),
         };
         self.place_pages();
@@ -200,6 +217,11 @@ impl Leader {
         self.scheduler.lenders = jobs;
     }
 
+    /// Nor what jobs use now.
+    pub fn set_gauges(&mut self, gauges: Arc<Gauges>) {
+        self.scheduler.gauges = gauges;
+    }
+
     pub fn finish_entry(&mut self) -> Entry {
         if self.draft.state().queue.next_end_of_a_delay().is_some_and(|at| at <= self.draft.now()) {
             self.draft.decide(Command::EndDelays);
@@ -207,7 +229,9 @@ impl Leader {
         moving::relieve_draining_nodes(&mut self.draft, &self.upgraded);
         self.scheduler.follow(&mut self.draft);
         if !self.holds_starts && !self.draft.state().queue.doubt.awaits_archive {
-            self.scheduler.schedule(&mut self.draft);
+            let may_move =
+                self.upgraded.is_empty() && self.draft.state().members.view.version >= relief::SINCE;
+            self.scheduler.schedule(&mut self.draft, may_move);
         }
         forgetting::forget_excess(&mut self.draft);
         self.draft.finish()
@@ -254,7 +278,8 @@ impl Leader {
             Command::ForgetNode { node } => admission::check_can_forget(self.draft.state(), *node)?,
             Command::Update { job, task_only, changes, uid } => {
                 let tasks = self.draft.state().queue.to_update(*job, *task_only, *uid)?;
-                updates::check_update(self.draft.state(), (*job, *task_only), &tasks, changes, *uid)?;
+                let (state, mut growth) = (self.draft.state(), growth::Growth::default());
+                updates::check_update(state, (*job, *task_only), &tasks, changes, *uid, &mut growth)?;
             }
             Command::UpdateTasks { updates, uid } => {
                 updates::check_updates(self.draft.state(), updates, *uid)?
@@ -391,7 +416,7 @@ impl Leader {
         if members.needs_placement {
             let (epoch, before) = (members.view.epoch, &members.view.placement);
             let mut after = before.clone();
-            after.reconcile(epoch, &members.view.members, &members.view.domains);
+            after.reconcile(epoch, &members.view.members, &members.view.domains, members.view.version);
             let changed = after.iter().filter(|&(id, group)| group != before.group(id));
             let groups = changed.map(|(id, group)| (id, group.clone())).collect();
             self.draft.decide(Command::Place { epoch, groups });

@@ -42,13 +42,13 @@ pub(super) fn begin(
         return Ok(Reply::Done);
     }
     let to = find_target(state, upgraded, job, request.to)?;
-    Ok(draft.record(Change { by, command: Command::BeginMove { job, to } }))
+    Ok(draft.record(Change { by, command: Command::BeginMove { job, to, is_unasked: false } }))
 }
 
 /// This comes before queued jobs are started, or on a busy rack no room would ever be left for it.
 pub(super) fn relieve_draining_nodes(draft: &mut Draft, upgraded: &Upgraded) {
     while let Some((job, to)) = next_for_a_drain(draft.state(), upgraded, draft.now()) {
-        draft.decide(Command::BeginMove { job, to });
+        draft.decide(Command::BeginMove { job, to, is_unasked: false });
     }
 }
 
@@ -140,7 +140,9 @@ pub(super) fn best_target<'a>(
     expected: Expectation,
 ) -> Option<Target> {
     let last_tried = start.moving.as_ref().map(|it| it.to.node);
-    let fitting = rooms.filter(|room| room.free.covers(Share::needed(resources, room.member)));
+    let fitting = rooms.filter(|room| {
+        room.free.covers(Share::needed(resources, room.member)) && room.has_unlocked_cache_for(resources)
+    });
     // After a failure the nodes are tried in turn, so that a few that always decline cannot hide the rest.
     let best = match last_tried {
         Some(last) => fitting.min_by_key(|room| (room.node <= last, room.node)),

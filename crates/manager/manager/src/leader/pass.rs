@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 
 use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{JobSpec, Layout, Timestamp};
+use sk_protocol::manager::Shortage;
 
 use super::backfill::{Deadlines, deadline};
 use super::capacity::are_enough;
+use super::gauges::Gauges;
 use super::ledger::Holding;
 use super::preemption::{Refusals, Victims};
 use super::rooms::{Room, has_enough_nodes};
@@ -32,6 +34,8 @@ pub(super) struct Pass<'a> {
     /// Only an urgent job that does not fit needs these.
     victims: OnceCell<Victims>,
     free_dram: u64,
+    /// A job waits for DRAM, so later ones may not take it, whatever is known of them.
+    is_dram_awaited: bool,
     is_idle: bool,
     claims: usize,
     /// What each parent has lent to the steps that this pass starts.
@@ -71,22 +75,24 @@ pub(super) struct Patience {
 impl<'a> Pass<'a> {
     pub fn new(
         state: &'a RackState,
+        gauges: &Gauges,
         deadlines: &'a Deadlines,
         refusals: &'a Refusals,
         now: Timestamp,
     ) -> Self {
         let RackState { members, queue, .. } = state;
-        let reservable_bytes = members.reservable_bytes();
+        let (reservable_bytes, rooms) = (members.reservable_bytes(), gauges.rooms(queue, members));
         Self {
             state,
-            rooms: queue.rooms(members),
+            free_dram: members.unexpected_dram(&rooms),
+            is_dram_awaited: false,
+            rooms,
             reservable_bytes,
             free_memory: reservable_bytes.saturating_sub(queue.reserved_bytes),
             now,
             deadlines,
             refusals,
             victims: OnceCell::new(),
-            free_dram: queue.unexpected_dram(members),
             is_idle: queue.started_jobs() == 0,
             claims: 0,
             lent: BTreeMap::new(),
@@ -197,8 +203,14 @@ impl<'a> Pass<'a> {
         let suitable = || suitable().filter(|(_, room)| is_in_reach(room) || !any_is_in_reach);
         let roominess = |room: &Room| (room.free.cpus, Reverse(room.jobs), Reverse(room.node));
         let fitting = suitable().filter(|(_, room)| fits(room)).max_by_key(|(_, room)| {
-            let has_cache = room.has_cache_for(resources, expected, priority);
-            (room.is_up(), has_cache, Reverse(room.shortfall(expected)), roominess(room))
+            let has_cache = room.has_cache_for(queue, job, resources);
+            (
+                room.is_up(),
+                has_cache,
+                room.shortage == Shortage::None,
+                Reverse(room.shortfall(expected)),
+                roominess(room),
+            )
         });
         let awaited = || {
             suitable().filter(|_| patience.may_claim).max_by_key(|(_, room)| {
@@ -227,9 +239,12 @@ impl<'a> Pass<'a> {
         let has_room = fits(room)
             && has_memory
             && others.iter().all(|&other| self.rooms[other].has_room_for_steps(spec, priority));
-        let has_dram = self.is_idle || priority == Priority::Child || expected.memory_bytes <= self.free_dram;
-        let starts = has_room
-            && (class.is_urgent() || (has_dram && room.has_cache_for(resources, expected, priority)));
+        let has_dram = self.is_idle
+            || priority == Priority::Child
+            || expected.memory_bytes <= self.free_dram
+            || !(self.is_dram_awaited || queue.is_bet_on_dram(job));
+        let has_cache = room.has_cache_for(queue, job, resources);
+        let starts = has_room && (class.is_urgent() || (has_dram && has_cache));
         if has_room && !starts && patience.may_defer {
             return Verdict::Deferred;
         }
@@ -262,7 +277,9 @@ impl<'a> Pass<'a> {
         };
         let held = grant.other_nodes.iter().map(|other| other.share);
         let shares: Vec<_> = others.into_iter().zip(held).chain([(first, share)]).collect();
-        self.rooms[first].expected = self.rooms[first].expected.plus(grant.expected);
+        self.rooms[first].expect(grant.expected);
+        self.rooms[first].is_awaited |= !starts && !has_cache;
+        self.is_dram_awaited |= !starts && !has_dram;
         (self.free_dram, self.is_idle) = (self.free_dram.saturating_sub(expected.memory_bytes), false);
         // One that waits only to run better leaves its CPUs to jobs that need little memory.
         if has_room && !starts {

@@ -2,6 +2,7 @@
 
 use sk_protocol::ids::{JobId, NodeId, NodeName, Role};
 use sk_protocol::job::{JobSpec, Resources, Timestamp};
+use sk_protocol::manager::Shortage;
 use sk_protocol::view::{Member, MemberState};
 
 use super::capacity::{are_enough, suits, suits_steps};
@@ -23,6 +24,13 @@ pub(super) struct Room<'a> {
     pub kept: Kept,
     pub jobs: usize,
     pub expected: Expectation,
+    pub shortage: Shortage,
+    /// What jobs have locked beyond their shares.
+    pub locked_bytes: u64,
+    /// The cache that jobs are known to need, without what those use that never wait for cache.
+    pub held_by_patient_bytes: u64,
+    /// A job waits for this node's cache.
+    pub is_awaited: bool,
 }
 
 /// What the jobs that have had to wait in this pass claim of one node.
@@ -63,18 +71,45 @@ impl Room<'_> {
         self.member.state == MemberState::Up
     }
 
-    /// Whether the job would leave this node's jobs enough cache not to thrash.
+    /// Whether the job would get its `--cache` here, or else leave this node's jobs enough cache not to thrash.
     ///
     /// One that is small for its CPUs always does, so that no CPU need idle. All such together take at most a quarter of the
     /// cache, and any job may start beside that much, so they cannot keep a large one waiting for ever.
-    pub fn has_cache_for(&self, resources: &Resources, expected: Expectation, priority: Priority) -> bool {
-        let (cache, need) = (self.member.capacity_bytes, self.share_of(expected));
-        let small = cache / 4 / u64::from(self.member.cpus.max(1)) * u64::from(resources.cpus);
-        priority == Priority::Child
-            || resources.cache.is_some()
-            || need.known_cache_bytes <= small
-            || self.expected.known_cache_bytes <= cache / 4
-            || self.expected.plus(need).likely_cache_bytes() <= cache
+    pub fn has_cache_for(&self, queue: &Queue, job: &Job, resources: &Resources) -> bool {
+        let need = self.share_of(queue.expectation(job));
+        if resources.cache.is_some() {
+            return queue.may_be_awaited(job) || self.has_unlocked_cache_for(resources);
+        }
+        !queue.may_wait_for_cache(job)
+            || self.is_small(resources, need)
+            || self.held_by_patient_bytes <= self.member.capacity_bytes / 4
+            || (self.is_calm() && (need.is_guess() || self.would_hold(need)))
+    }
+
+    pub fn has_unlocked_cache_for(&self, resources: &Resources) -> bool {
+        let unlocked_bytes = self.free.cache_bytes.saturating_sub(self.locked_bytes);
+        self.locked_bytes == 0 || resources.cache.is_none_or(|cache| cache.0 <= unlocked_bytes)
+    }
+
+    pub fn is_small(&self, resources: &Resources, need: Expectation) -> bool {
+        let a_cpu = self.member.capacity_bytes / 4 / u64::from(self.member.cpus.max(1));
+        let bytes = if need.is_guess() { need.cache_bytes } else { need.known_cache_bytes };
+        bytes <= a_cpu.saturating_mul(resources.cpus.into())
+    }
+
+    /// Whether no job lacks cache here, running or waiting.
+    pub fn is_calm(&self) -> bool {
+        self.shortage == Shortage::None && !self.is_awaited
+    }
+
+    pub fn would_hold(&self, need: Expectation) -> bool {
+        self.expected.plus(need).likely_cache_bytes() <= self.member.capacity_bytes
+    }
+
+    /// For a job that starts here, or waits to.
+    pub fn expect(&mut self, need: Expectation) {
+        self.expected = self.expected.plus(need);
+        self.held_by_patient_bytes = self.held_by_patient_bytes.saturating_add(need.known_cache_bytes);
     }
 
     /// How much of the cache that they are expected to need this node's jobs would lack, with this one.
@@ -126,6 +161,13 @@ impl Members {
         capacity(Role::Memory) / 100 * FIRST_COPIES_PERCENT + capacity(Role::Compute)
     }
 
+    /// The DRAM that the jobs in these rooms neither use nor are expected to.
+    pub(super) fn unexpected_dram(&self, rooms: &[Room]) -> u64 {
+        let taken = |room: &Room| room.member.capacity_bytes - room.free.cache_bytes;
+        let set_aside = rooms.iter().map(|room| taken(room).saturating_add(room.expected.memory_bytes));
+        set_aside.fold(self.dram_bytes(), u64::saturating_sub)
+    }
+
     /// The sum of `--mem` that fills the rack, if jobs use half of what they reserve.
     pub(super) fn memory_to_share(&self) -> u64 {
         self.reservable_bytes().min(self.dram_bytes().saturating_mul(2))
@@ -146,6 +188,10 @@ impl Queue {
                 kept: Kept::default(),
                 jobs,
                 expected,
+                shortage: Shortage::None,
+                locked_bytes: 0,
+                held_by_patient_bytes: expected.known_cache_bytes,
+                is_awaited: false,
             }
         };
         members.serving(Role::Compute).map(room).collect()
@@ -174,11 +220,20 @@ impl Queue {
         Expectation::of(&submission.spec, submission.kind.and_then(|kind| self.experience.of(kind)))
     }
 
-    /// The DRAM that running jobs are not expected to use.
-    pub(super) fn unexpected_dram(&self, members: &Members) -> u64 {
-        let set_aside: u64 =
-            self.loads.values().map(|load| load.taken.cache_bytes + load.expected.memory_bytes).sum();
-        members.dram_bytes().saturating_sub(set_aside)
+    /// Only a batch job that no other job has submitted does.
+    pub(super) fn may_wait_for_cache(&self, job: &Job) -> bool {
+        self.submissions[&job.submission].kind.is_some()
+    }
+
+    /// Whether a running job may be waiting for this one, and so would never free what that lacks.
+    fn may_be_awaited(&self, job: &Job) -> bool {
+        let spec = self.spec_of(job);
+        spec.parent.is_some() || (spec.batch.is_some() && !self.may_wait_for_cache(job))
+    }
+
+    /// Whether the job is held to the rack's DRAM. Any other is known, and is held to its node's cache.
+    pub(super) fn is_bet_on_dram(&self, job: &Job) -> bool {
+        self.expectation(job).is_guess() || self.spec_of(job).resources.cache.is_some()
     }
 
     /// A fenced node that may still run what must end before this job starts: its last attempt, a job that it depends

@@ -5,6 +5,7 @@
 //! one waiting for ever.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use sk_protocol::ids::{Incarnation, JobId, NodeId, NodeName};
 use sk_protocol::job::Timestamp;
@@ -14,12 +15,13 @@ use sk_protocol::view::MemberState;
 use super::backfill::Deadlines;
 use super::draft::Draft;
 use super::fair_share::{FairOrder, Standings};
+use super::gauges::Gauges;
 use super::ledger::{Holding, Ledger};
 use super::lending::{self, Lenders};
 use super::pass::{Candidate, Pass, Patience, Verdict};
 use super::preemption::Refusals;
 use super::waiting::{Class, Line, Obstacle, Waiting};
-use super::{resuming, stuck};
+use super::{relief, resuming, stuck};
 use crate::state::queue::{Job, Queue};
 use crate::state::stored::Cause;
 use crate::state::{Command, RackState};
@@ -42,6 +44,7 @@ const NOTING_INTERVAL_MS: u64 = 10_000;
 #[derive(Default)]
 pub(super) struct Scheduler {
     pub lenders: Lenders,
+    pub gauges: Arc<Gauges>,
     waiting: Waiting,
     ledger: Ledger,
     deadlines: Deadlines,
@@ -97,7 +100,9 @@ impl Scheduler {
         self.refusals.now = now;
     }
 
-    pub fn schedule(&mut self, draft: &mut Draft) {
+    /// `may_move` says that any compute node could read what another saves.
+    pub fn schedule(&mut self, draft: &mut Draft, may_move: bool) {
+        let may_relieve = may_move && self.gauges.has_lasting_shortage();
         let mut has_begun_any = false;
         // Each round but the last starts, resumes or fails a job.
         loop {
@@ -107,17 +112,17 @@ impl Scheduler {
                 has_begun_any = true;
             }
             let queue = &draft.state().queue;
-            if queue.runnable.is_empty() && queue.resuming.is_empty() {
+            if queue.runnable.is_empty() && queue.resuming.is_empty() && !may_relieve {
                 break;
             }
             let (state, now) = (draft.state(), draft.now());
-            let mut outcome = self.choose(state, now, false);
+            let mut outcome = self.choose(state, now, false, may_relieve);
             // Looking for a hold walks every placement group, which a pass that changes nothing need not pay for.
             let has_effect = !outcome.decisions.is_empty()
                 || !state.queue.resuming.is_empty()
                 || outcome.front.iter().flatten().any(|(line, _)| !self.fronts.contains_key(line));
             if has_effect && state.members.admission_hold().is_some() {
-                outcome = self.choose(state, now, true);
+                outcome = self.choose(state, now, true, false);
             }
             self.adopt(outcome, now).into_iter().for_each(|it| draft.decide(it));
             // A job's start may be what another waited for.
@@ -191,8 +196,8 @@ impl Scheduler {
     }
 
     /// The result may be thrown away, since this changes no job's place in the order.
-    fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool) -> Outcome {
-        let pass = Pass::new(state, &self.deadlines, &self.refusals, now);
+    fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool, may_relieve: bool) -> Outcome {
+        let pass = Pass::new(state, &self.gauges, &self.deadlines, &self.refusals, now);
         unpark(&mut self.waiting, &mut self.offer, &pass);
         let cpus = pass.rooms.iter().map(|room| u64::from(room.member.cpus)).sum();
         let standings =
@@ -205,6 +210,10 @@ impl Scheduler {
         walk.serve(rest);
 
         let mut outcome = walk.outcome;
+        // The state does not show yet which jobs this pass suspends.
+        if may_relieve && outcome.decisions.iter().all(|it| matches!(it, Command::Start(_))) {
+            outcome.decisions.extend(relief::next_move(&state.queue, &self.gauges, &walk.pass.rooms, now));
+        }
         outcome.blocked.drain(..).for_each(|(id, obstacle)| self.waiting.park(id, obstacle));
         outcome
     }

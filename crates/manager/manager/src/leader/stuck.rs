@@ -46,7 +46,7 @@ pub(super) fn break_deadlock(draft: &mut Draft) -> bool {
     loop {
         let state = draft.state();
         let Some(id) = queued_children(&state.queue)
-            .find(|&id| !state.queue.is_sandbox(id))
+            .find(|&id| !state.queue.is_settled_sandbox(id))
             .filter(|&id| cannot_fit(state, id))
         else {
             break;
@@ -65,7 +65,7 @@ pub(super) fn break_deadlock(draft: &mut Draft) -> bool {
 /// Whether a node suits the child, but it lacks memory or cache even with the nodes that are down.
 fn cannot_fit(RackState { members, queue, .. }: &RackState, id: JobId) -> bool {
     let (job, rooms) = (&queue.jobs[&id], queue.rooms(members));
-    let spec = queue.spec_of(job);
+    let spec = &*queue.sized_spec_of(job);
     let free_memory =
         reservable_bytes(members, members.expected(Role::Memory)).saturating_sub(queue.reserved_bytes);
     let has_memory = spec.reservation().0 <= free_memory.max(queue.borrowable_bytes(job));
@@ -83,6 +83,7 @@ fn queued_children(queue: &Queue) -> impl Iterator<Item = JobId> {
 fn waits_for_a_child(queue: &Queue, id: JobId) -> bool {
     let job = &queue.jobs[&id];
     // A job has its sandboxes whether or not it waits for anything in them.
-    let is_awaited = |&child: &JobId| !queue.is_sandbox(child) || !queue.jobs[&child].children.is_empty();
+    let is_awaited =
+        |&child: &JobId| !queue.is_settled_sandbox(child) || !queue.jobs[&child].children.is_empty();
     job.state == JobState::Running && job.children.iter().any(is_awaited)
 }

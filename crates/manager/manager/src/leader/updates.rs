@@ -6,6 +6,7 @@ use sk_protocol::job::{JobSpec, JobState};
 use sk_protocol::manager::JOBS_AT_ONCE_MAX;
 use sk_protocol::sharing::{JobChange, TaskUpdate};
 
+use super::growth::Growth;
 use crate::state::RackState;
 
 const CHANGES_MAX: usize = 16;
@@ -25,11 +26,11 @@ pub(super) fn check_updates(state: &RackState, updates: &mut [TaskUpdate], uid: 
     {
         return Err("these are too many jobs or changes for one command; name fewer at a time".into());
     }
-    let mut outcome = Err("all these jobs have ended".into());
+    let (mut outcome, mut growth) = (Err("all these jobs have ended".into()), Growth::default());
     for TaskUpdate { jobs, changes } in updates {
         jobs.sort_unstable();
         for tasks in state.queue.by_submission(jobs, uid) {
-            check_update(state, (tasks[0], true), &tasks, changes, uid)?;
+            check_update(state, (tasks[0], true), &tasks, changes, uid, &mut growth)?;
             outcome = Ok(());
         }
     }
@@ -38,16 +39,17 @@ pub(super) fn check_updates(state: &RackState, updates: &mut [TaskUpdate], uid: 
 
 /// The tasks are those of one submission that the id stands for.
 pub(super) fn check_update(
-    RackState { members, queue, allowances, .. }: &RackState,
+    state @ RackState { members, queue, allowances, .. }: &RackState,
     (id, task_only): (JobId, bool),
     tasks: &[JobId],
     changes: &[JobChange],
     uid: u32,
+    growth: &mut Growth,
 ) -> Result<(), String> {
     if changes.len() > CHANGES_MAX || encoded_bytes(&changes) > CHANGES_BYTES_MAX {
         return Err("these changes are too many or too long for one request".into());
     }
-    let tasks: Vec<_> = tasks.iter().map(|task| &queue.jobs[task]).collect();
+    let (ids, tasks): (_, Vec<_>) = (tasks, tasks.iter().map(|task| &queue.jobs[task]).collect());
     let (array, mut spec) = (tasks[0].submission, JobSpec::clone(queue.spec_of(tasks[0])));
     let is_batch = spec.batch.is_some();
     for change in changes {
@@ -79,6 +81,7 @@ pub(super) fn check_update(
             {
                 return Err(format!("job {id} is being moved; try again in a moment"));
             }
+            JobChange::Memory(memory) => ids.iter().try_for_each(|&id| growth.admit(state, id, *memory))?,
             JobChange::ArrayLimit(most) => {
                 indexes.ok_or_else(|| format!("job {id} is no array"))?.running_max = *most
             }

@@ -8,7 +8,7 @@ use sk_transport::Peer;
 pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Result<Request, &'static str> {
     if let Request::Submit { spec, .. } | Request::TestSubmission { spec } = &mut request {
         if spec.sandbox_of.is_some() {
-            // Admission takes nothing from it but the node, which the job must hold.
+            // Admission takes nothing from it but the node, which the job must hold or have claimed.
             let is_compute_node = peer.node().is_some_and(|name| name.role == Role::Compute);
             return if is_compute_node { Ok(request) } else { Err("only a compute node may open a sandbox") };
         }
@@ -31,11 +31,13 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::NoteCheckpoint { node, .. }
             | Request::Stored { node, .. }
             | Request::NoteProgress { node, .. }
+            | Request::GrowMemory { node, .. }
             | Request::Overdue { node, .. },
             _,
         ) if !is(node.name) => {
             return Err("only a compute node itself may speak for its jobs");
         }
+        (Request::Script { .. }, Peer::Node(_)) => return Err("a node's credential cannot read scripts"),
         (Request::Allow { .. }, Peer::User(_) | Peer::Node(_)) => {
             return Err("only the rack's administrator may set shares and limits");
         }
@@ -78,6 +80,7 @@ pub fn authorize(peer: &Peer, by: Option<AttemptId>, mut request: Request) -> Re
             | Request::Requeue { uid, .. }
             | Request::Update { uid, .. }
             | Request::Shares { uid }
+            | Request::Script { uid, .. }
             | Request::Suspend { uid, .. }
             | Request::Resume { uid, .. }
             | Request::HoldSignal { uid, .. }

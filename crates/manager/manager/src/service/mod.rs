@@ -100,6 +100,12 @@ impl Monitor {
         };
         let command = |command: Command, uid| self.command(by, once(command.into()), uid);
         let status = self.group.status();
+        if let Request::Submit { spec, .. } | Request::TestSubmission { spec } = &mut request
+            && status.is_leader
+            && let Err(refusal) = admission::apply_partition(&self.config, spec)
+        {
+            return Ok(Response::Refused(refusal));
+        }
         match request {
             Request::Status { from_any_replica: true } => Ok(Response::Status(self.status())),
             Request::AwaitCopies => {
@@ -157,7 +163,7 @@ impl Monitor {
                     let at = Timestamp(Timestamp::now().0.saturating_sub(age.as_millis() as u64));
                     command(Command::DateEnd { node, attempt, at }, ROOT).await?;
                 }
-                command(Command::Ended { node, attempt, outcome }, ROOT).await
+                command(Command::Ended { node, attempt, outcome: *outcome }, ROOT).await
             }
             Request::Overdue { node, attempt, limit_seconds } => {
                 self.command(
@@ -166,6 +172,9 @@ impl Monitor {
                     ROOT,
                 )
                 .await
+            }
+            Request::GrowMemory { node, attempt, wanted } => {
+                self.command_on(attempt.job, by, Ask::GrowMemory { node, attempt, wanted }, ROOT).await
             }
             Request::Submit { since: Since::NotYet, .. } => {
                 self.group.read(|it| Response::Position(it.state.queue.position())).await
@@ -253,6 +262,10 @@ impl Monitor {
             Request::Shares { uid } => {
                 self.group.read(|it| Response::Shares(it.state.shares(Timestamp::now(), uid))).await
             }
+            Request::Script { job, uid } => {
+                let script = self.group.read(|it| it.state.queue.script_of(job, uid)).await?;
+                Ok(script.map_or_else(Response::Refused, |script| Response::Script(script.into())))
+            }
             Request::Claim { nodes } => {
                 let Some(attempt) = by else {
                     return Ok(Response::Refused("only a job can claim nodes".into()));
@@ -281,7 +294,7 @@ impl Monitor {
                 None => Ok(Response::Refused("only a job can have lost a part".into())),
             },
             Request::Jobs { filter, uid } => {
-                let page = self.group.read(|replicated| replicated.state.jobs(&filter, uid)).await?;
+                let page = self.group.read(|replicated| replicated.state.jobs(&self.proposer.gauges(), &filter, uid)).await?;
                 Ok(page.map_or_else(Response::Refused, |(jobs, more)| Response::Jobs { jobs, more }))
             }
             Request::RequeuedAttempts { after, uid } => {
@@ -332,7 +345,9 @@ impl Monitor {
     /// Answers with the job, as it is afterwards.
     async fn command_on(&self, job: JobId, by: Option<AttemptId>, ask: Ask, uid: u32) -> Answer {
         Ok(match self.command(by, ask, uid).await? {
-            Response::Done => job_response(self.read(|state| state.job(job, uid))),
+            Response::Done => {
+                job_response(self.read(|state| state.job_given(&self.proposer.gauges(), job, uid)))
+            }
             refusal => refusal,
         })
     }
@@ -343,7 +358,7 @@ impl Monitor {
             Reply::Done => Response::Done,
             Reply::Refused(reason) => Response::Refused(reason),
             Reply::Submitted(job) | Reply::AwaitsChildren(job) => {
-                job_response(self.read(|state| state.job(job, uid)))
+                job_response(self.read(|state| state.job_given(&self.proposer.gauges(), job, uid)))
             }
             Reply::Listed { spare_stay } => {
                 Response::Listed { epoch: self.read(|state| state.members.view.epoch), spare_stay }
@@ -379,13 +394,14 @@ impl Monitor {
         self.watched.lock().entry(id).and_modify(|asked| *asked = Instant::now());
         let is_waiting = seen.is_some();
         let answer = |state: &RackState| {
-            let job = state.job(id, uid);
+            let job = state.job_given(&self.proposer.gauges(), id, uid);
             let end = (is_waiting && job.is_err()).then(|| state.queue.end_of_forgotten(id, uid)).flatten();
             end.map_or_else(|| job_response(job), |(state, exit)| Response::Forgotten(state, exit))
         };
         if let Some(seen) = seen {
             let news = |state: &RackState| {
-                Some(state.job(id, uid)).filter(|job| !job.as_ref().is_ok_and(|job| Seen::from(job) == seen))
+                Some(state.job_given(&self.proposer.gauges(), id, uid))
+                    .filter(|job| !job.as_ref().is_ok_and(|job| Seen::from(job) == seen))
             };
             match self.long_poll(self.news.of_job(id), news).await? {
                 // A deposed leader may be behind what the asker has seen, so only progress is passed on unconfirmed.

@@ -1,15 +1,16 @@
 //! Tells the storage nodes of a job's id before it is given, since they outlast the managers' disks.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sk_consensus::GroupError;
 use sk_protocol::ids::{AttemptId, JobId, Role};
 use sk_protocol::storage::{DURABLE_COPIES, NamesReply, NamesRequest};
 use tokio::time::timeout;
 
+use crate::id_blocks::Block;
 use crate::leader::{Ask, JobIds, Submit};
-use crate::monitor::Monitor;
+use crate::monitor::{Announcements, Monitor};
 use crate::state::{Command, Past, Reply};
 
 const ANNOUNCING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,6 +45,7 @@ impl Monitor {
         }
         // Submissions that overlap may be admitted in any order, so each announces enough ids for all.
         let _under_way = UnderWay::begin(&self.announcements.wanted, submit.jobs());
+        self.announcements.blocks.lock().note_submission(Instant::now());
         loop {
             let is_down = self.read(|state| {
                 let nodes = state.members.of_role(Role::Storage).count();
@@ -61,13 +63,8 @@ impl Monitor {
                 reply @ Reply::Submitted(_)
                     if submit.spec.batch.is_some() && matches!(ids, JobIds::Announced { .. }) =>
                 {
-                    // An announced id may never have been given. This is proof that it was, so that a loss of the job is
-                    // reported. The job is queued whether or not the storage nodes answer.
-                    _ = timeout(
-                        limit / 2,
-                        self.storage.ask(NamesRequest::Introduce(self.introduction(None))),
-                    )
-                    .await;
+                    // The job is queued whether or not the storage nodes answer.
+                    _ = timeout(limit / 2, self.report_given_ids()).await;
                     return Ok(reply);
                 }
                 reply => return Ok(reply),
@@ -75,18 +72,40 @@ impl Monitor {
         }
     }
 
+    /// An announced id may never have been given. This is proof that it was, so that a loss of its job is reported.
+    async fn report_given_ids(&self) {
+        let given = self.read(|state| state.high_water().job);
+        let mut reported = self.announcements.reported.lock().await;
+        if *reported < given {
+            let introduction = self.introduction(None);
+            if self.storage.ask(NamesRequest::Introduce(introduction)).await.is_ok() {
+                *reported = introduction.high_water.job;
+            }
+        }
+    }
+
     /// Waits for as long as the storage nodes have no leader.
     async fn announce_ids(&self) -> Result<JobIds, GroupError> {
-        let earlier = self.announced_by_earlier_leaders().await?;
-        let wanted = self.announcements.wanted.load(Ordering::SeqCst);
-        let given = self.read(|state| state.high_water().job);
-        let last = self.announce(JobId(given.max(earlier).0 + wanted)).await?;
+        let Announcements { wanted, blocks, announcing, .. } = &self.announcements;
+        let term = self.group.status().term;
+        let earlier = self.announced_by_earlier_leaders(term).await?;
+        let needed = || {
+            let wanted = wanted.load(Ordering::SeqCst);
+            JobId(self.read(|state| state.high_water().job).max(earlier).0 + wanted)
+        };
+        let (mine, _turn) = (needed(), announcing.lock().await);
+        if let Some(last) = blocks.lock().covering(mine, term, Instant::now()) {
+            return Ok(JobIds::Announced { earlier, last });
+        }
+        let (sent_at, spare) = (Instant::now(), blocks.lock().spare_ids());
+        let last = self.announce(JobId(needed().0 + spare)).await?;
+        blocks.lock().note_announced(Block { term, last, sent_at });
         Ok(JobIds::Announced { earlier, last })
     }
 
     /// Asks once in each term, before this leader announces any id of its own.
-    async fn announced_by_earlier_leaders(&self) -> Result<JobId, GroupError> {
-        let (term, mut known) = (self.group.status().term, self.announcements.earlier.lock().await);
+    async fn announced_by_earlier_leaders(&self, term: u64) -> Result<JobId, GroupError> {
+        let mut known = self.announcements.earlier.lock().await;
         match *known {
             Some((asked_in, job)) if asked_in == term => Ok(job),
             _ => Ok(known.insert((term, self.announce(JobId(0)).await?)).1),

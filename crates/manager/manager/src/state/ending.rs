@@ -120,6 +120,7 @@ impl Queue {
         let Ending { mut outcome, requeue } = start.ending.take()?;
         if let Some((report, peaks)) = outcome.report.as_mut().zip(start.peaks_elsewhere.take()) {
             report.cover(&peaks);
+            outcome.account_for_oom_kills(None);
         }
         self.vacate(id);
         if !requeue {
@@ -244,7 +245,8 @@ impl Queue {
             if submission.lost_on.is_empty() {
                 self.names.remove(&(uid, submission.spec.name.clone(), array));
             }
-            self.history.add(array, submission.tasks, submission.charged_bytes);
+            let (jobs, bytes) = self.size_in_history(array).expect("it was just found");
+            self.history.add(array, jobs, bytes);
             self.stop_waiting(array);
         }
         self.release(array);

@@ -5,27 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-use sk_protocol::ids::{AttemptId, JobId, NodeId, NodeName};
-use sk_protocol::job::{JobInfo, JobState, Outcome, TimeSuspended, Timestamp};
+use sk_protocol::ids::{AttemptId, JobId};
+use sk_protocol::job::{JobInfo, JobState, Outcome, Timestamp};
 use sk_protocol::sharing::{HeldBy, JobChange};
 
-use super::Command;
+use super::commands::{Command, RecordedEnd};
 use super::queue::Queue;
 use super::stopping::cancelled_by;
 use super::stored::{Doubt, OtherNode, Share, Start};
-
-/// A job's latest attempt, as the archive has it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RecordedEnd {
-    attempt: AttemptId,
-    started: Option<(Timestamp, NodeId)>,
-    other_nodes: Vec<NodeName>,
-    suspended: TimeSuspended,
-    ended: Timestamp,
-    outcome: Outcome,
-    was_requeued: bool,
-}
 
 impl Queue {
     /// What these records say that the queue does not know. The latest job comes first, so that a job gets its own end

@@ -66,8 +66,7 @@ impl RackState {
             queue.restore_submission(submission, &state.environments)?;
         }
         queue.link_jobs()?;
-        let size = |id| queue.submissions.get(&id).map(|it| (it.tasks, it.charged_bytes));
-        queue.history = History::from_stored(state.history, size)?;
+        queue.history = History::from_stored(state.history, |id| queue.size_in_history(id))?;
         queue.unarchived = state.unarchived.unwrap_or_else(|| queue.nothing_archived());
         queue.touched = Default::default();
         Ok(Self {

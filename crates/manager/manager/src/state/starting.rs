@@ -157,6 +157,20 @@ impl Queue {
         }
     }
 
+    /// Takes so many more bytes for each node of a started job.
+    pub(super) fn reserve_more(&mut self, id: JobId, bytes_each: u64) {
+        let job = &self.jobs[&id];
+        let Some(start) = &job.start else { return };
+        let spec = self.sized_spec_of(job);
+        let (bytes, lender) =
+            (bytes_each.saturating_mul(spec.nodes().into()), spec.parent.filter(|_| start.is_borrowed));
+        *self.spare_bytes_of(id) += bytes - bytes_each;
+        match lender {
+            Some(parent) => *self.spare_bytes_of(parent) = self.spare_bytes_of(parent).saturating_sub(bytes),
+            None => self.reserved_bytes = self.reserved_bytes.saturating_add(bytes),
+        }
+    }
+
     fn spare_bytes_of(&mut self, parent: JobId) -> &mut u64 {
         &mut self.job_mut(parent).start.as_mut().expect("an attempt outlasts its children").spare_bytes
     }

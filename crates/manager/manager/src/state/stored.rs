@@ -18,6 +18,7 @@ use sk_protocol::job::{
 use sk_protocol::manager::{OrderNumber, Token};
 use sk_protocol::memory::JobKey;
 use sk_protocol::sharing::{Allowance, Association, Queueing};
+use sk_protocol::size::ByteSize;
 use sk_protocol::view::RackView;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -126,6 +127,9 @@ pub struct Terms {
     /// Its `run` command is stopped, so it may neither start nor be taken for abandoned.
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub is_command_stopped: bool,
+    /// Its memory on each node, if that has been changed, and the order that tells its node.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub memory: Option<(ByteSize, OrderNumber)>,
 }
 
 /// What is known of the numbers that were given out before this log began.
@@ -295,6 +299,9 @@ pub struct Move {
     /// The order to save the attempt, and then that to rehearse it.
     pub order: OrderNumber,
     pub phase: MovePhase,
+    /// It is only to relieve the job's node.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub is_unasked: bool,
 }
 
 /// What a moving job gets on its next node.
@@ -379,7 +386,7 @@ pub struct Share {
 /// What one job is expected to use, or the sum for several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Expectation {
-    /// Of the rack's DRAM, beyond a cache that it is guaranteed: halfway between its mean and its peak.
+    /// Of the rack's DRAM, on average, beyond a cache that it is guaranteed.
     pub memory_bytes: u64,
     /// Of its compute node's cache.
     pub cache_bytes: u64,

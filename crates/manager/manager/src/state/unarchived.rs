@@ -1,5 +1,6 @@
 //! The attempts that have ended, and that the archive on the storage nodes may not have yet.
 
+use sk_protocol::codec::encoded_bytes;
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::job::{Outcome, Timestamp};
 
@@ -23,6 +24,14 @@ impl Unarchived {
 impl Queue {
     pub fn unarchived(&self) -> &Unarchived {
         &self.unarchived
+    }
+
+    /// The jobs and bytes of a submission that has ended.
+    pub(super) fn size_in_history(&self, id: JobId) -> Option<(usize, usize)> {
+        let submission = self.submissions.get(&id)?;
+        let ends = self.jobs.range(submission.job_ids()).filter_map(|(_, job)| job.end.as_deref());
+        let steps = ends.filter_map(|(_, outcome)| outcome.report.as_ref()?.steps.as_ref());
+        Some((submission.tasks, submission.charged_bytes + steps.map(encoded_bytes).sum::<usize>()))
     }
 
     /// Whether the archive has every attempt of a submission that has ended.

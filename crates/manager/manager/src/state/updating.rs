@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use sk_protocol::ids::JobId;
-use sk_protocol::job::JobSpec;
+use sk_protocol::job::{JobSpec, JobState};
 use sk_protocol::sharing::JobChange;
+use sk_protocol::size::ByteSize;
 
 use super::environments;
 use super::queue::{Job, Queue, Submission};
@@ -36,6 +37,7 @@ impl Queue {
         if let Some(terms) = &job.terms {
             let spec = Arc::make_mut(&mut spec);
             (spec.queueing, spec.time_limit_seconds) = (terms.queueing, terms.time_limit_seconds);
+            terms.memory.into_iter().for_each(|(memory, _)| spec.set_memory(memory));
         }
         spec
     }
@@ -75,6 +77,12 @@ impl Queue {
     fn change_tasks(&mut self, tasks: &[JobId], changes: &[JobChange]) {
         let (array, order) = (self.jobs[&tasks[0]].submission, self.next_order());
         for &task in tasks {
+            for change in changes {
+                if let JobChange::Memory(memory) = *change {
+                    let sandboxes: Vec<_> = self.sandboxes_of(task).collect();
+                    [task].into_iter().chain(sandboxes).for_each(|part| self.set_memory(part, memory));
+                }
+            }
             let before = self.terms_of(&self.jobs[&task]);
             let mut terms = before;
             for change in changes {
@@ -89,15 +97,14 @@ impl Queue {
                         // A node fetches orders a page at a time, so no two may share a number.
                         (terms.time_limit_seconds, terms.time_limit_order) = (seconds, self.next_order());
                     }
-                    JobChange::ArrayLimit(_) | JobChange::Name(_) | JobChange::Comment(_) => {}
+                    JobChange::Memory(_)
+                    | JobChange::ArrayLimit(_)
+                    | JobChange::Name(_)
+                    | JobChange::Comment(_) => {}
                 }
             }
             if terms != before {
-                self.job_mut(task).terms = Some(terms.into());
-                self.submissions.get_mut(&array).expect("it has not ended").has_own_terms = true;
-                self.touched.jobs.push(task);
-                self.touched.runnable.push(task);
-                self.touched.nodes.extend(self.jobs[&task].start.as_ref().map(|start| start.node.name));
+                self.set_terms(task, terms);
             }
         }
         if changes.iter().any(JobChange::is_for_whole_array) {
@@ -111,6 +118,26 @@ impl Queue {
         if changes.iter().any(changes_who_may_start) {
             self.release_afresh(array);
         }
+    }
+
+    fn set_terms(&mut self, id: JobId, terms: Terms) {
+        self.job_mut(id).terms = Some(terms.into());
+        self.submissions.get_mut(&self.jobs[&id].submission).expect("it has not ended").has_own_terms = true;
+        self.touched.jobs.push(id);
+        self.touched.runnable.push(id);
+        self.touched.nodes.extend(self.jobs[&id].start.as_ref().map(|start| start.node.name));
+    }
+
+    /// A job that has started never gets less. Call it for a job before its sandboxes, which borrow from it.
+    fn set_memory(&mut self, id: JobId, memory: ByteSize) {
+        let job = &self.jobs[&id];
+        let terms = self.terms_of(job);
+        if job.state != JobState::Pending {
+            let Some(more) = memory.0.checked_sub(self.sized_spec_of(job).resources.memory.0) else { return };
+            self.reserve_more(id, more);
+        }
+        let order = self.next_order();
+        self.set_terms(id, Terms { memory: Some((memory, order)), ..terms });
     }
 
     fn update_spec(&mut self, id: JobId, changes: &[JobChange]) {

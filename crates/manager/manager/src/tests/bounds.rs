@@ -94,7 +94,7 @@ fn orders_and_lists_come_in_pages_that_are_bounded_in_bytes() {
     spec = array(400, None);
     spec.labels.comment = Some("x".repeat(16_000));
     rack.submit(spec);
-    let (page, more) = rack.state.jobs(&JobFilter::default(), UID).unwrap();
+    let (page, more) = rack.state.jobs(&rack.gauges, &JobFilter::default(), UID).unwrap();
     assert!(more && (4..30).contains(&page.len()));
 }
 
@@ -139,8 +139,9 @@ fn random_spec(random: &mut StdRng, jobs: &[JobInfo]) -> JobSpec {
 
 #[test]
 fn random_families_of_jobs_end_and_leak_nothing() {
-    let active =
-        |rack: &Rack| rack.state.jobs(&JobFilter { active_only: true, ..JobFilter::default() }, 0).unwrap().0;
+    let active = |rack: &Rack| {
+        rack.state.jobs(&rack.gauges, &JobFilter { active_only: true, ..JobFilter::default() }, 0).unwrap().0
+    };
     for seed in 0..40 {
         let (mut random, mut rack) = (StdRng::seed_from_u64(seed), Rack::new(3, &[16, 16, 16]));
         for _ in 0..300 {

@@ -6,7 +6,7 @@ use sk_protocol::size::MIB;
 
 use super::*;
 
-fn daily(command: &str) -> JobSpec {
+pub fn daily(command: &str) -> JobSpec {
     batch(|batch| batch.program.arguments = command.split(' ').map(Into::into).collect())
 }
 
@@ -92,7 +92,7 @@ fn a_rack_with_large_disks_admits_by_use_and_a_guaranteed_cache_counts() {
 }
 
 /// Runs it once with all the cache that it could use.
-fn teach_shape(rack: &mut Rack, command: &str, peak_mib: u64, mean_mib: u64) {
+pub fn teach_shape(rack: &mut Rack, command: &str, peak_mib: u64, mean_mib: u64) {
     let (peak, mean_memory_bytes) = (peak_mib * MIB, mean_mib * MIB);
     let report = JobReport {
         wall_seconds: 1.0,
@@ -147,7 +147,7 @@ fn assert_is_overtaken_only_for_a_while(submit_next: impl Fn(&mut Rack) -> JobId
 }
 
 #[test]
-fn a_run_with_ample_cache_does_not_undo_what_a_trial_has_shown() {
+fn a_run_with_ample_cache_does_not_undo_what_a_squeezed_run_has_shown() {
     let mut rack = Rack::new(1, &[16, 16, 16]);
     teach(&mut rack, "scan", 900, 200, 0.01);
     teach_shape(&mut rack, "scan", 900, 900);

@@ -175,3 +175,19 @@ fn replicas_that_are_cut_off_together_fence_only_the_compute_nodes_that_stay_sil
     watched.run(600);
     assert_eq!([watched.state("compute-0"), watched.state("compute-1")], [Up, Fenced]);
 }
+
+#[test]
+fn a_node_counts_against_the_leader_only_if_another_manager_hears_it() {
+    let mut watched = Watched::of(Rack::new(3, &[4, 4, 4]), 3);
+    let worst_handicap = |watched: &mut Watched| {
+        let after_a_tick = |_| {
+            watched.run(50);
+            watched.detector.handicap(&watched.rack.state.members.view)
+        };
+        (0..30).map(after_a_tick).max()
+    };
+    watched.silent.extend(["compute-0", "memory-0"].map(name));
+    assert_eq!(worst_handicap(&mut watched), Some(0));
+    watched.unheard_by_leader.insert(name("compute-1"));
+    assert_eq!(worst_handicap(&mut watched), Some(1));
+}

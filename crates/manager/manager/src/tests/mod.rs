@@ -9,6 +9,8 @@ mod decisions;
 mod dependencies;
 mod expectations;
 mod failures;
+mod gauges;
+mod growth;
 mod histories;
 mod layouts;
 mod long_queues;
@@ -36,7 +38,7 @@ use sk_protocol::placement::Filled;
 use sk_protocol::size::{ByteSize, GIB};
 use sk_protocol::version::Versions;
 
-use crate::leader::{Ask, JobIds, Leader, Submit};
+use crate::leader::{Ask, Gauges, JobIds, Leader, Submit};
 use crate::state::{Application, Command, MemberChange, RackState, Reply};
 
 const UID: u32 = 1000;
@@ -46,6 +48,8 @@ struct Rack {
     /// A follower's, so that tests see only what the log holds.
     state: RackState,
     leader: Leader,
+    /// What the compute nodes have last said.
+    gauges: Gauges,
     era: u64,
     now: Timestamp,
     /// Otherwise every job begins as soon as it has a node.
@@ -226,7 +230,7 @@ impl Rack {
     }
 
     fn job(&self, id: JobId) -> JobInfo {
-        self.state.job(id, 0).unwrap()
+        self.state.job_given(&self.gauges, id, 0).unwrap()
     }
 
     fn state_of(&self, id: JobId) -> JobState {

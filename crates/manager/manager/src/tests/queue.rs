@@ -1,9 +1,12 @@
+use std::collections::BTreeSet;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use sk_protocol::job::JobState::{Cancelled, Completed, Failed, NodeFail, Pending, Running, Timeout};
 use sk_protocol::job::Order;
-use sk_protocol::manager::{JobFilter, OrderNumber};
+use sk_protocol::manager::{JobCriteria, JobFilter, OrderNumber};
+use sk_protocol::sharing::Qos;
 
 use super::*;
 use crate::leader::admission::ACTIVE_JOBS_MAX;
@@ -230,9 +233,44 @@ fn users_see_and_cancel_only_their_own_jobs() {
     let job = rack.submit(attached(1, 1));
     let stranger = UID + 1;
     assert!(rack.state.job(job, stranger).is_err());
-    assert!(rack.state.jobs(&JobFilter::default(), stranger).unwrap().0.is_empty());
+    assert!(rack.state.jobs(&rack.gauges, &JobFilter::default(), stranger).unwrap().0.is_empty());
     assert!(matches!(rack.apply(Command::Cancel { job, uid: stranger }), Reply::Refused(_)));
     assert_eq!(rack.apply(Command::Cancel { job, uid: 0 }), Reply::Done);
+}
+
+#[test]
+fn the_leader_sends_only_the_jobs_that_meet_a_listings_criteria() {
+    let mut rack = Rack::new(2, &[8, 8, 8]);
+    rack.now = Timestamp(1000);
+    let ended = rack.submit(attached(1, 1));
+    rack.end(ended, Completed);
+    let mut labelled = JobSpec { name: "other".into(), ..attached(4, 1) };
+    (labelled.labels.account, labelled.labels.partition) = (Some("sales".into()), Some("short".into()));
+    let (labelled, running) = (rack.submit(labelled), rack.submit(attached(4, 1)));
+    let mut waiting = attached(4, 1);
+    waiting.user.uid += 1;
+    let waiting = rack.submit(waiting);
+
+    let all = rack.state.jobs(&rack.gauges, &JobFilter::default(), 0).unwrap().0;
+    let running_on = all.iter().find(|job| job.attempt.job == running).unwrap().nodes().collect();
+    let check = |change: &dyn Fn(&mut JobCriteria), expected: &[JobId]| {
+        let mut filter = JobFilter::default();
+        filter.criteria.ended_since = Timestamp(1001);
+        change(&mut filter.criteria);
+        let sent = rack.state.jobs(&rack.gauges, &filter, 0).unwrap().0;
+        assert_eq!(Vec::from_iter(sent.iter().map(|job| job.attempt.job)), expected, "{filter:?}");
+        assert!(all.iter().filter(|job| filter.criteria.are_met_by(job.facts())).eq(&sent), "{filter:?}");
+    };
+    check(&|_| {}, &[labelled, running, waiting]);
+    check(&|it| it.ended_since = Timestamp(1000), &[ended, labelled, running, waiting]);
+    check(&|it| it.states = Some([Running].into()), &[labelled, running]);
+    check(&|it| it.states = Some([].into()), &[]);
+    check(&|it| it.uids = [UID + 1].into(), &[waiting]);
+    check(&|it| it.names = ["other".into()].into(), &[labelled]);
+    check(&|it| it.accounts = ["sales".into()].into(), &[labelled]);
+    check(&|it| it.partitions = ["rack".into()].into(), &[running, waiting]);
+    check(&|it| it.qos = [Qos::Urgent].into(), &[]);
+    check(&|it| it.nodes = Some(BTreeSet::clone(&running_on)), &[running]);
 }
 
 /// A replica that restores a snapshot at any point must go on exactly like one that never did.
@@ -242,7 +280,10 @@ fn random_histories_leak_nothing_and_survive_snapshots() {
         let mut random = StdRng::seed_from_u64(seed);
         let mut rack = Rack { doubts_its_leader: true, ..Rack::new(3, &[8, 8, 8]) };
         let active = |rack: &Rack| {
-            rack.state.jobs(&JobFilter { active_only: true, ..JobFilter::default() }, 0).unwrap().0
+            rack.state
+                .jobs(&rack.gauges, &JobFilter { active_only: true, ..JobFilter::default() }, 0)
+                .unwrap()
+                .0
         };
         for _ in 0..300 {
             let some = active(&rack).choose(&mut random).cloned();

@@ -69,6 +69,7 @@ impl Watched {
             let beat = |node, unreachable, unheard| Heartbeat {
                 node,
                 epoch: view.epoch,
+                view_digest: None,
                 status: status.clone(),
                 unreachable,
                 unheard,

@@ -401,7 +401,12 @@ impl Queue {
     /// With the size that the job has been given, if that is more than the least that it asked for.
     pub(crate) fn sized_spec_of(&self, job: &Job) -> Cow<'_, JobSpec> {
         let spec = self.spec_of(job);
-        job.layout.as_ref().map_or(Cow::Borrowed(spec), |layout| Cow::Owned(spec.with_layout(layout)))
+        let mut sized =
+            job.layout.as_ref().map_or(Cow::Borrowed(&**spec), |layout| Cow::Owned(spec.with_layout(layout)));
+        if let Some((memory, _)) = job.terms.as_ref().and_then(|terms| terms.memory) {
+            sized.to_mut().set_memory(memory);
+        }
+        sized
     }
 
     /// The job itself, or all the tasks of the array that it names.
