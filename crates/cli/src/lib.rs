@@ -76,7 +76,21 @@ fn command_line() -> Vec<OsString> {
     {
         words.splice(..1, ["splitkernel".into(), command.into()]);
     }
+    spell_out_immediate(&mut words);
     words
+}
+
+/// Slurm's `-I60` has an optional value with no `=`, which the parser cannot take. A program's own arguments stay as they are.
+fn spell_out_immediate(words: &mut [OsString]) {
+    let seconds = |word: &OsString| word.to_str()?.strip_prefix("-I")?.parse::<u64>().ok();
+    let Some((place, seconds)) = words.iter().enumerate().find_map(|(place, it)| Some((place, seconds(it)?)))
+    else {
+        return;
+    };
+    let parsed = Arguments::try_parse_from(&words[..=place]);
+    if parsed.is_err() && words[..place].iter().any(|word| word == "srun" || word == "salloc") {
+        words[place] = format!("--immediate={seconds}").into();
+    }
 }
 
 fn refuse_usage(error: &clap::Error) -> ExitCode {

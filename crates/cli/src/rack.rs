@@ -213,6 +213,8 @@ fn parse_config(text: &str) -> Result<RackConfig> {
     if let Some(folder) = config.mounts.values().find(|folder| folder.starts_with("/rack")) {
         bail!("[mounts] names folders within /rack, so leave `/rack/` out of {}", folder.display());
     }
+    config.check_partitions().map_err(anyhow::Error::msg)?;
+    sk_compute::check_site_folders(&config)?;
     for (name, node) in &config.nodes {
         let port = node.address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
         ensure!(port.is_some_and(|port| port > 0), "the address of {name} must be written as host:port");

@@ -32,7 +32,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     }
     let host = Host::lock(rack)?;
     let connection = rack.connect();
-    if !arguments.force && host.runs_any(Role::Memory)? {
+    if !arguments.force && (host.runs_any(Role::Memory)? || host.runs_any(Role::Compute)?) {
         match &connection {
             Ok((config, endpoint)) => refuse_if_jobs_may_be_lost(&host, config, endpoint).await?,
             Err(error) => bail!(

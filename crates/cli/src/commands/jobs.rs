@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::Serialize;
 use sk_protocol::compute::LiveJob;
 use sk_protocol::ids::{JobId, NodeName};
-use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Timestamp};
+use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, TimeSpent, Timestamp};
 use sk_protocol::manager::JobFilter;
 use sk_protocol::view::RackView;
 
@@ -55,6 +55,8 @@ pub struct Listing {
     started: Option<Timestamp>,
     ended: Option<Timestamp>,
     report: Option<JobReport>,
+    /// From the report, or from the figures so far.
+    time_spent: Option<TimeSpent>,
     advice: Option<Advice>,
     /// The figures so far of a running job that was named.
     live: Option<LiveJob>,
@@ -89,6 +91,7 @@ impl Listing {
             started: job.started,
             ended: job.ended,
             report: job.report.clone(),
+            time_spent: job.report.as_ref().map(JobReport::time_spent),
             advice: Advice::of(job, rack),
             live: None,
         }
@@ -114,8 +117,11 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let view = queue.while_rack_is_up(queue.manager.view()).await??;
     let live = if arguments.jobs.is_empty() { Default::default() } else { queue.live_figures(&jobs).await };
     if arguments.json {
-        let listing =
-            |job: &JobInfo| Listing { live: live.get(&job.attempt).cloned(), ..Listing::of(job, &view) };
+        let listing = |job: &JobInfo| {
+            let (listing, live) = (Listing::of(job, &view), live.get(&job.attempt).cloned());
+            let time_spent = live.as_ref().map(|live| live.report.time_spent()).or(listing.time_spent);
+            Listing { live, time_spent, ..listing }
+        };
         output::print_json(&jobs.iter().map(listing).collect::<Vec<_>>())
     } else if arguments.jobs.is_empty() {
         let header = ["JOBID", "NAME", "UID", "STATE", "TIME", "CPUS", "MEM", "NODE", "REASON"];

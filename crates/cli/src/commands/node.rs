@@ -46,6 +46,16 @@ pub struct Arguments {
     credential: Option<PathBuf>,
 }
 
+/// The node runs it with its own rights, so nobody else may be able to change it.
+fn check_program(path: &std::path::Path) -> Result<()> {
+    crate::trust::check(path)?;
+    ensure!(
+        path.is_file() && rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok(),
+        "it is no executable file"
+    );
+    Ok(())
+}
+
 pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     sk_sys::restart::restore_name();
     let mut config = rack.config()?;
@@ -55,6 +65,9 @@ pub fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     config.nodes.insert(name, node.clone());
 
     host::require_fitness_for(name.role)?;
+    if let Some(program) = config.jobs.on_end.as_ref().filter(|_| name.role == Role::Manager) {
+        check_program(program).with_context(|| format!("on_end in rack.toml is {}", program.display()))?;
+    }
     if let Some(cpus) = &node.cpus {
         cpus.parse::<Cpus>()?.confine_this_process()?;
     }

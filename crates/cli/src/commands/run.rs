@@ -46,11 +46,39 @@ pub struct Arguments {
 
 pub async fn execute(rack: &Rack, Arguments { options, pty, step, command }: Arguments) -> Result<ExitCode> {
     let queue = Queue::connect(rack)?;
-    let spec = options.spec(&queue, &TaskOptions::default(), command[0].as_ref()).await?;
+    let spec =
+        options.spec(&queue, &TaskOptions::default(), command[0].as_ref(), rack.is_seen_from_a_job()).await?;
     let program = options.program(&Paths::new(rack, &queue.config, options.chdir.as_deref())?, command);
-    attach(queue, JobSpec { is_step: step, ..spec }, program, pty, options.report.as_deref())
-        .await
-        .map(|it| end_as(it.exit))
+    let (report, immediate) = (options.report.as_deref(), Immediate::default());
+    let attachment = Attachment { has_terminal: pty, report, immediate, on_grant: |_| () };
+    attach(queue, JobSpec { is_step: step, ..spec }, program, attachment).await.map(|it| end_as(it.exit))
+}
+
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Immediate {
+    /// Give up if there is no room within this time [default: 1 if no number follows]
+    #[arg(short = 'I', long, num_args = 0..=1, require_equals = true, default_missing_value = "1", value_name = "SECONDS")]
+    immediate: Option<u64>,
+}
+
+impl Immediate {
+    pub fn seconds(self) -> Option<u64> {
+        self.immediate.filter(|&seconds| seconds > 0)
+    }
+}
+
+/// How a command waits for its job.
+pub struct Attachment<'a> {
+    pub has_terminal: bool,
+    pub report: Option<&'a Path>,
+    pub immediate: Immediate,
+    /// Is called when the job's program begins.
+    pub on_grant: fn(&JobInfo),
+}
+
+/// Slurm's commands tell of a program's signal as a shell does.
+pub fn as_code(exit: Exit) -> Exit {
+    if let Exit::Signal(signal) = exit { Exit::Code(128 + signal) } else { exit }
 }
 
 pub fn end_as(exit: Exit) -> ExitCode {
@@ -65,8 +93,7 @@ pub async fn attach(
     mut queue: Queue,
     spec: JobSpec,
     program: Program,
-    has_terminal: bool,
-    report: Option<&Path>,
+    Attachment { has_terminal, report, immediate, on_grant }: Attachment<'_>,
 ) -> Result<Outcome> {
     let mut signals = Signals::catch(program.ignored_signals)?;
     let report = report.map(ReportFile::create).transpose()?;
@@ -81,7 +108,7 @@ pub async fn attach(
     // Only a rack of version 14 names the parent, and only there can a step and its job act as one.
     let is_tied_to_job = is_step && job.parent.is_some();
     let outcome = loop {
-        job = wait_for_node(&queue, job, &mut signals).await?;
+        job = wait_for_node(&queue, job, immediate, &mut signals).await?;
         // From here on, the manager's troubles are not the job's.
         queue.manager = queue.manager.on_wait(|_| ());
         if job.state.has_ended() {
@@ -94,6 +121,7 @@ pub async fn attach(
         };
         match reached {
             Reached::Link(link) => {
+                on_grant(&job);
                 if is_tied_to_job {
                     signals.become_relay()?;
                 }
@@ -103,7 +131,10 @@ pub async fn attach(
             Reached::Ended(outcome) => break outcome,
         }
     };
-    let has_outgrown_job = is_tied_to_job && has_jobs_memory && outcome.state == JobState::OutOfMemory;
+    // A step that has lost only a process lets its job go on, and the managers count that against the job at its end.
+    let was_killed_whole =
+        outcome.state == JobState::OutOfMemory && outcome.report.as_ref().is_none_or(|it| it.oom_kills == 0);
+    let has_outgrown_job = is_tied_to_job && has_jobs_memory && was_killed_whole;
     if has_outgrown_job || (is_step && outcome.state == JobState::NodeFail) {
         return end_own_job(&queue, outcome, &mut signals).await;
     }
@@ -132,7 +163,7 @@ async fn end_own_job(queue: &Queue, step: Outcome, signals: &mut Signals) -> Res
     }
 }
 
-async fn cancel_and_die(queue: &Queue, job: JobId, signal: i32) -> ! {
+pub async fn cancel_and_die(queue: &Queue, job: JobId, signal: i32) -> ! {
     _ = tokio::time::timeout(EXIT_TIMEOUT, queue.manager.cancel(job)).await;
     die_of(signal)
 }
@@ -166,13 +197,24 @@ async fn hold_during(queue: &Queue, job: &JobInfo, stop: impl FnOnce()) {
     }
 }
 
-async fn wait_for_node(queue: &Queue, mut job: JobInfo, signals: &mut Signals) -> Result<JobInfo> {
+/// A fatal signal cancels the job, and so does the end of the time that `immediate` allows.
+pub async fn wait_for_node(
+    queue: &Queue,
+    mut job: JobInfo,
+    immediate: Immediate,
+    signals: &mut Signals,
+) -> Result<JobInfo> {
     let quiet = tokio::time::sleep(QUIET_WAIT);
-    tokio::pin!(quiet);
+    let too_late = tokio::time::sleep(Duration::from_secs(immediate.seconds().unwrap_or(0)));
+    tokio::pin!(quiet, too_late);
     let mut has_explained = false;
     while job.state == JobState::Pending {
         tokio::select! {
             news = queue.manager.watch(&job) => job = news?,
+            () = &mut too_late, if immediate.seconds().is_some() => {
+                queue.while_rack_is_up(queue.manager.cancel(job.attempt.job)).await??;
+                anyhow::bail!("--immediate has run out, so job {} is cancelled; it was {}", job.attempt.job, summary::verdict(&job));
+            }
             () = &mut quiet, if !has_explained => {
                 output::notice(format_args!("job {} is {}", job.attempt.job, summary::verdict(&job)));
                 has_explained = true;

@@ -38,6 +38,8 @@ fn describe(status: &RackStatus) -> String {
         ),
         format!("Version   {}", status.version),
     ];
+    lines
+        .extend(status.waiting_for.iter().map(|(what, jobs)| format!("Queue     {jobs} waiting for {what}")));
     if let Some(upgrade) = &status.upgrade {
         lines.push(format!("Upgrade   under way, to version {}", upgrade.to));
         lines.extend(upgrade.waits_for.iter().map(|obstacle| format!("Waits for {obstacle}")));

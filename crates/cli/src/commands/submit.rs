@@ -173,7 +173,7 @@ impl Arguments {
                 (if wrap.is_some() { "wrap" } else { "sbatch" }.into(), vec![SCRIPT_PATH.into()])
             }
         };
-        let mut spec = self.options.spec(queue, &self.tasks, name.as_ref()).await?;
+        let mut spec = self.options.spec(queue, &self.tasks, name.as_ref(), false).await?;
         // Whether the other job has failed by now is a matter of timing, which must not stop a script that submits.
         spec.dependency.refuse_if_hopeless = dialect == Dialect::Submit;
         let mut program = self.options.program(paths, command);
@@ -241,7 +241,7 @@ impl Arguments {
     }
 
     fn default_output(&self, paths: &Paths, directory: &Path) -> Option<PathBuf> {
-        if !paths.is_on_rack(directory) {
+        if !paths.is_lasting(directory) {
             let directory = directory.display();
             output::notice(format_args!(
                 "warning: {directory} is not among the rack's files, so the output goes to `splitkernel logs ID`"

@@ -35,7 +35,7 @@ pub struct Shape {
     /// Each memory node's capacity [default: a quarter of this host's memory]
     #[arg(long, value_name = "SIZE")]
     pub node_memory: Option<ByteSize>,
-    /// The most that each memory node keeps on disk [default: 3 times its capacity, if the disk has room]
+    /// The most that each memory node keeps on disk [default: 7 times its capacity, if the disk has room]
     #[arg(long, value_name = "SIZE")]
     pub node_spill: Option<ByteSize>,
     /// Each compute node's page cache [default: 1G]
@@ -48,7 +48,7 @@ pub struct Shape {
     #[arg(long, value_name = "LIST")]
     pub compute_cpus: Option<Cpus>,
     // Gains secrecy and integrity for pages and files on the wire, for about 5% more time at 25%
-    // (docs/performance.md). Off because a rack on one host uses only loopback, which only root can watch. Turn it on
+    // (journal/earlier-figures.md). Off because a rack on one host uses only loopback, which only root can watch. Turn it on
     // to rehearse or measure a real rack, which encrypts by default. See journal/transport.md.
     /// Encrypt pages and files too; links are always authenticated
     #[arg(long)]

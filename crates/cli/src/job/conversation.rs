@@ -139,7 +139,7 @@ impl Conversation {
                         FromJob::Ended(outcome) => {
                             // Its last output may be just behind.
                             self.ticks_without_output.store(0, Relaxed);
-                            *self.outcome.borrow_mut() = Some(outcome);
+                            *self.outcome.borrow_mut() = Some(*outcome);
                         }
                         FromJob::Alive => {}
                     }

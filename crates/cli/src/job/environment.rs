@@ -14,7 +14,7 @@ const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 /// What a login would have set.
 const LOGIN_VARIABLES: [&str; 4] = ["HOME", "LOGNAME", "SHELL", "USER"];
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct StreamOptions {
     /// Write the output to this file [default: for sbatch slurm-%j.out, for submit the log that `logs` prints]
     #[arg(short, long, value_name = "FILE", value_parser = PathBufValueParser::new().map(or_null))]
@@ -97,6 +97,15 @@ fn split_outside_quotes(list: &str) -> Vec<&str> {
             QUOTES.iter().find_map(|&quote| item.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(item);
     }
     items
+}
+
+pub fn check_is_one_program(command: &[OsString]) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !command.iter().any(|word| word == ":"),
+        "a lone `:` parts the programs of a heterogeneous job, which is not supported; \
+         if it is an argument, run the program with `sh -c`"
+    );
+    Ok(())
 }
 
 /// Those that Slurm would give neither a script nor a task.

@@ -28,6 +28,16 @@ pub const SBATCH: OptionVariables = OptionVariables(
      SBATCH_NETWORK:network= SBATCH_THREAD_SPEC:thread-spec= SBATCH_TRES_BIND:tres-bind=",
 );
 
+pub const SALLOC: OptionVariables = OptionVariables(
+    "SALLOC_ACCOUNT:account= SALLOC_BURST_BUFFER:bb= SALLOC_CONSTRAINT:constraint= SALLOC_CONTAINER:container= \
+     SALLOC_CORE_SPEC:core-spec= SALLOC_CPUS_PER_GPU:cpus-per-gpu= SALLOC_EXCLUSIVE:exclusive SALLOC_GPUS:gpus= \
+     SALLOC_GPUS_PER_NODE:gpus-per-node= SALLOC_GPUS_PER_TASK:gpus-per-task= SALLOC_GRES:gres= \
+     SALLOC_IMMEDIATE:immediate= SALLOC_MEM_PER_CPU:mem-per-cpu= SALLOC_MEM_PER_GPU:mem-per-gpu= \
+     SALLOC_MEM_PER_NODE:mem= SALLOC_NETWORK:network= SALLOC_OVERCOMMIT:overcommit SALLOC_PARTITION:partition= \
+     SALLOC_QOS:qos= SALLOC_SIGNAL:signal= SALLOC_THREAD_SPEC:thread-spec= SALLOC_TIMELIMIT:time= \
+     SALLOC_USE_MIN_NODES:use-min-nodes",
+);
+
 /// For every `srun`, inside a job or not.
 pub const SRUN: OptionVariables = OptionVariables(
     "SLURM_CPU_BIND:cpu-bind= SLURM_EPILOG:epilog= SLURM_EXACT:exact SLURM_EXPORT_ENV:export= \

@@ -33,7 +33,8 @@ impl Paths {
             // Looking inside could hang, if the mount's process is stopped.
             false => Some(rack.files_dir()).filter(|_| crate::host::Host::was_used(rack)),
         };
-        let mount_points = config.mounts.keys().cloned().chain(["/rack".into()]).collect();
+        let mount_points =
+            config.mounts.keys().chain(config.site_folders.keys()).cloned().chain(["/rack".into()]).collect();
         let absolute = chosen.filter(|path| path.is_absolute()).map(PathBuf::from);
         let here = working_folder().or_else(|error| absolute.ok_or(error))?;
         Ok(Self { here, rack_dir: rack.dir().into(), files, mount_points })
@@ -69,7 +70,7 @@ impl Paths {
     }
 
     /// Whether a job can write there, and what it writes lasts.
-    pub fn is_on_rack(&self, path: &Path) -> bool {
+    pub fn is_lasting(&self, path: &Path) -> bool {
         self.mount_points.iter().any(|point| path.starts_with(point))
     }
 

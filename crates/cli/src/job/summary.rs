@@ -8,7 +8,9 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use sk_protocol::compute::LiveJob;
 use sk_protocol::ids::Role;
-use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, Resources, Timestamp};
+use sk_protocol::job::{
+    Exit, JobInfo, JobReport, JobState, LockHolder, OVER_ITS_TIME, Resources, TimeSpent, Timestamp,
+};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::view::RackView;
 
@@ -16,6 +18,9 @@ use super::syntax::JobName;
 use crate::output::harmless;
 
 const SMALLEST_ADVICE_BYTES: u64 = 32 * MIB;
+/// A wait deserves advice once it has reached both of these.
+const LONG_WAIT_SECONDS: f64 = 1.0;
+const LONG_WAIT_PERCENT: f64 = 20.0;
 
 #[derive(Debug, PartialEq, Serialize)]
 pub struct Advice {
@@ -86,7 +91,9 @@ pub fn lack_of_checkpoint(job: &JobInfo) -> Option<String> {
 }
 
 pub fn explanation(job: &JobInfo) -> Option<String> {
-    job.reason.as_deref().map(harmless).or(match job.exit {
+    // The managers word a time limit's reason before they have the job's figures.
+    let overdue = job.report.as_ref().filter(|_| job.reason.as_deref() == Some(OVER_ITS_TIME));
+    overdue.map(JobReport::why_overdue).or(job.reason.as_deref().map(harmless)).or(match job.exit {
         None | Some(Exit::Code(0)) => None,
         Some(Exit::Code(code)) => Some(format!("it exited with code {code}")),
         Some(Exit::Signal(signal)) => Some(format!("it died of signal {signal}")),
@@ -112,13 +119,11 @@ pub fn describe(job: &JobInfo, rack: &RackView) -> String {
         (None, false) => "the least with which paging should cost it under 20%",
     };
     format!(
-        "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s\n  \
-         paging delayed it by {:.1} s, and it waited for files for {:.1} s\n  peak memory {}, peak cache {}{}\n  \
+        "{headline}\n  ran for {:.1} s, and its threads together stalled on faults for {:.1} s{}\n  peak memory {}, peak cache {}{}\n  \
          next time ask for --mem {} --cache {}M, {why}",
         report.wall_seconds,
         report.stall_seconds,
-        report.delay_seconds,
-        report.file_wait_seconds,
+        time_lines(job, report),
         ByteSize(report.peak_memory_bytes),
         ByteSize(report.peak_cache_bytes),
         usage_line(report),
@@ -134,20 +139,53 @@ pub fn describe_live(
     LiveJob { used_bytes, cached_bytes, report, .. }: &LiveJob,
 ) -> String {
     format!(
-        "{}\n  has run for {:.1} s, and its threads together have stalled on faults for {:.1} s\n  \
-         paging has delayed it by {:.1} s, and it has waited for files for {:.1} s\n  \
+        "{}\n  has run for {:.1} s, and its threads together have stalled on faults for {:.1} s{}\n  \
          memory {} of {} (peak {}), cache {}{}",
         describe(job, rack),
         report.wall_seconds,
         report.stall_seconds,
-        report.delay_seconds,
-        report.file_wait_seconds,
+        time_lines(job, report),
         ByteSize(*used_bytes),
         job.resources.memory,
         ByteSize(report.peak_memory_bytes),
         ByteSize(*cached_bytes),
         usage_line(report),
     )
+}
+
+/// Where the job's time has gone, and if it has mostly waited for something other than pages, what to do.
+fn time_lines(job: &JobInfo, report: &JobReport) -> String {
+    let TimeSpent { running, paging, files, locks, awaiting_cpu } = report.time_spent();
+    let parts = [
+        ("running", running),
+        ("paging", paging),
+        ("files", files),
+        ("locks", locks),
+        ("waiting for a CPU", awaiting_cpu),
+    ];
+    let share = |seconds: f64| 100.0 * seconds / report.wall_seconds.max(f64::MIN_POSITIVE);
+    let parts = parts.map(|(name, seconds)| format!("{name} {seconds:.1} s ({:.0}%)", share(seconds)));
+    let mut lines = format!("\n  its time: {}", parts.join(", "));
+    if let Some(&LockHolder { inode, node, job: holder }) = report.lock_holder.as_deref() {
+        let holder = match (holder, node) {
+            (Some((id, _)), _) if id == job.attempt.job => "another of its own processes".into(),
+            (Some((id, uid)), _) => format!("job {id} of user {}", harmless(&crate::users::name_of(uid))),
+            (None, Some(node)) => format!("a job on {node}"),
+            (None, None) => "a program on a login machine".into(),
+        };
+        lines += &format!(
+            "\n  its last long wait for a lock was for {holder}; `find /rack -inum {inode}` names the file"
+        );
+    }
+    if lacks_cpus(report.time_spent(), report.wall_seconds) {
+        lines += "\n  it had more busy threads than CPUs, or other work took those; raise -c, or start fewer threads";
+    }
+    lines
+}
+
+/// The pager works on the job's CPUs, so a job that mostly pages also waits for those, however few threads it has.
+fn lacks_cpus(TimeSpent { paging, awaiting_cpu, .. }: TimeSpent, wall_seconds: f64) -> bool {
+    awaiting_cpu >= LONG_WAIT_SECONDS.max(paging).max(wall_seconds * LONG_WAIT_PERCENT / 100.0)
 }
 
 fn usage_line(report: &JobReport) -> String {
@@ -202,6 +240,13 @@ mod tests {
         };
         let Advice { mem, cache, .. } = Advice::after(state, &asked, &report);
         format!("{mem} {cache}")
+    }
+
+    #[test]
+    fn a_job_that_mostly_pages_is_not_told_to_ask_for_more_cpus() {
+        let spent =
+            |paging| TimeSpent { running: 7.0 - paging, paging, files: 0.0, locks: 0.0, awaiting_cpu: 3.0 };
+        assert_eq!([1.0, 7.0].map(|paging| lacks_cpus(spent(paging), 10.0)), [true, false]);
     }
 
     #[test]

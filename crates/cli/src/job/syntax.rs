@@ -22,7 +22,7 @@ pub fn size(text: &str) -> Result<ByteSize> {
 }
 
 /// A size for Slurm's commands and `#SBATCH` lines, where a bare number always counts megabytes.
-fn slurms_size(text: &str) -> Result<ByteSize> {
+pub fn slurms_size(text: &str) -> Result<ByteSize> {
     let text = text.trim();
     let is_bare = text.ends_with(|letter: char| letter.is_ascii_digit());
     Ok(format!("{text}{}", if is_bare { "M" } else { "" }).parse()?)
@@ -31,28 +31,14 @@ fn slurms_size(text: &str) -> Result<ByteSize> {
 /// Makes `option` read sizes as Slurm does, if it is one of Slurm's that take a size.
 pub fn with_slurms_sizes(option: clap::Arg) -> clap::Arg {
     match option.get_id().as_str() {
-        "mem" | "mem_per_cpu" => option.value_parser(slurms_size),
+        "mem" | "mem_per_cpu" | "mem_max" => option.value_parser(slurms_size),
         _ => option,
     }
 }
 
 /// A time limit. Zero means none.
 pub fn seconds(text: &str) -> Result<u64> {
-    if ["unlimited", "infinite"].contains(&&*text.to_lowercase()) {
-        return Ok(0);
-    }
-    let (days, clock) = text.split_once('-').map_or((None, text), |(days, clock)| (Some(days), clock));
-    let parts: Vec<_> = days.into_iter().chain(clock.split(':')).collect();
-    let units: &[u64] = match (days, parts.len()) {
-        (Some(_), 2..=4) => &[86_400, 3600, 60, 1],
-        (None, 1 | 2) => &[60, 1],
-        (None, 3) => &[3600, 60, 1],
-        _ => &[],
-    };
-    let total =
-        parts.iter().zip(units).map(|(part, unit)| Some(u64::from(part.parse::<u32>().ok()?) * unit)).sum();
-    Option::filter(total, |_| !units.is_empty())
-        .context("write minutes, or a time such as 0:30, 2:00:00 or 1-12")
+    Ok(text.parse::<sk_protocol::config::TimeLimit>().map_err(anyhow::Error::msg)?.seconds().unwrap_or(0))
 }
 
 /// Such as `0-15`, `1,3,8-20:4` or `0-99%5`, where 5 may run at once.

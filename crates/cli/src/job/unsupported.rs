@@ -1,6 +1,6 @@
 //! Slurm's options that the rack cannot honour. One that could change a result is refused, and the rest get a warning.
 //!
-//! Every option in the manuals of `sbatch` and `srun` is either implemented or listed here. An option that was missing
+//! Every option in the manuals of `sbatch`, `salloc` and `srun` is either implemented or listed here. An option that was missing
 //! could be taken for an abbreviation of another, as `--wait` would be for `--wait-all-nodes`.
 
 use std::marker::PhantomData;
@@ -33,8 +33,7 @@ const MEANINGLESS: Treatment = Warn("it means nothing on a rack");
 /// With `--nodes` and no number of tasks, Slurm starts the product of these on each node.
 const TASK_FACTORS: [&str; 3] = ["sockets-per-node", "cores-per-socket", "threads-per-core"];
 
-const OF_BOTH_COMMANDS: Table = &[
-    (Warn("the rack sends no mail"), "mail-user= mail-type="),
+const OF_ALL_COMMANDS: Table = &[
     (
         Warn("jobs start by fair share, --qos and --nice"),
         "priority= reservation= time-min= oversubscribe/s switches= wait-all-nodes=",
@@ -62,7 +61,6 @@ const OF_BOTH_COMMANDS: Table = &[
     ),
     (Refuse("the rack cancels no job for being late"), "deadline="),
     (RefuseUnless(&["none"], "the rack offers MPI no way to find its peers"), "mpi="),
-    (RefuseUnless(&["1"], "ask for CPUs with -c and -n"), "mincpus="),
     (Refuse("ask for CPUs with -c and -n"), "extra-node-info/B= core-spec/S= thread-spec="),
     (Refuse("name the nodes with -w"), "nodefile/F="),
     (
@@ -72,13 +70,22 @@ const OF_BOTH_COMMANDS: Table = &[
     ),
 ];
 
-/// The options that only one of the two commands has.
+/// The options that not all of these commands have.
 pub trait OwnOptions {
     const TABLE: Table;
 }
 
 pub struct Sbatch;
 pub struct Srun;
+pub struct Salloc;
+
+impl OwnOptions for Salloc {
+    const TABLE: Table = &[
+        (Accept, "bell no-bell kill-command/K?"),
+        (Refuse("a job runs as the user who submits it"), "uid= gid="),
+        (NOT_SUPPORTED, "overcommit/O x11?"),
+    ];
+}
 
 impl OwnOptions for Sbatch {
     const TABLE: Table = &[
@@ -92,12 +99,11 @@ impl OwnOptions for Srun {
     const TABLE: Table = &[
         (Accept, "quit-on-interrupt disable-status/X"),
         (MEANINGLESS, "threads/T= treewidth= msg-timeout= slurmd-debug= compress?"),
-        (RefuseUnless(&["0"], "a step waits for all its tasks, unless -K is given"), "wait/W="),
         (Refuse("name the nodes with -w"), "relative/r="),
         (
             NOT_SUPPORTED,
-            "async bcast? bcast-exclude= send-libs? prolog= epilog= task-prolog= task-epilog= external-launcher \
-             het-group= ignore-signals= immediate/I? multi-prog no-allocate/Z parsable preserve-env/E \
+            "async bcast? bcast-exclude= send-libs? prolog= epilog= task-prolog= task-epilog= \
+             het-group= ignore-signals= multi-prog no-allocate/Z parsable preserve-env/E \
              step-dependency= wait-for-children x11?",
         ),
     ];
@@ -150,7 +156,7 @@ fn options_of<C: OwnOptions>() -> impl Iterator<Item = (&'static str, Arg, Treat
         };
         (long, option, treatment)
     };
-    let rows = OF_BOTH_COMMANDS.iter().chain(C::TABLE);
+    let rows = OF_ALL_COMMANDS.iter().chain(C::TABLE);
     rows.flat_map(move |&(treatment, options)| options.split(' ').map(move |it| describe(it, treatment)))
 }
 

@@ -9,14 +9,15 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use sk_membership::ManagerClient;
 use sk_protocol::compute::{ComputeRpc, LiveJob, Request, Response};
-use sk_protocol::ids::{JobId, Role};
-use sk_protocol::job::Timestamp;
+use sk_protocol::ids::{AttemptId, JobId, Role};
+use sk_protocol::job::{JobInfo, Timestamp};
 use sk_protocol::manager::{JobFilter, RackStatus};
 use sk_protocol::sharing::ShareInfo;
 use sk_transport::Endpoint;
 
 use super::clients::Clients;
 use super::jobs::{Filter, Jobs, Selection};
+use super::waste::{self, Holding, UserFigures};
 use crate::commands::shares;
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -29,6 +30,7 @@ const ENDED_JOBS_SAMPLED: usize = 100;
 pub struct Overview {
     status: Option<RackStatus>,
     shares: Vec<shares::Listing>,
+    users: Vec<UserFigures>,
     #[serde(flatten)]
     jobs: Selection,
     /// The browser's clock may differ from the rack's.
@@ -72,7 +74,25 @@ impl History {
     pub fn overview(&self, filter: &Filter) -> Overview {
         let (status, error) = (self.status.lock().clone(), self.error.lock().clone());
         let shares = self.shares.lock().iter().cloned().map(shares::Listing::of).collect();
-        Overview { status, shares, jobs: self.jobs.lock().select(filter), now: Timestamp::now(), error }
+        let jobs = self.jobs.lock();
+        Overview {
+            status,
+            shares,
+            users: jobs.users().into(),
+            jobs: jobs.select(filter),
+            now: Timestamp::now(),
+            error,
+        }
+    }
+
+    /// Nothing, while the figures are out of date.
+    pub fn waste_metrics(&self) -> String {
+        let jobs = self.jobs.lock();
+        if self.error.lock().is_some() {
+            String::new()
+        } else {
+            waste::metrics(jobs.holdings(), jobs.users())
+        }
     }
 
     pub fn samples(&self, job: JobId) -> Vec<Sample> {
@@ -83,18 +103,24 @@ impl History {
         let status = manager.confirmed_status().await?;
         *self.status.lock() = Some(status.clone());
         let busy = status.nodes.iter().filter(|node| node.name.role == Role::Compute && node.jobs > 0);
+        let mut live = BTreeMap::new();
         for answer in compute.ask_all(busy.collect(), Request::LiveJobs).await {
             if let Ok(Response::LiveJobs(jobs)) = answer {
                 jobs.iter().for_each(|job| self.record(job));
+                live.extend(jobs.into_iter().map(|job| (job.attempt, job)));
             }
         }
 
         *self.shares.lock() = manager.shares().await?;
-        let active = manager.jobs(JobFilter { active_only: true, ..JobFilter::default() }).await?;
+        let mut active = manager
+            .jobs(JobFilter { active_only: true, with_sandboxes: true, ..JobFilter::default() })
+            .await?;
+        let holdings = holdings(&active, &live);
+        active.retain(|job| job.step_of.is_none());
         let after = self.jobs.lock().settled_up_to(&active);
         let changed = manager.jobs(JobFilter { after, ..JobFilter::default() }).await?;
         let mut jobs = self.jobs.lock();
-        jobs.update(active.into_iter().chain(changed));
+        jobs.update(active.into_iter().chain(changed).filter(|job| job.step_of.is_none()), &holdings);
         let kept = jobs.recent(ENDED_JOBS_SAMPLED);
         self.samples.lock().retain(|id, _| kept.contains(id));
         Ok(())
@@ -125,4 +151,16 @@ impl History {
             misses,
         });
     }
+}
+
+fn holdings(active: &[JobInfo], live: &BTreeMap<AttemptId, LiveJob>) -> BTreeMap<JobId, Holding> {
+    let mut parts = BTreeMap::<_, Vec<_>>::new();
+    for (head, part) in active.iter().filter_map(|job| Some((job.step_of?, job))) {
+        parts.entry(head).or_default().push((part, live.get(&part.attempt)));
+    }
+    let holding = |job: &JobInfo| {
+        let parts = parts.get(&job.attempt.job).map_or(&[][..], Vec::as_slice);
+        Some((job.attempt.job, Holding::of(job, live.get(&job.attempt)?, parts)))
+    };
+    active.iter().filter_map(holding).collect()
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::ids::JobId;
-use sk_protocol::job::{JobInfo, JobState};
+use sk_protocol::job::{JobInfo, JobState, TimeSpent, Timestamp};
 
+use super::waste::{self, Holding, UserFigures};
 use crate::job::summary;
 use crate::job::syntax::JobName;
 use crate::users;
@@ -21,6 +22,7 @@ const UPDATES_PER_REREAD: u64 = 3;
 pub struct Jobs {
     rows: BTreeMap<JobId, Row>,
     updates: u64,
+    users: Vec<UserFigures>,
 }
 
 #[derive(Clone, Serialize)]
@@ -31,6 +33,8 @@ struct Row {
     label: String,
     user: String,
     explanation: Option<String>,
+    holding: Option<Holding>,
+    time: Option<TimeSpent>,
     /// What a filter's words are looked for in.
     #[serde(skip)]
     text: String,
@@ -76,12 +80,24 @@ impl Jobs {
     }
 
     /// `jobs` must have all that have not ended.
-    pub fn update(&mut self, jobs: impl Iterator<Item = JobInfo>) {
+    pub fn update(&mut self, jobs: impl Iterator<Item = JobInfo>, holdings: &BTreeMap<JobId, Holding>) {
         self.updates += 1;
         self.rows.retain(|_, row| row.job.state.has_ended());
         let excess = self.rows.len().saturating_sub(ENDED_JOBS_KEPT);
         (0..excess).for_each(|_| drop(self.rows.pop_first()));
-        self.rows.extend(jobs.map(|job| (job.attempt.job, Row::of(job))));
+        for job in jobs {
+            let holding = holdings.get(&job.attempt.job).copied().filter(|_| !job.state.has_ended());
+            self.rows.insert(job.attempt.job, Row::of(job, holding));
+        }
+        self.users = waste::by_user(self.rows.values().map(|row| (&row.job, row.holding)), Timestamp::now());
+    }
+
+    pub fn users(&self) -> &[UserFigures] {
+        &self.users
+    }
+
+    pub fn holdings(&self) -> impl Iterator<Item = (&JobInfo, Holding)> {
+        self.rows.values().filter_map(|row| Some((&row.job, row.holding?)))
     }
 
     /// Those that run, and the `ended` latest others that ran.
@@ -107,11 +123,15 @@ impl Jobs {
 }
 
 impl Row {
-    fn of(job: JobInfo) -> Self {
+    fn of(mut job: JobInfo, holding: Option<Holding>) -> Self {
+        // A command line may hold a secret, and the page shows no steps.
+        job.labels.submit_line = None;
+        job.report.iter_mut().for_each(|report| report.steps = None);
         let (label, user) = (JobName::of(&job).to_string(), users::name_of(job.uid));
         let node = job.compute.as_ref().map(|(node, _)| node.name.to_string()).unwrap_or_default();
         let text = format!("{label} {} {user} {} {node}", job.name, job.state).to_lowercase();
-        Self { label, user, explanation: summary::explanation(&job), text, job }
+        let time = holding.map(|it| it.time).or(job.report.as_ref().map(|report| report.time_spent()));
+        Self { label, user, explanation: summary::explanation(&job), holding, time, text, job }
     }
 
     fn group(&self) -> &'static str {

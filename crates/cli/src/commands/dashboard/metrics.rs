@@ -21,11 +21,11 @@ impl Scraper {
     }
 
     /// A rack whose manager is silent shows as one with no leader and no nodes.
-    pub async fn scrape(&self) -> String {
+    pub async fn scrape(&self, of_jobs: String) -> String {
         let status = self.manager.confirmed_status().await.unwrap_or_default();
         let mut texts = self.nodes.ask_all(status.nodes.iter().collect(), ()).await;
         texts.extend(status.nodes.iter().map(of_node));
-        texts.push(of_rack(&status));
+        texts.extend([of_rack(&status), of_jobs]);
         merge(&texts)
     }
 }

@@ -5,6 +5,7 @@ mod clients;
 mod history;
 mod jobs;
 mod metrics;
+mod waste;
 
 use std::collections::VecDeque;
 use std::net::{Shutdown, SocketAddr, TcpStream};
@@ -84,5 +85,5 @@ async fn job_samples(State(sources): State<Sources>, Path(id): Path<u64>) -> imp
 }
 
 async fn rack_metrics(State(sources): State<Sources>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, OPEN_METRICS)], sources.scraper.scrape().await)
+    ([(CONTENT_TYPE, OPEN_METRICS)], sources.scraper.scrape(sources.history.waste_metrics()).await)
 }

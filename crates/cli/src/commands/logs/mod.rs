@@ -98,9 +98,7 @@ async fn print_jobs(queue: &Queue, name: JobName, arguments: &Arguments) -> Resu
 /// Returns false if the job has had a log that is gone.
 async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arguments) -> Result<bool> {
     let (id, name) = (job.attempt.job, JobName::of(&job));
-    let Some(files) = &job.output else {
-        bail!("job {name} has no log; its output went to its `run` command")
-    };
+    ensure!(job.output.is_some(), "job {name} has no log; its output went to its `run` command");
     for (stream, path) in ["output", "errors"].into_iter().zip(output_paths(&job)) {
         if let Some(path) = path {
             output::notice(format_args!("job {name} writes its {stream} to {}", path.display()));
@@ -112,14 +110,14 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
         "the last attempt of job {name} is number {}",
         job.attempt.attempt
     );
-    let (mut offset, has_output_in_log) = (0, files.output.is_none());
+    let mut offset = 0;
     let has_log = loop {
         // The state is older than what is read, so an ended attempt's log is then complete.
         let has_log = reader.print_rest(AttemptId { job: id, attempt }, &mut offset).await?;
         if attempt < job.attempt.attempt {
             if !has_log {
                 output::notice(format_args!(
-                    "attempt {attempt} of job {name} has no log: it never began, or its log was removed"
+                    "attempt {attempt} of job {name} has no log: it printed nothing there, or its log was removed"
                 ));
             }
             if arguments.attempt.is_some() {
@@ -137,7 +135,7 @@ async fn print_job(reader: &mut LogReader<'_>, mut job: JobInfo, arguments: &Arg
     // A job that has a report got as far as making its log. So, as a rule, did one that was killed and has none, as when
     // its node had failed.
     let was_cut_off = job.exit == Some(Exit::KILLED) && (job.has_begun || job.state == JobState::NodeFail);
-    let is_gone = !has_log && has_output_in_log && (job.report.is_some() || was_cut_off);
+    let is_gone = !has_log && job.may_have_printed_to_log() && (job.report.is_some() || was_cut_off);
     // The job's pid 1 writes this line itself, if it gets the chance.
     if let Some(line) = job.exit.zip(job.reason).map(|(exit, reason)| kill_message(id, exit, &reason))
         && !reader.last_piece.trim_ascii_end().ends_with(line.as_bytes())

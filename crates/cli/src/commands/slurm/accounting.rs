@@ -1,4 +1,4 @@
-//! The tables of `sacct` and `sstat`.
+//! The tables of `sacct`, `sstat` and `sacctmgr`.
 
 use anyhow::Result;
 
@@ -11,6 +11,18 @@ pub struct Style {
     /// List the columns that there are
     #[arg(short = 'e', long)]
     pub helpformat: bool,
+    #[command(flatten)]
+    layout: Layout,
+    /// Give all sizes in this unit
+    #[arg(long, ignore_case = true)]
+    units: Option<Units>,
+    /// Give measured sizes in bytes, and requested ones in M
+    #[arg(long)]
+    noconvert: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Layout {
     /// Print no header
     #[arg(short, long)]
     noheader: bool,
@@ -23,12 +35,6 @@ pub struct Style {
     /// Use this for the |
     #[arg(long, default_value = "|", hide_default_value = true)]
     delimiter: String,
-    /// Give all sizes in this unit
-    #[arg(long, ignore_case = true)]
-    units: Option<Units>,
-    /// Give measured sizes in bytes, and requested ones in M
-    #[arg(long)]
-    noconvert: bool,
 }
 
 pub fn list_fields() -> Result<()> {
@@ -36,19 +42,25 @@ pub fn list_fields() -> Result<()> {
 }
 
 impl Style {
-    pub fn print(&self, mut columns: Vec<Column<Row>>, mut rows: Vec<Row>) -> Result<()> {
+    pub fn print(&self, columns: Vec<Column<Row>>, mut rows: Vec<Row>) -> Result<()> {
         rows.iter_mut()
             .for_each(|row| row.units = self.units.or(self.noconvert.then_some(Units::Unconverted)));
-        if !self.parsable && !self.parsable2 {
-            return print_table(&columns, &rows, !self.noheader);
-        }
-        columns.iter_mut().for_each(|column| (column.width, column.after) = (None, self.delimiter.clone()));
-        columns.last_mut().filter(|_| self.parsable2).into_iter().for_each(|last| last.after.clear());
-        columns::print(&columns, &rows, !self.noheader)
+        self.layout.print(columns, &rows)
     }
 }
 
-fn print_table(columns: &[Column<Row>], rows: &[Row], with_header: bool) -> Result<()> {
+impl Layout {
+    pub fn print<Row>(&self, mut columns: Vec<Column<Row>>, rows: &[Row]) -> Result<()> {
+        if !self.parsable && !self.parsable2 {
+            return print_table(&columns, rows, !self.noheader);
+        }
+        columns.iter_mut().for_each(|column| (column.width, column.after) = (None, self.delimiter.clone()));
+        columns.last_mut().filter(|_| self.parsable2).into_iter().for_each(|last| last.after.clear());
+        columns::print(&columns, rows, !self.noheader)
+    }
+}
+
+fn print_table<Row>(columns: &[Column<Row>], rows: &[Row], with_header: bool) -> Result<()> {
     if with_header {
         columns::print(columns, &[], true)?;
         output::print(
@@ -59,7 +71,7 @@ fn print_table(columns: &[Column<Row>], rows: &[Row], with_header: bool) -> Resu
 }
 
 /// A value that is cut short ends in `+`.
-fn cell(column: &Column<Row>, row: &Row) -> String {
+fn cell<Row>(column: &Column<Row>, row: &Row) -> String {
     let value = (column.field.value)(row);
     match column.width.filter(|&width| !column.is_never_cut && value.chars().count() > width) {
         Some(width) => column.cell(&value.chars().take(width - 1).chain(['+']).collect::<String>()),

@@ -134,7 +134,13 @@ pub fn for_accounting<Row>(fields: &'static [Field<Row>], format: &str) -> Resul
             after: " ".into(),
         })
     };
-    format.split(',').filter(|item| !item.is_empty()).map(column).collect()
+    let spell_out = |item: &str| match item.split_once('%').unwrap_or((item, "")) {
+        (name, width) if name.eq_ignore_ascii_case("all") => {
+            fields.iter().map(|field| format!("{}%{width}", field.names[0])).collect()
+        }
+        _ => vec![item.to_owned()],
+    };
+    format.split(',').filter(|item| !item.is_empty()).flat_map(spell_out).map(|item| column(&item)).collect()
 }
 
 /// Also gives the name in its usual capitals.

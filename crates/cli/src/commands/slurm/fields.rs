@@ -5,8 +5,7 @@ use std::sync::LazyLock;
 use anyhow::{Result, ensure};
 use chrono::format::StrftimeItems;
 use chrono::{DateTime, Local};
-use sk_protocol::ids::NodeName;
-use sk_protocol::job::{DEFAULT_PARTITION, Exit, Hold, JobInfo, JobState, Tasks, Timestamp, Usage};
+use sk_protocol::job::{Exit, Hold, JobInfo, JobReport, JobState, TaskUsage, Tasks, Timestamp, Usage};
 use sk_protocol::sharing::{HeldBy, Limited, Qos, Queueing};
 use sk_protocol::size::ByteSize;
 
@@ -41,7 +40,19 @@ pub struct Row {
     pub id: String,
     /// `sacct` writes `00:01:05` and nothing, where `squeue` writes `1:05` and `(null)`.
     pub is_for_accounting: bool,
+    /// A running job's end is when its time limit runs out, as for all commands but `sacct`.
+    pub shows_deadline: bool,
     pub units: Option<Units>,
+    /// For the row of a step. Its `job` then has the step's name, state, times and nodes.
+    pub step: Option<Step>,
+}
+
+pub struct Step {
+    /// A number, or `batch` for the job's script.
+    pub name: String,
+    pub cpus: u64,
+    /// Absent if the job's node has taken the figures with it.
+    pub usage: Option<TaskUsage>,
 }
 
 pub const FIELDS: &[Field<Row>] = &[
@@ -53,19 +64,17 @@ pub const FIELDS: &[Field<Row>] = &[
         row.id.split_once('_').map_or("N/A", |(_, indexes)| indexes.trim_matches(['[', ']'])).into()
     }),
     field('j', &["JobName", "Name"], "NAME", |row| row.job.name.clone()),
-    field('u', &["User", "UserName"], "USER", |row| users::name_of(row.job.uid)),
-    field('U', &["UID", "UserID"], "UID", |row| row.job.uid.to_string()),
-    field('P', &["Partition"], "PARTITION", |row| partition_of(&row.job).into()),
+    field('u', &["User", "UserName"], "USER", |row| row.of_job(users::name_of(row.job.uid))),
+    field('U', &["UID", "UserID"], "UID", |row| row.of_job(row.job.uid)),
+    field('P', &["Partition"], "PARTITION", |row| row.of_job(row.job.labels.partition())),
     field('a', &["Account"], "ACCOUNT", |row| row.or_null(row.job.labels.account.clone())),
     field('k', &["Comment"], "COMMENT", |row| row.or_null(row.job.labels.comment.clone())),
-    field('q', &["QOS"], "QOS", |row| row.job.queueing.qos.to_string()),
+    field('q', &["QOS"], "QOS", |row| row.of_job(row.job.queueing.qos)),
     field('y', &["Nice"], "NICE", |row| row.job.queueing.nice.to_string()),
-    field('Q', &["Priority", "PriorityLong"], "PRIORITY", |row| priority(row.job.queueing).to_string()),
+    field('Q', &["Priority", "PriorityLong"], "PRIORITY", |row| row.of_job(priority(row.job.queueing))),
     field(' ', &["Cluster"], "CLUSTER", |_| sk_protocol::job::CLUSTER_NAME.into()),
     field('b', &["Gres", "tres-per-node"], "TRES_PER_NODE", |_| "N/A".into()),
-    field('T', &["State"], "STATE", |row| {
-        if is_requeued(&row.job) { "REQUEUED".into() } else { row.job.state.to_string() }
-    }),
+    field('T', &["State"], "STATE", |row| state_name(&row.job)),
     field('t', &["StateCompact"], "ST", |row| {
         STATE_CODES.iter().find(|(state, _)| *state == row.job.state).map_or("", |(_, code)| code).into()
     }),
@@ -81,7 +90,7 @@ pub const FIELDS: &[Field<Row>] = &[
     }),
     field('N', &["NodeList"], "NODELIST", Row::node),
     field('B', &["BatchHost"], "EXEC_HOST", |row| {
-        nodes_of(&row.job).next().map_or("n/a".into(), |it| it.to_string())
+        row.job.nodes().next().map_or("n/a".into(), |it| it.to_string())
     }),
     field(' ', &["ExitCode", "exit_code"], "EXIT_CODE", |row| match row.job.exit_of_process() {
         Some(Exit::Code(code)) => format!("{code}:0"),
@@ -106,26 +115,24 @@ pub const FIELDS: &[Field<Row>] = &[
     field(' ', &["NCPUS", "AllocCPUS"], "CPUS", |row| row.job.started.map_or(0, |_| row.cpus()).to_string()),
     field('c', &["MinCpus", "cpus-per-task"], "MIN_CPUS", |row| row.tasks().cpus_each.to_string()),
     field('m', &["MinMemory"], "MIN_MEMORY", |row| row.requested(row.job.resources.memory)),
-    field(' ', &["ReqMem"], "REQ_MEM", |row| row.requested(row.memory())),
-    field(' ', &["ReqTRES", "tres-alloc"], "TRES_ALLOC", Row::resources),
+    field(' ', &["ReqMem"], "REQ_MEM", |row| row.of_job(row.requested(row.memory()))),
+    field(' ', &["ReqTRES", "tres-alloc"], "TRES_ALLOC", |row| row.of_job(row.resources())),
     field(' ', &["AllocTRES"], "TRES_ALLOC", |row| {
         row.job.started.map_or(String::new(), |_| row.resources())
     }),
-    field(' ', &["MaxRSS"], "MAX_RSS", |row| row.peak_memory(1)),
-    field(' ', &["AveRSS"], "AVE_RSS", |row| row.peak_memory(row.tasks().count)),
+    field(' ', &["MaxRSS"], "MAX_RSS", |row| row.size(row.task_usage().map(|it| it.largest_bytes))),
+    field(' ', &["AveRSS"], "AVE_RSS", |row| {
+        row.size(row.task_usage().map(|it| it.total_bytes / u64::from(row.tasks().count.max(1))))
+    }),
     field(' ', &["MaxPages"], "MAX_PAGES", |row| {
         row.job.report.as_ref().map_or(String::new(), |it| it.misses.to_string())
     }),
-    field(' ', &["TotalCPU"], "TOTAL_CPU", |row| {
-        row.cpu_time(|it| it.user_cpu_seconds + it.system_cpu_seconds)
-    }),
-    field(' ', &["UserCPU"], "USER_CPU", |row| row.cpu_time(|it| it.user_cpu_seconds)),
-    field(' ', &["SystemCPU"], "SYSTEM_CPU", |row| row.cpu_time(|it| it.system_cpu_seconds)),
+    field(' ', &["TotalCPU"], "TOTAL_CPU", |row| row.cpu_time(|it| it.user_ms + it.system_ms)),
+    field(' ', &["UserCPU"], "USER_CPU", |row| row.cpu_time(|it| it.user_ms)),
+    field(' ', &["SystemCPU"], "SYSTEM_CPU", |row| row.cpu_time(|it| it.system_ms)),
     field(' ', &["AveCPU"], "AVE_CPU", |row| {
-        let seconds = row
-            .usage()
-            .map(|it| (it.user_cpu_seconds + it.system_cpu_seconds) / f64::from(row.tasks().count));
-        seconds.map_or(String::new(), |seconds| duration(seconds as u64, true))
+        let ms = row.task_usage().map(|it| (it.user_ms + it.system_ms) / u64::from(row.tasks().count.max(1)));
+        ms.map_or(String::new(), |ms| duration(ms / 1000, true))
     }),
     field(' ', &["MaxDiskRead"], "MAX_DISK_READ", |row| row.traffic(|it| it.file_read_bytes, 1)),
     field(' ', &["MaxDiskWrite"], "MAX_DISK_WRITE", |row| row.traffic(|it| it.file_written_bytes, 1)),
@@ -140,7 +147,7 @@ pub const FIELDS: &[Field<Row>] = &[
     field(' ', &["CPUTime"], "CPU_TIME", |row| row.duration(Some(row.elapsed() * row.cpus()))),
     field(' ', &["CPUTimeRAW"], "CPU_TIME", |row| (row.elapsed() * row.cpus()).to_string()),
     field(' ', &["Suspended"], "SUSPENDED", |row| row.duration(Some(row.suspended_ms() / 1000))),
-    field('l', &["Timelimit"], "TIME_LIMIT", |row| row.duration(row.job.time_limit_seconds)),
+    field('l', &["Timelimit"], "TIME_LIMIT", |row| row.of_job(row.duration(row.job.time_limit_seconds))),
     field('L', &["TimeLeft"], "TIME_LEFT", |row| {
         row.duration(row.job.time_limit_seconds.map(|limit| limit.saturating_sub(row.elapsed())))
     }),
@@ -150,20 +157,11 @@ pub const FIELDS: &[Field<Row>] = &[
         started => row.moment(started.or(row.job.queueing.begin.filter(|_| !row.is_for_accounting))),
     }),
     field(' ', &["Eligible", "EligibleTime"], "ELIGIBLE_TIME", |row| row.moment(row.eligible())),
-    field('e', &["End", "EndTime"], "END_TIME", |row| {
-        let limit = row.job.started.zip(row.job.time_limit_seconds).filter(|_| !row.is_for_accounting);
-        let deadline = limit.map(|(start, limit)| {
-            Timestamp(
-                (start.0 + row.suspended_ms())
-                    .saturating_sub(row.job.resumed_at_ms)
-                    .saturating_add(limit.saturating_mul(1000)),
-            )
-        });
-        row.moment(row.job.ended.or(deadline))
-    }),
+    field('e', &["End", "EndTime"], "END_TIME", |row| row.moment(row.end_or_deadline())),
     field('Z', &["WorkDir"], "WORK_DIR", |row| {
         row.or_null(row.job.output.as_ref().map(|files| files.directory.display().to_string()))
     }),
+    field(' ', &["SubmitLine"], "SUBMIT_LINE", |row| row.or_null(row.job.labels.submit_line.clone())),
     field(' ', &["StdOut"], "STDOUT", |row| row.output_file(false)),
     field(' ', &["StdErr"], "STDERR", |row| row.output_file(true)),
     field(' ', &["BatchFlag"], "BATCH_FLAG", |row| u8::from(row.job.output.is_some()).to_string()),
@@ -174,7 +172,9 @@ pub const FIELDS: &[Field<Row>] = &[
         row.duration(Some(row.eligible().map_or(0, |since| row.seconds_waited_since(since))))
     }),
     field(' ', &["TimelimitRaw"], "TIME_LIMIT", |row| {
-        row.job.time_limit_seconds.map_or("UNLIMITED".into(), |seconds| seconds.div_ceil(60).to_string())
+        row.of_job(
+            row.job.time_limit_seconds.map_or("UNLIMITED".into(), |seconds| seconds.div_ceil(60).to_string()),
+        )
     }),
     field('x', &["ExcNodes"], "EXC_NODES", |row| NodeList(row.job.resources.excluded.clone()).to_string()),
     // No job has any of these.
@@ -188,7 +188,9 @@ pub const FIELDS: &[Field<Row>] = &[
 ];
 
 /// Those that count what a job's steps have used on other nodes.
-pub const USAGE_FIELDS: [&str; 8] = [
+pub const USAGE_FIELDS: [&str; 10] = [
+    "MaxRSS",
+    "AveRSS",
     "TotalCPU",
     "UserCPU",
     "SystemCPU",
@@ -225,20 +227,27 @@ impl Units {
 
 impl Row {
     pub fn new(job: JobInfo, is_for_accounting: bool) -> Self {
-        Self { id: JobName::of(&job).to_string(), job, is_for_accounting, units: None }
+        let (id, shows_deadline) = (JobName::of(&job).to_string(), !is_for_accounting);
+        Self { id, job, is_for_accounting, shows_deadline, units: None, step: None }
     }
 
-    fn raw_id(&self) -> String {
+    pub fn raw_id(&self) -> String {
         let has_several_tasks = self.id.ends_with(']');
-        if has_several_tasks { JobName::of(&self.job).id } else { self.job.attempt.job }.to_string()
+        let id = if has_several_tasks { JobName::of(&self.job).id } else { self.job.attempt.job };
+        self.step.as_ref().map_or(id.to_string(), |step| format!("{id}.{}", step.name))
+    }
+
+    /// As under Slurm, a step's row leaves out what only a job has.
+    fn of_job(&self, text: impl ToString) -> String {
+        if self.step.is_some() { String::new() } else { text.to_string() }
     }
 
     /// On all its nodes.
-    fn memory(&self) -> ByteSize {
+    pub fn memory(&self) -> ByteSize {
         ByteSize(self.job.resources.memory.0.saturating_mul(self.tasks().nodes.into()))
     }
 
-    fn resources(&self) -> String {
+    pub fn resources(&self) -> String {
         format!("cpu={},mem={},node={}", self.cpus(), self.requested(self.memory()), self.tasks().nodes)
     }
 
@@ -263,27 +272,27 @@ impl Row {
     fn node(&self) -> String {
         let none = if self.is_for_accounting { "None assigned" } else { "" };
         if self.job.compute.is_some() {
-            NodeList(nodes_of(&self.job).collect()).to_string()
+            NodeList(self.job.nodes().collect()).to_string()
         } else {
             none.into()
         }
     }
 
-    fn tasks(&self) -> Tasks {
+    pub fn tasks(&self) -> Tasks {
         self.job.tasks.unwrap_or(Tasks::one(self.job.resources.cpus))
     }
 
     /// On all its nodes.
-    fn cpus(&self) -> u64 {
-        self.job.resources.total_cpus(self.tasks().nodes)
+    pub fn cpus(&self) -> u64 {
+        self.step.as_ref().map_or_else(|| self.job.resources.total_cpus(self.tasks().nodes), |step| step.cpus)
     }
 
     /// With the run up to the checkpoint that it has gone on from, as its time limit and its CPU time count.
-    fn elapsed(&self) -> u64 {
+    pub fn elapsed(&self) -> u64 {
         self.job.seconds_run() + self.job.resumed_at_ms / 1000
     }
 
-    fn suspended_ms(&self) -> u64 {
+    pub fn suspended_ms(&self) -> u64 {
         self.job.suspended.total_ms(self.job.ended.unwrap_or_else(Timestamp::now))
     }
 
@@ -291,8 +300,21 @@ impl Row {
         seconds.map_or("UNLIMITED".into(), |seconds| duration(seconds, self.is_for_accounting))
     }
 
+    /// `squeue` shows when a running job will reach its time limit.
+    pub fn end_or_deadline(&self) -> Option<Timestamp> {
+        let limit = self.job.started.zip(self.job.time_limit_seconds).filter(|_| self.shows_deadline);
+        let deadline = limit.map(|(start, limit)| {
+            Timestamp(
+                (start.0 + self.suspended_ms())
+                    .saturating_sub(self.job.resumed_at_ms)
+                    .saturating_add(limit.saturating_mul(1000)),
+            )
+        });
+        self.job.ended.or(deadline)
+    }
+
     /// Since when it may start. That is unknown while it is held, or waits for another job.
-    fn eligible(&self) -> Option<Timestamp> {
+    pub fn eligible(&self) -> Option<Timestamp> {
         let Queueing { begin, held_by, .. } = self.job.queueing;
         let is_kept_back = held_by.is_some() || self.job.hold == Some(Hold::Dependency);
         begin.max(Some(self.job.submitted)).filter(|_| self.job.started.is_some() || !is_kept_back)
@@ -307,17 +329,26 @@ impl Row {
     }
 
     /// Under an hour, Slurm gives milliseconds in place of the hours.
-    fn cpu_time(&self, seconds_of: fn(Usage) -> f64) -> String {
-        match self.usage().map_or(0, |usage| (seconds_of(usage) * 1000.0).round() as u64) {
+    fn cpu_time(&self, ms_of: fn(TaskUsage) -> u64) -> String {
+        match self.task_usage().map_or(0, ms_of) {
             ms @ 1..3_600_000 => format!("{:02}:{:02}.{:03}", ms / 60_000, ms / 1000 % 60, ms % 1000),
             ms => duration(ms / 1000, true),
         }
     }
 
-    fn peak_memory(&self, tasks: u32) -> String {
-        let kib =
-            self.job.report.as_ref().map(|report| (report.peak_memory_bytes >> 10) / u64::from(tasks.max(1)));
-        kib.map_or(String::new(), |kib| self.units.unwrap_or(Units::K).express(kib << 10))
+    /// A job's peak is that of its fullest node.
+    pub fn task_usage(&self) -> Option<TaskUsage> {
+        let of_job = |report: &JobReport| {
+            let (usage, peak) = (report.usage.unwrap_or_default(), report.peak_memory_bytes);
+            let [user_ms, system_ms] =
+                [usage.user_cpu_seconds, usage.system_cpu_seconds].map(|it| (it * 1000.0).round() as u64);
+            TaskUsage { user_ms, system_ms, largest_bytes: peak, total_bytes: peak }
+        };
+        self.step.as_ref().map_or_else(|| self.job.report.as_ref().map(of_job), |step| step.usage)
+    }
+
+    fn size(&self, bytes: Option<u64>) -> String {
+        bytes.map_or(String::new(), |bytes| self.units.unwrap_or(Units::K).express(bytes >> 10 << 10))
     }
 
     fn traffic(&self, bytes_of: fn(Usage) -> u64, tasks: u32) -> String {
@@ -363,21 +394,17 @@ pub fn local_time(at: Timestamp) -> Option<String> {
 }
 
 /// The one that runs its script is the first.
-pub fn nodes_of(job: &JobInfo) -> impl Iterator<Item = NodeName> {
-    job.compute.iter().map(|(node, _)| node.name).chain(job.other_nodes.iter().copied())
-}
-
 /// Whether `scontrol requeue` has ended this attempt. Slurm has a state for that.
 pub fn is_requeued(job: &JobInfo) -> bool {
     job.was_requeued && job.state != JobState::NodeFail
 }
 
-pub fn partition_of(job: &JobInfo) -> &str {
-    job.labels.partition.as_deref().unwrap_or(DEFAULT_PARTITION)
+pub fn state_name(job: &JobInfo) -> String {
+    if is_requeued(job) { "REQUEUED".into() } else { job.state.to_string() }
 }
 
 /// As under Slurm, it is 0 for a held job. It leaves out fair share, which changes with every job that starts.
-fn priority(Queueing { qos, nice, held_by, .. }: Queueing) -> i32 {
+pub fn priority(Queueing { qos, nice, held_by, .. }: Queueing) -> i32 {
     let of_qos = match qos {
         Qos::Urgent => 50_000,
         Qos::Normal => 30_000,
@@ -386,7 +413,7 @@ fn priority(Queueing { qos, nice, held_by, .. }: Queueing) -> i32 {
     if held_by.is_some() { 0 } else { of_qos - nice.clamp(-9999, 9999) }
 }
 
-fn reason(job: &JobInfo) -> &'static str {
+pub fn reason(job: &JobInfo) -> &'static str {
     match (job.state, job.hold) {
         (_, Some(Hold::Dependency)) => "Dependency",
         (_, Some(Hold::ArrayLimit)) => "JobArrayTaskLimit",

@@ -17,6 +17,33 @@ pub fn expand(list: &str) -> Result<Vec<String>> {
     Ok(names)
 }
 
+/// The inverse of [`expand`]. Only neighbours are joined.
+pub fn compress(names: &[String], is_sorted: bool) -> String {
+    let mut split: Vec<_> = names.iter().map(|name| split_number(name)).collect();
+    if is_sorted {
+        split.sort_by_key(|&(stem, digits)| (stem, digits.len(), digits));
+    }
+    let follows = |(_, last): &(_, &str), (_, next): &(_, &str)| {
+        last.parse::<u64>().is_ok_and(|number| format!("{:0width$}", number + 1, width = last.len()) == *next)
+    };
+    let range = |run: &[(&str, &str)]| match run {
+        [first, .., last] => format!("{}-{}", first.1, last.1),
+        _ => run[0].1.into(),
+    };
+    let groups =
+        split.chunk_by(|a, b| a.0 == b.0 && !a.1.is_empty() && !b.1.is_empty()).map(|group| match group {
+            [(stem, digits)] => format!("{stem}{digits}"),
+            _ => format!("{}[{}]", group[0].0, Vec::from_iter(group.chunk_by(follows).map(range)).join(",")),
+        });
+    Vec::from_iter(groups).join(",")
+}
+
+/// A number that is too long to count with stays in the stem.
+fn split_number(name: &str) -> (&str, &str) {
+    let stem = name.trim_end_matches(|letter: char| letter.is_ascii_digit());
+    if name.len() - stem.len() > 18 { (name, "") } else { name.split_at(stem.len()) }
+}
+
 fn expand_one(pattern: &str, room: usize) -> Result<Vec<String>> {
     ensure!(room > 0, "the list has too many names");
     let (mut names, mut rest) = (vec![String::new()], pattern);
@@ -47,6 +74,18 @@ fn numbers_in(ranges: &str, room: usize) -> Result<Vec<String>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_compressed_list_spells_out_the_same_names() {
+        for (list, short, sorted) in [
+            ("tux2,tux1,tux2", "tux[2,1-2]", "tux[1-2,2]"),
+            ("n09,n10,n9,n10,n,n,a1", "n[09-10,9-10],n,n,a1", "a1,n,n,n[9,09-10,10]"),
+        ] {
+            let names = expand(list).unwrap();
+            assert_eq!([compress(&names, false), compress(&names, true)], [short, sorted]);
+            assert_eq!(expand(short).unwrap(), names);
+        }
+    }
 
     #[test]
     fn lists_of_any_names_are_spelled_out_as_under_slurm() {

@@ -4,8 +4,11 @@ mod accounting;
 mod columns;
 mod fields;
 mod hostlist;
+mod json;
 mod period;
 mod sacct;
+mod sacctmgr;
+mod salloc;
 mod scancel;
 mod scontrol;
 mod selection;
@@ -13,6 +16,7 @@ mod sinfo;
 mod squeue;
 mod srun;
 mod sstat;
+mod step_rows;
 mod steps;
 mod updating;
 
@@ -35,6 +39,9 @@ pub enum Command {
     /// As Slurm's: run tasks, as a job of their own or as a step of this one
     #[command(display_name = "slurm", version = SLURM_VERSION, mut_args = with_slurms_sizes)]
     Srun(Box<srun::Arguments>),
+    /// As Slurm's: get nodes, and run a shell or a command that starts steps on them
+    #[command(display_name = "slurm", version = SLURM_VERSION, mut_args = with_slurms_sizes)]
+    Salloc(Box<salloc::Arguments>),
     /// As Slurm's: list the jobs that wait or run
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Squeue(squeue::Arguments),
@@ -44,6 +51,9 @@ pub enum Command {
     /// As Slurm's: list jobs, and how they ended
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sacct(sacct::Arguments),
+    /// As Slurm's: list accounts, and who may use them; `shares` changes them
+    #[command(display_name = "slurm", version = SLURM_VERSION)]
+    Sacctmgr(sacctmgr::Arguments),
     /// As Slurm's: show what running jobs have used so far
     #[command(display_name = "slurm", version = SLURM_VERSION)]
     Sstat(sstat::Arguments),
@@ -62,6 +72,8 @@ impl Command {
                 return submit::execute(rack, *arguments, submit::Dialect::Sbatch).await;
             }
             Self::Srun(arguments) => return srun::execute(rack, *arguments).await,
+            Self::Salloc(_) => return salloc::execute(rack).await,
+            Self::Sacctmgr(arguments) => sacctmgr::execute(rack, arguments).await?,
             Self::Squeue(arguments) => squeue::execute(rack, arguments).await?,
             Self::Scancel(arguments) => scancel::execute(rack, arguments).await?,
             Self::Sacct(arguments) => sacct::execute(rack, arguments).await?,

@@ -2,17 +2,17 @@
 
 use std::cmp::Reverse;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use sk_protocol::archive::RecordFilter;
 use sk_protocol::job::{JobInfo, Timestamp, Usage};
 use sk_protocol::sharing::Qos;
 
 use super::accounting::{Style, list_fields};
-use super::columns;
 use super::fields::{FIELDS, Row, USAGE_FIELDS, check_time_format, is_requeued, local_time};
 use super::period::Period;
 use super::selection::{Selection, split_ids, states_among};
-use crate::job::syntax::NodeList;
+use super::{columns, json, step_rows};
+use crate::job::syntax::{JobName, NodeList};
 use crate::job::{Queue, moments};
 use crate::output;
 use crate::rack::Rack;
@@ -25,7 +25,7 @@ const LONG_FORMAT: &str =
 #[derive(clap::Args)]
 #[command(args_override_self = true, infer_long_args = true)]
 pub struct Arguments {
-    /// Only these jobs
+    /// Only these jobs, or these steps, such as 40.batch or 40.2
     #[arg(short, long, value_name = "IDS")]
     jobs: Vec<String>,
     /// Only those of these users; only root sees other users' jobs
@@ -72,9 +72,15 @@ pub struct Arguments {
     long: bool,
     #[command(flatten)]
     style: Style,
-    /// These ask for what is so anyway.
-    #[arg(short = 'X', long, short_aliases = ['a', 'L'], aliases = ["allusers", "allclusters", "array", "expand-patterns", "federation", "local", "use-local-uid"], hide = true)]
+    /// Show only jobs, and not their steps
+    #[arg(short = 'X', long)]
     allocations: bool,
+    /// Print JSON, with some of the fields that Slurm has
+    #[arg(long)]
+    json: bool,
+    /// These ask for what is so anyway.
+    #[arg(short, long, short_alias = 'L', aliases = ["allclusters", "array", "expand-patterns", "federation", "local", "use-local-uid"], hide = true)]
+    allusers: bool,
     #[arg(short = 'M', long, hide = true, env = "SLURM_CLUSTERS", value_parser = super::this_cluster)]
     clusters: Option<String>,
 }
@@ -84,7 +90,8 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         return list_fields();
     }
     let Arguments { jobs, users, names, states, partitions, accounts, qos, nodelist: nodes, .. } = arguments;
-    let mut jobs = split_ids(&jobs);
+    let wanted = Wanted::among(split_ids(&jobs))?;
+    let jobs = wanted.jobs();
     let format = match (&arguments.format[..], arguments.brief, arguments.long) {
         (_, true, _) => BRIEF_FORMAT.into(),
         (_, _, true) => LONG_FORMAT.into(),
@@ -94,9 +101,6 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let columns = columns::for_accounting(FIELDS, &format)?;
     check_time_format()?;
     let period = Period::new(arguments.starttime, arguments.endtime, !jobs.is_empty())?;
-    // The job's line has what Slurm gives for its script. Other steps are not recorded.
-    jobs.iter_mut().for_each(|id| *id = id.trim_end_matches(".batch").into());
-    let only_steps = jobs.extract_if(.., |id| id.contains('.')).count() > 0 && jobs.is_empty();
     let (wanted_states, names_jobs) = (states_among(&states)?, !jobs.is_empty());
     let wants_requeued = states.iter().any(|name| ["RQ", "REQUEUED", "ALL"].contains(&&*name.to_uppercase()));
     let selection =
@@ -105,7 +109,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.with_timeout();
     let remembered = selection.find(&queue).await?;
     let (mut attempts, mut is_whole) = (remembered.jobs, Ok(()));
-    if !only_steps && (!names_jobs || arguments.duplicates || !remembered.unknown.is_empty()) {
+    if !names_jobs || arguments.duplicates || !remembered.unknown.is_empty() {
         is_whole = add_archived(&queue, &selection, &period, &mut attempts).await;
     }
     // Of two records of one attempt, the managers' is the first, and stays.
@@ -115,7 +119,6 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     attempts.retain(|job| {
         // A step's CPUs and memory are in its job's line already.
         (job.step_of.is_none() || names_jobs)
-            && !only_steps
             && period.has(job)
             && (arguments.duplicates || !job.was_requeued)
             && (states.is_empty()
@@ -127,19 +130,88 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         // The earlier attempts' lines have that time.
         attempts.iter_mut().for_each(|job| job.resumed_at_ms = 0);
     }
+    let needs_usage = arguments.json || columns.iter().any(|it| USAGE_FIELDS.contains(&it.field.names[0]));
+    let mut parts = vec![Vec::new(); attempts.len()];
+    if needs_usage || !arguments.allocations {
+        is_whole = is_whole.and(ask_nodes(&queue, &mut attempts, &mut parts).await);
+    }
+    let mut rows = Vec::new();
+    for (job, parts) in attempts.into_iter().zip(parts) {
+        let mut steps = if arguments.allocations { Vec::new() } else { wanted.steps_of(&job, &parts)? };
+        steps.retain(|step| period.has(&step.job));
+        rows.push(Row::new(with_usage_of(&parts, job), true));
+        rows.append(&mut steps);
+    }
     if arguments.truncate {
-        attempts.iter_mut().for_each(|job| period.truncate(job));
+        rows.iter_mut().for_each(|row| period.truncate(&mut row.job));
     }
-    if columns.iter().any(|column| USAGE_FIELDS.contains(&column.field.names[0])) {
-        is_whole = is_whole.and(complete_usage(&queue, &mut attempts).await);
+    match arguments.json {
+        true => json::print_accounts(&rows)?,
+        false => arguments.style.print(columns, wanted.without_unnamed_jobs(rows)?)?,
     }
-    let rows = attempts.into_iter().map(|job| Row::new(job, true)).collect();
-    arguments.style.print(columns, rows)?;
     is_whole.map_err(|error| anyhow!("jobs may be missing from this list: {error:#}"))
 }
 
-/// Gives running jobs their figures so far, and adds to each job what its steps have used on other nodes.
-pub async fn complete_usage(queue: &Queue, attempts: &mut Vec<JobInfo>) -> Result<()> {
+/// The jobs and steps that a command has named. With none, all are wanted.
+pub struct Wanted(Vec<(String, Option<String>)>);
+
+impl Wanted {
+    pub fn among(ids: Vec<String>) -> Result<Self> {
+        let split = |id: String| {
+            let Some((job, step)) = id.split_once('.') else { return Ok((id, None)) };
+            let is_a_step = ["batch", "extern", "interactive"].contains(&step) || step.parse::<u32>().is_ok();
+            ensure!(is_a_step, "`{id}` is no step");
+            Ok((job.into(), Some(step.into())))
+        };
+        ids.into_iter().map(split).collect::<Result<_>>().map(Self)
+    }
+
+    pub fn jobs(&self) -> Vec<String> {
+        self.0.iter().map(|(job, _)| job.clone()).collect()
+    }
+
+    pub fn names_steps(&self) -> bool {
+        self.0.iter().any(|(_, step)| step.is_some())
+    }
+
+    /// The steps that are named of this job. `None` stands for the whole job.
+    fn named_of(&self, job: &JobInfo) -> Result<Vec<Option<&str>>> {
+        if !self.names_steps() {
+            return Ok(vec![None]);
+        }
+        let mut named = Vec::new();
+        for (id, step) in &self.0 {
+            let selection = Selection { jobs: vec![id.clone()], ..Selection::default() };
+            named.extend(selection.filter()?(job).then_some(step.as_deref()));
+        }
+        Ok(named)
+    }
+
+    pub fn steps_of(&self, job: &JobInfo, parts: &[JobInfo]) -> Result<Vec<Row>> {
+        let (named, mut rows) = (self.named_of(job)?, step_rows::of(job, parts));
+        rows.retain(|row| named.contains(&None) || named.contains(&row.step.as_ref().map(|it| &*it.name)));
+        if let count @ 1.. = step_rows::left_out(job, parts) {
+            let job = JobName::of(job);
+            output::notice(format_args!(
+                "job {job}'s last {count} steps have no record; its own line counts them"
+            ));
+        }
+        Ok(rows)
+    }
+
+    fn without_unnamed_jobs(&self, rows: Vec<Row>) -> Result<Vec<Row>> {
+        let mut kept = Vec::new();
+        for row in rows {
+            if row.step.is_some() || self.named_of(&row.job)?.contains(&None) {
+                kept.push(row);
+            }
+        }
+        Ok(kept)
+    }
+}
+
+/// Gives running jobs their figures so far, and each job its `parts`: its sandboxes, and its steps outside its nodes.
+pub async fn ask_nodes(queue: &Queue, attempts: &mut Vec<JobInfo>, parts: &mut [Vec<JobInfo>]) -> Result<()> {
     let wide = attempts.iter().filter(|job| job.has_outside_steps || !job.other_nodes.is_empty());
     let since = wide.clone().filter_map(|job| job.started).min();
     let until = wide.map(|job| job.ended.unwrap_or(Timestamp(u64::MAX))).max();
@@ -160,21 +232,26 @@ pub async fn complete_usage(queue: &Queue, attempts: &mut Vec<JobInfo>) -> Resul
     }
     let mut steps = attempts.split_off(listed);
     steps.sort_by_key(|step| step.step_of);
-    for job in attempts {
+    for (job, parts) in attempts.iter().zip(parts) {
         let (id, run) = (Some(job.attempt.job), job.started..=job.ended.or(Some(Timestamp(u64::MAX))));
         let own = steps[steps.partition_point(|step| step.step_of < id)..]
             .iter()
             .take_while(|step| step.step_of == id);
-        let Some(report) = &mut job.report else { continue };
-        for step in own.filter(|step| run.contains(&Some(step.submitted))) {
-            let Some(elsewhere) = &step.report else { continue };
-            report.usage = report.usage.map(|usage| elsewhere.usage.into_iter().fold(usage, Usage::plus));
-            if step.resources.memory == job.resources.memory {
-                report.cover(elsewhere);
-            }
-        }
+        parts.extend(own.filter(|step| run.contains(&Some(step.submitted))).cloned());
     }
     is_whole
+}
+
+/// Adds to a job's figures what its steps have used on other nodes.
+pub fn with_usage_of(parts: &[JobInfo], mut job: JobInfo) -> JobInfo {
+    for part in parts {
+        let Some((report, elsewhere)) = job.report.as_mut().zip(part.report.as_ref()) else { continue };
+        report.usage = report.usage.map(|usage| elsewhere.usage.into_iter().fold(usage, Usage::plus));
+        if part.resources.memory == job.resources.memory {
+            report.cover(elsewhere);
+        }
+    }
+    job
 }
 
 /// An attempt leaves the managers only once it is in the archive, so the archive is asked last.

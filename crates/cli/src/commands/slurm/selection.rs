@@ -6,10 +6,10 @@ use anyhow::{Context, Result};
 use sk_membership::ManagerError;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobInfo, JobState, Timestamp};
-use sk_protocol::manager::JobFilter;
+use sk_protocol::manager::{JobCriteria, JobFilter};
 use sk_protocol::sharing::Qos;
 
-use super::fields::{STATE_CODES, nodes_of, partition_of};
+use super::fields::STATE_CODES;
 use crate::job::Queue;
 use crate::job::syntax::{self, JobName, NodeList};
 use crate::users;
@@ -58,8 +58,9 @@ impl Selection {
 
     async fn find_ended_after(&self, queue: &Queue, moment: Timestamp) -> Result<Found> {
         let is_wanted = self.filter()?;
-        let ask = async |job, active_only| {
-            let filter = JobFilter { job, active_only, after: JobId(0), with_sandboxes: self.with_sandboxes };
+        let ask = async |job, active_only, criteria| {
+            let with_sandboxes = self.with_sandboxes;
+            let filter = JobFilter { job, active_only, after: JobId(0), with_sandboxes, criteria };
             let mut jobs = match queue.while_rack_is_up(queue.manager.jobs(filter)).await? {
                 Err(ManagerError::Refused(_))
                     if let Some(job) = job
@@ -75,13 +76,14 @@ impl Selection {
         };
         let (mut jobs, mut unknown) = (Vec::new(), Vec::new());
         if self.jobs.is_empty() {
-            jobs = ask(None, self.active_only).await?;
+            jobs =
+                ask(None, self.active_only, JobCriteria { ended_since: moment, ..self.criteria()? }).await?;
         }
         for text in &self.jobs {
             let ((id, indexes), known) = (parse_jobs(text)?, jobs.len());
-            jobs.extend(
-                ask(Some(id), false).await?.into_iter().filter(|job| has_index(job, indexes.as_deref())),
-            );
+            // With no criteria, since a job that fails them is not an unknown one.
+            let found = ask(Some(id), false, JobCriteria::default()).await?;
+            jobs.extend(found.into_iter().filter(|job| has_index(job, indexes.as_deref())));
             unknown.extend((jobs.len() == known).then(|| text.clone()));
         }
         jobs.retain(is_wanted);
@@ -101,34 +103,35 @@ impl Selection {
         names_states || !self.qos.is_empty() || !self.partitions.is_empty()
     }
 
+    fn criteria(&self) -> Result<JobCriteria> {
+        let states = states_among(&self.states)?.into_iter().collect();
+        Ok(JobCriteria {
+            uids: self.users.iter().map(|user| users::uid_of(user)).collect::<Result<_>>()?,
+            states: (!self.states.is_empty()).then_some(states),
+            names: self.names.iter().cloned().collect(),
+            partitions: self.partitions.iter().cloned().collect(),
+            accounts: self.accounts.iter().cloned().collect(),
+            qos: self.qos.iter().copied().collect(),
+            nodes: self.nodes.as_ref().map(|nodes| nodes.0.iter().copied().collect()),
+            ended_since: Timestamp(0),
+        })
+    }
+
     /// Says of any job whether it is selected.
     pub fn filter(&self) -> Result<impl Fn(&JobInfo) -> bool> {
-        let uids: Vec<_> = self.users.iter().map(|user| users::uid_of(user)).collect::<Result<_>>()?;
-        let states = states_among(&self.states)?;
+        let criteria = self.criteria()?;
         let mut named = BTreeMap::<JobId, Vec<Option<Vec<u32>>>>::new();
         for text in &self.jobs {
             let (id, indexes) = parse_jobs(text)?;
             named.entry(id).or_default().push(indexes);
         }
-        let is_among = |list: &[String], text: &str| list.is_empty() || list.iter().any(|item| item == text);
         Ok(move |job: &JobInfo| {
             let ids = [job.attempt.job, JobName::of(job).id];
             let mut namings = ids.iter().filter_map(|id| named.get(id)).flatten();
             (named.is_empty() || namings.any(|indexes| has_index(job, indexes.as_deref())))
-                && (uids.is_empty() || uids.contains(&job.uid))
-                && (self.states.is_empty() || states.contains(&job.state))
+                && criteria.are_met_by(job.facts())
                 && !(self.active_only && job.state.has_ended())
-                && (self.qos.is_empty() || self.qos.contains(&job.queueing.qos))
-                && is_among(&self.names, &job.name)
-                && is_among(&self.partitions, partition_of(job))
-                && (self.accounts.is_empty()
-                    || job
-                        .labels
-                        .account
-                        .as_ref()
-                        .is_some_and(|it| !it.is_empty() && self.accounts.contains(it)))
                 && (job.step_of.is_none() || !named.is_empty() || !self.asks_about_whole_jobs())
-                && self.nodes.as_ref().is_none_or(|nodes| nodes_of(job).any(|node| nodes.0.contains(&node)))
         })
     }
 }

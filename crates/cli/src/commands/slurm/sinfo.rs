@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use clap::ArgAction;
+use serde_json::json;
+use sk_protocol::config::{Partition, TimeLimit};
 use sk_protocol::ids::Role;
-use sk_protocol::job::DEFAULT_PARTITION;
 use sk_protocol::manager::{NodeInfo, NodeState};
 
 use super::columns::{self, Field, field};
+use super::fields::duration;
+use super::json;
 use crate::job::syntax::NodeList;
 use crate::rack::{Rack, observer};
 
@@ -17,6 +20,8 @@ const SUMMARY_FORMAT: &str = "%9P %.5a %.10l %.16F %N";
 const NODE_FORMAT: &str = "%12N %.6D %9P %6t";
 const LONG_FORMAT: &str = "%12N %.6D %9P %11T %.4c %.8m %E";
 const REASONS_FORMAT: &str = "%20E %9u %19H %N";
+/// Nodes that agree in these share an item of `--json`.
+const JSON_FORMAT: &str = "%R%t%c%E";
 /// These describe a line's nodes together. Nodes share a line if they agree in all other columns.
 const SUMS: &str = "NDCFA";
 
@@ -53,11 +58,14 @@ pub struct Arguments {
     /// Show more
     #[arg(short, long)]
     long: bool,
+    /// Print JSON, with some of the fields that Slurm has
+    #[arg(long)]
+    json: bool,
     /// Print no header
     #[arg(short = 'h', long)]
     noheader: bool,
-    /// Every name stands for the whole rack.
-    #[arg(short, long, hide = true)]
+    /// Only these partitions, each of which has all the nodes
+    #[arg(short, long)]
     partition: Option<String>,
     #[arg(short, long, short_alias = 'e', aliases = ["exact", "federation", "hide", "local", "noconvert"], hide = true)]
     all: bool,
@@ -67,6 +75,7 @@ pub struct Arguments {
 }
 
 struct Row {
+    partition: Partition,
     nodes: Vec<NodeInfo>,
     /// Memory is the rack's, so a job on any node may have all of it.
     memory_bytes: u64,
@@ -74,10 +83,13 @@ struct Row {
 }
 
 const FIELDS: &[Field<Row>] = &[
-    field('P', &["Partition"], "PARTITION", |_| format!("{DEFAULT_PARTITION}*")),
-    field('R', &["PartitionName"], "PARTITION", |_| DEFAULT_PARTITION.into()),
+    field('P', &["Partition"], "PARTITION", |row| {
+        format!("{}{}", row.partition.name, if row.partition.is_default { "*" } else { "" })
+    }),
+    field('R', &["PartitionName"], "PARTITION", |row| row.partition.name.clone()),
     field('a', &["Available"], "AVAIL", |_| "up".into()),
-    field('l', &["Time"], "TIMELIMIT", |_| "infinite".into()),
+    field('l', &["Time"], "TIMELIMIT", |row| time(row.partition.max_time)),
+    field('L', &["DefaultTime"], "DEFAULTTIME", |row| row.partition.default_time.map_or("n/a".into(), time)),
     field('f', &["Features"], "AVAIL_FEATURES", |_| "(null)".into()),
     field('G', &["Gres"], "GRES", |_| "(null)".into()),
     field('N', &["NodeList"], "NODELIST", |row| {
@@ -100,6 +112,7 @@ const FIELDS: &[Field<Row>] = &[
     field('u', &["User"], "USER", |_| "Unknown".into()),
     field('H', &["TimeStamp"], "TIMESTAMP", |_| "Unknown".into()),
     field('m', &["Memory"], "MEMORY", |row| (row.memory_bytes >> 20).to_string()),
+    field(' ', &["AllocMem"], "ALLOCMEM", |row| ((row.memory_bytes - row.free_bytes) >> 20).to_string()),
     field('e', &["FreeMem"], "FREE_MEM", |row| (row.free_bytes >> 20).to_string()),
 ];
 
@@ -112,6 +125,7 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
         _ => USUAL_FORMAT,
     };
     let columns = match &arguments.fields {
+        _ if arguments.json => columns::by_letters(FIELDS, JSON_FORMAT)?,
         Some(fields) => columns::by_names(FIELDS, fields)?,
         None => columns::by_letters(FIELDS, arguments.format.as_deref().unwrap_or(usual))?,
     };
@@ -128,17 +142,69 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
             && (arguments.states.is_empty() || arguments.states.iter().any(is_in))
     };
 
-    let mut lines = BTreeMap::new();
-    for node in status.nodes.into_iter().filter(is_wanted) {
-        let alone = Row { nodes: vec![node.clone()], memory_bytes, free_bytes };
+    let mut partitions = config.all_partitions();
+    // As under Slurm, a name that is no partition's selects nothing.
+    if let Some(names) = arguments.partition.as_ref().filter(|_| !config.partitions.is_empty()) {
+        partitions.retain(|it| names.split(',').any(|name| name.trim() == it.name));
+    }
+    let (nodes, mut lines) = (Vec::from_iter(status.nodes.into_iter().filter(is_wanted)), BTreeMap::new());
+    for (partition, node) in partitions.iter().flat_map(|it| nodes.iter().map(move |node| (it, node))) {
+        let alone = Row { partition: partition.clone(), nodes: vec![node.clone()], memory_bytes, free_bytes };
         let own = columns.iter().filter(|column| !SUMS.contains(column.field.letter));
         let key =
             (arguments.each.then_some(node.name), own.map(|it| (it.field.value)(&alone)).collect::<Vec<_>>());
-        lines.entry(key).or_insert(Row { nodes: Vec::new(), ..alone }).nodes.push(node);
+        let line = lines.entry(key).or_insert(Row { nodes: Vec::new(), ..alone });
+        // Partitions share a line unless a column tells them apart, and a node counts once in it.
+        if line.partition.name == partition.name {
+            line.nodes.push(node.clone());
+        }
     }
     let mut rows: Vec<_> = lines.into_values().collect();
-    rows.sort_by_key(|row| row.nodes[0].name);
+    rows.sort_by_cached_key(|row| {
+        (arguments.each.then_some(row.nodes[0].name), row.partition.name.clone(), row.nodes[0].name)
+    });
+    if arguments.json {
+        return json::print("sinfo", rows.iter().map(as_json).collect());
+    }
     columns::print(&columns, &rows, !arguments.noheader)
+}
+
+fn as_json(row: &Row) -> serde_json::Value {
+    let counts = |count| {
+        let [allocated, idle, other, total] = count_up(row, count);
+        json!({ "allocated": allocated, "idle": idle, "other": other, "total": total })
+    };
+    let (first, mut nodes) = (&row.nodes[0], counts(|node| (node.allocated_cpus, 1)));
+    let mut cpus = counts(|node| (node.allocated_cpus, node.cpus));
+    nodes["nodes"] = row.nodes.iter().map(|node| node.name.to_string()).collect();
+    (cpus["minimum"], cpus["maximum"]) = (first.cpus.into(), first.cpus.into());
+    let (all, free) = (row.memory_bytes >> 20, json::number(Some(row.free_bytes >> 20)));
+    json!({
+        "partition": { "name": row.partition.name },
+        "node": { "state": flags_of(first) },
+        "nodes": nodes,
+        "cpus": cpus,
+        "memory": {
+            "minimum": all,
+            "maximum": all,
+            "allocated": (row.memory_bytes - row.free_bytes) >> 20,
+            "free": { "minimum": free, "maximum": free },
+        },
+        "reason": { "description": first.note.as_deref().unwrap_or_default() },
+    })
+}
+
+/// Slurm's state of a node, and the flags that go with it.
+pub fn flags_of(node: &NodeInfo) -> Vec<String> {
+    match states_of(node)[1] {
+        "draining" => vec!["MIXED".into(), "DRAIN".into()],
+        "drained" => vec!["IDLE".into(), "DRAIN".into()],
+        state => vec![state.to_uppercase()],
+    }
+}
+
+fn time(limit: TimeLimit) -> String {
+    limit.seconds().map_or("infinite".into(), |seconds| duration(seconds, false))
 }
 
 /// The short names of the states that a filter selects. As under Slurm, some names stand for several.
@@ -160,7 +226,7 @@ fn states_called(name: &str) -> Result<&'static [&'static str]> {
 }
 
 /// Short and long.
-pub fn states_of(node: &NodeInfo) -> [&'static str; 2] {
+fn states_of(node: &NodeInfo) -> [&'static str; 2] {
     match node.state {
         NodeState::Up if node.allocated_cpus == 0 => ["idle", "idle"],
         NodeState::Up if node.allocated_cpus < node.cpus => ["mix", "mixed"],
@@ -171,13 +237,17 @@ pub fn states_of(node: &NodeInfo) -> [&'static str; 2] {
     }
 }
 
-/// Allocated, idle, other and total. `count` gives a node's allocated and total.
 fn tally(row: &Row, count: fn(&NodeInfo) -> (u32, u32)) -> String {
+    count_up(row, count).map(|number| number.to_string()).join("/")
+}
+
+/// Allocated, idle, other and total. `count` gives a node's allocated and total.
+fn count_up(row: &Row, count: fn(&NodeInfo) -> (u32, u32)) -> [u32; 4] {
     let [mut allocated, mut idle, mut other] = [0; 3];
     for node in &row.nodes {
         let (taken, total) = count(node);
         allocated += taken.min(total);
         *if node.state == NodeState::Up { &mut idle } else { &mut other } += total.saturating_sub(taken);
     }
-    format!("{allocated}/{idle}/{other}/{}", allocated + idle + other)
+    [allocated, idle, other, allocated + idle + other]
 }

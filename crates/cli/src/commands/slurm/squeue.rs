@@ -7,7 +7,7 @@ use sk_protocol::sharing::Qos;
 
 use super::fields::{FIELDS, Row, check_time_format};
 use super::selection::{Selection, split_ids};
-use super::{columns, steps};
+use super::{columns, json, steps};
 use crate::job::Queue;
 use crate::job::syntax::{self, NodeList};
 use crate::rack::Rack;
@@ -81,6 +81,9 @@ pub struct Arguments {
     /// Give each waiting task of an array a line
     #[arg(short = 'r', long)]
     array: bool,
+    /// Print JSON, with some of the fields that Slurm has
+    #[arg(long, conflicts_with = "steps")]
+    json: bool,
     /// Print no header
     #[arg(short = 'h', long)]
     noheader: bool,
@@ -156,7 +159,11 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
             false => rows.sort_by_cached_key(order),
         }
     }
-    columns::print(&columns, &rows, !arguments.noheader)
+    if arguments.json {
+        json::print_queue(&rows)
+    } else {
+        columns::print(&columns, &rows, !arguments.noheader)
+    }
 }
 
 fn row_of(jobs: &[JobInfo]) -> Row {

@@ -10,7 +10,7 @@ use sk_protocol::ids::NodeName;
 use sk_protocol::job::{JobInfo, Recipients};
 
 use super::columns::{Field, field};
-use super::fields::{duration, partition_of};
+use super::fields::duration;
 use super::selection::Selection;
 use crate::job::Queue;
 use crate::job::live::{NODE_TIMEOUT, is_on_a_node};
@@ -34,7 +34,7 @@ pub const FIELDS: &[Field<Row>] = &[
     field(' ', &["JobID"], "JOBID", |row| row.job.attempt.job.to_string()),
     field('j', &["StepName"], "NAME", |row| row.step.as_ref().map_or("batch", |step| &step.name).into()),
     field(' ', &["StepState"], "STATE", |row| row.job.state.to_string()),
-    field('P', &["Partition"], "PARTITION", |row| partition_of(&row.job).into()),
+    field('P', &["Partition"], "PARTITION", |row| row.job.labels.partition().into()),
     field('u', &["UserName"], "USER", |row| users::name_of(row.job.uid)),
     field('U', &["UserID"], "UID", |row| row.job.uid.to_string()),
     field('M', &["TimeUsed"], "TIME", |row| {

@@ -2,9 +2,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use sk_membership::ManagerError;
-use sk_protocol::job::{JobInfo, Timestamp};
+use sk_protocol::job::{JobInfo, MemoryRule, Resources, Timestamp};
 use sk_protocol::manager::Rerun;
 use sk_protocol::sharing::{HeldBy, JobChange, TaskUpdate};
+use sk_protocol::size::ByteSize;
 
 use super::selection::{Selection, split_ids};
 use crate::interruptions::Interruptions;
@@ -79,19 +80,29 @@ pub async fn update(rack: &Rack, words: &[String]) -> Result<()> {
     for word in words {
         update.read(word).with_context(|| format!("cannot set `{word}`"))?;
     }
-    let Update { jobs, changes, extension_seconds } = update;
+    let Update { jobs, changes, extension_seconds, memory } = update;
     ensure!(!jobs.is_empty(), "name the job, as in JobId=40");
     ensure!(
-        !changes.is_empty() || extension_seconds.is_some(),
+        !changes.is_empty() || extension_seconds.is_some() || memory.is_some(),
         "name something to change, as in TimeLimit=30"
     );
+    if memory.is_some() {
+        Queue::connect(rack)?
+            .with_timeout()
+            .require_version(Resources::GROWTH_SINCE, "changing a job's memory")
+            .await?;
+    }
     let changes_for = |job: &JobInfo| {
         let extended = extension_seconds.map(|seconds| {
             let limit = job.time_limit_seconds.context("the job has no time limit to add to or take from")?;
             limit.checked_add_signed(seconds).filter(|&it| it > 0).context("that would leave the job no time")
         });
         let extended = extended.transpose()?.map(|limit| JobChange::TimeLimitSeconds(Some(limit)));
-        Ok(changes.iter().cloned().chain(extended).collect())
+        let resized = memory.map(|(size, is_per_cpu)| {
+            let cpus = job.resources.other_cpus.iter().copied().fold(job.resources.cpus, u32::max);
+            JobChange::Memory(MemoryRule::PerCpu(size).size(cpus, 0).filter(|_| is_per_cpu).unwrap_or(size))
+        });
+        Ok(changes.iter().cloned().chain(extended).chain(resized).collect())
     };
     change_each(rack, split_ids(&jobs), changes_for).await
 }
@@ -101,6 +112,8 @@ struct Update {
     jobs: Vec<String>,
     changes: Vec<JobChange>,
     extension_seconds: Option<i64>,
+    /// With whether it is for each CPU, and not for each node.
+    memory: Option<(ByteSize, bool)>,
 }
 
 impl Update {
@@ -116,6 +129,11 @@ impl Update {
                 return self.extend(value.starts_with('+'), &value[1..]);
             }
             "timelimit" => JobChange::TimeLimitSeconds(Some(syntax::seconds(value)?).filter(|&it| it > 0)),
+            key @ ("minmemorynode" | "minmemorycpu") => {
+                ensure!(self.memory.is_none(), "give either MinMemoryNode or MinMemoryCPU, and only once");
+                self.memory = Some((syntax::slurms_size(value)?, key == "minmemorycpu"));
+                return Ok(());
+            }
             "starttime" | "eligibletime" => {
                 JobChange::Begin(Some(moments::future(value)?).filter(|&at| at > Timestamp::now()))
             }
@@ -129,7 +147,7 @@ impl Update {
             "comment" => JobChange::Comment(Some(value.to_owned()).filter(|it| !it.is_empty())),
             "nodename" => bail!("nodes are changed with `splitkernel drain`"),
             _ => bail!(
-                "only a job's TimeLimit, StartTime, QOS, Nice, ArrayTaskThrottle, JobName and Comment can be changed"
+                "only a job's TimeLimit, MinMemoryNode, MinMemoryCPU, StartTime, QOS, Nice, ArrayTaskThrottle, JobName and Comment can be changed"
             ),
         };
         self.changes.push(change);

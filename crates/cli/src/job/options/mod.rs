@@ -1,5 +1,6 @@
 //! The options that say what a job needs. `run`, `submit`, `sbatch` and `srun` share them.
 
+mod mail;
 mod size;
 
 use std::ffi::OsString;
@@ -7,12 +8,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
+use sk_protocol::config::TimeLimit;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::job::{DEFAULT_PARTITION, Dependency, JobSpec, Labels, Program, Tasks, Timestamp, Warning};
 use sk_protocol::manager::NodeInfo;
 use sk_protocol::sharing::{HeldBy, Qos, Queueing};
 use sk_protocol::size::ByteSize;
+use sk_protocol::version::Version;
 
+use self::mail::MailOptions;
 use self::size::Size;
 use super::dependency::Dependencies;
 use super::paths::{FILES_VARIABLE, Paths};
@@ -26,12 +30,15 @@ pub struct JobOptions {
     #[arg(short, long = "cpus-per-task", alias = "cpus", value_name = "CPUS")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub cpus: Option<u32>,
-    /// The job's reservation, and the RAM that it sees; it is killed if it outgrows this [default: 1G]
+    /// The job's reservation, and the RAM that it sees; beyond this its largest process is killed; with 0 it grows as needed [default: the operator's, or 1G]
     #[arg(long, value_name = "SIZE", value_parser = syntax::size, conflicts_with = "mem_per_cpu")]
     pub mem: Option<ByteSize>,
     /// The same, for each of its CPUs
     #[arg(long, value_name = "SIZE", value_parser = syntax::size)]
     pub mem_per_cpu: Option<ByteSize>,
+    /// Let the reservation grow by itself up to this, while the rack has room
+    #[arg(long, value_name = "SIZE", value_parser = syntax::size)]
+    pub mem_max: Option<ByteSize>,
     /// The most of the job's memory that its compute node holds [default: the node decides]
     #[arg(long, value_name = "SIZE", value_parser = syntax::size)]
     cache: Option<ByteSize>,
@@ -62,7 +69,8 @@ pub struct JobOptions {
     /// When the job ends, write what its memory cost to this file, as JSON
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
-    #[arg(short, long, hide = true)]
+    /// Take this partition's defaults and limits, or those of the first in a list that allows the job's time
+    #[arg(short, long, value_name = "NAME[,…]")]
     partition: Option<String>,
     /// Charge the job to this account [default: your first, if the operator has given you any]
     #[arg(short = 'A', long, value_name = "NAME")]
@@ -82,6 +90,8 @@ pub struct JobOptions {
     /// Words to keep with the job
     #[arg(long, value_name = "TEXT")]
     comment: Option<String>,
+    #[command(flatten)]
+    mail: MailOptions,
 }
 
 /// How many tasks `srun` is to start, and where.
@@ -99,6 +109,9 @@ pub struct TaskOptions {
     /// Put this many on each
     #[arg(long, alias = "tasks-per-node", value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub ntasks_per_node: Option<u32>,
+    /// Take at least this many CPUs on each
+    #[arg(long, value_name = "CPUS")]
+    pub mincpus: Option<u32>,
     /// Take all the CPUs of each of the job's compute nodes
     #[arg(conflicts_with = "oversubscribe")]
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "node", value_name = "HOW")]
@@ -145,33 +158,58 @@ impl JobOptions {
     }
 
     pub fn memory_for(&self, cpus: u32) -> Option<ByteSize> {
-        self.mem.or(self.mem_per_cpu.map(|each| ByteSize(each.0.saturating_mul(cpus.into()))))
+        let size = self.mem.or(self.mem_per_cpu.map(|each| ByteSize(each.0.saturating_mul(cpus.into()))));
+        size.filter(|size| size.0 > 0)
     }
 
     /// An attached job, named after `program` unless it is given a name.
-    pub async fn spec(&self, queue: &Queue, tasks: &TaskOptions, program: &Path) -> Result<JobSpec> {
+    ///
+    /// One that `ends_with_parent` gets no time limit from its partition.
+    pub async fn spec(
+        &self,
+        queue: &Queue,
+        tasks: &TaskOptions,
+        program: &Path,
+        ends_with_parent: bool,
+    ) -> Result<JobSpec> {
         let name = || program.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let Size { tasks, resources, sizing } = Size::asked_for(self, tasks, queue).await?;
+        let (config, time) = (&queue.config, self.time.map(TimeLimit::of));
+        let partition =
+            config.choose_partition(self.partition.as_deref(), time.filter(|_| !ends_with_parent));
+        let partition = partition.map_err(anyhow::Error::msg)?;
+        let time_limit_seconds =
+            if ends_with_parent { self.time_limit_seconds() } else { partition.time_for(time).seconds() };
+        let Size { tasks, resources, sizing } =
+            Size::asked_for(self, tasks, queue, partition.memory_per_cpu).await?;
         let dependency = match &self.dependency {
             Some(written) => written.resolve(queue).await?,
             None => Dependency::default(),
         };
-        if self.signal.is_some() && self.time_limit_seconds().is_none() {
+        if self.signal.is_some() && time_limit_seconds.is_none() {
             output::notice("warning: --signal does nothing without --time");
         }
-        if let Some(partition) = self.partition.as_ref().filter(|name| *name != DEFAULT_PARTITION) {
+        let is_ignored = |name: &&String| config.partitions.is_empty() && *name != DEFAULT_PARTITION;
+        if let Some(partition) = self.partition.as_ref().filter(is_ignored) {
             output::notice(format_args!(
                 "warning: --partition={partition} is ignored: the rack is one partition"
             ));
         }
-        let [partition, account, comment] = [&self.partition, &self.account, &self.comment].map(Clone::clone);
+        let partition =
+            if config.partitions.is_empty() { self.partition.clone() } else { Some(partition.name) };
+        let [account, comment] = [&self.account, &self.comment].map(Clone::clone);
         Ok(JobSpec {
-            time_limit_seconds: self.time_limit_seconds(),
+            time_limit_seconds,
             warning: self.signal,
             dependency,
             tasks: Some(tasks),
             sizing,
-            labels: Labels { partition, account, comment },
+            labels: Labels {
+                partition,
+                account,
+                comment,
+                mail: self.mail.asked_for(config)?,
+                submit_line: Some(submit_line()),
+            },
             queueing: Queueing {
                 qos: self.qos(),
                 nice: self.nice.unwrap_or(0),
@@ -204,7 +242,20 @@ impl JobOptions {
     }
 }
 
+fn submit_line() -> String {
+    let words = std::env::args_os().map(|word| word.to_string_lossy().into_owned());
+    let mut line = Vec::from_iter(words).join(" ");
+    line.truncate(line.floor_char_boundary(Labels::SUBMIT_LINE_BYTES_MAX));
+    line
+}
+
 impl Queue {
+    /// For what an older manager would ignore, or could not read.
+    pub async fn require_version(&self, since: Version, feature: &str) -> Result<()> {
+        let view = self.while_rack_is_up(self.manager.view()).await??;
+        view.version.require(since, feature).map_err(anyhow::Error::msg)
+    }
+
     /// Waits for a leader, since a replica that has just started may know of no node's CPUs.
     pub async fn compute_nodes(&self) -> Result<Vec<NodeInfo>> {
         let mut nodes = self.while_rack_is_up(self.manager.leaders_status()).await??.nodes;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use sk_protocol::job::{LAYOUTS_SINCE, MemoryRule, Resources, Sizing, Tasks};
 use sk_protocol::manager::{NodeInfo, NodeState};
-use sk_protocol::size::{ByteSize, GIB};
+use sk_protocol::size::{ByteSize, GIB, MIB};
 
 use super::{JobOptions, TaskOptions};
 use crate::job::Queue;
@@ -20,7 +20,12 @@ pub struct Size {
 }
 
 impl Size {
-    pub async fn asked_for(job: &JobOptions, options: &TaskOptions, queue: &Queue) -> Result<Self> {
+    pub async fn asked_for(
+        job: &JobOptions,
+        options: &TaskOptions,
+        queue: &Queue,
+        default_per_cpu: Option<ByteSize>,
+    ) -> Result<Self> {
         let (cpus_each, listed) = (job.cpus.unwrap_or(1), job.listed_nodes());
         let excluded = job.exclude.clone().map(|list| list.0).unwrap_or_default();
         if let Some(node) = listed.iter().find(|node| excluded.contains(node)) {
@@ -29,6 +34,7 @@ impl Size {
         let lay_out = |fit| options.lay_out(cpus_each, Some(listed.len() as u32).filter(|&n| n > 0), fit);
         let (mut tasks, is_exclusive) = (lay_out(1), options.exclusive.is_some());
         let mut resources = Resources {
+            memory_max: job.mem_max,
             cache: job.cache,
             // A job that cannot use all the nodes that it lists may begin on any of them.
             node: listed.first().copied().filter(|_| listed.len() <= tasks.nodes as usize),
@@ -60,7 +66,9 @@ impl Size {
         }
 
         resources.cpus = tasks.most_on_a_node().checked_mul(cpus_each).context("that is too many CPUs")?;
-        let memory = match (job.mem, job.mem_per_cpu) {
+        resources.cpus = resources.cpus.max(options.mincpus.unwrap_or(0));
+        let mem = job.mem.filter(|size| size.0 > 0);
+        let memory = match (mem, job.mem_per_cpu.or(default_per_cpu)) {
             (Some(_), _) => MemoryRule::Fixed,
             (_, Some(each)) => MemoryRule::PerCpu(each),
             _ => MemoryRule::PerTask(DEFAULT_TASK_MEMORY),
@@ -73,15 +81,38 @@ impl Size {
             let tasks_per_node = options.ntasks.is_none().then(|| options.ntasks_per_node.unwrap_or(1));
             sizing = Sizing { more_nodes, tasks_per_node, memory };
         }
-        resources.memory =
-            memory.size(resources.cpus, tasks.most_on_a_node()).or(job.mem).unwrap_or_default();
+        resources.memory = memory.size(resources.cpus, tasks.most_on_a_node()).or(mem).unwrap_or_default();
+        if mem != job.mem {
+            // Under Slurm, zero means all of a node's memory. Memory is the rack's, and one job must not reserve it all.
+            queue.require_version(Resources::GROWTH_SINCE, "--mem=0").await?;
+            let rack_bytes = queue.while_rack_is_up(queue.manager.leaders_status()).await??.reservable_bytes;
+            let share = ByteSize(rack_bytes / u64::from(tasks.nodes) / MIB * MIB);
+            if share.0 > 0 && share < resources.memory {
+                (resources.memory, sizing.memory) = (share, MemoryRule::Fixed);
+            }
+            resources.memory_max.get_or_insert(share.max(resources.memory));
+        }
+        if let Some(most) = job.mem_max {
+            let is_asked_for = mem.or(job.mem_per_cpu).is_some();
+            ensure!(
+                most >= resources.memory || !is_asked_for,
+                "--mem-max {most} is less than the {} that the job is to start with; raise it, or lower --mem",
+                resources.memory
+            );
+            if most < resources.memory {
+                (resources.memory, sizing.memory) = (most, MemoryRule::Fixed);
+            }
+            queue.require_version(Resources::GROWTH_SINCE, "--mem-max").await?;
+        }
         Ok(Self { tasks, resources, sizing })
     }
 }
 
 /// The numbers in the job's `-N` that are above its least. No node is left without a task.
 fn more_nodes(options: &TaskOptions, least: Tasks) -> Vec<u32> {
-    let counts = options.nodes.iter().filter(|_| !options.use_min_nodes).flat_map(|counts| &counts.0);
+    // The managers would size such a job's nodes by its tasks alone, and forget `--mincpus`.
+    let takes_least = options.use_min_nodes || options.mincpus.is_some_and(|cpus| cpus > least.cpus_each);
+    let counts = options.nodes.iter().filter(|_| !takes_least).flat_map(|counts| &counts.0);
     let is_useful = |&count: &u32| count > least.nodes && options.ntasks.is_none_or(|tasks| count <= tasks);
     counts.copied().filter(is_useful).take(NODE_COUNTS_MAX).collect()
 }

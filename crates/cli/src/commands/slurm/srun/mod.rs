@@ -22,7 +22,7 @@ use sk_protocol::ids::NodeName;
 use sk_protocol::job::{Exit, JobState, Program, Tasks};
 
 use self::step::{OWN_ERRORS, Step, ThisJob};
-use crate::commands::run;
+use crate::commands::run::{self, as_code};
 use crate::job::environment::{self, StreamOptions};
 use crate::job::paths::{self, Paths};
 use crate::job::syntax::{JobName, NodeCounts};
@@ -61,6 +61,14 @@ pub struct Arguments {
     spares_others: bool,
     #[arg(short = '1', hide = true, requires = "kill_on_bad_exit", overrides_with = "spares_others")]
     kills_others: bool,
+    /// Kill the other tasks this long after the first has ended; 0 waits for all
+    #[arg(short = 'W', long, value_name = "SECONDS")]
+    wait: Option<u64>,
+    #[command(flatten)]
+    immediate: run::Immediate,
+    /// The tasks are a launcher's daemons, such as `mpirun`'s. They get all the job's CPUs, and keep no step waiting.
+    #[arg(long, hide = true)]
+    external_launcher: bool,
     /// Share CPUs with the job's other steps, instead of waiting for them
     #[arg(long, conflicts_with = "exclusive")]
     overlap: bool,
@@ -83,7 +91,7 @@ pub struct Arguments {
     planned_step: Option<Step>,
     /// Only stand for the planned step's tasks on this node of the job's.
     #[arg(long, hide = true, requires = "planned_step")]
-    stand_in_for: Option<NodeName>,
+    relay_to: Option<NodeName>,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
@@ -92,13 +100,9 @@ pub struct Arguments {
 pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> {
     if arguments.planned_step.is_none() {
         arguments = defaults::from_environment(arguments, rack.is_seen_from_a_job())?;
-        arguments.overlap |= arguments.overcommit;
+        arguments.overlap |= arguments.overcommit || arguments.external_launcher;
         arguments.unsupported.check(&arguments.tasks)?;
-        ensure!(
-            !arguments.command.iter().any(|word| word == ":"),
-            "a lone `:` parts the programs of a heterogeneous job, which is not supported; \
-             if it is an argument, run the program with `sh -c`"
-        );
+        environment::check_is_one_program(&arguments.command)?;
     }
     let own = ThisJob::from_environment().filter(|_| rack.is_seen_from_a_job());
     if let Some(name) = arguments.jobid
@@ -115,7 +119,7 @@ pub async fn execute(rack: &Rack, mut arguments: Arguments) -> Result<ExitCode> 
             "a step has its job's root, so give --container-image to sbatch"
         );
     }
-    if let Some((node, step)) = arguments.stand_in_for.zip(arguments.planned_step.as_ref()) {
+    if let Some((node, step)) = arguments.relay_to.zip(arguments.planned_step.as_ref()) {
         let sandboxes =
             own.and_then(|job| job.sandboxes(rack).transpose()).context("the job has no sandboxes")??;
         let paths = Paths::new(rack, &rack.config()?, None)?;
@@ -161,7 +165,7 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     let Arguments { options, pty, command, .. } = &arguments;
     let queue = Queue::connect(rack)?;
     let paths = Paths::new(rack, &queue.config, options.chdir.as_deref())?;
-    let spec = options.spec(&queue, &arguments.tasks, command[0].as_ref()).await?;
+    let spec = options.spec(&queue, &arguments.tasks, command[0].as_ref(), rack.is_seen_from_a_job()).await?;
     if arguments.test_only {
         return queue.test(spec).await.map(|()| ExitCode::SUCCESS);
     }
@@ -169,13 +173,10 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     let mut step = Step { seconds: None, fills_job: true, is_whole_job: true, ..arguments.step(tasks)? };
     step.binds_tasks |= !spec.sizing.more_nodes.is_empty() && arguments.may_bind();
     let program = arguments.program(&paths, step)?;
-    let outcome = run::attach(queue, spec, program, *pty, options.report.as_deref()).await?;
+    let (report, immediate) = (options.report.as_deref(), arguments.immediate);
+    let attachment = run::Attachment { has_terminal: *pty, report, immediate, on_grant: |_| () };
+    let outcome = run::attach(queue, spec, program, attachment).await?;
     Ok(run::end_as(if *pty || outcome.reason.is_some() { outcome.exit } else { as_code(outcome.exit) }))
-}
-
-/// Slurm's `srun` tells of a task's signal as a shell does.
-fn as_code(exit: Exit) -> Exit {
-    if let Exit::Signal(signal) = exit { Exit::Code(128 + signal) } else { exit }
 }
 
 /// Runs a step in a job from outside it.
@@ -281,7 +282,8 @@ impl Arguments {
     }
 
     fn may_bind(&self) -> bool {
-        !self.cpu_bind.iter().flat_map(|how| how.split(',')).any(|how| how == "none" || how == "no")
+        let mut ways = self.cpu_bind.iter().flat_map(|how| how.split(','));
+        !self.external_launcher && !ways.any(|how| how == "none" || how == "no")
     }
 
     fn step(&self, tasks: Tasks) -> Result<Step> {
@@ -317,6 +319,9 @@ impl Arguments {
             labels_lines: self.label,
             is_unbuffered: self.unbuffered,
             ends_on_failure: self.kill_on_bad_exit.is_some_and(|on| on > 0) && !self.spares_others,
+            wait_seconds: self.wait.filter(|&seconds| seconds > 0),
+            immediate_seconds: self.immediate.seconds(),
+            name: self.options.job_name.clone(),
             is_whole_job: false,
             part: None,
         })

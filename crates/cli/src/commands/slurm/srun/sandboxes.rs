@@ -51,12 +51,22 @@ impl Sandboxes {
         }
     }
 
+    /// The job's lineup, after the change if that was taken.
+    pub async fn lineup(&self, change: Option<(Vec<NodeName>, Vec<NodeName>)>) -> Result<Vec<NodeName>> {
+        match self.ask(Request::Lineup { change }).await? {
+            Response::Lineup(lineup) => Ok(lineup),
+            other => bail!("{} answered {other:?}", self.first_node),
+        }
+    }
+
     /// Those of the job's nodes that a step can have without asking the managers, in the given order.
     ///
     /// A node that has had a step is among them even if it has failed. No other has the files that were left there.
-    pub async fn at_hand(&self, nodes: Vec<NodeName>) -> Result<Vec<NodeName>> {
+    /// So is a stand-in, which was chosen for a step.
+    pub async fn at_hand(&self, nodes: Vec<NodeName>, held: &[NodeName]) -> Result<Vec<NodeName>> {
         let states = self.states(None).await?;
         let is_at_hand = async |node: NodeName| match states.get(&node) {
+            _ if !held.contains(&node) => true,
             Some(SandboxState::Empty(_)) => {
                 matches!(
                     timeout(REACH_TIMEOUT, self.dial(node, Service::of::<ComputeRpc>())).await,

@@ -1,44 +1,39 @@
 //! What a step is, and how its tasks are dealt out to nodes.
 
 mod image;
+mod lineup;
+mod nodes;
+mod notes;
 mod streams;
 mod tasks;
 
 use std::ops::Range;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use futures::{StreamExt, stream};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use sk_compute::{FileNaming, STEP_THREAD_PREFIX};
-use sk_protocol::compute::{ComputeRpc, JOB_COMMANDS_DIR};
+use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
-use sk_protocol::manager::{NodeInfo, NodeState};
 use sk_protocol::size::{ByteSize, MIB};
 use sk_protocol::steps::ATTEMPT_VARIABLE;
-use sk_transport::Service;
-use tokio::time::timeout;
 
 use self::image::ImageEntries;
 pub use self::image::own_image;
 use self::streams::Streams;
-use self::tasks::Children;
-use super::cpus::{self, Claim};
+use self::tasks::{Children, Patience};
+use super::cpus::{self, Claim, Turn};
 use super::ledger::{Entry, Ledger};
 use super::numbers;
-use super::sandboxes::{REACH_TIMEOUT, Sandboxes};
-use crate::commands::slurm::fields::nodes_of;
-use crate::job::Queue;
+use super::sandboxes::Sandboxes;
 use crate::job::syntax::NodeList;
-use crate::output;
 use crate::rack::Rack;
 
 /// As the file for a step's errors, this keeps them with those of its `srun`.
 pub const OWN_ERRORS: &str = "/dev/stderr";
-const NODES_POLL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Step {
@@ -65,6 +60,15 @@ pub struct Step {
     pub labels_lines: bool,
     pub is_unbuffered: bool,
     pub ends_on_failure: bool,
+    /// The other tasks are killed so long after the first has ended.
+    #[serde(default)]
+    pub wait_seconds: Option<u64>,
+    /// It fails unless it gets its CPUs within this time.
+    #[serde(default)]
+    pub immediate_seconds: Option<u64>,
+    /// For `sacct`, in place of its program's.
+    #[serde(default)]
+    pub name: Option<String>,
     /// An `srun` outside any job has started it, so its job ends with it.
     #[serde(default)]
     pub is_whole_job: bool,
@@ -81,6 +85,9 @@ pub struct Part {
     variables: Vec<(String, String)>,
     #[serde(default)]
     image: ImageEntries,
+    /// Only the step's first `srun` needs these.
+    #[serde(skip)]
+    stand_ins: Vec<NodeName>,
 }
 
 /// From our own variables, since some tools remove Slurm's.
@@ -101,7 +108,7 @@ pub struct ThisJob {
 impl ThisJob {
     /// For an `srun` outside the job. As under Slurm, its step has a task on each node unless it asks for others.
     pub fn visited(job: &JobInfo) -> Option<Self> {
-        let (nodes, cpus): (Vec<_>, _) = (nodes_of(job).collect(), job.resources.cpus);
+        let (nodes, cpus): (Vec<_>, _) = (job.nodes().collect(), job.resources.cpus);
         let count = nodes.len() as u32;
         let tasks = Tasks { count, nodes: count, ..job.tasks.unwrap_or(Tasks::one(cpus)) };
         Some(Self {
@@ -198,23 +205,31 @@ impl Step {
             "SLURM_GTIDS",
             Some(Vec::from_iter(ranks.clone().map(|rank| rank.to_string())).join(",")),
         );
-        let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, self.overlaps)?;
+        let patience = self.immediate_seconds.filter(|_| is_first).map(Duration::from_secs);
+        let deadline = patience.and_then(|patience| Instant::now().checked_add(patience));
+        let turn = if self.overlaps { Turn::None } else { Turn::Until(deadline) };
+        let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, turn)?;
         // Every step takes its job's nodes in the same order, so that no two wait for each other.
         let claim_on = |(index, &node): (usize, &NodeName)| {
             let tasks = ranks_on(self.tasks, part.nodes.iter().position(|&used| used == node)? as u32).len();
-            Some(Claim::take_on(
-                index,
-                job.cpus as usize,
-                tasks * self.tasks.cpus_each as usize,
-                self.overlaps,
-            ))
+            Some(Claim::take_on(index, job.cpus as usize, tasks * self.tasks.cpus_each as usize, turn))
         };
-        let others = job.nodes.iter().enumerate().skip(1).filter(|&(_, &node)| is_first && node != job.node);
+        let stand_ins = part.stand_ins.iter().map(|node| (job.nodes.len() + usize::from(node.index), node));
+        let others = job
+            .nodes
+            .iter()
+            .enumerate()
+            .skip(1)
+            .chain(stand_ins)
+            .filter(|&(_, &node)| is_first && node != job.node);
         let _claims = others.filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
 
         let mut naming = naming_of(&program, job, part.number);
         let streams = Streams::open(&self, &naming, is_child_job || self.is_whole_job)?;
         let mut children = Children::new(streams, program.ignored_signals)?;
+        let name = self.name.as_deref();
+        let record =
+            notes::Record::begin(part.number, name, &program, self.tasks, ranks.len() as u32, is_first);
         for (local, rank) in ranks.enumerate() {
             (naming.node_number, naming.rank) = (own.unwrap_or(0), rank);
             let mut task = program.clone();
@@ -231,13 +246,21 @@ impl Step {
         }
         show_step_number(part.number)?;
         let kill_wait = Duration::from_secs(rack.config()?.kill_wait_seconds);
-        Ok(children.wait(self.seconds.map(Duration::from_secs), kill_wait, self.ends_on_failure).await)
+        let patience = Patience {
+            time_limit: self.seconds.map(Duration::from_secs),
+            after_first_end: self.wait_seconds.map(Duration::from_secs),
+            ends_on_failure: self.ends_on_failure,
+            kill_wait,
+        };
+        Ok(record.end(children.wait(patience).await))
     }
 
     /// Numbers the step, and chooses its nodes.
     async fn plan(&mut self, rack: &Rack, job: &ThisJob, program: &Program) -> Result<Part> {
         let sandboxes = job.sandboxes(rack)?;
-        let nodes = self.claim_nodes(rack, job, sandboxes.as_ref()).await?;
+        let (nodes, mut stand_ins) = self.claim_nodes(rack, job, sandboxes.as_ref()).await?;
+        stand_ins.retain(|node| !job.nodes.contains(node));
+        stand_ins.sort();
         self.tasks.nodes = nodes.len() as u32;
         let mut image = ImageEntries::default();
         if let Some(path) = own_image().filter(|_| nodes != [job.node]) {
@@ -280,98 +303,14 @@ impl Step {
         } else if job.node != job.first_node {
             set(&["JOB_NODELIST", "NODELIST"], &NodeList(job.nodes.clone()));
         }
-        Ok(Part { number, head: Ledger::open()?.head()?.or(Some(job.id)), nodes, variables, image })
-    }
-
-    /// Chooses again if a node's drain has begun meanwhile. The job's own nodes need no claim.
-    async fn claim_nodes(
-        &self,
-        rack: &Rack,
-        job: &ThisJob,
-        sandboxes: Option<&Sandboxes>,
-    ) -> Result<Vec<NodeName>> {
-        let mut refusals = 0;
-        loop {
-            let nodes = self.choose_nodes(rack, job, sandboxes).await?;
-            let others: Vec<_> = nodes.iter().copied().filter(|node| !job.nodes.contains(node)).collect();
-            if others.is_empty() {
-                return Ok(nodes);
-            }
-            let queue = Queue::connect(rack)?;
-            let Err(refusal) = queue.while_rack_is_up(queue.manager.claim(others)).await? else {
-                return Ok(nodes);
-            };
-            refusals += 1;
-            if refusals == 2 {
-                output::notice(format_args!("waiting: {refusal}"));
-            }
-            tokio::time::sleep(NODES_POLL).await;
-        }
-    }
-
-    /// Those that were named, then this one. Then of those within reach the job's own, and then those that have the most
-    /// CPUs to spare.
-    async fn choose_nodes(
-        &self,
-        rack: &Rack,
-        job: &ThisJob,
-        sandboxes: Option<&Sandboxes>,
-    ) -> Result<Vec<NodeName>> {
-        let wanted = self.tasks.nodes as usize;
-        let mut nodes = Vec::new();
-        for &node in self.listed_nodes.iter().chain([&job.node]) {
-            if nodes.len() < wanted && !nodes.contains(&node) && !self.excluded_nodes.contains(&node) {
-                nodes.push(node);
-            }
-        }
-        if let Some(sandboxes) = sandboxes.filter(|_| nodes.len() < wanted) {
-            let mut own = job.nodes.clone();
-            own.retain(|node| !nodes.contains(node) && !self.excluded_nodes.contains(node));
-            nodes.extend(sandboxes.at_hand(own).await?);
-            nodes.truncate(wanted);
-        }
-        if nodes.len() == wanted {
-            return Ok(nodes);
-        }
-        let queue = Queue::connect(rack)?;
-        let excluded =
-            [queue.manager.job(job.id).await?.resources.excluded, self.excluded_nodes.clone()].concat();
-        let mut has_explained = false;
-        loop {
-            let mut others = queue.compute_nodes().await?;
-            others.retain(|node| !excluded.contains(&node.name) && !nodes.contains(&node.name));
-            // A job must not go on as if a step had merely failed, only because a node is away.
-            let may_wait = wanted <= nodes.len() + others.len();
-            // A draining node will do if it is kept for this job.
-            let is_up = |node: &NodeInfo| {
-                node.state == NodeState::Up
-                    || (node.state == NodeState::Draining && job.nodes.contains(&node.name))
-            };
-            let is_short =
-                may_wait && nodes.len() + others.iter().filter(|node| is_up(node)).count() < wanted;
-            for node in std::mem::take(&mut others) {
-                let is_kept = async || queue.while_rack_is_up(queue.manager.claim(vec![node.name])).await;
-                if is_up(&node) || (is_short && node.state == NodeState::Draining && is_kept().await?.is_ok())
-                {
-                    others.push(node);
-                }
-            }
-            let found = nodes.len() + others.len();
-            if found >= wanted || (self.may_crowd && found > 0) {
-                others.sort_by_key(|node| {
-                    let place = job.nodes.iter().position(|&own| own == node.name).unwrap_or(usize::MAX);
-                    (!is_up(node), place, i64::from(node.allocated_cpus) - i64::from(node.cpus))
-                });
-                nodes.extend(first_in_reach(&queue, &others, wanted - nodes.len()).await);
-                return Ok(nodes);
-            }
-            let shortage = format!("the step needs {wanted} compute nodes, and {found} are up");
-            ensure!(may_wait, shortage);
-            if !std::mem::replace(&mut has_explained, true) {
-                output::notice(format_args!("waiting: {shortage}"));
-            }
-            tokio::time::sleep(NODES_POLL).await;
-        }
+        Ok(Part {
+            number,
+            head: Ledger::open()?.head()?.or(Some(job.id)),
+            nodes,
+            variables,
+            image,
+            stand_ins,
+        })
     }
 
     /// The command line that runs one other node's tasks.
@@ -387,8 +326,8 @@ impl Step {
             Step { part: Some(part.clone()), seconds: None, ..Streams::for_other_node(self) },
             format!("{JOB_COMMANDS_DIR}/splitkernel"),
         );
-        if job.sandboxed.is_some() && job.nodes.contains(&node) {
-            let options = [splitkernel, "srun".into(), format!("--stand-in-for={node}")].map(Into::into);
+        if job.sandboxed.is_some() && (job.nodes.contains(&node) || part.stand_ins.contains(&node)) {
+            let options = [splitkernel, "srun".into(), format!("--relay-to={node}")].map(Into::into);
             return Ok(options.into_iter().chain(super::arguments_for(&step, &program.arguments)?).collect());
         }
         let cpus =
@@ -423,23 +362,6 @@ fn show_step_number(number: u32) -> std::io::Result<()> {
             }
         })
         .map(drop)
-}
-
-/// Makes up the count with nodes that do not answer, if too few do.
-async fn first_in_reach(queue: &Queue, nodes: &[NodeInfo], count: usize) -> Vec<NodeName> {
-    let (mut reached, mut silent) = (Vec::new(), Vec::new());
-    let mut answers = stream::iter(nodes)
-        .map(async |node| {
-            let link = queue.endpoint.connect(node.name, &node.address, Service::of::<ComputeRpc>());
-            (node.name, nodes.len() <= count || matches!(timeout(REACH_TIMEOUT, link).await, Ok(Ok(_))))
-        })
-        .buffered(count + 1);
-    while reached.len() < count
-        && let Some((node, has_answered)) = answers.next().await
-    {
-        if has_answered { reached.push(node) } else { silent.push(node) }
-    }
-    reached.into_iter().chain(silent).take(count).collect()
 }
 
 /// Consecutive tasks share a node, and the first nodes take what is left over.

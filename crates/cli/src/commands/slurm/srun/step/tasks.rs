@@ -4,15 +4,15 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use sk_compute::{FileNaming, is_job_terminating};
-use sk_protocol::job::{Exit, Program};
-use sk_sys::launch::send_signal;
+use sk_protocol::job::{Exit, Program, TaskUsage};
+use sk_sys::launch::{send_signal, try_reap};
 use sk_sys::tripwire::Tripwire;
 use tokio::net::unix::pipe;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -51,6 +51,26 @@ struct End {
     /// `None` for the relay of another node's tasks.
     rank: Option<u32>,
     status: io::Result<ExitStatus>,
+    usage: TaskUsage,
+}
+
+/// When a step's tasks are ended before they have ended by themselves.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub time_limit: Option<Duration>,
+    /// For the other tasks, once one has ended.
+    pub after_first_end: Option<Duration>,
+    pub ends_on_failure: bool,
+    /// Between `SIGTERM` and `SIGKILL`.
+    pub kill_wait: Duration,
+}
+
+pub struct Ending {
+    /// The highest, where a signal counts as its number plus 128.
+    pub exit: Exit,
+    pub is_overdue: bool,
+    /// Of the tasks on this node.
+    pub usage: TaskUsage,
 }
 
 /// Killed when dropped, so that a step which fails to start leaves nothing behind.
@@ -87,13 +107,30 @@ impl Blow {
 }
 
 /// Tokio's own way to wait takes a pidfd, with which the job could be neither moved nor given a checkpoint.
-async fn wait_for(mut child: Child, mut deaths: Signal) -> io::Result<ExitStatus> {
+async fn wait_for(pid: i32, rank: Option<u32>, mut deaths: Signal) -> End {
     loop {
-        if let Some(status) = child.try_wait()? {
-            return Ok(status);
+        if let Some(reaped) = try_reap(pid).transpose() {
+            let usage = reaped.as_ref().ok().filter(|_| rank.is_some()).map(|(_, usage)| usage_of(usage));
+            return End {
+                pid,
+                rank,
+                status: reaped.map(|(status, _)| status),
+                usage: usage.unwrap_or_default(),
+            };
         }
         // No signal comes if our caller has blocked `SIGCHLD`.
         _ = tokio::time::timeout(Duration::from_secs(1), deaths.recv()).await;
+    }
+}
+
+fn usage_of(task: &libc::rusage) -> TaskUsage {
+    let ms = |time: libc::timeval| (time.tv_sec * 1000 + time.tv_usec / 1000) as u64;
+    let bytes = (task.ru_maxrss as u64) << 10;
+    TaskUsage {
+        user_ms: ms(task.ru_utime),
+        system_ms: ms(task.ru_stime),
+        largest_bytes: bytes,
+        total_bytes: bytes,
     }
 }
 
@@ -160,12 +197,14 @@ impl Children {
         self.groups.0.push(pid);
         self.inputs.extend(feed.map(|feed| (feed, tripwire.clone())));
         self.tripwires.push(tripwire);
-        self.ends.spawn(async move { End { pid, rank, status: wait_for(child, deaths).await } });
+        self.ends.spawn(wait_for(pid, rank, deaths));
         Ok(())
     }
 
-    /// Passes signals on until all have ended. Gives the highest exit, where a signal counts as its number plus 128.
-    pub async fn wait(mut self, limit: Option<Duration>, kill_wait: Duration, ends_on_failure: bool) -> Exit {
+    /// Passes signals on until all have ended.
+    pub async fn wait(mut self, patience: Patience) -> Ending {
+        let Patience { time_limit: limit, mut after_first_end, ends_on_failure, kill_wait } = patience;
+        let (mut usage, mut is_overdue, mut last_call) = (TaskUsage::default(), false, None::<Blow>);
         let mut broadcast = std::pin::pin!(self.streams.broadcast(self.inputs).fuse());
         let (mut next_blow, mut worst_signal) = (limit.map(|limit| Blow::after(limit, libc::SIGTERM)), None);
         let (mut highest, mut is_ending) = (0, false);
@@ -179,6 +218,8 @@ impl Children {
                     // its programs may still be saving their work.
                     let is_asked_to_end = has_sent_term || is_job_terminating();
                     leftovers.spawn(end_group(end.pid, if is_asked_to_end { kill_wait } else { Duration::ZERO }));
+                    usage = usage.plus(end.usage);
+                    last_call = last_call.or(after_first_end.take().map(|time| Blow::after(time, libc::SIGKILL)));
                     let code = end.report();
                     highest = highest.max(code);
                     let signal = end.status.ok().and_then(|status| status.signal());
@@ -198,10 +239,15 @@ impl Children {
                     self.groups.signal(signal);
                     self.signals.follow(signal);
                 }
+                Some(signal) = async { Some(last_call.as_mut()?.falls().await) } => {
+                    output::notice("the step's first task has ended, and --wait has run out for the others");
+                    (is_ending, last_call) = (true, None);
+                    self.groups.signal(signal);
+                }
                 Some(signal) = async { Some(next_blow.as_mut()?.falls().await) } => {
                     if !std::mem::replace(&mut is_ending, true) {
                         output::notice("the step reached its time limit");
-                        highest = highest.max(1);
+                        (highest, is_overdue) = (highest.max(1), true);
                     }
                     has_sent_term |= signal == libc::SIGTERM;
                     self.groups.signal(signal);
@@ -225,9 +271,10 @@ impl Children {
                 highest = highest.max(1);
             }
         }
-        worst_signal
+        let exit = worst_signal
             .filter(|signal| 128 + signal == i32::from(highest))
-            .map_or(Exit::Code(highest.into()), Exit::Signal)
+            .map_or(Exit::Code(highest.into()), Exit::Signal);
+        Ending { exit, is_overdue, usage }
     }
 }
 
