@@ -8,6 +8,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+AGE_SECONDS = 10
+
 
 def blocks(folder: Path) -> int:
     block = os.urandom(8192)
@@ -41,6 +43,26 @@ def temporary(_: Path) -> int:
         return sum(len(path.read_text()) for path in paths)
 
 
+def aged(_: Path) -> tuple[int, float]:
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        paths = [Path(name, str(number)) for number in range(5000)]
+        for path in paths:
+            path.write_text(path.name * 500)
+        time.sleep(AGE_SECONDS)
+        start = time.perf_counter()
+        return sum(len(path.read_text()) for path in paths), time.perf_counter() - start
+
+
+def rewritten(_: Path) -> tuple[int, float]:
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        paths = [Path(name, str(number)) for number in range(1000)]
+        for path in paths:
+            path.write_text(path.name * 500)
+        time.sleep(AGE_SECONDS)
+        start = time.perf_counter()
+        return sum(path.write_text(path.name * 400) for path in paths), time.perf_counter() - start
+
+
 def overflow(_: Path) -> int:
     block = os.urandom(256 << 10)
     with tempfile.TemporaryFile(dir="/tmp", buffering=0) as file:
@@ -69,12 +91,13 @@ def folder(top: Path) -> int:
 
 
 def main(step: str, top: Path) -> None:
-    works: list[Callable[[Path], int]] = [blocks, replace, sqlite, temporary, overflow, folders, folder]
-    work = {it.__name__: it for it in works}[step]
+    # One that counts only a part of its time gives that too.
+    works: list[Callable[[Path], int | tuple[int, float]]] = [blocks, replace, sqlite, temporary, aged, rewritten]
+    work = {it.__name__: it for it in [*works, overflow, folders, folder]}[step]
     top.mkdir()
     start = time.perf_counter()
-    result = work(top)
-    seconds = time.perf_counter() - start
+    outcome = work(top)
+    result, seconds = outcome if isinstance(outcome, tuple) else (outcome, time.perf_counter() - start)
     print(result)
     # Those two are timed for each thousand names.
     print("seconds", seconds * 1000 / result if work in (folders, folder) else seconds)

@@ -4,7 +4,6 @@
 #include <dirent.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
-#include <sys/ptrace.h>
 #include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -266,10 +265,13 @@ static void keep_stopping_a_listers_agent(int milliseconds, int signal_for_liste
         list_the_common_folder(NULL);
     }
     CHECK(read(mapped[0], &byte, 1) == 1);
-    for (pid_t agent = find_agent();; usleep(10000)) {
-        CHECK(ptrace(PTRACE_ATTACH, agent, 0, 0) == 0 && waitpid(agent, NULL, __WALL) == agent);
+    // Neither `kill` nor `ptrace` stops an agent, but the kernel does when this pipe has something to read.
+    pid_t agent = find_agent();
+    CHECK(fcntl(mapped[0], F_SETOWN, agent) == 0 && fcntl(mapped[0], F_SETSIG, SIGSTOP) == 0 && fcntl(mapped[0], F_SETFL, O_ASYNC) == 0);
+    for (;; usleep(10000)) {
+        CHECK(write(mapped[1], "", 1) == 1 && read(mapped[0], &byte, 1) == 1);
         for (int passed = 0; passed < milliseconds; passed += 50) usleep(50000), kill(lister, signal_for_lister);
-        ptrace(PTRACE_DETACH, agent, 0, 0);
+        CHECK(kill(agent, SIGCONT) == 0);
     }
 }
 

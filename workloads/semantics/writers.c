@@ -49,7 +49,10 @@ static void *keep_unlocking(void *unused) {
     return unused;
 }
 
+// A processor's `rep movsb` may store a write's last byte a second time, after the whole word could be seen. So the store
+// gives that byte the same value as the write does, and differs from it in the other seven.
 PROMISE(a_store_over_a_write_that_has_yet_to_return_is_kept) {
+    static long stored[SLOTS];
     map_memfd(SLOTS * PAGE);
     if (argument && strstr(argument, "locked")) start_thread(keep_unlocking, NULL);
     for (long slot = 0; slot < SLOTS; slot++) words[slot][1] = 1;
@@ -59,11 +62,11 @@ PROMISE(a_store_over_a_write_that_has_yet_to_return_is_kept) {
         volatile long *word = words[slot_of(round)];
         (void)*word;
         for (asked = round; *word != round;) sched_yield();
-        *word = -round;
+        *word = stored[slot_of(round)] = round ^ (-1UL >> 8);
         CHECK(sync_file_range(file, slot_of(round) * PAGE, PAGE, SYNC_FILE_RANGE_WRITE) == 0);
         while (returned < round) sched_yield();
     }
-    for (long slot = 0; slot < SLOTS; slot++) CHECK(words[slot][0] <= 0);
+    for (long slot = 0; slot < SLOTS; slot++) CHECK(words[slot][0] == stored[slot]);
 }
 
 // No supervisor sees this kill coming.

@@ -1,5 +1,5 @@
 //! Records what a rack's clients send and get back while its nodes fail, and checks the record against the
-//! promises in `docs/promises.md`. It knows the rack only through the command line.
+//! promises in `docs/promise-list.md`. It knows the rack only through the command line.
 
 mod check;
 mod command;

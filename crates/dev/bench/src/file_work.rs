@@ -88,6 +88,8 @@ impl Part {
             ],
             Self::Scratch => vec![
                 step("temporary", 0, "3,000 small files in /tmp (target 5x)"),
+                step("aged", 0, "reading 5,000 there that are 10 s old (target 3x)"),
+                step("rewritten", 0, "writing 1,000 such files anew (target 3x)"),
                 step("overflow", 0, "512 MiB to /tmp and back (target 3x)"),
             ],
             Self::Folder => vec![

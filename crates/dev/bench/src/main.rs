@@ -21,6 +21,7 @@ mod matrix;
 mod pause;
 mod redundancy;
 mod render;
+mod scale;
 mod shared;
 mod slowdown;
 mod spawn;
@@ -63,6 +64,9 @@ enum Benchmark {
     Transfer(transfer::Options),
     /// How fast a job exchanges pages: scattered, in runs, dense, and one dependent miss at a time
     Exchange(exchange::Options),
+    /// One load of `exchange` on the bare pager alone
+    #[command(hide = true)]
+    Roofline(exchange::roofline::Setting),
     /// Runs a command, such as another benchmark, with a real network's delay on 127.0.0.1
     Distant(distant::Options),
     /// A job's longest stall when a memory node crashes or goes silent, and the speed of the repair
@@ -84,14 +88,15 @@ enum Benchmark {
     FileWork(file_work::Options),
     #[command(hide = true, subcommand)]
     FileLoad(files::Load),
+    /// Racks of hundreds of nodes, or millions of files
+    #[command(subcommand)]
+    Scale(scale::Scale),
     /// Adding memory and storage nodes under load
     Grow(grow::Options),
     /// Thousands of short real jobs while machines fail, against ordinary servers
     Day(day::Options),
-    /// Long jobs that ask for twice their memory, against servers with all the rack's cores and DRAM
+    /// A full queue of long jobs, against servers that pack them by request and servers that overcommit
     LongDay(day::long::Options),
-    /// Carries the records of long days to 64 compute, 48 memory and 16 storage machines, in a simulation
-    DayModel(day::long::model::Options),
     /// How much memory nodes hold in DRAM with compression and with second copies on disk, and at what cost
     Redundancy(redundancy::Options),
     /// A job that keeps missing, on memory nodes that are full of idle pages and on empty ones, in turns
@@ -115,6 +120,7 @@ fn main() -> ExitCode {
         Benchmark::Ltp(options) => ltp::run(options),
         Benchmark::Transfer(options) => transfer::run(options),
         Benchmark::Exchange(options) => exchange::run(options),
+        Benchmark::Roofline(setting) => exchange::roofline::run(setting),
         Benchmark::Distant(options) => distant::run(options),
         Benchmark::Failover(options) => failover::run(options),
         Benchmark::Pause(options) => pause::run(options),
@@ -126,10 +132,10 @@ fn main() -> ExitCode {
         Benchmark::Files(options) => files::run(options),
         Benchmark::FileWork(options) => file_work::run(options),
         Benchmark::FileLoad(load) => load.run(),
+        Benchmark::Scale(scale) => scale.run(),
         Benchmark::Grow(options) => grow::run(options),
         Benchmark::Day(options) => day::run(options),
         Benchmark::LongDay(options) => day::long::run(options),
-        Benchmark::DayModel(options) => day::long::model::run(options),
         Benchmark::Redundancy(options) => redundancy::run(options),
         Benchmark::HotPages(options) => redundancy::hot::run(options),
     };

@@ -45,8 +45,12 @@ struct Options {
 }
 
 /// They change the order of a job's uses, or need its memory.
-const NOT_REPLAYED: [Heuristic; 3] =
-    [Heuristic::MeteredCopies, Heuristic::ContinuousRunahead, Heuristic::LoadControl];
+const NOT_REPLAYED: [Heuristic; 4] = [
+    Heuristic::EarlyRequests,
+    Heuristic::MeteredCopies,
+    Heuristic::ContinuousRunahead,
+    Heuristic::LoadControl,
+];
 
 fn main() -> Result<()> {
     let Options { recordings, caches, without, each, round_trip, bandwidth, cpus } = Options::parse();

@@ -144,7 +144,12 @@ mod tests {
     fn no_sampled_fault_schedule_loses_revives_or_leaks_a_page_or_costs_a_bystander_its_jobs() {
         let tally = run_seeds(Subject::Memory, 0..2000).unwrap();
         let moves = sk_memory::store::Form::MOVES.map(|(.., name)| name);
-        for what in [room::READS, room::PULLS, room::DAMAGE].concat().into_iter().chain(moves) {
+        for what in [room::READS, room::PULLS, room::DAMAGE]
+            .concat()
+            .into_iter()
+            .chain(moves)
+            .chain([crate::world::RETURNS])
+        {
             assert!(tally.contains_key(what), "no seed had any {what}");
         }
     }

@@ -3,6 +3,9 @@
 #![allow(unsafe_code)]
 
 pub mod ballast;
+pub mod digest;
+pub mod fork;
 pub mod mapped_file;
+pub mod pages;
 pub mod power_cut;
 pub mod tunnel;

@@ -34,6 +34,9 @@ impl CuttableLink {
         let switch = Arc::<Switch>::default();
         let ours = switch.clone();
         thread::spawn(move || {
+            // The relay stands for a wire, so it must not wait behind the nodes, which raise their own priority. The threads
+            // below inherit this.
+            _ = rustix::process::setpriority_process(None, -20);
             for caller in front.incoming().flatten() {
                 let Ok(callee) = TcpStream::connect(&real_address) else { continue };
                 let switch = switch.clone();
@@ -89,9 +92,19 @@ fn relay(from: &TcpStream, to: &TcpStream, switch: Arc<Switch>) {
 /// It asks their sockets, since reading the host's table of connections can take longer than a node waits for an answer.
 fn is_held_by(connection: &TcpStream, pid: u32) -> bool {
     let (Ok(theirs), Ok(ours)) = (connection.peer_addr(), connection.local_addr()) else { return false };
-    let mut sockets = procfs::shims(pid).into_iter().chain([pid]).flat_map(sockets_of);
+    let mut sockets = shims_of(pid).chain([pid]).flat_map(sockets_of);
     sockets
         .any(|it| it.local_addr().is_ok_and(|it| it == theirs) && it.peer_addr().is_ok_and(|it| it == ours))
+}
+
+/// Every ping is a connection, and [`procfs::shims`] would read every process of the host for each. On a busy host that made
+/// the relay late, which brought more pings.
+fn shims_of(monitor: u32) -> impl Iterator<Item = u32> {
+    let threads = fs::read_dir(format!("/proc/{monitor}/task")).into_iter().flatten().flatten();
+    let lists: String =
+        threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+    let children: Vec<u32> = lists.split_whitespace().filter_map(|pid| pid.parse().ok()).collect();
+    children.into_iter().filter(|&pid| procfs::name_of(pid) == "job-shim")
 }
 
 /// Copies of a process's sockets, of any kind. It has none if it has ended.

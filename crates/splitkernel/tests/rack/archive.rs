@@ -36,7 +36,7 @@ pub fn wait_until_forgotten(rack: &Rack, id: &str) {
 }
 
 fn accounts(rack: &Rack, options: &str) -> Vec<String> {
-    rack.cli(&format!("sacct -nP -S 2020-01-01 {options}")).succeeded().lines().map(String::from).collect()
+    rack.cli(&format!("sacct -nPX -S 2020-01-01 {options}")).succeeded().lines().map(String::from).collect()
 }
 
 /// For a rack that has just recovered from a loss of its managers' or storage nodes' newest changes.
@@ -54,7 +54,7 @@ pub fn assert_accounts_admit_a_gap(rack: &Rack) {
 /// Has a job's record archived, and leaves the rack up.
 pub fn archive_a_job(rack: &Rack) {
     rack.reconfigure(|config| config.keep_logs_days = seconds(1.0));
-    let job = submit(rack, "--mem 32M", "true");
+    let job = submit(rack, "--mem 32M", "echo done");
     wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
     rack.cli("sacct -S 2020-01-01").succeeded();
 }
@@ -80,8 +80,8 @@ fn a_job_that_the_managers_have_forgotten_keeps_its_record_and_log_for_its_owner
         format!("logs {array}_1"),
         format!("wait {job} {array}_0"),
         format!("wait {array}"),
-        format!("sacct -nP -D -j {job} -o JobName,Restarts,State,Start,End,NodeList"),
-        "sacct -nP -S 2020-01-01 -o JobID,State,ExitCode,MaxRSS".into(),
+        format!("sacct -nPX -D -j {job} -o JobName,Restarts,State,Start,End,NodeList"),
+        "sacct -nPX -S 2020-01-01 -o JobID,State,ExitCode,MaxRSS".into(),
     ];
     let answers = |user: &Account| {
         questions.each_ref().map(|question| user.cli(question)).map(|it| (it.status.success(), it.stdout))
@@ -99,7 +99,7 @@ fn a_job_that_the_managers_have_forgotten_keeps_its_record_and_log_for_its_owner
     assert_eq!(rack.cli(&format!("logs {array}_2")).succeeded(), "task2\n");
     // From inside a job, too.
     assert_eq!(
-        owner.shell(&format!("/run/splitkernel-bin/sacct -nP -j {job} -o State")).succeeded(),
+        owner.shell(&format!("/run/splitkernel-bin/sacct -nPX -j {job} -o State")).succeeded(),
         "COMPLETED\n"
     );
 }
@@ -125,7 +125,7 @@ fn each_job_is_in_the_accounts_once_though_leaders_and_storage_nodes_fail() {
     STORAGE_NODES.iter().for_each(|node| rack.kill(node));
     let last = submit(&rack, "--mem 32M", "true");
     cancel_arrays(&rack, 3, 10_000);
-    let without_archive = rack.cli("sacct -nP -o JobID");
+    let without_archive = rack.cli("sacct -nPX -o JobID");
     assert!(!without_archive.status.success() && without_archive.stderr.contains("do not answer"));
     rack.cli(&format!("squeue -j {last}")).succeeded();
     STORAGE_NODES.iter().for_each(|node| rack.start(node));
@@ -263,7 +263,7 @@ fn the_logs_of_a_requeued_job_expire_only_after_its_last_attempt() {
     wait_until("it runs", || log().contains("attempt0"));
     rack.cli(&format!("scontrol requeue {job}")).succeeded();
     wait_until("it runs again", || log().contains("attempt1"));
-    let later = submit(&rack, "--mem 32M", "true");
+    let later = submit(&rack, "--mem 32M", "echo later");
     wait_until("a later log is removed", || rack.cli(&format!("logs {later}")).stderr.contains("is gone"));
     assert!(log().contains("attempt0"));
     rack.cli(&format!("cancel {job}")).succeeded();
@@ -291,6 +291,28 @@ fn a_log_that_is_removed_before_its_record_is_stored_leaves_nothing_of_its_users
 }
 
 #[test]
+fn an_empty_log_goes_once_its_job_has_a_record_and_still_reads_as_empty() {
+    let rack = Rack::up("");
+    let user = rack.account(1001);
+    let quiet = [finished_job(&user, "-a 1-5", "true"), finished_job(&user, "", "exit 3")];
+    rack.shell("", "mkdir -m 777 /rack/all");
+    let to_file = finished_job(&user, "-o /rack/all/out", "echo filed");
+    let loud = finished_job(&user, "", "echo said");
+    // A thousand records are stored at once.
+    cancel_arrays(&rack, 1, 1000);
+
+    let count = || user.cli("logs --usage").succeeded().split_whitespace().nth(5).map(String::from);
+    wait_until("only one log is left", || count().as_deref() == Some("1"));
+    for job in quiet.iter().chain([&to_file]) {
+        assert_eq!(user.cli(&format!("logs {job}")).succeeded(), "");
+    }
+    assert_eq!(user.cli(&format!("logs {loud}")).succeeded(), "said\n");
+    assert_eq!(rack.shell("", "cat /rack/all/out"), "filed\n");
+    user.cli(&format!("logs --remove {loud}")).succeeded();
+    assert!(user.cli(&format!("logs {loud}")).stderr.contains("is gone"));
+}
+
+#[test]
 fn the_removed_log_of_a_job_that_died_with_its_node_does_not_pass_for_an_empty_one() {
     let rack = Rack::up("--compute 2");
     let job = submit(&rack, "--mem 32M -w compute-0", "echo began; sleep 1000");
@@ -309,7 +331,7 @@ fn only_the_archives_counters_are_left_once_all_has_expired_though_its_servers_c
     });
     let await_only_counters = || {
         let inodes = || crate::files::names_detail(&rack, "archive_inodes");
-        let job = submit(&rack, "--mem 32M", "true");
+        let job = submit(&rack, "--mem 32M", "echo done");
         wait_until("its log is removed", || rack.cli(&format!("logs {job}")).stderr.contains("is gone"));
         wait_until("only the folder and six counters are left", || inodes() == 7);
     };

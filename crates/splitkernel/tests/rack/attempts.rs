@@ -158,3 +158,21 @@ fn a_log_is_read_through_another_node_if_one_cannot_read_it() {
         assert_eq!(rack.cli(&format!("logs {job}")).succeeded(), "words\n");
     }
 }
+
+/// A monitor that did so as it started fell silent for good.
+#[test]
+fn a_monitor_can_ask_for_its_id_while_it_holds_a_view_that_a_newer_one_waits_to_replace() {
+    let rack = Rack::up("--compute 2");
+    rack.kill("compute-0");
+    let node = StandIn::join(rack.dir(), "compute-0");
+    let (views, membership) = (node.membership.watch(), node.membership.clone());
+    let held = views.borrow();
+    let (epoch, (tell, told)) = (held.epoch, std::sync::mpsc::channel());
+    rack.cli("drain compute-1").succeeded();
+    // The new view comes with the next echo at the latest, and those come once a second.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    std::thread::spawn(move || tell.send(membership.id()));
+    assert!(told.recv_timeout(TIMEOUT).is_ok());
+    drop(held);
+    wait_until("it has the new view", || node.membership.view().epoch > epoch);
+}

@@ -80,6 +80,41 @@ fn the_page_shows_shares_suspended_jobs_and_the_age_of_checkpoints() {
 }
 
 #[test]
+fn the_page_and_the_metrics_show_what_each_job_and_user_uses_of_their_reservations() {
+    let rack = Rack::up("--compute 2");
+    rack.account(65534).cli("submit -J <b>broken --wait -- false");
+    let hold = "import time; heap = bytearray(b'x') * (60 << 20); time.sleep(1000)";
+    let script = format!("srun /usr/bin/python3 -c \"{hold}\"");
+    finish(rack.command("sbatch -D /rack -N2 --mem 500M --wrap").arg(script)).succeeded();
+    let (_server, address) = serve(&rack, "");
+    let value_in = |metrics: &str, series: &str| {
+        metrics.lines().find_map(|line| {
+            line.strip_prefix("splitkernel_")?.strip_prefix(series)?.trim().parse::<f64>().ok()
+        })
+    };
+    let metrics = wait_for("both of the job's nodes count", || {
+        let (_, metrics) = request(&address, "GET /metrics", "Host: localhost");
+        let used = value_in(&metrics, r#"job_used_bytes{job_id="2",user="root"}"#)?;
+        (used >= f64::from(120 << 20)).then_some(metrics)
+    });
+    for (series, value) in [
+        (r#"job_reserved_bytes{job_id="2",user="root"}"#, 1000 << 20),
+        (r#"user_reserved_bytes{user="root"}"#, 1000 << 20),
+        (r#"user_started_jobs{user="root"}"#, 1),
+        (r#"user_failed_jobs{user="nobody",state="FAILED"}"#, 1),
+    ] {
+        assert_eq!(value_in(&metrics, series), Some(f64::from(value)), "{series} in {metrics}");
+    }
+    let page = wait_for("the page has the job's figures", || {
+        Some(in_browser(&format!("http://{address}/")))
+            .filter(|page| page.matches("M of 1000M<").count() == 3)
+    });
+    for expected in [">1 FAILED<", "Lost to paging", "title=\"running ", "&lt;b&gt;broken"] {
+        assert!(page.contains(expected), "no {expected} in {page}");
+    }
+}
+
+#[test]
 fn a_large_rack_is_a_map_and_thousands_of_jobs_can_be_filtered() {
     let rack = Rack::up("--compute 9");
     rack.cli("submit -J early --wait -- true").succeeded();

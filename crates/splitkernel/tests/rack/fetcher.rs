@@ -1,9 +1,10 @@
 //! Many reads at once from real memory nodes, by a caller that sleeps whenever it may.
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
@@ -12,7 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use sk_memory_client::{Fetcher, JobPages, Urgency};
 use sk_memory_link::datagram::SessionKey;
 use sk_protocol::ids::{AttemptId, JobId, NodeName, Role};
-use sk_protocol::memory::{READ_SESSIONS, ReadGrant};
+use sk_protocol::memory::{READ_SESSIONS, ReadEntry, ReadGrant};
 use sk_protocol::page::{PAGE_BYTES, SpaceId};
 use sk_testkit::stand_in::{Pages, StandIn};
 use sk_testkit::{Fuzzer, Rack, TIMEOUT, network, wait_until};
@@ -57,7 +58,21 @@ impl Caller {
     }
 
     fn submit(&mut self, urgency: Urgency, count: usize) {
-        let indexes: Vec<_> = (0..count).map(|_| self.random.random_range(0..PAGES)).collect();
+        let indexes = (0..count).map(|_| self.random.random_range(0..PAGES)).collect();
+        self.submit_chosen(urgency, indexes);
+    }
+
+    /// Guesses some of five pages in one region, and then reads some of them.
+    fn guess_and_read(&mut self, guessed: &[usize], read: &[usize]) {
+        let first = self.random.random_range(0..PAGES / 16) * 16;
+        let guess: Vec<_> = guessed.iter().map(|offset| self.pages.versions[first + offset]).collect();
+        self.fetcher.ask_early(&self.job, &guess);
+        self.submit_chosen(Urgency::Demand, read.iter().map(|offset| first + offset).collect());
+        self.finish();
+    }
+
+    fn submit_chosen(&mut self, urgency: Urgency, indexes: Vec<usize>) {
+        let count = indexes.len();
         let wanted = indexes.iter().map(|&index| self.pages.versions[index]).collect();
         self.fetcher.submit(
             &self.job,
@@ -173,6 +188,87 @@ fn reads_go_by_tcp_while_datagrams_are_blocked_and_return_to_them_afterwards() {
     wait_until("few reads try a datagram first", || datagrams_for_many_reads() < 100);
     is_blocked.store(false, Relaxed);
     wait_until("reads go by datagram", || datagrams_for_many_reads() > 1000);
+}
+
+#[test]
+fn a_prefetch_of_pages_that_have_one_source_is_one_request() {
+    const COUNT: usize = 40;
+    let (requests, wanted) = (Arc::new(AtomicUsize::new(0)), Arc::new(Mutex::new(Vec::<[u8; 12]>::new())));
+    let (seen, digests) = (requests.clone(), wanted.clone());
+    network::enter_faulty(9000, move |packet| {
+        let names = |digest: &[u8; 12]| packet.windows(digest.len()).any(|bytes| bytes == digest);
+        let may_be_request = (COUNT * size_of::<ReadEntry>()..PAGE_BYTES).contains(&packet.len());
+        seen.fetch_add((may_be_request && digests.lock().unwrap().iter().all(names)).into(), Relaxed);
+        1
+    });
+    let rack = Rack::up("--memory 3");
+    let mut caller = Caller::new(&rack);
+    caller.pages = Pages::new((0..PAGES as u64).map(|n| n * 513 + n / 3), 2);
+    caller.pages.write(&caller.job, SpaceId(1)).recv().unwrap().unwrap();
+    let mut by_source = BTreeMap::<_, Vec<usize>>::new();
+    for (index, page) in caller.pages.versions.iter().enumerate() {
+        by_source.entry(caller.fetcher.source_of(&caller.job, page.number)).or_default().push(index);
+    }
+    assert_eq!(by_source.len(), 3);
+    for indexes in by_source.values() {
+        *wanted.lock().unwrap() =
+            indexes[..COUNT].iter().map(|&at| caller.pages.versions[at].digest.0).collect();
+        // A busy host makes a node seem slow, and it is then avoided for a while.
+        wait_until("one request asks for all", || {
+            requests.store(0, Relaxed);
+            caller.submit_chosen(Urgency::Prefetch, indexes[..COUNT].to_vec());
+            caller.finish();
+            requests.load(Relaxed) == 1
+        });
+    }
+}
+
+#[test]
+fn a_read_asks_for_no_page_that_was_asked_for_early() {
+    let pages = Arc::new(AtomicUsize::new(0));
+    let seen = pages.clone();
+    network::enter_faulty(9000, move |packet| {
+        seen.fetch_add((is_datagram(packet) && packet.len() > PAGE_BYTES).into(), Relaxed);
+        1
+    });
+    let rack = Rack::up("--memory 3");
+    let mut caller = Caller::new(&rack);
+    // A busy host makes some answers late, and their pages are then asked for again.
+    for (guessed, read) in [(&[1][..], &[1][..]), (&[0, 1, 2], &[1]), (&[1], &[0, 1, 2]), (&[0, 1], &[1, 2])]
+    {
+        let either = std::collections::BTreeSet::from_iter(guessed.iter().chain(read)).len();
+        wait_until("each page comes once", || {
+            pages.store(0, Relaxed);
+            (0..20).for_each(|_| caller.guess_and_read(guessed, read));
+            pages.load(Relaxed).abs_diff(20 * either) < 5
+        });
+    }
+}
+
+#[test]
+fn a_read_is_right_whatever_was_asked_for_early_and_whatever_becomes_of_that_node() {
+    let rack = Rack::up("--memory 3");
+    let mut caller = Caller::new(&rack);
+    caller.submit_every_size();
+    caller.finish();
+    // The nodes answer this guess before they have its version.
+    let newer = Pages::new((0..PAGES as u64).map(|n| n * 32), 2);
+    caller.fetcher.ask_early(&caller.job, &newer.versions[..1]);
+    newer.write(&caller.job, SpaceId(1)).recv().unwrap().unwrap();
+    caller.pages = newer;
+    caller.submit_chosen(Urgency::Demand, vec![0]);
+    caller.finish();
+
+    ["manager-0", "manager-1", "manager-2"].into_iter().for_each(|node| rack.freeze(node));
+    let subset = |bits: usize| Vec::from_iter((0..5).filter(|offset| bits >> offset & 1 != 0));
+    let faults: [&dyn Fn(); 4] =
+        [&|| (), &|| rack.freeze("memory-0"), &|| rack.resume("memory-0"), &|| rack.kill("memory-1")];
+    for fault in faults {
+        fault();
+        for guessed in 1..32 {
+            (1..32).for_each(|read| caller.guess_and_read(&subset(guessed), &subset(read)));
+        }
+    }
 }
 
 #[test]

@@ -36,6 +36,7 @@ fn saved_examples_of_messages_on_links_are_still_read() {
     check_sent::<(openings::Hello, openings::Answer)>("handshake");
     check_sent::<(openings::RelayRequest, openings::RelayAnswer)>("relay");
     check_sent::<(Heartbeat, Echo)>("heartbeats");
+    check_sent::<sk_protocol::view_change::ViewChange>("view-change");
     check_sent::<ProbeReport>("probes");
     check_sent::<(Attach, Reattach, Packet<ToJob>, Packet<FromJob>)>("attach");
     check_sent::<(sk_protocol::ids::AttemptId, u64)>("step");

@@ -152,14 +152,14 @@ fn memory_cannot_be_opened_for_writes_that_an_eviction_could_lose() {
 }
 
 /// Gives this thread, and the racks that it starts, a `/mnt` of their own, whose mounts propagate as under systemd.
-fn enter_own_mounts() {
+pub fn enter_own_mounts() {
     nix::sched::unshare(nix::sched::CloneFlags::CLONE_FS | nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
     on_host(
         "mount --make-rprivate / && mount -t tmpfs -o size=1M,mode=755 own /mnt && mount --make-shared /mnt",
     );
 }
 
-fn on_host(script: &str) {
+pub fn on_host(script: &str) {
     finish(Command::new("sh").args(["-c", script])).succeeded();
 }
 

@@ -159,10 +159,10 @@ fn cpu_time_and_traffic_to_files_are_shown_while_a_job_runs_and_kept_for_each_at
     await_gate(&rack, "job1");
     open(&rack, "job1");
     rack.cli(&format!("wait {job}")).succeeded();
-    let attempts = alice.cli(&format!("sacct -D {columns}")).succeeded();
+    let attempts = alice.cli(&format!("sacct -XD {columns}")).succeeded();
     assert!(attempts.lines().count() == 2 && attempts.lines().all(has_both_tasks), "{attempts}");
     assert_eq!(
-        alice.cli(&format!("sacct -nP --units=G -o ReqMem,AveDiskWrite -j {job}")).succeeded(),
+        alice.cli(&format!("sacct -nPX --units=G -o ReqMem,AveDiskWrite -j {job}")).succeeded(),
         "0.25G|0.00G\n"
     );
 }

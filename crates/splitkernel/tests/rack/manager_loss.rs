@@ -267,7 +267,7 @@ fn jobs_that_end_while_a_manager_is_away_keep_their_ends_when_the_rack_goes_on_f
     go_on_from_the_disk_of_manager_2(&rack);
 
     rack.cli(&format!("wait {completed} {unknown}")).succeeded();
-    let states = rack.cli(&format!("sacct -nPD -o State -j {completed},{cleanup},{cancelled}")).succeeded();
+    let states = rack.cli(&format!("sacct -nPXD -o State -j {completed},{cleanup},{cancelled}")).succeeded();
     assert_eq!(states, "COMPLETED\nCANCELLED\nCANCELLED\n");
     assert_eq!(rack.shell("", "cat /rack/runs"), "ran\n");
     assert_eq!(rack.cli(&format!("logs {unknown}")).succeeded(), "the result\n");
@@ -279,7 +279,7 @@ fn a_task_that_was_run_again_while_a_manager_was_away_keeps_its_latest_end() {
     let script =
         "[ $SLURM_ARRAY_TASK_ID = 1 ] || until [ -e /rack/go ]; do sleep 0.1; done; [ -e /rack/mended ]";
     let array = crate::batch::submit(&rack, "--mem 64M -a 1-2", script);
-    let states = || rack.cli(&format!("sacct -nPD -o State -j {array}_1")).succeeded();
+    let states = || rack.cli(&format!("sacct -nPXD -o State -j {array}_1")).succeeded();
     wait_until("the task has failed", || states() == "FAILED\n");
     await_manager_2(&rack);
     rack.kill("manager-2");
@@ -306,7 +306,7 @@ fn a_job_that_is_still_stopping_stays_cancelled_when_the_rack_goes_on_from_a_man
     rack.cli(&format!("scancel {job}")).succeeded();
     go_on_from_the_disk_of_manager_2(&rack);
 
-    let states = || rack.cli(&format!("sacct -nPD -o State -j {job}")).succeeded();
+    let states = || rack.cli(&format!("sacct -nPXD -o State -j {job}")).succeeded();
     wait_until("the attempt has ended", || !["RUNNING\n", "COMPLETING\n"].contains(&&*states()));
     assert_eq!(states(), "CANCELLED\n");
 }
@@ -321,7 +321,7 @@ fn check_that_a_lost_start_is_not_repeated(
     let submit = |node: &str| {
         rack.cli(&format!("drain {node}")).succeeded();
         let mut submit = rack.command(&format!("submit --parsable --no-requeue -w {node} --wrap"));
-        sk_testkit::finish(submit.arg(format!("echo ran >> /rack/{node}"))).succeeded()
+        sk_testkit::finish(submit.arg(format!("echo ran | tee -a /rack/{node}"))).succeeded()
     };
     let (ran, queued) = (submit("compute-1"), submit("compute-2"));
     await_manager_2(rack);
@@ -349,7 +349,7 @@ fn check_that_a_lost_start_is_not_repeated(
     // The leader may store a record at any time, as when a replica lags for a moment.
     let has_succeeded = rack.cli(&format!("wait {ran}")).status.success();
     let is_on_record = has_succeeded || has_record || gap == Gap::WasAway;
-    let states = rack.cli(&format!("sacct -nPD -o State -j {ran}")).stdout;
+    let states = rack.cli(&format!("sacct -nPXD -o State -j {ran}")).stdout;
     assert_eq!(states, if is_on_record { "COMPLETED\n" } else { "NODE_FAIL\n" });
     for node in ["compute-1", "compute-2"] {
         assert_eq!(rack.shell("", &format!("cat /rack/{node}")), "ran\n");

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 
 use sk_protocol::page::{REGION_PAGES, SpaceId};
+use sk_protocol::placement::RETURNS_SINCE;
 use sk_protocol::size::{ByteSize, KIB};
 use sk_testkit::stand_in::{Pages, StandIn};
 use sk_testkit::{CuttableLink, Rack, Running, procfs, wait_until};
@@ -285,4 +286,61 @@ fn a_memory_node_that_loses_one_packet_in_twenty_is_taken_out_of_service() {
         crate::memory_room::write(&job, &[pages.clone(), pages.clone()]).unwrap();
         compute.membership.view().is_suspected("memory-0".parse().unwrap())
     });
+}
+
+/// No whole copy can end within a test.
+fn rack_with_slow_repair() -> Rack {
+    let rack = Rack::up("--compute 2 --memory 3");
+    rack.reconfigure(|config| config.repair_rate = ByteSize(64 * KIB));
+    wait_until("holders may return", || {
+        rack.json("status")["version"].as_u64() >= Some(RETURNS_SINCE.0.into())
+    });
+    rack.wait_until_replicated();
+    rack
+}
+
+#[test]
+fn a_memory_node_that_returns_fetches_only_what_it_has_missed() {
+    let rack = rack_with_slow_repair();
+    let mut job = start_evicted_keeper(&rack);
+    let held = rack.node("memory-0").used_bytes;
+    rack.freeze("memory-0");
+    wait_until("it is missed", || rack.node("memory-0").state != "up");
+    rack.resume("memory-0");
+    rack.wait_for_state("memory-0", "up");
+    rack.wait_until_replicated();
+    let copied: u64 = (0..3).map(|index| detail(&rack, &format!("memory-{index}"), "repaired_bytes")).sum();
+    assert!(copied < held / 20, "{copied} bytes of {held} were copied");
+    rack.kill("memory-1");
+    assert_right(&mut job);
+}
+
+#[test]
+fn pages_from_before_and_during_an_absence_outlive_a_loss_while_the_absent_node_catches_up() {
+    let rack = rack_with_slow_repair();
+    let before = start_keeper(&rack);
+    rack.freeze("memory-0");
+    let during = start_keeper(&rack);
+    rack.resume("memory-0");
+    rack.wait_for_state("memory-0", "up");
+    rack.kill("memory-1");
+    [before, during].iter_mut().for_each(assert_right);
+}
+
+#[test]
+fn a_job_that_moves_during_an_absence_outlives_the_loss_of_the_other_holder() {
+    let rack = rack_with_slow_repair();
+    let script = "import os, time, zlib\ndata = os.urandom(64 << 20); sum = zlib.crc32(data); print('ready', flush=True)\n\
+                  while not os.path.exists('/rack/go'): time.sleep(0.1)\nprint('right' if zlib.crc32(data) == sum else 'WRONG')";
+    let mut submit = rack.command("submit --parsable --mem 256M --cache 24M -- python3 -c");
+    let id = sk_testkit::finish(submit.arg(script)).succeeded().trim().to_owned();
+    wait_until("it has its data", || rack.cli(&format!("logs {id}")).stdout.contains("ready"));
+    rack.freeze("memory-0");
+    wait_until("it is missed", || rack.node("memory-0").state != "up");
+    rack.cli(&format!("move {id}")).succeeded();
+    rack.kill("memory-1");
+    rack.resume("memory-0");
+    File::create(rack.files().join("go")).unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert!(rack.cli(&format!("logs {id}")).succeeded().contains("right"));
 }

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::{OtherBuild, Rack, Running, finish, procfs, start, wait_for, wait_until};
 
 use crate::batch::{field, submit};
@@ -121,6 +122,31 @@ fn a_drain_moves_what_it_can_and_names_the_rest_and_the_moved_job_outlives_the_n
 }
 
 #[test]
+fn if_the_operator_asks_a_job_is_moved_off_a_node_that_keeps_paging() {
+    let rack = Rack::up("--compute 2");
+    rack.reconfigure(|config| {
+        config.move_jobs_after_seconds = Some(1);
+        let small = config.nodes.get_mut(&"compute-0".parse().unwrap()).unwrap();
+        small.capacity = Some(ByteSize(64 * MIB));
+        // One thread could not lose a twentieth of many CPUs' time.
+        small.cpus = Some(rustix::thread::sched_getcpu().to_string());
+    });
+    rack.cli("drain compute-1").succeeded();
+    let script = r#"exec python3 -c '
+import os, zlib
+blocks, first = [os.urandom(1 << 16) * 16 for _ in range(128)], os.uname().nodename
+sums = list(map(zlib.crc32, blocks))
+print(first, flush=True)
+while os.uname().nodename == first: assert list(map(zlib.crc32, blocks)) == sums
+print(os.uname().nodename, list(map(zlib.crc32, blocks)) == sums)'"#;
+    let id = submit(&rack, "", script);
+    wait_until("it has its memory", || !log(&rack, &id).is_empty());
+    rack.cli("drain compute-1 --undo").succeeded();
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert_eq!(log(&rack, &id), "compute-0\ncompute-1 True\n");
+}
+
+#[test]
 fn a_job_runs_on_where_it_was_if_its_target_declines_or_dies() {
     let rack = Rack::up("--compute 2");
     let id = start_holder(&rack, "-w compute-0 --cache 32M");
@@ -221,7 +247,7 @@ fn a_jobs_cpu_time_is_all_counted_though_it_is_moved_and_suspended_and_runs_a_st
     fs::write(rack.files().join("go"), "").unwrap();
     rack.cli(&format!("wait {id}")).succeeded();
     let used: f64 = log(&rack, &id).lines().map(|line| line.parse::<f64>().unwrap()).sum();
-    let total = rack.cli(&format!("sacct -nP -o TotalCPU -j {id}")).succeeded();
+    let total = rack.cli(&format!("sacct -nPX -o TotalCPU -j {id}")).succeeded();
     let counted = total.trim().split(':').fold(0.0, |sum, part| sum * 60.0 + part.parse::<f64>().unwrap());
     // `/proc` rounds each of a process's times down to 10 ms, at each of six counts.
     assert!(counted > used - 0.25, "{total} of {used}");

@@ -515,13 +515,6 @@ mod known_issues {
     }
 
     #[test]
-    fn a_steps_files_in_tmp_on_a_substitute_node_are_there_for_the_next() {
-        sk_testkit::must_fail_with("the tasks counted ['1', '2']", || {
-            super::assert_holds("tmp_on_a_substitute_node_is_lost_between_steps")
-        });
-    }
-
-    #[test]
     fn a_paged_script_can_fork_within_its_limit_on_processes() {
         sk_testkit::must_fail_with("could not be paged", || {
             super::assert_holds_with(

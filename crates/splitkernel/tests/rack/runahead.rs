@@ -25,6 +25,14 @@ fn long_loops_stay_right_through_forks_unmaps_and_the_loss_of_a_memory_node() {
     assert_eq!(job.finish().succeeded(), native);
 }
 
+#[test]
+fn a_program_whose_own_filter_kills_for_signal_stacks_outlives_runahead() {
+    let rack = Rack::up("");
+    let (options, command, native) = prepare(&rack, "96 200000 1 2");
+    let command = Vec::from_iter(["env", "SCATTER_FILTER=1"].into_iter().chain(command.split(' ')));
+    assert_eq!(rack.spawn(&options, &command).finish().succeeded(), native);
+}
+
 /// Continuous runahead uses only CPUs that would be idle.
 mod alone {
     use super::*;

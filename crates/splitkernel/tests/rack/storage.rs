@@ -412,6 +412,23 @@ fn racks_with_one_or_two_storage_nodes_keep_that_many_copies_and_can_grow() {
     verify(&rack, 0..9);
 }
 
+#[test]
+fn storage_nodes_that_get_a_few_percent_of_a_cpu_keep_their_leader() {
+    let (rack, nodes) = (storage_rack(3), ["storage-0", "storage-1", "storage-2"]);
+    rack.wait_until_replicated();
+    let changes = || nodes.map(|node| rack.log(node).matches("the group's leader changed").count());
+    let before = changes();
+    for node in nodes.iter().cycle().take(30) {
+        nodes.iter().for_each(|node| rack.freeze(node));
+        sleep(Duration::from_millis(1200));
+        // They get their turns one after another, as on one crowded CPU.
+        rack.resume(node);
+        sleep(Duration::from_millis(50));
+        nodes.iter().for_each(|node| rack.resume(node));
+        assert_eq!(changes(), before, "a node has lost its leader");
+    }
+}
+
 mod known_issues {
     use sk_testkit::must_fail_with;
 
@@ -432,25 +449,6 @@ mod known_issues {
                 sleep(Duration::from_millis(500));
                 let status = rack.json("status").to_string();
                 assert!(!status.contains("short of copies"), "{status}");
-            }
-        });
-    }
-
-    #[test]
-    fn storage_nodes_that_get_a_few_percent_of_a_cpu_keep_their_leader() {
-        let (rack, nodes) = (storage_rack(3), ["storage-0", "storage-1", "storage-2"]);
-        rack.wait_until_replicated();
-        let changes = || nodes.map(|node| rack.log(node).matches("the group's leader changed").count());
-        let before = changes();
-        must_fail_with("lost its leader", || {
-            for node in nodes.iter().cycle().take(30) {
-                nodes.iter().for_each(|node| rack.freeze(node));
-                sleep(Duration::from_millis(1200));
-                // They get their turns one after another, as on one crowded CPU.
-                rack.resume(node);
-                sleep(Duration::from_millis(50));
-                nodes.iter().for_each(|node| rack.resume(node));
-                assert_eq!(changes(), before, "a node has lost its leader");
             }
         });
     }

@@ -4,9 +4,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use sk_protocol::ids::GroupId;
-use sk_protocol::storage::{Disk, DiskReport, FileError, Life, NamesReply, NamesRequest};
+use sk_protocol::storage::{ChunkRequest, Disk, DiskReport, FileError, Life, NamesReply, NamesRequest};
 use sk_testkit::{Rack, Running, finish, wait_until};
 use sk_transport::Peer;
 
@@ -373,4 +374,50 @@ fn a_drain_is_refused_if_the_files_do_not_fit_elsewhere() {
     save_52_mebibytes(&rack);
     crate::storage::wait_until_stored(&rack, 3 * (52 << 20));
     assert!(rack.cli("drain storage-3").refusal().contains("do not fit"));
+}
+
+#[test]
+fn a_node_serves_its_chunks_and_keeps_its_seat_for_as_long_as_its_names_take_to_load() {
+    let (rack, runtime) = (storage_rack(4), tokio::runtime::Runtime::new().unwrap());
+    save(&rack, 0..16);
+    rack.wait_until_replicated();
+    let admin = crate::storage_sessions::client(&rack, Peer::Admin);
+    rack.kill("storage-1");
+    // Reading it takes until the test lets it end.
+    let snapshot = rack.disk("storage-1").join("names/snapshot");
+    finish(Command::new("mkfifo").arg(&snapshot)).succeeded();
+    rack.start("storage-1");
+
+    let probe = || admin.ask_disk(Disk(1), ChunkRequest::Probe, Duration::from_secs(1));
+    wait_until("it serves chunks", || runtime.block_on(probe()).is_ok());
+    let is_counted_in = || matches!(runtime.block_on(admin.ask(NamesRequest::Map)), Ok(NamesReply::Map(map)) if !map.is_down(Disk(1)));
+    wait_until("it is counted in", is_counted_in);
+    // Longer than a node may be away.
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(is_counted_in());
+    let status = rack.json("status");
+    assert!(
+        status["fully_replicated"] == false && status.to_string().contains("loading the names"),
+        "{status}"
+    );
+
+    let end_of_file = File::options().write(true).open(&snapshot).unwrap();
+    fs::remove_file(&snapshot).unwrap();
+    drop(end_of_file);
+    rack.wait_for_state("storage-1", "up");
+    rack.wait_until_replicated();
+    verify(&rack, 0..16);
+}
+
+#[test]
+fn a_member_that_dies_while_it_loads_is_replaced_though_it_starts_again_at_once() {
+    let rack = storage_rack(4);
+    rack.wait_until_replicated();
+    rack.kill("storage-1");
+    finish(Command::new("mkfifo").arg(rack.disk("storage-1").join("names/snapshot"))).succeeded();
+    rack.start("storage-1");
+    wait_until("it is loading", || rack.json("status").to_string().contains("loading the names"));
+    rack.kill("storage-1");
+    rack.start("storage-1");
+    rack.wait_until_replicated();
 }

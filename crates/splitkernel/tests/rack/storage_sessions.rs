@@ -365,7 +365,7 @@ async fn each_role_may_ask_only_for_what_it_needs_and_users_for_nothing() {
     let user = client(&rack, Peer::User(User { uid: 1000, gid: 1000, groups: Vec::new() }));
     assert!(user.ask_disk(Disk(0), get.clone(), timeout).await.is_err());
     assert_eq!(
-        user.ask_once(Disk(0), NamesCall { request: lookup.clone(), relay: true, seen: Vec::new() }).await,
+        user.ask_once(Disk(0), NamesCall { relay: true, ..NamesCall::direct(lookup.clone()) }).await,
         None
     );
 

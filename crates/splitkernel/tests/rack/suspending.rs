@@ -43,7 +43,7 @@ fn a_suspended_job_frees_its_cpus_and_cache_and_goes_on_after_a_memory_node_and_
     rack.account(61_001).cli(&format!("suspend {id}")).refusal();
     rack.cli(&format!("suspend {id}")).succeeded();
     assert_eq!(rack.cli("squeue -h -o %t").succeeded(), "S\nR\n");
-    assert_eq!(rack.cli(&format!("sacct -nP -j {id} -o State")).succeeded(), "SUSPENDED\n");
+    assert_eq!(rack.cli(&format!("sacct -nPX -j {id} -o State")).succeeded(), "SUSPENDED\n");
     wait_until("its cache is empty", || rack.used_bytes("compute") < 8 << 20);
     wait_until("its memory has two copies", || rack.used_bytes("memory") > 128 << 20);
 
@@ -142,6 +142,20 @@ fn down_spares_a_suspended_job_though_the_managers_do_not_answer() {
     }
     ["manager-0", "manager-1"].iter().for_each(|node| rack.kill(node));
     wait_until("the rack stops once its memory is freed", || rack.cli("down").status.success());
+}
+
+#[test]
+fn down_spares_a_job_that_is_suspended_in_place_though_no_memory_node_runs() {
+    let rack = Rack::up("--compute 1");
+    let script = "exec 9>/rack/lock; flock 9; echo ready; until [ -e /rack/go ]; do sleep 0.05; done";
+    let id = submit(&rack, "", script);
+    wait_until("it has begun", || log(&rack, &id) == "ready\n");
+    rack.cli(&format!("suspend {id}")).succeeded();
+    (0..3).for_each(|index| rack.kill(&format!("memory-{index}")));
+    assert!(rack.cli("down").refusal().contains(&format!("job {id} is suspended")));
+    rack.cli("up").succeeded();
+    fs::write(rack.files().join("go"), "").unwrap();
+    ["resume", "wait"].iter().for_each(|order| _ = rack.cli(&format!("{order} {id}")).succeeded());
 }
 
 #[test]

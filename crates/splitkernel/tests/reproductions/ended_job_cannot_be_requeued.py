@@ -13,7 +13,7 @@ with Rack(compute=1) as rack:
         return rack.sk("sbatch", "--parsable", "--mem=64M", *words, cwd=rack.files, **more).strip()
 
     def state(job):
-        return rack.sk("sacct", "-nP", "-o", "State", "-j", job).strip()
+        return rack.sk("sacct", "-nPX", "-o", "State", "-j", job).strip()
 
     first_try = "true" if CONTROL else "false"
     array = sbatch("-a", "1-2", "--wrap", f'if [ $SLURM_ARRAY_TASK_ID = 2 ]; then sleep 6; elif [ -z "$SLURM_RESTART_COUNT" ]; then {first_try}; fi')

@@ -30,7 +30,7 @@ with Rack(compute=2, extra=["--node-spill", "0"]) as rack:
     ).strip()
 
     def states():
-        return rack.sk("sacct", "-nP", "-o", "State", "-j", array).split()
+        return rack.sk("sacct", "-nPX", "-o", "State", "-j", array).split()
 
     need(within(60, lambda: len([*rack.files.glob("began.*")]) == 4), "the monitors did not start")
     (rack.files / "go").touch()

@@ -17,7 +17,7 @@ SCRIPT = f"if [ $SLURM_ARRAY_TASK_ID = 1 ]; then {FIRST}; else {SECOND}; fi"
 with Rack(compute=1) as rack:
     words = "sbatch --wait --parsable --mem=64M -a 1-2%1 --wrap".split()
     code, job, _ = rack.attempt(*words, SCRIPT, cwd=rack.files)
-    ends = rack.sk("sacct", "-nP", "-o", "State,Restarts", "-j", job.strip()).split()
+    ends = rack.sk("sacct", "-nPX", "-o", "State,Restarts", "-j", job.strip()).split()
     need(sorted(ends) == ["COMPLETED|0", "COMPLETED|1"], f"the tasks ended as {ends}")
     verdict(
         code == 0, f"both tasks are COMPLETED, and `sbatch --wait` exited with {code}"

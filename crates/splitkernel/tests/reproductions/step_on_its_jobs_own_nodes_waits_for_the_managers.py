@@ -31,5 +31,5 @@ with Rack(compute=2) as rack:
     time.sleep(35)
     rack.start("manager-0"), rack.start("manager-1")
     rack.attempt("wait", job)
-    state = rack.sk("sacct", "-nP", "-o", "State", "-j", job).strip()
+    state = rack.sk("sacct", "-nPX", "-o", "State", "-j", job).strip()
     verdict(state == "COMPLETED", f"the job is {state}")

@@ -24,7 +24,7 @@ with Rack(compute=2) as rack:
     words = "sbatch --wait --parsable -N2 --ntasks-per-node=3 --mem=150M -o out --wrap".split()
     job = rack.attempt(*words, SCRIPT, cwd=rack.files)[1].strip()
     state, lines = (
-        rack.sk("sacct", "-nP", "-o", "State", "-j", job).strip(),
+        rack.sk("sacct", "-nPX", "-o", "State", "-j", job).strip(),
         (rack.files / "out").read_text().split(),
     )
     verdict(

@@ -127,7 +127,7 @@ def make_files():
 
 def settings():
     quotas = [line.split()[:3] for line in must("quota").splitlines() if "/" in line]
-    accounts = must("sacct", "-nP", "-j", ",".join(ended), "-o", "JobID,State,ExitCode,Start,End,NodeList")
+    accounts = must("sacct", "-nPX", "-j", ",".join(ended), "-o", "JobID,State,ExitCode,Start,End,NodeList")
     # The order of `quota` follows the use, which changes.
     limits = sorted([line[0], *(cell.split("/")[-1] for cell in line if "/" in cell)] for line in quotas)
     return limits, accounts, [must("logs", job) for job in ended]

@@ -28,5 +28,5 @@ with Rack(compute=3) as rack:
         need(submit("urgent", "while :; do :; done" if CONTROL else "sleep 300")[1], "no urgent job started")
     within(30, lambda: all(state(job) == "RUNNING" for job in ordinary))
     last, has_started = submit("urgent", "sleep 300")
-    paused = rack.sk("sacct", "-nP", "-o", "Suspended", "-j", ",".join(ordinary)).split()
+    paused = rack.sk("sacct", "-nPX", "-o", "Suspended", "-j", ",".join(ordinary)).split()
     verdict(has_started, f"the third urgent job is {state(last)}; the ordinary ones have been suspended for {paused}")

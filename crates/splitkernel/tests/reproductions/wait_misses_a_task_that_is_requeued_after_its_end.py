@@ -24,5 +24,5 @@ with Rack(compute=2) as rack:
     time.sleep(2)
     rack.sk("scontrol", "requeue", f"{array}_1")
     codes = [first.wait(60), second.wait(60)]
-    state = rack.sk("sacct", "-nP", "-o", "State", "-j", f"{array}_1").strip()
+    state = rack.sk("sacct", "-nPX", "-o", "State", "-j", f"{array}_1").strip()
 verdict(0 not in codes, f"`sbatch --wait` and `wait` exited with {codes}, while task 1 was {state}")

@@ -136,7 +136,12 @@ fn the_known_issues_name_every_test_of_an_open_bug() {
 fn the_manual_names_every_test_of_a_limit() {
     assert_none(&tests_left_out(
         "limits",
-        &["docs/differences.md", "docs/files.md", "docs/operating.md", "docs/suspending.md"],
+        &[
+            "docs/differences.md",
+            "docs/internals/tests-of-files-and-security.md",
+            "docs/operating.md",
+            "docs/suspending.md",
+        ],
     ));
 }
 

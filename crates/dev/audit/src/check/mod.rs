@@ -39,7 +39,7 @@ pub struct Options {
     busy_host: bool,
 }
 
-/// As they are named in `docs/promises.md`.
+/// As they are named in `docs/internals/checking-promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     LatestStore,

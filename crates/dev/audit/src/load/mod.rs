@@ -25,7 +25,7 @@ use sk_testkit::TIMEOUT;
 use self::client::{Client, Seat, Work};
 pub use self::mount::Mount;
 use self::status::Status;
-use crate::command::{Rack, copy_stripped};
+use crate::command::{Rack, copy_stripped, output_of};
 use crate::record::{EVENTS, Ending, Event, Listing, Recorder};
 use crate::worker::files::{self, CLIENTS, Operation, Register};
 use crate::worker::memory;
@@ -302,12 +302,14 @@ impl Load {
         fs::remove_dir_all(folder).context("cannot remove the load's folder")?;
         let listings: Vec<Listing> = rack.json("jobs")?;
         let is_the_loads = |listing: &&Listing| listing.name != BALLAST_JOB;
-        // Each attempt of a batch job keeps its log, and there is a folder for each thousand that the ids reach into.
+        // Each attempt of a batch job may keep its log, and there is a folder for each thousand that the ids reach into.
         let thousands: HashSet<_> =
             listings.iter().filter(is_the_loads).map(|listing| listing.id / 1000).collect();
         let requeues: u64 = listings.iter().map(|listing| listing.attempt).sum();
-        let kept = self.inodes_before + submissions + requeues + thousands.len() as u64;
-        let inodes = dwindle(rack, |status| Some(status.inodes()?.saturating_sub(kept)));
+        // Empty logs are removed meanwhile, and must leave no slack in which a leak could hide.
+        let logs = || Some(count_logs(rack).ok()?.min(submissions + requeues));
+        let others = self.inodes_before + thousands.len() as u64;
+        let inodes = dwindle(rack, |status| Some(status.inodes()?.saturating_sub(others + logs()?)));
         events.note(&Event::Ending(Ending { memory_bytes, inodes, log, starts, listings }));
         Ok(())
     }
@@ -345,6 +347,13 @@ fn install_workers(folder: &Path) -> Result<()> {
         fs::copy(built.path().join(program), folder.join(program))?;
     }
     Ok(())
+}
+
+fn count_logs(rack: &Rack) -> Result<u64> {
+    let table = output_of(&mut rack.command_with_timeout("logs --usage"))?;
+    let count =
+        |row: &str| Ok(row.split_whitespace().nth(1).context("a row has no count")?.parse::<u64>()?);
+    table.lines().skip(1).map(count).sum()
 }
 
 /// Waits for something to fall to nothing, and gives what is left of it.

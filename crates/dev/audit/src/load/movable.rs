@@ -173,7 +173,7 @@ impl<'a> Tended<'a> {
 
     fn attempts(&self, count: usize) -> Result<Vec<Attempt>> {
         let nodes =
-            self.run(&format!("sacct -D -n -P -o NodeList -j {}", self.id)).map_err(anyhow::Error::msg)?;
+            self.run(&format!("sacct -X -D -n -P -o NodeList -j {}", self.id)).map_err(anyhow::Error::msg)?;
         let attempt = |number| {
             let node =
                 nodes.lines().nth(number).with_context(|| format!("`sacct` lacks attempt {number}"))?;

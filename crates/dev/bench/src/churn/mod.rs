@@ -1,9 +1,9 @@
 //! Thousands of new jobs a minute on a rack of 128 nodes, through the loss of the manager's leader.
 
 mod ledger;
+mod progress;
 mod steady;
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use self::ledger::Ledger;
+use self::progress::with_progress;
+use crate::harness::parallel::try_all;
 use crate::harness::procfs::cpu_seconds_by_part;
 use crate::harness::rack::{Rack, RackOptions, output_of};
 
@@ -81,6 +83,14 @@ fn with_cores<T>(rack: &Rack, work: impl FnOnce() -> Result<T>) -> Result<(T, St
     Ok((result, format!("{total:.2} cores ({})", parts.join(", "))))
 }
 
+/// The same for work that runs so many jobs, with what each cost the metadata service.
+fn with_cost<T>(rack: &Rack, jobs: usize, work: impl FnOnce() -> Result<T>) -> Result<(T, String)> {
+    let before = rack.metadata_entries()?;
+    let (result, cores) = with_cores(rack, work)?;
+    let entries = (rack.metadata_entries()? - before) as f64 / jobs as f64;
+    Ok((result, format!("{entries:.2} metadata entries a job; {cores}")))
+}
+
 fn report_idle(rack: &Rack) -> Result<()> {
     let wait = || {
         thread::sleep(IDLE_TIME);
@@ -96,41 +106,33 @@ fn leader(rack: &Rack) -> Result<String> {
 
 /// Counts whole jobs, from submission until all have ended, so starts are at least this fast.
 fn saturate_with_an_array(rack: &Rack, jobs: usize) -> Result<()> {
-    let (seconds, cores) = with_cores(rack, || {
-        let started = Instant::now();
+    saturate(rack, &format!("one array of {jobs}"), jobs, || {
         let array = format!("--array=1-{jobs}");
         let id =
             output_of(rack.command("submit").args(SMALL_JOB).args(["--parsable", &array, "--", "true"]))?;
-        output_of(rack.command("wait").arg(id.trim()))?;
-        Ok(started.elapsed().as_secs_f64())
-    })?;
-    println!("saturation, one array of {jobs}: {:.0} jobs/s; {cores}", jobs as f64 / seconds);
-    Ok(())
+        output_of(rack.command("wait").arg(id.trim())).map(drop)
+    })
 }
 
 fn saturate_with_attached_jobs(rack: &Rack, jobs: usize) -> Result<()> {
-    let next = AtomicUsize::new(0);
-    let client = || {
-        while let number = next.fetch_add(1, Ordering::Relaxed)
-            && number < jobs
-        {
+    let run_all = |note_end: &(dyn Fn() + Sync)| {
+        try_all(0..jobs, ATTACHED_CLIENTS, |number| {
             let said =
                 output_of(rack.command("run").args(SMALL_JOB).args(["--", "echo", &number.to_string()]))?;
             ensure!(said.trim() == number.to_string(), "job {number} said {said:?}");
-        }
-        Ok(())
+            note_end();
+            Ok(())
+        })
     };
-    let (seconds, cores) = with_cores(rack, || {
+    let what = format!("`run` from {ATTACHED_CLIENTS} clients");
+    saturate(rack, &what, jobs, || with_progress(&what, jobs, run_all))
+}
+
+fn saturate(rack: &Rack, what: &str, jobs: usize, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (seconds, cost) = with_cost(rack, jobs, || {
         let started = Instant::now();
-        thread::scope(|scope| {
-            let clients: Vec<_> = (0..ATTACHED_CLIENTS).map(|_| scope.spawn(client)).collect();
-            clients.into_iter().try_for_each(|client| client.join().expect("clients do not panic"))
-        })?;
-        Ok(started.elapsed().as_secs_f64())
+        work().map(|()| started.elapsed().as_secs_f64())
     })?;
-    println!(
-        "saturation, `run` from {ATTACHED_CLIENTS} clients: {:.0} jobs/s; {cores}",
-        jobs as f64 / seconds
-    );
+    println!("saturation, {what}: {:.0} jobs/s; {cost}", jobs as f64 / seconds);
     Ok(())
 }

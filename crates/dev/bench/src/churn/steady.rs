@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
-use super::{Options, leader, with_cores};
+use super::progress::with_progress;
+use super::{Options, leader, with_cost};
+use crate::harness::parallel::try_all;
 use crate::harness::rack::{Rack, output_of};
 use crate::harness::stats::percentile;
 
@@ -22,19 +24,12 @@ const JOBS_IN_FLIGHT_MAX: usize = 2000;
 const FAILOVER: Duration = Duration::from_secs(3);
 
 pub fn warm_up(rack: &Rack, program: &str, compute_nodes: usize) -> Result<()> {
-    for node in 0..compute_nodes {
-        let mut run = rack.command("run");
-        output_of(run.args([
-            "--mem=256M",
-            "--cache=8M",
-            &format!("-wcompute-{node}"),
-            "--",
-            program,
-            "128",
-            "1",
-        ]))?;
-    }
-    Ok(())
+    with_progress("warming up", compute_nodes, |note_end| {
+        try_all(0..compute_nodes, thread::available_parallelism()?.get().div_ceil(2), |node| {
+            let mut run = rack.command(&format!("run --mem=256M --cache=8M -wcompute-{node} --"));
+            output_of(run.args([program, "128", "1"])).map(|_| note_end())
+        })
+    })
 }
 
 /// Gives the moment at which the program's first line arrived.
@@ -56,11 +51,11 @@ fn one_job(rack: &Rack, program: &str) -> Result<Instant> {
 pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
     let jobs = options.rate * options.seconds / 60;
     let gap = Duration::from_secs(60) / options.rate;
-    let first_id = last_job_id(rack)?;
+    let recorded_before = recorded_jobs(rack)?;
     let victim = rack.node(&leader(rack)?)?;
     let begun = Instant::now();
     let killed = begun + gap * jobs / 2;
-    let (starts, cores) = with_cores(rack, || {
+    let offer = |note_end: &(dyn Fn() + Sync)| {
         thread::scope(|scope| {
             let failover = scope.spawn(|| {
                 thread::sleep(killed.saturating_duration_since(Instant::now()));
@@ -73,7 +68,10 @@ pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
                 let begun = Instant::now();
                 for due in (0..jobs).map(|number| begun + gap * number) {
                     thread::sleep(due.saturating_duration_since(Instant::now()));
-                    if in_flight.send((due, scope.spawn(|| one_job(rack, program)))).is_err() {
+                    if in_flight
+                        .send((due, scope.spawn(|| one_job(rack, program).inspect(|_| note_end()))))
+                        .is_err()
+                    {
                         break;
                     }
                 }
@@ -83,11 +81,13 @@ pub fn run(rack: &Rack, program: &str, options: &Options) -> Result<()> {
             let starts = ended.collect::<Result<Vec<_>>>()?;
             failover.join().expect("it does not panic").map(|_| starts)
         })
-    })?;
-    let made = last_job_id(rack)? - first_id;
-    ensure!(made == u64::from(jobs), "{jobs} submissions made {made} jobs");
+    };
+    let (starts, cost) = with_cost(rack, jobs as usize, || with_progress("steady", jobs as usize, offer))?;
+    // A new leader may skip ids, so the jobs are counted.
+    let made = recorded_jobs(rack)? - recorded_before;
+    ensure!(made == jobs as usize, "{jobs} submissions made {made} jobs");
 
-    println!("{jobs} jobs at {} a minute, every one right; {cores}", options.rate);
+    println!("{jobs} jobs at {} a minute, every one right; {cost}", options.rate);
     print_waits(&starts, killed - gap * 4..killed + FAILOVER);
     Ok(())
 }
@@ -111,7 +111,6 @@ fn print_waits(starts: &[(Instant, Instant)], failover: Range<Instant>) {
     println!("  p99 in each tenth of the run: {:.0?} ms", tenths.collect::<Vec<_>>());
 }
 
-fn last_job_id(rack: &Rack) -> Result<u64> {
-    let jobs: serde_json::Value = rack.json("jobs")?;
-    Ok(jobs.as_array().into_iter().flatten().filter_map(|job| job["id"].as_u64()).max().unwrap_or(0))
+fn recorded_jobs(rack: &Rack) -> Result<usize> {
+    Ok(output_of(&mut rack.command("sacct -nPX -o JobID -S 2020-01-01"))?.lines().count())
 }

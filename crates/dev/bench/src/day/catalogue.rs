@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::size::MIB;
 use tempfile::TempDir;
 
-use super::packing::Need;
 use crate::harness::cpus::Cpus;
 use crate::harness::rack::output_of;
 use crate::harness::workloads;
@@ -50,23 +49,31 @@ pub struct Kind {
     pub checksum: String,
     /// How long that takes, or 0 if it is not known.
     pub seconds: f64,
+    /// The rack takes jobs with different labels for different kinds, whatever they run.
+    pub label: String,
+    /// What a server that overcommits expects it to use.
+    pub expected_bytes: u64,
 }
 
-fn script(work: &str) -> String {
-    format!(r#"work=$(mktemp -d); cd "$work"; ln -s "$0"/* .; {work}; cd /; rm -r "$work""#)
+/// `name` is that of a folder beside `$0`.
+fn script(name: &str, work: &str) -> String {
+    format!(r#"work=$(mktemp -d); cd "$work"; ln -s "$0"/../{name}/* .; {work}; cd /; rm -r "$work""#)
 }
 
 impl Kind {
     /// It is named after its folder, and has no checksum yet.
     pub fn new(folder: PathBuf, cpus: usize, memory_bytes: u64) -> Self {
         let name = folder.file_name().unwrap_or_default().display().to_string();
-        let script = script("sh run; md5sum < output");
-        Self { name, cpus, memory_bytes, folder, script, checksum: String::new(), seconds: 0.0 }
+        let (script, label) = (script(&name, "sh run; md5sum < output"), "day".into());
+        let (checksum, expected_bytes) = (String::new(), memory_bytes);
+        Self { name, cpus, memory_bytes, folder, script, checksum, seconds: 0.0, label, expected_bytes }
     }
 
     pub fn repeated(&self, rounds: usize) -> Self {
-        let script =
-            script(&format!("for _ in $(seq {rounds}); do sh run; md5sum < output; rm output; done"));
+        let script = script(
+            &self.name,
+            &format!("for _ in $(seq {rounds}); do sh run; md5sum < output; rm output; done"),
+        );
         Self {
             script,
             checksum: self.checksum.repeat(rounds),
@@ -75,8 +82,13 @@ impl Kind {
         }
     }
 
-    pub fn need(&self) -> Need {
-        Need { cpus: self.cpus, bytes: self.memory_bytes, seconds: self.seconds }
+    pub fn followed_by(self, next: Self) -> Self {
+        Self {
+            script: format!("{}; {}", self.script, next.script),
+            checksum: self.checksum + &next.checksum,
+            seconds: self.seconds + next.seconds,
+            ..self
+        }
     }
 
     pub fn native_command(&self, cpus: &Cpus) -> Command {

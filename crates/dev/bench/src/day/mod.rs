@@ -5,12 +5,12 @@ mod catalogue;
 pub mod long;
 mod on_rack;
 mod on_servers;
-mod packing;
+
+use std::time::Duration;
 
 use anyhow::Result;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use sk_protocol::job::JobReport;
 use sk_protocol::size::ByteSize;
 
 use self::catalogue::{Catalogue, Kind, SIZES};
@@ -48,18 +48,27 @@ const CPUS_A_NODE: usize = 4;
 /// A job whose output was right. Times are in seconds.
 struct Finished<'a> {
     kind: &'a Kind,
+    /// From the day's beginning to its last start.
+    started: f64,
     /// From its submission to its last start.
     waited: f64,
     /// For how long it then held its CPUs.
     ran: f64,
-    /// The number of its server or compute node.
-    machine: usize,
-    report: Option<JobReport>,
+}
+
+/// Jobs are submitted in order whenever fewer than `backlog` are unfinished, until the day is so old.
+#[derive(Clone, Copy)]
+struct Arrivals<'a, 'b> {
+    jobs: &'b [&'a Kind],
+    backlog: usize,
+    until: Duration,
 }
 
 struct Day<'a> {
     seconds: f64,
     jobs: Vec<Finished<'a>>,
+    /// How often a job was killed for want of memory, and had to run again.
+    kills: usize,
 }
 
 impl Day<'_> {
@@ -78,13 +87,13 @@ impl Day<'_> {
             percentile(&waits, 0.99),
         );
         let held: f64 = self.jobs.iter().map(|job| job.ran * job.kind.cpus as f64).sum();
-        let by_program =
-            MIX.map(|name| format!("{name} {:.2}", self.mean_run(|kind| kind.name.starts_with(name))));
         println!("  jobs held {:.0}% of the CPUs' time", 100.0 * held / seconds / cpus as f64);
-        println!("  mean seconds by program: {}", by_program.join(", "));
     }
 
-    fn print_sizes(&self) {
+    fn print_kinds(&self) {
+        let by_program =
+            MIX.map(|name| format!("{name} {:.2}", self.mean_run(|kind| kind.name.starts_with(name))));
+        println!("  mean seconds by program: {}", by_program.join(", "));
         println!("  by size: {:.2?}", SIZES.each_ref().map(|size| self.mean_run(|kind| size.is_of(kind))));
     }
 
@@ -106,22 +115,23 @@ pub fn run(options: Options) -> Result<()> {
     let shape = on_servers::Shape {
         machines: &machines,
         server_bytes: dram / machines.len() as u64,
-        packer: packing::Packer::InOrder,
-        calm_seconds: 0,
+        packing: on_servers::Packing::ByRequest,
     };
-    let servers = on_servers::run(&jobs, &shape, options.backlog)?;
+    let arrivals = Arrivals { jobs: &jobs, backlog: options.backlog, until: Duration::MAX };
+    let servers = on_servers::run(arrivals, &shape)?;
     servers.print("ordinary servers, none failing", cpus.count());
-    servers.print_sizes();
+    servers.print_kinds();
     let shape = on_rack::Shape {
         machines,
         memory_nodes: options.memory_nodes,
+        memory_cpus: Vec::new(),
         node_cache: options.node_cache.0,
         node_memory: options.node_memory.0,
         node_spill: None,
     };
     let rack = on_rack::start(&options.rack, &shape, &Vec::from_iter(&catalogue.kinds))?;
-    let day = on_rack::run(&rack, &jobs, options.backlog, options.calm_seconds)?;
+    let day = on_rack::run(&rack, arrivals, options.calm_seconds)?;
     day.print("the rack", cpus.count());
-    day.print_sizes();
+    day.print_kinds();
     Ok(())
 }

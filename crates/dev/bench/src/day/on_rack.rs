@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use sk_protocol::ids::{NodeName, Role};
-use sk_protocol::job::{JobReport, Timestamp};
+use sk_protocol::ids::Role;
+use sk_protocol::job::Timestamp;
 
 use super::catalogue::Kind;
-use super::{Day, Finished};
+use super::{Arrivals, Day, Finished};
 use crate::harness::cpus::Cpus;
 use crate::harness::rack::{Rack, RackOptions, output_of};
 use crate::slowdown::environment;
@@ -25,38 +25,49 @@ pub struct Shape {
     /// Each compute node's CPUs.
     pub machines: Vec<Cpus>,
     pub memory_nodes: usize,
+    /// Dealt out to the memory nodes. With none, they share the CPUs of the storage nodes and managers.
+    pub memory_cpus: Vec<Cpus>,
     pub node_cache: u64,
     pub node_memory: u64,
     pub node_spill: Option<u64>,
 }
 
-/// A rack that has these jobs' files. The calling thread is kept off its compute nodes' CPUs from now on.
+/// A rack that has these jobs' files. The calling thread is kept off its compute and memory nodes' own CPUs from now on.
 pub fn start(options: &RackOptions, shape: &Shape, kinds: &[&Kind]) -> Result<Rack> {
-    let Shape { machines, memory_nodes, node_cache, node_memory, node_spill } = shape;
-    let cpus: Cpus = machines.iter().flat_map(Cpus::iter).collect();
+    let Shape { machines, memory_nodes, memory_cpus, node_cache, node_memory, node_spill } = shape;
+    let cpus: Cpus = machines.iter().chain(memory_cpus).flat_map(Cpus::iter).collect();
     let nodes =
         format!("--compute {} --memory {memory_nodes} --storage 4 --compute-cpus {cpus}", machines.len());
     let spill = node_spill.map(|bytes| format!("--node-spill {bytes}")).unwrap_or_default();
     let rack =
         Rack::up(options, &format!("{nodes} --node-cache {node_cache} --node-memory {node_memory} {spill}"))?;
     rack.give_compute_nodes(machines)?;
+    if !memory_cpus.is_empty() {
+        rack.reconfigure(|config| {
+            let nodes = config.nodes.iter_mut().filter(|(name, _)| name.role == Role::Memory);
+            nodes
+                .zip(memory_cpus.iter().cycle())
+                .for_each(|((_, node), cpus)| node.cpus = Some(cpus.to_string()));
+        })?;
+    }
     kinds.iter().try_for_each(|kind| rack.upload(&kind.folder, &kind.name))?;
     Cpus::allowed()?.without(&cpus)?.confine_this_thread()?;
     Ok(rack)
 }
 
-pub fn run<'a>(rack: &Rack, jobs: &[&'a Kind], backlog: usize, calm_seconds: u64) -> Result<Day<'a>> {
+pub fn run<'a>(rack: &Rack, arrivals: Arrivals<'a, '_>, calm_seconds: u64) -> Result<Day<'a>> {
+    let (Arrivals { jobs, backlog, until }, began) = (arrivals, Timestamp::now());
     let (start, next) = (Instant::now(), AtomicUsize::new(0));
     let (working, day_over) = mpsc::channel::<()>();
     let user = || {
         let numbers =
             std::iter::from_fn(|| Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&n| n < jobs.len()));
-        let numbers = numbers.inspect(|number| {
+        let numbers = numbers.take_while(|_| start.elapsed() < until).inspect(|number| {
             if number % JOBS_BETWEEN_NOTES == 0 {
                 eprintln!("  job {number} is submitted after {:.0?}", start.elapsed());
             }
         });
-        numbers.map(|number| submit_and_check(rack, number, jobs[number])).collect::<Result<Vec<_>>>()
+        numbers.map(|number| submit_and_check(rack, number, jobs[number], began)).collect::<Result<Vec<_>>>()
     };
     thread::scope(|scope| {
         let failures = scope.spawn(|| fail_machines(rack, calm_seconds, day_over));
@@ -68,15 +79,24 @@ pub fn run<'a>(rack: &Rack, jobs: &[&'a Kind], backlog: usize, calm_seconds: u64
         let done: Vec<_> = users.into_iter().map(|user| user.join().expect("a panic aborts")).collect();
         let seconds = start.elapsed().as_secs_f64();
         drop(working);
-        println!("killed, and started again: {}", failures.join().expect("a panic aborts")?.join(" "));
+        let victims = failures.join().expect("a panic aborts")?;
+        if !victims.is_empty() {
+            println!("killed, and started again: {}", victims.join(" "));
+        }
         let done = done.into_iter().collect::<Result<Vec<_>>>().inspect_err(|_| rack.print_logs())?;
-        Ok(Day { seconds, jobs: done.into_iter().flatten().collect() })
+        Ok(Day { seconds, jobs: done.into_iter().flatten().collect(), kills: 0 })
     })
 }
 
-/// The time lost to a requeue counts as waiting.
-fn submit_and_check<'a>(rack: &Rack, number: usize, kind: &'a Kind) -> Result<Finished<'a>> {
-    let resources = format!("--parsable --requeue -c {} --mem {}", kind.cpus, kind.memory_bytes);
+/// The time lost to a requeue counts as waiting. A job that is killed for any other reason fails the day.
+fn submit_and_check<'a>(
+    rack: &Rack,
+    number: usize,
+    kind: &'a Kind,
+    began: Timestamp,
+) -> Result<Finished<'a>> {
+    let resources =
+        format!("--parsable --requeue -c {} --mem {} -J {}", kind.cpus, kind.memory_bytes, kind.label);
     let script = format!("exec > /rack/result-{number}; {}", kind.script);
     let mut submit = rack.command("submit");
     submit.args(resources.split(' ')).args(["--", "sh", "-ec", &script, &format!("/rack/{}", kind.name)]);
@@ -89,14 +109,13 @@ fn submit_and_check<'a>(rack: &Rack, number: usize, kind: &'a Kind) -> Result<Fi
 
     let result = std::fs::read_to_string(rack.files().join(format!("result-{number}")))?;
     ensure!(result == kind.checksum, "WRONG OUTPUT from job {id}, {}: {result:?}", kind.name);
-    let [Listed { started, ended, compute, report }] = serde_json::from_str(&listing)?;
+    let [Listed { started, ended }] = serde_json::from_str(&listing)?;
     let seconds = |from: Timestamp, to: Timestamp| to.0.saturating_sub(from.0) as f64 / 1e3;
     Ok(Finished {
         kind,
         waited: seconds(submitted, started),
         ran: seconds(started, ended),
-        machine: compute.index.into(),
-        report,
+        started: seconds(began, started),
     })
 }
 
@@ -105,9 +124,6 @@ fn submit_and_check<'a>(rack: &Rack, number: usize, kind: &'a Kind) -> Result<Fi
 struct Listed {
     started: Timestamp,
     ended: Timestamp,
-    #[serde(rename = "node")]
-    compute: NodeName,
-    report: Option<JobReport>,
 }
 
 /// One machine at a time, each role in turn. Gives the victims' names.

@@ -1,6 +1,8 @@
 //! Runs the cases of a long check several at a time.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
+
+use anyhow::Result;
 
 /// How many of `cases` did not pass.
 pub fn count_failures<T>(
@@ -15,4 +17,16 @@ pub fn count_failures<T>(
         let workers: Vec<_> = (0..at_a_time.max(1)).map(|_| scope.spawn(work)).collect();
         workers.into_iter().map(|worker| worker.join().expect("no thread panics")).sum()
     })
+}
+
+/// Gives the first error, after which no further case begins.
+pub fn try_all<T>(
+    cases: impl Iterator<Item = T> + Send,
+    at_a_time: usize,
+    run: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    let failure = OnceLock::new();
+    let cases = cases.take_while(|_| failure.get().is_none());
+    count_failures(cases, at_a_time, |case| run(case).map_err(|error| failure.set(error)).is_ok());
+    failure.into_inner().map_or(Ok(()), Err)
 }

@@ -111,6 +111,13 @@ pub fn memory_bytes() -> u64 {
     sum_of_fields("/proc/meminfo", ["MemTotal:"])
 }
 
+/// Of all CPUs' time since the machine started: what its host has taken, and the whole.
+pub fn stolen_and_all_ticks() -> (u64, u64) {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks: Vec<u64> = stat.split_whitespace().skip(1).take(8).filter_map(|it| it.parse().ok()).collect();
+    (ticks.last().copied().unwrap_or(0), ticks.iter().sum())
+}
+
 pub fn cpu_model() -> String {
     let text = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
     let model = text.lines().find_map(|line| line.strip_prefix("model name")?.split_once(": "));

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeName, Role};
+use sk_storage_client::StorageClient;
 use sk_transport::{Endpoint, MetricsRpc, Peer};
 use tempfile::TempDir;
 
@@ -143,6 +144,18 @@ impl Rack {
         let metrics = runtime.block_on(call).ok()?;
         let line = metrics.lines().find(|line| line.contains(&format!("{name}_total")))?;
         line.rsplit(' ').next()?.parse().ok()
+    }
+
+    pub fn storage_client(&self) -> Result<StorageClient> {
+        let config: RackConfig = toml::from_str(&fs::read_to_string(self.folder.join("rack.toml"))?)?;
+        Ok(StorageClient::new(Endpoint::load(self.folder(), &Peer::Admin, true)?, &config))
+    }
+
+    /// How many entries the metadata service's log has had.
+    pub fn metadata_entries(&self) -> Result<u64> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let position = runtime.block_on(async { anyhow::Ok(self.storage_client()?.log_position().await) })?;
+        Ok(position.context("the metadata service gave no position")?.index)
     }
 
     pub fn is_replicated(&self) -> Result<bool> {

@@ -38,7 +38,7 @@ pub struct Options {
     memory_nodes: u64,
     #[arg(long, default_value = "1G")]
     node_memory: ByteSize,
-    // Gains a truer capacity: nodes held 174% of their DRAM in real data, and 78% in noise (docs/performance.md). Off
+    // Gains a truer capacity: nodes held 174% of their DRAM in real data, and 78% in noise (journal/earlier-figures.md). Off
     // because noise is the worst case. Turn it on to judge compression. See journal/full-memory-nodes.md.
     /// Fill pages with the memory of the mix's programs, instead of with noise
     #[arg(long)]

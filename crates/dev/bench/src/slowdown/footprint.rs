@@ -22,7 +22,16 @@ const WALK_EVERY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct TreeWatch {
     samples: Vec<(Instant, u64)>,
-    paged_by: Option<Pager>,
+    run: Run,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Run {
+    /// Nobody times it, so its processes may be stopped.
+    #[default]
+    Untimed,
+    /// On the rack, with a pinned cache or with none.
+    Timed(Option<Pager>),
 }
 
 /// The compute monitor that is to keep a job within a cache.
@@ -69,12 +78,14 @@ impl TreeWatch {
         } else {
             // When a sharer exits midway, the others' shares grow and pages are counted twice.
             let walk = || spaces.iter().map(|&pid| procfs::proportional_bytes(pid)).sum::<u64>();
-            match self.paged_by.map(|pager| (pager, walk())) {
+            match self.run {
                 // A native job's short workers can be born and gone within one walk.
-                None => while_stopped(pids, walk),
-                Some((pager, first)) if first > pager.cache_bytes => pager.while_stopped(walk),
-                Some((_, first)) if first > self.peak_bytes() => first.min(walk()),
-                Some((_, first)) => first,
+                Run::Untimed => while_stopped(pids, walk),
+                Run::Timed(pager) => match (pager, walk()) {
+                    (Some(pager), first) if first > pager.cache_bytes => pager.while_stopped(walk),
+                    (_, first) if first > self.peak_bytes() => first.min(walk()),
+                    (_, first) => first,
+                },
             }
         };
         self.samples.push((Instant::now(), bytes));
@@ -143,8 +154,8 @@ pub struct NodeWatch {
 impl NodeWatch {
     pub fn new(monitor: u32, folder: &Path, cache_bytes: Option<u64>) -> Self {
         let (files, samples, peaks) = Default::default();
-        let job =
-            TreeWatch { samples, paged_by: cache_bytes.map(|cache_bytes| Pager { monitor, cache_bytes }) };
+        let run = Run::Timed(cache_bytes.map(|cache_bytes| Pager { monitor, cache_bytes }));
+        let job = TreeWatch { samples, run };
         Self { monitor, folder: folder.into(), files, listed: None, job, peaks }
     }
 
@@ -191,6 +202,8 @@ impl NodeWatch {
 
 #[cfg(test)]
 mod tests {
+    use rustix::process::{WaitId, WaitIdOptions, waitid};
+
     use super::*;
 
     #[test]
@@ -207,6 +220,26 @@ mod tests {
         let after = is_stopped();
         monitor.kill().and_then(|()| monitor.wait()).unwrap();
         assert_eq!((during, after), (1, false));
+    }
+
+    #[test]
+    fn a_timed_job_with_no_pinned_cache_is_never_stopped() {
+        let start = || std::process::Command::new("sleep").arg("600").spawn().unwrap();
+        let mut job = [start(), start()];
+        let pids = job.each_ref().map(|process| process.id());
+        while pids.iter().any(|&pid| procfs::resident_bytes(pid) == 0) {
+            std::thread::yield_now();
+        }
+        // A parent is told when its child has been continued.
+        let was_stopped = |watch: &mut TreeWatch| {
+            watch.look(&pids, Duration::ZERO);
+            let child = WaitId::Pid(Pid::from_raw(pids[0] as i32).unwrap());
+            waitid(child, WaitIdOptions::CONTINUED | WaitIdOptions::NOHANG).unwrap().is_some()
+        };
+        let mut watches = [NodeWatch::new(0, Path::new("/"), None).job, TreeWatch::default()];
+        let stopped = watches.each_mut().map(was_stopped);
+        job.iter_mut().for_each(|process| _ = process.kill().and_then(|()| process.wait()));
+        assert_eq!(stopped, [false, true]);
     }
 
     #[test]

@@ -1,19 +1,18 @@
 //! Many compute nodes storm on skewed addresses, beside a quiet job, while a memory node limps or dies.
 
 use std::collections::BTreeMap;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustix::process::Signal;
-use sk_protocol::ids::Role;
+use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::size::{ByteSize, MIB};
 
 use super::{Phase, memory_work_seconds};
 use crate::harness::cpus::Cpus;
 use crate::harness::pages::{Answer, Pages, Shape, reservation};
-use crate::harness::rack::{Node, Rack, RackOptions, output_of};
+use crate::harness::rack::{Node, Rack, RackOptions};
 use crate::harness::{procfs, workloads};
 
 const CACHE: ByteSize = ByteSize(32 * MIB);
@@ -63,20 +62,25 @@ pub fn run(options: Options) -> Result<()> {
     println!("Calm\n  the quiet job: {}", quiet.ask(&trickle)?);
 
     for phase in Phase::ALL {
-        let (traffic_before, work_before) = (traffic(&nodes)?, memory_work_seconds(&rack)?);
+        let (traffic_before, work_before) = (traffic(&rack.nodes()?), memory_work_seconds(&rack)?);
         jobs.iter_mut().try_for_each(|job| job.send(&format!("skewed {seconds} 0")))?;
         quiet.send(&trickle)?;
-        let peaks = disturb(phase, &nodes, Duration::from_secs(seconds))?;
+        let length = Duration::from_secs(seconds);
+        let peaks = std::thread::scope(|scope| {
+            // Finding the shims takes long enough to change the rhythm of a slowed node.
+            let watcher = scope.spawn(|| watch_sizes(&nodes, length));
+            disturb(phase, &nodes, length).and(watcher.join().expect("it does not panic"))
+        })?;
         let answers = jobs.iter_mut().map(Pages::answer).collect::<Result<Vec<_>>>()?;
         let all = together(&answers);
         println!("{phase:?}\n  the storm, with the worst node's latencies: {all}");
         println!("  the quiet job: {}", quiet.answer()?);
         println!(
             "  the busiest memory node: {:.2} times its share",
-            busiest_share(&traffic_before, &traffic(&nodes)?)
+            busiest_share(&traffic_before, &traffic(&rack.nodes()?))
         );
         let [compute, memory] = [Role::Compute, Role::Memory].map(|role| ByteSize(peaks[&role]));
-        println!("  the largest monitors: compute {compute}, memory {memory}");
+        println!("  the largest nodes: compute {compute} with its shims, memory {memory}");
         if phase == Phase::Storm {
             let spent = memory_work_seconds(&rack)? - work_before;
             println!(
@@ -90,10 +94,10 @@ pub fn run(options: Options) -> Result<()> {
     Ok(())
 }
 
-/// Lasts as long as the phase, and gives the most memory that a monitor of each role held.
-fn disturb(phase: Phase, nodes: &[Node], length: Duration) -> Result<BTreeMap<Role, u64>> {
+/// Lasts as long as the phase.
+fn disturb(phase: Phase, nodes: &[Node], length: Duration) -> Result<()> {
     let victim = nodes.iter().find(|node| node.name.role == Role::Memory).expect("the rack is up");
-    let (start, mut killed, mut peaks) = (Instant::now(), false, BTreeMap::new());
+    let (start, mut killed) = (Instant::now(), false);
     while start.elapsed() < length {
         if phase == Phase::SlowNode {
             victim.signal(Signal::STOP)?;
@@ -105,10 +109,22 @@ fn disturb(phase: Phase, nodes: &[Node], length: Duration) -> Result<BTreeMap<Ro
             killed = true;
         }
         sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}
+
+/// Gives the most memory that a node of each role holds outside its jobs during this time.
+fn watch_sizes(nodes: &[Node], length: Duration) -> Result<BTreeMap<Role, u64>> {
+    let (start, mut peaks) = (Instant::now(), BTreeMap::new());
+    while peaks.is_empty() || start.elapsed() < length {
         for node in nodes {
-            let peak = peaks.entry(node.name.role).or_default();
-            *peak = procfs::resident_bytes(node.pid()?).max(*peak);
+            let bytes = match node.name.role {
+                Role::Compute => procfs::compute_node_bytes(node.pid()?),
+                _ => procfs::resident_bytes(node.pid()?),
+            };
+            peaks.entry(node.name.role).and_modify(|peak| *peak = bytes.max(*peak)).or_insert(bytes);
         }
+        sleep(Duration::from_millis(100));
     }
     Ok(peaks)
 }
@@ -125,21 +141,38 @@ fn together(answers: &[Answer]) -> Answer {
     })
 }
 
-/// The bytes that have crossed each memory node's port, by the kernel's count.
-fn traffic(nodes: &[Node]) -> Result<Vec<u64>> {
-    let on_port = |node: &Node| {
-        let sockets = output_of(Command::new("ss").args(["-tinH", "src", &node.address]))?;
-        let counts = sockets.split_whitespace().filter_map(|field| {
-            field.strip_prefix("bytes_sent:").or(field.strip_prefix("bytes_received:"))?.parse::<u64>().ok()
-        });
-        Ok(counts.sum())
-    };
-    nodes.iter().filter(|node| node.name.role == Role::Memory).map(on_port).collect()
+/// The bytes of pages that each living memory node has sent and received, by its own count.
+fn traffic(nodes: &[Node]) -> BTreeMap<NodeName, u64> {
+    let bytes = |node: &Node| Some(node.details.get("read_bytes")? + node.details.get("written_bytes")?);
+    let living = nodes.iter().filter(|node| node.name.role == Role::Memory && node.pid.is_some());
+    living.filter_map(|node| Some((node.name, bytes(node)?))).collect()
 }
 
-/// A dead node's counts are gone, so the share is among the living.
-fn busiest_share(before: &[u64], after: &[u64]) -> f64 {
-    let moved: Vec<u64> =
-        after.iter().zip(before).filter_map(|(after, before)| after.checked_sub(*before)).collect();
+/// The share is among the nodes that are still alive.
+fn busiest_share(before: &BTreeMap<NodeName, u64>, after: &BTreeMap<NodeName, u64>) -> f64 {
+    let moved =
+        Vec::from_iter(after.iter().filter_map(|(name, after)| after.checked_sub(*before.get(name)?)));
     (moved.iter().max().unwrap_or(&0) * moved.len() as u64) as f64 / moved.iter().sum::<u64>() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn memory_node(index: u32, pid: Option<u32>, read_bytes: u64, written_bytes: u64) -> Node {
+        let name = format!("memory-{index}").parse().unwrap();
+        let details = [("read_bytes".into(), read_bytes), ("written_bytes".into(), written_bytes)].into();
+        Node { name, state: String::new(), pid, address: String::new(), used_bytes: 0, details }
+    }
+
+    #[test]
+    fn a_memory_nodes_share_counts_reads_and_writes_and_leaves_out_the_dead() {
+        let before = traffic(&[0, 1, 2].map(|index| memory_node(index, Some(1), 100, 100)));
+        let after = [
+            memory_node(0, None, 101, 100),
+            memory_node(1, Some(1), 350, 150),
+            memory_node(2, Some(1), 150, 150),
+        ];
+        assert_eq!(busiest_share(&before, &traffic(&after)), 1.5);
+    }
 }

@@ -77,7 +77,7 @@ fn holders(nodes: u16) -> Vec<[usize; 2]> {
     let members: BTreeMap<_, _> =
         (0..nodes).map(|index| (NodeName::new(Role::Memory, index), member.clone())).collect();
     let mut map = PlacementMap::default();
-    map.reconcile(Epoch(1), &members, &Default::default());
+    map.reconcile(Epoch(1), &members, &Default::default(), Default::default());
     let chains =
         map.groups.iter().map(|group| group.chain().map(|node| node.name.index.into()).collect::<Vec<_>>());
     chains.map(|chain| chain.try_into().expect("a new group has two nodes")).collect()

@@ -94,7 +94,14 @@ impl Group {
                 }
                 reply
             }
-            NamesRequest::Change(id, change, _) => self.change(shared, id, change, now)?,
+            NamesRequest::Change(id, change, _) => {
+                self.change(shared, id, change.clone(), now, Command::Change(id, change, None, now))?
+            }
+            NamesRequest::CreateAndDelegate { id, change, user } => {
+                let command = Command::CreateAndDelegate { id, change: change.clone(), user, now };
+                self.change(shared, id, change, now, command)?
+                    .map(|reply| self.names.add_grant(id.session, reply))
+            }
             NamesRequest::UpdateLeases(id, update) => self.update(shared, id, update, now)?,
             NamesRequest::Recall(session, inode) => self.names.apply(Command::Recall(session, inode, now)),
             NamesRequest::AwaitRecalls(session, _) => {
@@ -115,8 +122,9 @@ impl Group {
         id: ChangeId,
         change: Change,
         at: FileTime,
+        command: Command,
     ) -> Result<Reply, String> {
-        let reply = self.names.apply(Command::Change(id, change.clone(), None, at));
+        let reply = self.names.apply(command);
         if self.is_first(id) && is_an_answer(&reply) {
             let got = match &reply {
                 Ok(NamesReply::Changed(changed)) => Ok(changed.attributes),

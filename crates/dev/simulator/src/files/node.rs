@@ -31,6 +31,8 @@ pub struct Node {
     programs: [Option<(Call, Wait)>; PROGRAMS],
     /// By sequence number, with who waits for each and when it was first sent.
     requests: BTreeMap<u64, (NamesRequest, Caller, Duration)>,
+    /// For each program, the holder's count of releases when it last asked for a new file to be delegated.
+    releases_at_request: [u64; PROGRAMS],
     counter: u64,
     still_used: Vec<InodeId>,
     idle_mark: u64,
@@ -68,6 +70,7 @@ impl Node {
             known: Known::default(),
             programs: Default::default(),
             requests: BTreeMap::new(),
+            releases_at_request: [0; PROGRAMS],
             counter: 0,
             still_used: Vec::new(),
             idle_mark: 0,
@@ -195,7 +198,13 @@ impl Node {
         }
         let Call::Change(mut change) = call.clone() else { return Ok(None) };
         add_receipts(&mut change, group);
-        self.send(shared, Caller::Program(index), |id| NamesRequest::Change(id, change, None));
+        let makes_file = matches!(&change, Change::Create { inode, .. } if inode.kind == FileKind::Regular);
+        let wants_file = makes_file && shared.has_faults && shared.random.random_bool(self.eagerness);
+        self.releases_at_request[index] = self.holder.releases_ever();
+        self.send(shared, Caller::Program(index), |id| match wants_file {
+            true => NamesRequest::CreateAndDelegate { id, change, user: None },
+            false => NamesRequest::Change(id, change, None),
+        });
         Ok(Some(Wait::Reply))
     }
 
@@ -223,6 +232,10 @@ impl Node {
                 Wait::Served(self.want(shared, query.subject(), LeaseMode::Shared))
             }
             Route::Remote(instead) => {
+                if shared.has_faults && shared.random.random_bool(self.eagerness / 2.0) {
+                    // Its grant may come before the answer, or after.
+                    self.want(shared, query.subject(), LeaseMode::Shared);
+                }
                 let query = instead.unwrap_or(query.clone());
                 self.send(shared, Caller::Program(index), |id| NamesRequest::Query(id.session, query));
                 Wait::Reply
@@ -280,7 +293,9 @@ impl Node {
     fn learn(&mut self, reply: &Reply) {
         match reply {
             Ok(NamesReply::Attributes(found)) if found.inode != InodeId::ROOT => self.known.learn(*found),
-            Ok(NamesReply::Changed(changed)) => self.known.learn(changed.attributes),
+            Ok(NamesReply::Changed(changed) | NamesReply::Created { changed, .. }) => {
+                self.known.learn(changed.attributes)
+            }
             _ => {}
         }
     }
@@ -313,6 +328,15 @@ impl Node {
 
     fn hear_for_program(&mut self, shared: &mut Shared, index: usize, request: NamesRequest, reply: Reply) {
         let next = match (request, reply) {
+            (
+                NamesRequest::CreateAndDelegate { change: Change::Create { parent, name, .. }, .. },
+                Ok(NamesReply::Created { grant: Some(grant), .. }),
+            ) => {
+                shared.count("new files that came delegated");
+                let grant = Grant { place: Some((parent, name)), ..*grant };
+                self.holder.take_new_file(grant, self.releases_at_request[index]);
+                None
+            }
             (NamesRequest::Query(..), Err(FileError::Leased(inode)))
                 if self.holder.downgrade_if_ours(inode) =>
             {

@@ -10,11 +10,12 @@ use sk_protocol::ids::{Incarnation, NodeId, NodeName, Role};
 use sk_protocol::job::Timestamp;
 use sk_protocol::manager::{Heartbeat, NodeStatus, Token};
 use sk_protocol::memory::JobKey;
-use sk_protocol::placement::PlacementMap;
+use sk_protocol::placement::{Filled, PlacementMap};
+use sk_protocol::version::Version;
 use sk_protocol::view::RackView;
 
 use super::consensus::Group;
-use super::{Checked, World, time};
+use super::{Checked, RETURNS, World, time};
 
 pub struct Manager {
     pub group: Group,
@@ -37,8 +38,9 @@ struct Replica {
 }
 
 impl Manager {
-    pub fn new(group_count: u16, timing: Timing, rng: &mut SmallRng) -> Self {
+    pub fn new(group_count: u16, timing: Timing, version: Version, rng: &mut SmallRng) -> Self {
         let mut state = RackState::default();
+        Arc::make_mut(&mut state.members.view).version = version;
         Arc::make_mut(&mut state.members.view).placement = PlacementMap::with_groups(group_count);
         let group = Group::new(Role::Manager, rng);
         let replicas = (group.replicas).map(|name| Replica {
@@ -160,6 +162,7 @@ impl World {
             let what = match change {
                 MemberChange::Suspect(_) => "suspicions",
                 MemberChange::Fence { .. } => "fences",
+                MemberChange::Filled(node, filled) if self.is_returning(*node, filled) => RETURNS,
                 MemberChange::Filled(..) => "reports of finished copies",
                 MemberChange::Restore(_) => "nodes restored",
                 _ => "other news of nodes",
@@ -170,6 +173,10 @@ impl World {
         self.manager.apply(Command::Members(changes));
         self.observe_map();
         Ok(())
+    }
+
+    fn is_returning(&self, node: NodeId, filled: &[Filled]) -> bool {
+        filled.iter().any(|filled| self.manager.view().placement.group(filled.group).returning == Some(node))
     }
 
     fn run_replica(&mut self, name: NodeName) {
@@ -190,10 +197,18 @@ impl World {
             }
         }
         let unheard = self.manager.replica(name).detector.testimony(&view);
-        self.manager.group.set_handicap(name, unheard.len() as u32);
+        let handicap = self.manager.replica(name).detector.handicap(&view);
+        self.manager.group.set_handicap(name, handicap);
         let (node, status) = (NodeId { name, incarnation: Incarnation(0) }, NodeStatus::default());
         if self.is_time_to_beat(name) {
-            self.send(Heartbeat { node, epoch: view.epoch, status, unreachable: Vec::new(), unheard });
+            self.send(Heartbeat {
+                node,
+                epoch: view.epoch,
+                view_digest: None,
+                status,
+                unreachable: Vec::new(),
+                unheard,
+            });
         }
     }
 
@@ -208,7 +223,14 @@ impl World {
                 let ready = name.role != Role::Compute || self.names.has_had_a_session(node);
                 let status = NodeStatus { ready, filled, room, ..NodeStatus::default() };
                 let unreachable = self.probes.complaints_of(node);
-                self.send(Heartbeat { node, epoch: view.epoch, status, unreachable, unheard: Vec::new() });
+                self.send(Heartbeat {
+                    node,
+                    epoch: view.epoch,
+                    view_digest: None,
+                    status,
+                    unreachable,
+                    unheard: Vec::new(),
+                });
             }
         }
     }

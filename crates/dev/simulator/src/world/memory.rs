@@ -84,6 +84,7 @@ impl World {
     }
 
     fn begin_repair(&mut self, name: NodeName) -> Option<Repair> {
+        self.memory.get_mut(&name)?.node.review_absences(self.pace.patience_clock(self.tick));
         let MemoryMachine { node, store, .. } = &self.memory[&name];
         let (job, region) =
             store.groups().flat_map(|group| node.wanting_regions(group)).choose(&mut self.rng)?;

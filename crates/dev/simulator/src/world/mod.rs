@@ -25,6 +25,7 @@ use sk_manager::detector::{TICK, Timing};
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::{NodeId, NodeName, Role};
 use sk_protocol::memory::JobKey;
+use sk_protocol::version::Versions;
 
 use self::bystanders::Bystanders;
 use self::checkpoints::Checkpoints;
@@ -45,6 +46,7 @@ pub const SECOND: u64 = 20;
 pub const GRACE_SECONDS: u64 = 8;
 pub const FIRST_SEED_WITH_MOVES: u64 = 2000;
 pub const FIRST_SEED_WITH_CHECKPOINTS: u64 = 4000;
+pub const RETURNS: &str = "holders that returned and displaced a newcomer";
 const STORMY_TICKS: u64 = 150;
 const SICK_TICKS: u64 = 14 * SECOND;
 /// The rack must be whole again this long after the last fault has healed, not counting the time that nodes are on probation.
@@ -75,6 +77,11 @@ impl Pace {
         },
         ticks_per_heartbeat: 1,
     };
+
+    /// The clock by which memory nodes wait for a silent holder. It is as hurried as the managers' timeouts.
+    pub fn patience_clock(&self, tick: u64) -> Duration {
+        time(tick).mul_f64(Self::real().timing.suspect_after.div_duration_f64(self.timing.suspect_after))
+    }
 
     fn real() -> Self {
         let config = RackConfig { grace_seconds: GRACE_SECONDS, ..RackConfig::default() };
@@ -114,12 +121,15 @@ impl World {
         let (pace, spares) = if is_stormy { (Pace::HURRIED, 0) } else { (Pace::real(), 1) };
         let memory = (0..rng.random_range(2 + spares..=5)).map(|index| NodeName::new(Role::Memory, index));
         let compute = (0..rng.random_range(1..=2) + spares).map(|index| NodeName::new(Role::Compute, index));
+        // A quarter of the racks are being upgraded.
+        let Versions { oldest, newest } = Versions::of_this_build();
+        let version = if seed / 2 % 4 == 1 { oldest } else { newest };
         let stopped: BTreeSet<_> = memory.chain(compute).collect();
         Self {
             tick: 0,
             is_stormy,
             pace,
-            manager: Manager::new(rng.random_range(1..=6), pace.timing, &mut rng),
+            manager: Manager::new(rng.random_range(1..=6), pace.timing, version, &mut rng),
             names: NamesGroup::new(&mut rng),
             probes: Probes::default(),
             bystanders: Bystanders::default(),

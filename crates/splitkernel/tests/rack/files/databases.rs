@@ -3,7 +3,7 @@
 use sk_testkit::Rack;
 
 use super::Puppet;
-use super::full_rack::{fill, overfill};
+use super::full_rack::{LONG, fill, overfill};
 
 /// `ask` gives the rows, or `None` after an error.
 fn prepare(puppet: &mut Puppet) {
@@ -332,6 +332,16 @@ async fn only_the_writers_own_sync_clears_an_index_of_lost_writes_to_its_log() {
     for (folder, writer) in folders[1..].iter().zip([read, written, closed]) {
         assert_an_unsynced_commit_shuts(&rack, folder, writer);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_count_clears_no_index_of_lost_writes_to_its_log() {
+    let rack = Rack::up("--node-disk 140M");
+    let mut writer = founder_in(&rack, "short");
+    let _ballast = fill(&rack).await;
+    writer.run("lockf(f, LOCK_EX, 1, 120)");
+    assert_eq!(writer.ask(&format!("0 < writev(log, {LONG}) < 1000 * 2**20")), "True");
+    assert_an_unsynced_commit_shuts(&rack, "short", &mut writer);
 }
 
 #[test]

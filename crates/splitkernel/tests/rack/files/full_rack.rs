@@ -67,6 +67,77 @@ python3 -c 'import os; os.lseek(os.open("/tmp/result", 0), 0, os.SEEK_DATA)' || 
     }
 }
 
+/// More than a machine's write buffers hold, so a call that writes it outlasts the loss of its first bytes.
+pub const LONG: &str = "[b'x' * 2**20] * 1000";
+
+/// Linux gives a short count, and no error, if any request of a call but the first is refused.
+async fn check_short_counts(calls: [(&str, &str); 3]) {
+    let rack = Rack::up("--node-disk 140M --compute 6");
+    rack.shell("", "truncate -s 4G /rack/holes");
+    // A node that has been refused accepts no more writes.
+    let mut jobs = Vec::new();
+    for (node, (flags, call)) in calls.iter().chain(&calls).enumerate() {
+        let mut job = Puppet::on(&rack, &format!("compute-{node}"));
+        job.run(&format!("f, long = open('file-{node}', O_CREAT | {flags}), {LONG}"));
+        job.run(&format!("holes = open('holes', O_RDONLY); exec({:?})", include_str!("aio.py")));
+        jobs.push((job, call, node < calls.len()));
+    }
+    let _ballast = fill(&rack).await;
+    jobs.iter_mut().for_each(|(job, call, _)| job.begin(&format!("0 < {call} < 1000 * 2**20")));
+    for (mut job, call, writes_again) in jobs {
+        assert_eq!(job.outcome(), "True", "{call}");
+        if writes_again {
+            assert_eq!(job.ask(call), "ENOSPC");
+            job.0.finish().succeeded();
+        } else {
+            let ended = job.0.finish();
+            assert!(ended.stderr.contains("could not be saved"), "{call}: {}", ended.stderr);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_short_count_tells_a_job_nothing_of_a_loss_but_the_next_writes_error_does() {
+    check_short_counts([
+        ("O_RDWR", "writev(f, long)"),
+        ("O_WRONLY", "pwritev(f, long, 7)"),
+        ("O_WRONLY | O_APPEND", "writev(f, long)"),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_short_count_of_a_copy_or_an_asynchronous_write_tells_a_job_nothing_of_a_loss() {
+    check_short_counts([
+        ("O_WRONLY", "sendfile(f, holes, 0, 1000 * 2**20)"),
+        ("O_RDWR", "copy_file_range(holes, f, 1000 * 2**20, 0, 7)"),
+        ("O_WRONLY", "submit_pwritev(f, long, 7)"),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_error_of_a_copy_into_a_synchronous_file_tells_a_job_of_a_loss() {
+    let calls = ["sendfile(synced, holes, 0, 9000)", "copy_file_range(holes, synced, 9000, 0, 7)"];
+    let rack = Rack::up("--node-disk 140M --compute 2");
+    rack.shell("", "truncate -s 1M /rack/holes");
+    // A node that has been refused accepts no more writes.
+    let mut jobs = [0, 1].map(|node| {
+        let mut job = Puppet::on(&rack, &format!("compute-{node}"));
+        job.run(&format!("f, holes = open('file-{node}', O_CREAT | O_RDWR), open('holes', O_RDONLY)"));
+        job.run(&format!("synced = open('file-{node}', O_RDWR | O_SYNC)"));
+        job
+    });
+    let _ballast = fill(&rack).await;
+    for (job, call) in jobs.iter_mut().zip(calls) {
+        job.begin(&format!("pwrite(f, b'x' * 600000, 2**20) and {call}"));
+    }
+    for mut job in jobs {
+        assert_eq!(job.outcome(), "ENOSPC");
+        job.0.finish().succeeded();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lost_bytes_of_a_file_in_tmp_do_not_pass_for_a_hole() {
     let rack = Rack::up("--node-disk 32M");

@@ -32,28 +32,6 @@ fn a_race_costs_only_its_own_word_and_only_the_job_that_stored_to_it() {
     assert_eq!([saved[0], saved[8], saved[1 << 19]], *b"WKR");
 }
 
-#[test]
-fn syncfs_reports_stores_that_were_lost_before_it_began() {
-    let rack = Rack::up("--compute 2");
-    let mut writer = mapper(&rack, "compute-1");
-    let [mut user, job] = [("files", "mount"), ("compute-0", "compute-0")].map(|(place, node)| {
-        let mut storer = mapper(&rack, place);
-        writer.run(&format!("f = open('{place}', O_CREAT | O_WRONLY); write(f, bytes(8192)); fsync(f)"));
-        storer.run(&format!("m = mapped('{place}'); m[0] = b'A'"));
-        writer.run("pwrite(f, b'B', 0); close(f)");
-        wait_until("the store is lost", || rack.log(node).contains("their job gets"));
-        storer.begin(&format!("unmap(m); {SYNCFS}"));
-        storer
-    });
-    assert_eq!([user.outcome(), user.ask(SYNCFS)], ["EBUSY", "None"]);
-    let ended = job.0.finish();
-    assert!(
-        !ended.stdout.starts_with("None") && ended.stderr.contains("could not be saved"),
-        "{}",
-        ended.stderr
-    );
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_exchange_and_any_end_of_an_exclusive_lock_report_lost_stores_on_a_login_machine() {
     let rack = Rack::up("--node-disk 32M");
@@ -370,5 +348,32 @@ mod limits {
         let times = [1, 2, 3, 4, 5]
             .map(|byte| user.ask(&format!("utime(f, (0, 0)); m[0] = {byte}; fstat(f).st_mtime_ns")));
         must_fail_with("old time", || assert!(times.iter().all(|time| time != "0"), "it has its old time"));
+    }
+}
+
+/// Another test's `sync` would save the store before the other node's write, and then there would be no race.
+mod alone {
+    use super::*;
+
+    #[test]
+    fn syncfs_reports_stores_that_were_lost_before_it_began() {
+        let rack = Rack::up("--compute 2");
+        let mut writer = mapper(&rack, "compute-1");
+        let [mut user, job] = [("files", "mount"), ("compute-0", "compute-0")].map(|(place, node)| {
+            let mut storer = mapper(&rack, place);
+            writer.run(&format!("f = open('{place}', O_CREAT | O_WRONLY); write(f, bytes(8192)); fsync(f)"));
+            storer.run(&format!("m = mapped('{place}'); m[0] = b'A'"));
+            writer.run("pwrite(f, b'B', 0); close(f)");
+            wait_until("the store is lost", || rack.log(node).contains("their job gets"));
+            storer.begin(&format!("unmap(m); {SYNCFS}"));
+            storer
+        });
+        assert_eq!([user.outcome(), user.ask(SYNCFS)], ["EBUSY", "None"]);
+        let ended = job.0.finish();
+        assert!(
+            !ended.stdout.starts_with("None") && ended.stderr.contains("could not be saved"),
+            "{}",
+            ended.stderr
+        );
     }
 }

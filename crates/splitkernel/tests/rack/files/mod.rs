@@ -1,6 +1,7 @@
 //! What programs may expect of `/rack` and `/tmp`. docs/files.md states it in words.
 
 mod appends;
+mod busy_folders;
 mod cache;
 mod coherence;
 mod databases;
@@ -21,6 +22,7 @@ mod lost_stores;
 mod mapped_turns;
 mod mappings;
 mod model;
+mod moved_folders;
 mod permissions;
 mod quotas;
 mod racing_names;

@@ -1,4 +1,4 @@
-//! Machines change one file in every way, through descriptors and mappings that they keep, and a model says what it must hold.
+//! Machines change one file, or a few names, in every way, through descriptors and mappings that they keep, and a model says what each must find.
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -16,6 +16,11 @@ const REOPEN: &str = "close(open('file', O_RDONLY))";
 /// Linux writes dirty pages back by itself after 30 s, and tells the file system nothing more, as `sync_file_range` does here.
 const WRITE_BACK: &str = "libc.sync_file_range(both, c.c_long(4096 * randrange(10)), c.c_long(4096 * randrange(4)), choice([2, 7])); \
                           randrange(20) or libc.syncfs(both); time.sleep(randrange(20) / 1000)";
+
+/// `FILE_MODEL_SEED` chooses another run.
+fn seed() -> u64 {
+    std::env::var("FILE_MODEL_SEED").map_or(1, |seed| seed.parse().unwrap())
+}
 
 /// Makes one random change to the model, and gives the call that does the same. There are few values, so that a store
 /// often puts back what an outdated page has.
@@ -95,9 +100,8 @@ struct Trial {
 }
 
 impl Trial {
-    /// `FILE_MODEL_SEED` chooses another run.
     fn new(rack: Rack, mut machines: Vec<Puppet>) -> Self {
-        let seed = std::env::var("FILE_MODEL_SEED").map_or(1, |seed| seed.parse().unwrap());
+        let seed = seed();
         for puppet in &mut machines {
             puppet.run("import ctypes as c, time; libc = c.CDLL(None); libc.mmap.restype = c.c_void_p");
             puppet.run("both, writing = (open('file', O_CREAT | access) for access in (O_RDWR, O_WRONLY))");
@@ -199,6 +203,64 @@ impl Trial {
 }
 
 #[test]
+fn files_in_tmp_match_a_model_wherever_their_writes_are() {
+    let rack = Rack::up("--compute 2");
+    // The write buffers are then often full.
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    std::fs::write(rack.files().join("model.py"), include_str!("scratch_model.py")).unwrap();
+    let seed = seed();
+    let script = format!("python3 /rack/model.py {seed} || touch /rack/round-0 /rack/round-1 /rack/round-2");
+    let id =
+        sk_testkit::finish(rack.command("submit --parsable -w compute-0 --wrap").arg(script)).succeeded();
+    let id = id.trim();
+    for (round, target) in [None, Some("compute-1"), Some("compute-0")].into_iter().enumerate() {
+        sk_testkit::wait_until("a round is over", || rack.files().join(format!("round-{round}")).exists());
+        if let Some(target) = target {
+            let moved = rack.cli(&format!("move {id} --to {target}"));
+            assert!(moved.status.success(), "{moved:?}: {:?}", rack.cli(&format!("logs {id}")));
+        }
+        std::fs::write(rack.files().join(format!("go-{round}")), "").unwrap();
+    }
+    rack.cli(&format!("wait {id}")).succeeded();
+    assert_eq!(rack.cli(&format!("logs {id}")).succeeded(), "right\n", "seed {seed}");
+}
+
+/// A machine that keeps waiting for its commits is given the file without its extents, and must still know what it stores.
+#[test]
+fn bursts_of_synced_writes_on_two_nodes_match_a_model() {
+    let (rack, first, second) = Puppet::pair();
+    let seed = seed();
+    let (mut machines, mut random) = ([first, second], StdRng::seed_from_u64(seed));
+    for file in 0..8 {
+        let (mut model, access) = (Vec::new(), ["O_WRONLY", "O_RDWR"][file % 2]);
+        for machine in [file / 2 % 2, 1 - file / 2 % 2] {
+            let mut calls = vec![format!("f = open('{file}', O_CREAT | {access})")];
+            for _ in 0..40 {
+                let hole = if file >= 4 && random.random_bool(0.1) { 5000 } else { 0 };
+                let at =
+                    if random.random() { model.len() + hole } else { random.random_range(0..=model.len()) };
+                let (length, byte) =
+                    ([1, 100, 4096][random.random_range(0..3)], random.random_range(1..10u8));
+                model.resize(model.len().max(at + length), 0);
+                model[at..][..length].fill(byte);
+                let wait = if random.random() { "fsync(f)" } else { "fstat(f)" };
+                calls.push(format!("pwrite(f, bytes([{byte}]) * {length}, {at}); {wait}"));
+            }
+            let look = format!("found = stat('{file}'); found.st_size, found.st_blocks, found.st_mtime_ns");
+            let shown = machines[machine].ask(&format!("{}; close(f); {look}", calls.join("; ")));
+            let hex: String = model.iter().flat_map(|&byte| ['0', char::from(b'0' + byte)]).collect();
+            let read = format!("Path('{file}').read_bytes().hex()");
+            assert!(machines[machine].ask(&read) == format!("'{hex}'"), "seed {seed}: {calls:#?}");
+            assert_eq!(Puppet::on_login_machine().ask(&format!("chdir({:?}); {look}", rack.files())), shown);
+            assert!(
+                std::fs::read(rack.files().join(file.to_string())).unwrap() == model,
+                "seed {seed}: {calls:#?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn random_writes_and_stores_on_two_nodes_match_a_model() {
     let (rack, first, second) = Puppet::pair();
     let mut trial = Trial::new(rack, vec![first, second]);
@@ -220,4 +282,28 @@ fn concurrent_writers_on_nodes_and_a_login_machine_match_a_model_whenever_their_
         trial.write_at_once();
     }
     trial.finish();
+}
+
+/// Each round has a new tree, since a node that has been recalled gets no lease for a while. The first calls meet lent names.
+#[test]
+fn folders_that_two_nodes_rename_and_remove_at_once_match_a_model() {
+    let ((rack, first, second), mut judge) = (Puppet::pair(), Puppet::on_login_machine());
+    let (mut nodes, mut random) = ([first, second], StdRng::seed_from_u64(seed()));
+    for machine in nodes.iter_mut().chain([&mut judge]) {
+        machine.run(&format!("exec({:?})", include_str!("names_model.py")));
+    }
+    for round in 0..12 {
+        judge.run(&format!("mkdir(top := {:?}); chdir(top); make()", rack.files().join(round.to_string())));
+        for node in &mut nodes {
+            node.run(&format!("chdir('/rack/{round}'); held.clear(); hold_and_use_all()"));
+        }
+        for count in [1, 2, 8] {
+            nodes.iter_mut().for_each(|it| it.begin(&format!("change({}, {count})", random.random::<u32>())));
+            nodes.iter_mut().for_each(|node| assert_eq!(node.outcome(), "None"));
+            let differences = format!("differences({})", judge.ask("model()"));
+            for node in &mut nodes {
+                assert_eq!(node.ask(&differences), "{}", "seed {}, round {round}", seed());
+            }
+        }
+    }
 }

@@ -252,7 +252,7 @@ fn logs_take_no_user_far_beyond_a_quota_on_files() {
     let user = rack.account(1001);
     user.shell("mkdir /rack/all/many; cd /rack/all/many; seq 4100 | xargs touch").succeeded();
     rack.cli("quota set --user 1001 --files 10").succeeded();
-    let submit = || user.cli("submit --wait --mem 64M -- true");
+    let submit = || user.cli("submit --wait --mem 64M -- echo done");
     let before = usage(&rack, 1001, "files");
     wait_until("a job is refused its log", || {
         assert!(usage(&rack, 1001, "files") < before + 200, "its logs pile up");

@@ -1,10 +1,13 @@
 //! `fallocate` sets room aside, which nobody else can take.
 
-use sk_testkit::{Rack, wait_until};
+use sk_protocol::storage::{Blocks, ChunkError, ChunkId, ChunkRequest, Disk, NamesReply, NamesRequest};
+use sk_testkit::{Rack, TIMEOUT, wait_until};
+use sk_transport::Peer;
 
 use super::Puppet;
 use super::full_rack::overfill;
 use super::mapped_turns::mapper;
+use crate::storage_sessions::{client, visitor};
 
 const FREE_MIB: &str = "(space := statvfs('.')).f_bfree * space.f_frsize >> 20";
 /// Writes to `f` until it is refused.
@@ -53,6 +56,36 @@ fn reserved_room_in_tmp_is_there_after_others_have_filled_the_rack() {
     let rack = Rack::up("--compute 2 --node-disk 64M");
     let mut owner = reserve_and_fill(&rack, "['/tmp/file']");
     owner.run("write(files[0], data); fsync(files[0])");
+    owner.0.finish().succeeded();
+}
+
+/// Chunks are placed by a hash, so this also comes about by chance.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reserved_room_in_tmp_can_be_written_though_all_that_is_left_of_it_is_on_one_disk() {
+    let rack = Rack::up("--node-disk 32M");
+    let mut owner = Puppet::on(&rack, "compute-0");
+    owner.run(
+        "f = open('/tmp/file', O_CREAT | O_RDWR); posix_fallocate(f, 0, 38 << 20); data = urandom(38 << 20)",
+    );
+
+    // The last disk is full of chunks that no file will have, so the first 30 MiB go to the other two.
+    let (session, admin) = (visitor(&rack).await, client(&rack, Peer::Admin));
+    let Ok(NamesReply::Map(map)) = admin.ask(NamesRequest::Map).await else { panic!("no map") };
+    admin.learn_map(map);
+    for sequence in 0.. {
+        let chunk = ChunkId { session: session.id(), sequence };
+        let put = ChunkRequest::Put { chunk, blocks: Blocks::seal(chunk, vec![7; 1 << 20].into()) };
+        if let Err(error) = admin.ask_disk(Disk(2), put, TIMEOUT).await {
+            assert_eq!(error, ChunkError::Full);
+            break;
+        }
+    }
+    owner.run("write(f, data[:30 << 20]); fsync(f)");
+    session.close().await;
+
+    owner.run("write(f, data[30 << 20:]); fsync(f); posix_fadvise(f, 0, 0, POSIX_FADV_DONTNEED)");
+    rack.kill("storage-2");
+    assert_eq!(owner.ask("pread(f, len(data), 0) == data"), "True");
     owner.0.finish().succeeded();
 }
 

@@ -2,7 +2,8 @@
 
 use sk_testkit::{Rack, wait_until};
 
-use super::Puppet;
+use super::small_files::log_entries_for;
+use super::{Puppet, names_requests};
 use crate::storage::{HOME_INODES, SCRATCH_ENTRIES, stored_inodes};
 
 #[test]
@@ -94,10 +95,88 @@ fn many_small_files_in_tmp_that_are_soon_removed_are_never_sent() {
 fn log_entries_for_brief_files(rack: &Rack, count: usize) -> u64 {
     let mut job = Puppet::on(rack, "compute-0");
     job.run(&format!("count = {count}"));
-    // A file is sent once it is 5 s old, so a slow machine makes fewer.
-    job.run("import time; from itertools import takewhile; chdir('/tmp')");
-    let work = "end = time.time() + 1.5; [Path(str(n)).write_text('x' * 2000) for n in takewhile(lambda _: time.time() < end, range(count))]; [unlink(name) for name in listdir()]";
-    super::small_files::log_entries_for(rack, &mut job, work)
+    let work = "chdir('/tmp'); [Path(str(n)).write_text('x' * 2000) for n in range(count)]; [unlink(name) for name in listdir()]";
+    log_entries_for(rack, &mut job, work)
+}
+
+/// Long enough for writes to leave the write buffers.
+const AGE: &str = "import time; time.sleep(6)";
+const READ_ALL: &str = "all(Path(str(n)).read_text() == f'{n:4}' * 500 for n in range(count))";
+
+fn make_files(rack: &Rack, count: usize) -> Puppet {
+    let mut job = Puppet::on(rack, "compute-0");
+    job.run(&format!(
+        "chdir('/tmp'); count = {count}; [Path(str(n)).write_text(f'{{n:4}}' * 500) for n in range(count)]"
+    ));
+    job
+}
+
+fn drop_pages(job: &mut Puppet) {
+    job.run("[(posix_fadvise(f := open(name, O_RDONLY), 0, 0, POSIX_FADV_DONTNEED), close(f)) for name in listdir()]");
+}
+
+#[test]
+fn old_files_in_tmp_are_read_rewritten_and_resized_without_the_storage_nodes() {
+    let rack = Rack::up("");
+    let mut job = make_files(&rack, 500);
+    let before = names_requests(&rack);
+    job.run(AGE);
+    drop_pages(&mut job);
+    assert_eq!(job.ask(READ_ALL), "True");
+    job.run("[(Path(name).write_text('new'), truncate(name, 5)) for name in listdir()]");
+    drop_pages(&mut job);
+    assert_eq!(job.ask("{Path(name).read_bytes() for name in listdir()}"), r"{b'new\x00\x00'}");
+    let requests = names_requests(&rack) - before;
+    assert!(requests < 250, "{requests} requests for 500 files");
+}
+
+#[test]
+fn files_in_tmp_that_have_been_sent_are_opened_without_the_storage_nodes() {
+    let rack = Rack::up("");
+    let mut job = make_files(&rack, 20);
+    job.run("[(fsync(f := open(name, O_RDONLY)), close(f)) for name in listdir()]");
+    let before = names_requests(&rack);
+    assert_eq!(job.ask(&format!("all({READ_ALL} for _ in range(50))")), "True");
+    let requests = names_requests(&rack) - before;
+    assert!(requests < 250, "{requests} requests for 1,000 opens");
+}
+
+#[test]
+fn files_in_tmp_that_their_node_has_no_room_for_share_log_entries() {
+    let rack = Rack::up("");
+    rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
+    let mut job = make_files(&rack, 0);
+    let work =
+        format!("count = 3000; [Path(str(n)).write_text(f'{{n:4}}' * 500) for n in range(count)]; {AGE}");
+    let entries = log_entries_for(&rack, &mut job, &work);
+    assert!(entries < 300, "{entries} log entries for 3,000 files");
+    let stored = || rack.json("quota")[0]["bytes"].as_u64().unwrap();
+    wait_until("most are sent", || stored() > 2000 * 2000);
+    drop_pages(&mut job);
+    assert_eq!(job.ask(READ_ALL), "True");
+}
+
+/// The quota would not have refused these writes when they were made.
+#[test]
+fn old_files_in_tmp_count_near_a_quota_and_outlive_its_refusal_and_a_refused_move() {
+    let rack = Rack::up("--compute 2");
+    let user = rack.account(1001);
+    rack.shell("", "mkdir -m 777 /rack/all");
+    let script = "await() { touch $1; until [ -e $2 ]; do sleep 0.05; done; }
+        for name in a b c; do head -c 1M /dev/urandom > /tmp/$name; done; cksum /tmp/? > sums; sleep 6; await old go
+        for name in a b c; do dd if=/tmp/$name iflag=nocache count=0 status=none; done; cksum /tmp/? | cmp - sums && sync /tmp/?";
+    let mut submit = user.command("submit --parsable -w compute-0 -D /rack/all --wrap");
+    let id = sk_testkit::finish(submit.arg(script)).succeeded();
+    let (id, folder) = (id.trim(), rack.files().join("all"));
+    wait_until("its files are old", || folder.join("old").exists());
+    rack.cli("quota set --user 1001 --bytes 1536K").succeeded();
+    wait_until("one file counts", || user.cli("quota").succeeded().contains("M/1.5M"));
+    assert!(rack.cli(&format!("move {id} --to compute-1")).refusal().contains("quota"));
+    // Younger writes would be sent again by then, and lost.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    rack.cli("quota set --user 1001 --bytes none").succeeded();
+    std::fs::write(folder.join("go"), "").unwrap();
+    rack.cli(&format!("wait {id}")).succeeded();
 }
 
 #[test]
@@ -115,4 +194,24 @@ fn a_file_in_tmp_loses_the_link_that_a_rename_takes() {
     let mut job = Puppet::on(&rack, "compute-0");
     job.run("chdir('/tmp'); mknod('a'); link('a', 'b'); mknod('new'); rename('new', 'a'); utime('b')");
     assert_eq!(job.ask("stat('b').st_nlink"), "1");
+}
+
+/// Each of these calls would have succeeded if the file had been sent while there was room.
+#[test]
+fn old_files_in_tmp_can_be_searched_shortened_and_punched_after_the_room_has_gone() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("chdir('/tmp'); import ctypes as c; data = urandom(300 << 10); hole = bytes(64 << 10)");
+    job.run("[(f := open(name, O_CREAT | O_WRONLY), fchown(f, 1001, 0), pwrite(f, data, len(hole)), ftruncate(f, 1 << 20), close(f)) for name in 'abcd']");
+    job.run(&format!("Path('e').write_bytes(data * 8); chown('e', 1001, 0); {AGE}"));
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    job.run("a, b, c_, d, e = (open(name, O_RDWR) for name in 'abcde')");
+    assert_eq!(job.ask("fsync(a)"), "EDQUOT");
+    assert_eq!(job.ask("lseek(b, 0, SEEK_DATA) >> 10, lseek(b, 64 << 10, SEEK_HOLE) >> 10"), "(64, 364)");
+    job.run("ftruncate(c_, len(hole) + 1000); ftruncate(e, len(data))");
+    job.run("assert c.CDLL(None).fallocate(d, 3, c.c_long(len(hole) + 1000), c.c_long(1 << 20)) == 0");
+    drop_pages(&mut job);
+    let expected = "[(hole + data).ljust(1 << 20, b'\\0')] * 2 + [short := hole + data[:1000], short.ljust(1 << 20, b'\\0'), data]";
+    assert_eq!(job.ask(&format!("[Path(name).read_bytes() for name in 'abcde'] == {expected}")), "True");
+    job.0.finish().succeeded();
 }

@@ -91,9 +91,15 @@ fn a_small_file_is_made_as_tar_does_in_a_dozen_requests_and_a_share_of_a_log_ent
     let mut job = Puppet::on(&rack, "compute-0");
     job.run(ENTER_OWN_FOLDER);
     job.run("make = lambda name: (f := open(name, O_CREAT | O_EXCL | O_WRONLY, 0o600), write(f, b'x' * 100), utime(f, (1, 1)), fchmod(f, 0o644), close(f))");
-    let requests =
-        requests_for(rack.pid("compute-0"), &mut job, "[(make(f'a{n}'), stat(f'a{n}')) for n in range(500)]");
-    assert!(requests < 500 * 12, "{requests} requests for 500 files");
+    // Whenever the job pauses, its node lends the new names to the kernel, for two requests each. The count waits for that.
+    let (monitor, files) = (rack.pid("compute-0"), "[(make(f'a{n}'), stat(f'a{n}')) for n in range(500)]");
+    let before = fuse_requests(monitor);
+    requests_for(monitor, &mut job, files);
+    wait_until("the names are lent", || {
+        requests_for(monitor, &mut job, "__import__('time').sleep(0.2)") == 0
+    });
+    let requests = fuse_requests(monitor) - before;
+    assert!(requests < 500 * 13, "{requests} requests for 500 files, and for lending their names");
     let entries = log_entries_for(&rack, &mut job, "[make(f'b{n}') for n in range(1000)]");
     assert!(entries < 300, "{entries} log entries for 1,000 files");
     let entries =
@@ -142,6 +148,40 @@ fn a_logger_that_stats_its_file_after_each_line_shares_log_entries() {
     let shown = writer.ask("[log(n) for n in range(2000, 2100)][-1]");
     assert_eq!(other.ask("stat('log').st_mtime_ns"), shown);
     assert_eq!(other.ask("list(map(int, Path('log').read_text().split())) == list(range(2100))"), "True");
+}
+
+/// Without a delegation, each would also ask about leases, checkpoints and mappings.
+#[test]
+fn a_file_that_is_synced_again_and_again_costs_one_request_each_time() {
+    let (rack, mut writer, mut other) = Puppet::pair();
+    other.run("f = open('file', O_CREAT | O_WRONLY); [(write(f, bytes(4096)), fsync(f)) for _ in range(100)]; close(f)");
+    writer.run("f = open('file', O_WRONLY); save = lambda n: (pwrite(f, bytes([n % 256]) * 4096, n * 7 % 150 * 4096 if n > 50 else (100 + n) * 4096), fsync(f))");
+    other.run("import time; time.sleep(2)");
+    let before = names_requests(&rack);
+    writer.run("[save(n) for n in range(600)]");
+    let requests = names_requests(&rack) - before;
+    assert!(requests < 600 * 2, "{requests} requests for 600 syncs");
+    let shown = writer.ask("save(600); fstat(f).st_size, fstat(f).st_blocks, fstat(f).st_mtime_ns");
+    rack.kill("compute-0");
+    assert_eq!(other.ask("found = stat('file'); found.st_size, found.st_blocks, found.st_mtime_ns"), shown);
+    let is_right = "data = Path('file').read_bytes(); all(data[n * 7 % 150 * 4096:][:4096] == bytes([n % 256]) * 4096 for n in range(451, 601))";
+    assert_eq!(other.ask(is_right), "True");
+}
+
+#[test]
+fn a_loop_of_small_writes_and_stats_shares_log_entries() {
+    let (rack, mut writer, mut other) = Puppet::pair();
+    for access in ["O_WRONLY", "O_RDWR"] {
+        other.run(&format!("close(open('{access}', O_CREAT | O_WRONLY)); sync()"));
+        writer.run(&format!("f = open('{access}', {access})"));
+        writer.run(r"log = lambda n: (write(f, b'%d\n' % n), fstat(f).st_mtime_ns)[1]");
+        let entries = log_entries_for(&rack, &mut writer, "[log(n) for n in range(2000)]");
+        assert!(entries < 1000, "{entries} log entries for 2,000 writes with {access}");
+        let shown = writer.ask("[log(n) for n in range(2000, 2100)][-1]");
+        assert_eq!(other.ask(&format!("stat('{access}').st_mtime_ns")), shown);
+        let lines = format!("list(map(int, Path('{access}').read_text().split())) == list(range(2100))");
+        assert_eq!([writer.ask(&lines), other.ask(&lines)], ["True"; 2]);
+    }
 }
 
 /// Chunks that no file names yet fill the disks without the names group knowing, so it goes on granting credit.
@@ -199,13 +239,19 @@ fn a_tree_is_removed_in_fewer_log_entries_than_it_has_folders() {
         let (rack, mut maker, mut remover) = Puppet::pair();
         maker.run("[(makedirs(d := f'top/{n // 20}/{n}'), Path(d, 'file').touch()) for n in range(200)]");
         drop(maker.0.finish());
-        let mut entries = 0;
-        let has_given_up = (0..10).any(|n| {
+        // A job's node would take leases of its own, which the count includes.
+        let mut user = Puppet::on_login_machine();
+        user.run(&format!("chdir({:?})", rack.files()));
+        // A folder that is recalled alone takes its 38 leases out of the tree, where no later series finds them.
+        let mut entries = (0..3).find_map(|n| {
             let touch = format!("utime('top/{n}/{}'); utime('top/{n}')", 20 * n + 10);
-            entries = log_entries_for(&rack, &mut remover, &touch);
-            names_detail(&rack, "leased_inodes") < 100
-        });
-        assert!(has_given_up, "the maker's node keeps its leases");
+            let timed =
+                format!("import time; began = time.monotonic(); {touch}; took = time.monotonic() - began");
+            let entries = log_entries_for(&rack, &mut user, &timed);
+            let has_given_up = names_detail(&rack, "leased_inodes") < 100;
+            assert!(has_given_up || user.ask("took < 0.1") == "False", "the maker's node keeps its leases");
+            has_given_up.then_some(entries)
+        })?;
         entries += log_entries_for(&rack, &mut remover, REMOVE);
         assert!(!rack.files().join("top").exists());
         (remover.ask("max(b - a for a, b in zip(times, times[2:])) < 0.1") == "True").then_some(entries)

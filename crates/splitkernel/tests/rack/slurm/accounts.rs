@@ -19,7 +19,7 @@ fn sacct_selects_by_the_state_that_a_job_had_in_the_period_and_can_cut_it_to_tha
     let (first, second) = (moment(), moment());
     login.shell("touch go");
     assert_eq!(login.end_of(&job), "COMPLETED");
-    let is_listed = |options: &str| login.shell(&format!("sacct -nP -o JobID {options}")) == job;
+    let is_listed = |options: &str| login.shell(&format!("sacct -nPX -o JobID {options}")) == job;
 
     // Two bills for neighbouring periods must not both have it.
     assert!(!is_listed(&format!("-s CD -S 2020-01-01 -E {second}")));
@@ -27,11 +27,11 @@ fn sacct_selects_by_the_state_that_a_job_had_in_the_period_and_can_cut_it_to_tha
     assert!(is_listed(&format!("-s R -S {first}")) && !is_listed("-s R"));
     assert!(!is_listed(&format!("-s PD -S {first} -E {second}")));
     assert_eq!(
-        login.shell(&format!("sacct -nPT -S {first} -E {second} -o Start,End")),
+        login.shell(&format!("sacct -nPXT -S {first} -E {second} -o Start,End")),
         format!("{first}|{second}")
     );
     assert_eq!(
-        login.shell(&format!("SLURM_TIME_FORMAT=%s sacct -nPT -S {first} -o Start")),
+        login.shell(&format!("SLURM_TIME_FORMAT=%s sacct -nPXT -S {first} -o Start")),
         login.shell(&format!("date -d {first} +%s"))
     );
     for wrong in ["sacct -E 2020-01-01", "sacct -o ConsumedEnergy", "SLURM_TIME_FORMAT=relative sacct"] {
@@ -43,9 +43,12 @@ fn sacct_selects_by_the_state_that_a_job_had_in_the_period_and_can_cut_it_to_tha
 fn a_job_on_two_nodes_is_billed_once_and_for_all_its_memory() {
     let login = Login::up("--compute 2");
     login.output_of("-N 2 --mem 64M", "srun true");
-    assert_eq!(login.shell("sacct -nP -o ReqMem,AllocTRES,AllocNodes"), "128M|cpu=2,mem=128M,node=2|2");
+    assert_eq!(login.shell("sacct -nPX -o ReqMem,AllocTRES,AllocNodes"), "128M|cpu=2,mem=128M,node=2|2");
     assert_eq!(
-        login.shell("sacct -nP -N compute-0 -o NodeList; sacct -nP -N compute-1 -o NodeList").lines().count(),
+        login
+            .shell("sacct -nPX -N compute-0 -o NodeList; sacct -nPX -N compute-1 -o NodeList")
+            .lines()
+            .count(),
         2
     );
 }
@@ -61,7 +64,7 @@ fn squeue_gives_its_own_meaning_to_the_fields_that_it_shares_with_sacct() {
     assert_eq!(words("squeue -h -S l -o %l; squeue -h -S m -o %m"), "5:00 10:00:00 512M 1G");
     assert_eq!(words(&format!("SQUEUE_SORT=i squeue -hr -j {array} -o %K")), "9 10");
     assert_eq!(words("SQUEUE_NAMES=other squeue -h"), "");
-    assert_eq!(login.shell(&format!("sacct -nP -j {array}_9 -o AllocNodes,AllocTRES,ReqNodes")), "0||1");
+    assert_eq!(login.shell(&format!("sacct -nPX -j {array}_9 -o AllocNodes,AllocTRES,ReqNodes")), "0||1");
 }
 
 #[test]

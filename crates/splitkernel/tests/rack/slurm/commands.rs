@@ -27,6 +27,8 @@ fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
     assert_eq!(login.shell("sinfo -h -o '%P %F %N'"), "rack* 1/1/0/2 compute-[0-1]");
     assert_eq!(login.shell("scontrol show hostnames 'compute-[0-1]'"), "compute-0\ncompute-1");
     assert!(login.shell("scontrol show job 6").contains("JobState=PENDING Reason=Dependency"));
+    let deadline = format!("EndTime={}", login.shell("squeue -h -t R -o %e"));
+    assert!(login.shell("scontrol show job 5_0").contains(&deadline), "{deadline}");
 
     login.shell("scancel '5_[3-4]'; scancel -t PD -n fit");
     assert_eq!(words("squeue -h -o %i"), ["6", "5_0"]);
@@ -34,7 +36,7 @@ fn the_queue_the_accounts_and_the_nodes_print_in_slurms_formats() {
     login.end_of(&later);
     assert_eq!(login.shell("squeue -h -j 6"), "");
     assert_eq!(
-        login.try_shell("sacct -j 6").succeeded(),
+        login.try_shell("sacct -X -j 6").succeeded(),
         "JobID           JobName  Partition    Account  AllocCPUS      State ExitCode \n\
          ------------ ---------- ---------- ---------- ---------- ---------- -------- \n\
          6                 later       rack                     1     FAILED      3:0 \n"

@@ -7,18 +7,18 @@ const OPTIONS: [(&str, &str, &str); 6] = [
     (
         "squeue",
         "--account=a --all --array --clusters=all --expand-patterns --federation --format=%i --Format=JobID --hide --job-name=a \
-         --jobs --local --long --me --name=a --nodelist=compute-0 --noheader --partition=a --qos=low --sibling --sort=i --start \
+         --jobs --json --local --long --me --name=a --nodelist=compute-0 --noheader --partition=a --qos=low --sibling --sort=i --start \
          --states=R --steps --user=root --version",
-        "--iterate=1 --json --licenses=a --noconvert --notme --only-job-state --priority --reservation=a --running-over=1 \
+        "--iterate=1 --licenses=a --noconvert --notme --only-job-state --priority --reservation=a --running-over=1 \
          --running-under=1 --usage --verbose --yaml -i -L -P -R -v",
     ),
     (
         "sacct",
         "--accounts=a --allclusters --allocations --allusers --array --brief --clusters=all --delimiter=, --duplicates \
-         --endtime=now --expand-patterns --federation --format=JobID --helpformat --job-name=a --jobs=1 --local --long --name=a \
+         --endtime=now --expand-patterns --federation --format=JobID --helpformat --job-name=a --jobs=1 --json --local --long --name=a \
          --noconvert --nodelist=compute-0 --noheader --parsable --parsable2 --partition=a --qos=low --starttime=today --state=R \
          --truncate --uid=0 --units=m --use-local-uid --user=root --version",
-        "--associations=1 --batch-script --completion --constraints=a --env-vars --file=a --flags=a --gid=0 --group=0 --json \
+        "--associations=1 --batch-script --completion --constraints=a --env-vars --file=a --flags=a --gid=0 --group=0 \
          --ncpus=1 --nnodes=1 --reason=a --timelimit-max=1 --timelimit-min=1 --usage --verbose --wckeys=a --whole-hetjob --yaml \
          -B -c -C -f -F -g -i -I -k -K -R -v -W -x",
     ),
@@ -30,9 +30,9 @@ const OPTIONS: [(&str, &str, &str); 6] = [
     ),
     (
         "sinfo",
-        "--all --dead --exact --federation --format=%A --Format=NodeAI --hide --list-reasons --local --long --noconvert --Node \
+        "--all --dead --exact --federation --format=%A --Format=NodeAI --hide --json --list-reasons --local --long --noconvert --Node \
          --nodes=compute-0 --noheader --partition=a --responding --states=idle --summarize --version",
-        "--clusters=a --future --iterate=1 --json --reservation --sort=N --usage --verbose --yaml -F -i -M -S -T -v",
+        "--clusters=a --future --iterate=1 --reservation --sort=N --usage --verbose --yaml -F -i -M -S -T -v",
     ),
     (
         "sstat -e",
@@ -44,7 +44,7 @@ const OPTIONS: [(&str, &str, &str); 6] = [
         "ping version --version",
         "--clusters=a --federation --future --hide --json --local --quiet --sibling --uid=0 --verbose --yaml cancel_reboot \
          completing create delete getaddrs listpids notify pidinfo power reboot reconfigure setdebug shutdown takeover token \
-         wait_job write",
+         wait_job",
     ),
 ];
 

@@ -1,17 +1,21 @@
 //! Slurm's scripts and commands, used as an analyst uses them.
 
 mod accounts;
+mod allocations;
 mod cancelling;
 mod clients;
 mod commands;
 mod manuals;
+mod memory;
 mod month;
 mod output_files;
+mod partitions;
 mod requeues;
 mod sandboxes;
 mod scripts;
 mod several_nodes;
 mod signals;
+mod step_records;
 mod steps;
 mod values;
 
@@ -86,7 +90,7 @@ impl Login {
     /// Waits for a job, and gives its state.
     fn end_of(&self, id: &str) -> String {
         self.rack.cli(&format!("wait {id}"));
-        self.shell(&format!("sacct -nP -j {id} -o State"))
+        self.shell(&format!("sacct -nPX -j {id} -o State"))
     }
 
     /// Empty if it is missing.

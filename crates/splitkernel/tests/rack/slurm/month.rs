@@ -54,7 +54,7 @@ fn sacct_gives_each_user_all_their_jobs_of_a_month_with_their_usage() {
             archive.append(records, Timestamp(0), None).await.unwrap();
         }
     });
-    let question = "sacct -nP --noconvert -S now-31days -o MaxDiskWrite,JobID,User,State,End,TotalCPU,MaxRSS,MaxDiskRead";
+    let question = "sacct -nPX --noconvert -S now-31days -o MaxDiskWrite,JobID,User,State,End,TotalCPU,MaxRSS,MaxDiskRead";
     let tally = |ask: &dyn Fn() -> sk_testkit::Finished| {
         let began = Instant::now();
         let lines = ask().succeeded();

@@ -20,8 +20,8 @@ fn a_job_that_must_not_be_requeued_is_not_and_a_requeued_one_is_not_listed_as_ca
 
     login.shell(&format!("scontrol requeue {twice}"));
     login.wait_for_file("run1");
-    assert_eq!(login.shell("sacct -nP -s CANCELLED -o JobID"), "");
-    assert_eq!(login.shell(&format!("sacct -nPD -j {twice} -o State")), "REQUEUED\nRUNNING");
+    assert_eq!(login.shell("sacct -nPX -s CANCELLED -o JobID"), "");
+    assert_eq!(login.shell(&format!("sacct -nPXD -j {twice} -o State")), "REQUEUED\nRUNNING");
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn a_suspension_counts_against_no_steps_limit_and_only_against_its_own_period() 
     let border = login.shell("date +%FT%T");
     login.end_of(&job);
     assert_eq!(login.read(&format!("slurm-{job}.out")), "");
-    let after: u32 = login.shell(&format!("sacct -nPT -S {border} -j {job} -o ElapsedRaw")).parse().unwrap();
+    let after: u32 = login.shell(&format!("sacct -nPXT -S {border} -j {job} -o ElapsedRaw")).parse().unwrap();
     assert!(after >= 3, "{after}");
 }
 
@@ -59,7 +59,7 @@ fn a_job_is_not_charged_for_an_outage_of_the_managers_and_no_long_id_is_cut_shor
     let restart = login.shell("date +%FT%T");
     MANAGERS.iter().for_each(|name| login.rack.start(name));
     assert_eq!(login.end_of(&job), "COMPLETED");
-    assert!(login.shell(&format!("sacct -nP -j {job} -o End")) < restart);
+    assert!(login.shell(&format!("sacct -nPX -j {job} -o End")) < restart);
 
     // Ids come from the clock while the storage nodes are down.
     ["storage-0", "storage-1"].iter().for_each(|name| login.rack.kill(name));
@@ -104,7 +104,7 @@ fn a_job_that_is_cancelled_while_suspended_keeps_its_figures_and_one_that_cannot
     login.wait_for_file("began");
     login.shell(&format!("scontrol suspend {job}; scancel {job}"));
     assert_eq!(login.end_of(&job), "CANCELLED");
-    assert_ne!(login.shell(&format!("sacct -nP -j {job} -o TotalCPU")), "");
+    assert_ne!(login.shell(&format!("sacct -nPX -j {job} -o TotalCPU")), "");
 
     login.shell("mkfifo fifo");
     let stuck = login.sbatch("-i fifo", "cat");
@@ -128,7 +128,7 @@ mod known_issues {
         let restart = login.shell("date +%FT%T");
         MANAGERS.iter().chain(&["compute-0"]).for_each(|name| login.rack.start(name));
         assert_eq!(login.end_of(&job), "NODE_FAIL");
-        let end = login.shell(&format!("sacct -nP -j {job} -o End"));
+        let end = login.shell(&format!("sacct -nPX -j {job} -o End"));
         must_fail_with("it was charged until", || assert!(end < restart, "it was charged until {end}"));
     }
 }

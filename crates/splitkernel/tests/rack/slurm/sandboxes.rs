@@ -50,6 +50,60 @@ fn a_node_that_restarts_before_a_jobs_first_step_gets_a_new_sandbox() {
 }
 
 #[test]
+fn a_node_that_stands_in_for_a_failed_one_keeps_its_place_and_its_files() {
+    let login = Login::up("--compute 4");
+    let count = "echo >> /tmp/lines; echo $SLURM_PROCID $SLURMD_NODENAME $(wc -l < /tmp/lines)";
+    fs::write(login.path("count.sh"), count).unwrap();
+    let script = "at() { touch at-$1; until [ -e go-$1 ]; do sleep 0.1; done; }
+        at 0; srun sh count.sh > first; srun sh count.sh > second
+        at 1; srun sh count.sh > third; srun -w $SLURM_JOB_NODELIST sh count.sh > named
+        at 2; srun true; touch went-on";
+    let job = login.sbatch("-N 3 -w compute-0,compute-1,compute-2 --mem 64M --no-requeue", script);
+    login.wait_for_file("at-0");
+    login.rack.kill("compute-1");
+    login.shell("touch go-0");
+    login.wait_for_file("at-1");
+    login.rack.start("compute-1");
+    login.shell("touch go-1");
+    login.wait_for_file("at-2");
+    for (lines, file) in (1..).zip(["first", "second", "third", "named"]) {
+        let expected = ["0 compute-0", "1 compute-3", "2 compute-2"].map(|task| format!("{task} {lines}"));
+        assert_eq!(sorted(&login.read(file)), expected);
+    }
+    login.rack.kill("compute-3");
+    login.shell("touch go-2");
+    assert_eq!(login.end_of(&job), "NODE_FAIL");
+    assert!(!login.path("went-on").exists());
+}
+
+#[test]
+fn steps_that_did_without_a_node_keep_their_places_when_it_returns() {
+    let login = Login::up("--compute 3");
+    let start = |name: &str, size: &str| {
+        let step = format!("srun {size} sh -c 'echo $SLURM_PROCID $SLURMD_NODENAME'");
+        let script = format!(
+            "touch {name}; until [ -e down ]; do sleep 0.1; done; {step} > {name}.out; mv {name}.out {name}.0
+            {AWAIT_GO}; {step} > {name}.1"
+        );
+        let job = login.sbatch("-N 3 -w compute-0,compute-1,compute-2 --mem 64M --no-requeue", &script);
+        login.wait_for_file(name);
+        (name.to_owned(), job)
+    };
+    let jobs = [start("narrow", "-N2 -n2"), start("crowded", "-n4")];
+    login.rack.kill("compute-1");
+    login.shell("touch down");
+    jobs.iter().for_each(|(name, _)| login.wait_for_file(&format!("{name}.0")));
+    login.rack.start("compute-1");
+    login.shell("srun -w compute-1 --mem 64M true; touch go");
+    for (name, job) in jobs {
+        assert_eq!(login.end_of(&job), "COMPLETED");
+        let [before, after] = [0, 1].map(|step| login.read(&format!("{name}.{step}")));
+        assert!(before.contains("compute-2"), "{before}");
+        assert_eq!(sorted(&before), sorted(&after));
+    }
+}
+
+#[test]
 fn a_task_on_a_second_node_starts_a_step_while_the_managers_are_down() {
     let login = Login::up("--compute 2");
     let task = format!("[ $SLURM_PROCID = 0 ] || {{ {AWAIT_GO}; srun sh ./nested.sh; }}");
@@ -129,7 +183,7 @@ fn the_peak_and_the_advice_cover_a_jobs_fullest_node() {
     fs::write(login.path("task.py"), task).unwrap();
     let job = login.sbatch("-N 2 --mem 400M", "srun /usr/bin/python3 task.py");
     assert_eq!(login.end_of(&job), "COMPLETED");
-    let peak = login.shell(&format!("sacct -nP --noconvert -j {job} -o MaxRSS"));
+    let peak = login.shell(&format!("sacct -nPX --noconvert -j {job} -o MaxRSS"));
     assert!(peak.parse::<u64>().unwrap() >= 200 << 20, "{peak}");
     let advised = login.rack.json(&format!("jobs {job}"))[0]["advice"]["mem"].clone();
     let again =

@@ -37,7 +37,7 @@ fn a_job_is_counted_once_and_on_all_its_nodes() {
         login.sbatch("-N 3 --exclusive --mem 64M", "srun -N 2 sh -c 'touch began.$SLURM_PROCID; sleep 1000'");
     login.wait_for_file("began.1");
     let cpus = login.shell("sinfo -h -o %C | cut -d / -f 4");
-    assert_eq!(login.shell(&format!("sacct -nP -j {job} -o AllocCPUS")), cpus);
+    assert_eq!(login.shell(&format!("sacct -nPX -j {job} -o AllocCPUS")), cpus);
     assert_eq!(login.shell("sinfo -h -o %F"), "3/0/0/3");
     assert_eq!(login.rack.json("status")["running_jobs"], 1);
 }
@@ -52,7 +52,7 @@ fn a_step_spreads_over_its_jobs_nodes_and_its_tasks_deaths_are_recorded_as_they_
     assert_eq!(login.end_of(&greedy), "OUT_OF_MEMORY");
 
     assert_eq!(login.try_shell("exec srun -J crash sh -c 'kill -SEGV $$'").status.code(), Some(139));
-    wait_until("the crash is on record", || login.shell("sacct -nP --name crash -o ExitCode") == "0:11");
+    wait_until("the crash is on record", || login.shell("sacct -nPX --name crash -o ExitCode") == "0:11");
     assert!(login.try_shell("SLURM_MPI_TYPE=pmix srun true").stderr.contains("--mpi"));
 }
 
@@ -78,7 +78,7 @@ fn a_range_of_nodes_gets_the_most_that_are_free() {
     let job = login.sbatch("--mem 64M -N 1-3 --ntasks-per-node=1", "echo $SLURM_NTASKS");
     assert_eq!(login.end_of(&job), "COMPLETED");
     assert_eq!(login.read(&format!("slurm-{job}.out")), "2\n");
-    assert_eq!(login.shell(&format!("sacct -nP -j {job} -o NNodes,AllocCPUS,ReqMem")), "2|2|128M");
+    assert_eq!(login.shell(&format!("sacct -nPX -j {job} -o NNodes,AllocCPUS,ReqMem")), "2|2|128M");
 }
 
 #[test]

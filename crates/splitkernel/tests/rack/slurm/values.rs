@@ -20,7 +20,7 @@ fn what_would_be_taken_for_something_else_is_refused_by_name() {
     let job = login.sbatch("--mem=64M", "sleep 1000");
     login.script("#PBS -t 1-10\ntrue");
     let lines = [
-        ("srun --wait=5 true", "--wait cannot"),
+        ("srun --multi-prog true", "--multi-prog cannot"),
         ("srun -n2 --input=0 true", "task 0"),
         ("srun -n1 true : -n1 false", "heterogeneous"),
         ("srun -m arbitrary true", "arbitrary"),

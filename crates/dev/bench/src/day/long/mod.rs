@@ -1,150 +1,223 @@
-//! A day of long jobs whose memory varies widely and whose users ask for twice their peaks, against servers that have
-//! the rack's cores and DRAM, those of its memory nodes included. It takes all the CPUs that it may use, and on the rack one of them
-//! is for memory and storage nodes and the manager.
+//! A full queue of long jobs whose memory varies widely, on the same machines as ordinary servers and as a rack.
+//!
+//! It takes all the CPUs that it may use. An eighth of them stand for the storage machines and managers, and run no jobs anywhere.
 
-pub mod model;
-mod modelled_rack;
+mod jobs;
 mod programs;
-mod record;
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use sk_protocol::size::ByteSize;
 use tempfile::TempDir;
 
-use self::programs::Job;
-use self::record::{Place, Record, Run};
 use super::catalogue::Kind;
-use super::packing::{self, Free, Packer};
-use super::{on_rack, on_servers};
+use super::on_servers::Packing;
+use super::{Arrivals, Day, on_rack, on_servers};
 use crate::harness::cpus::Cpus;
 use crate::harness::procfs;
 use crate::harness::rack::RackOptions;
 
-const SERVERS: usize = 2;
-const MEMORY_NODES: u64 = 6;
+/// As on the reference rack, memory nodes have one part in this many of the DRAM, and their own machines one in twelve of the cores.
+const POOL_PARTS: u64 = 3;
+const MEMORY_MACHINES_CORE_PARTS: usize = 12;
+const MEMORY_MACHINES: usize = 6;
+/// A day in which the host takes more of the CPUs' time says little.
+const MOST_STOLEN: f64 = 0.02;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Place {
+    /// Servers, packed by what jobs request
+    Request,
+    /// Servers, packed by what jobs are expected to use and do use
+    Use,
+    /// A rack whose memory nodes have machines of their own
+    Split,
+    /// A rack with a compute node and a memory node on every machine
+    Mixed,
+}
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     rack: RackOptions,
-    /// The memory that jobs request for each core, over the DRAM for each core: 0.5 is CPU-heavy and 2 memory-heavy
+    /// Twice the jobs' peaks for each core, over the DRAM for each core: 1 is balanced, and 2 or 3 memory-heavy
     #[arg(long, default_value_t = 1.0)]
     demand: f64,
-    #[arg(long, default_value_t = 64)]
-    jobs: usize,
+    #[arg(long, default_value_t = 4)]
+    machines: usize,
+    /// Each machine's DRAM
     #[arg(long, default_value = "4G")]
     dram: ByteSize,
     /// Shrinks the programs and the DRAM alike, for a host with little disk
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
-    /// The share of the rack's DRAM that is in compute nodes
-    #[arg(long, default_value_t = 0.75)]
-    cache_share: f64,
-    /// Seconds between failures on the rack, each role in turn. A server fails whenever a compute node would
-    #[arg(long, default_value_t = 60)]
-    calm_seconds: u64,
+    /// The length of the day in each place. Its first fifth does not count
+    #[arg(long, default_value_t = 600)]
+    seconds: u64,
+    /// A job has up to three stages, of one to three times this
+    #[arg(long, default_value_t = 15.0)]
+    stage_seconds: f64,
+    // Lets the rack reserve up to 2.4 times as much (journal/admitting-by-present-use.md). Off because the day is to show the
+    // default settings. Give it to see what a memory-heavy day loses to the default.
+    /// The rack's `spill`, in memory nodes' capacities [default: the rack's own]
+    #[arg(long, value_name = "TIMES")]
+    spill: Option<u64>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Where to run the day, in this order
-    #[arg(long, value_delimiter = ',', default_value = "request,rack,peak")]
+    /// Where to run the day, in this order. Name places again to repeat them
+    #[arg(long, value_delimiter = ',', default_value = "request,split,use,mixed")]
     places: Vec<Place>,
-    /// For tuning: keeps the data and the latest run in each place here, and uses those that it finds
+    /// Keeps the programs' data here, and uses what it finds
     #[arg(long, value_name = "FOLDER")]
     keep: Option<PathBuf>,
-    /// Writes every job's times here, for `sk-bench day-model`
-    #[arg(long, value_name = "FILE")]
-    json: Option<PathBuf>,
+}
+
+/// What is the same in every place.
+struct Setting<'a> {
+    options: &'a Options,
+    cpus: Cpus,
+    machine_bytes: u64,
+    inputs: Vec<&'a Kind>,
+    rehearsal: Vec<&'a Kind>,
+    arrivals: Arrivals<'a, 'a>,
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let Options { demand, jobs, scale, seed, cache_share, .. } = options;
-    let (cpus, dram) = (Cpus::allowed()?, ByteSize((options.dram.0 as f64 * scale) as u64));
-    ensure!(cpus.count() >= 4, "this needs at least 4 CPUs");
+    let Options { demand, machines, scale, seconds, stage_seconds, seed, .. } = options;
+    let (all, machine_bytes) = (Cpus::allowed()?, (options.dram.0 as f64 * scale) as u64);
+    let cpus = all.first(all.count() - all.count().div_ceil(8))?;
+    // On the split rack, a compute machine may have one fewer.
+    let most_cpus = (cpus.count() - memory_machines_cpus(&cpus)) / machines.max(1);
+    ensure!(machines >= 2 && most_cpus > 0, "this needs at least two machines, and more CPUs than machines");
     let temporary = TempDir::with_prefix("sk-bench-data-")?;
     let data = std::path::absolute(options.keep.as_deref().unwrap_or(temporary.path()))?;
-    let programs = programs::prepare(&data, scale, seed, dram.0 / SERVERS as u64, &cpus)?;
-    let dram_a_core = dram.0 as f64 / cpus.count() as f64;
-    let kept = data.join(format!("day-{seed}-at-{scale}-of-{jobs}-{demand}-{dram}.json"));
-    let runs = Record::load(&kept).map_or(BTreeMap::new(), |kept| kept.runs);
-    let jobs = programs::draw(&programs, jobs, demand * dram_a_core, seed);
-    let peaks = || jobs.iter().map(|job| ByteSize(job.program.peak_bytes));
+    let programs = programs::prepare(&data, scale, seed, &all, most_cpus)?;
+    let dram_a_core = (machine_bytes * machines as u64) as f64 / cpus.count() as f64;
+    let habits = jobs::habits(&programs, demand * dram_a_core, machine_bytes, stage_seconds, seed);
+    ensure!(!habits.is_empty(), "no program fits a machine; raise --dram");
+    let peaks = || habits.iter().map(|habit| ByteSize(habit.peak_bytes()));
     println!(
-        "{} CPUs and {dram} of DRAM in all, huge pages `{}`; peaks from {} to {}, and a demand of {:.2}",
+        "{} CPUs in {machines} machines of {}, huge pages `{}`; peaks from {} to {}, and a demand of {:.2}",
         cpus.count(),
+        ByteSize(machine_bytes),
         procfs::huge_page_setting(),
         peaks().min().unwrap_or_default(),
         peaks().max().unwrap_or_default(),
-        programs::requested_a_core(&jobs) / dram_a_core,
+        jobs::demand_a_core(&habits) / dram_a_core,
     );
 
-    let mut record = Record { cpus: cpus.count(), dram_bytes: dram.0, cache_share, jobs, runs };
+    let backlog = cpus.count();
+    let count = backlog * (2 + (2.0 * seconds as f64 / stage_seconds) as usize);
+    let (queue, rehearsal) = (jobs::queue(&habits, count, seed), jobs::rehearsal(&habits));
+    let queue = Vec::from_iter(&queue);
+    let setting = Setting {
+        options: &options,
+        cpus,
+        machine_bytes,
+        inputs: programs.iter().flatten().map(|input| &input.once).collect(),
+        rehearsal: rehearsal.iter().collect(),
+        arrivals: Arrivals { jobs: &queue, backlog, until: Duration::from_secs(seconds) },
+    };
+    let mut rates = Vec::new();
     for &place in &options.places {
-        let measure = || match place {
-            // Starting a rack confines the thread that does it.
-            Place::Rack => on_the_rack(&options, &record, &cpus),
-            _ => on_the_servers(&options, &record, &cpus, place),
-        };
-        let run = thread::scope(|scope| scope.spawn(measure).join().expect("a panic aborts"))?;
-        record.runs.insert(place, run);
-        [&kept].into_iter().chain(&options.json).try_for_each(|path| record.save(path))?;
+        // Starting a rack confines the thread that does it.
+        let rate =
+            thread::scope(|scope| scope.spawn(|| setting.rate_in(place)).join().expect("a panic aborts"))?;
+        rates.push((place, rate));
     }
-    for (place, packed_by) in [(Place::Request, "request"), (Place::Peak, "true peak")] {
-        if let (Some(servers), Some(rack)) = (record.runs.get(&place), record.runs.get(&Place::Rack)) {
-            println!(
-                "the rack did {:.2} times the jobs an hour of servers packed by {packed_by}; its jobs took {:.2} times as long",
-                servers.seconds / rack.seconds,
-                rack.job_seconds() / servers.job_seconds(),
-            );
+    let on_servers = |(place, _): &&(Place, f64)| matches!(place, Place::Request | Place::Use);
+    for (rack, rate) in rates.iter().filter(|it| !on_servers(it)) {
+        for (rival, other) in rates.iter().filter(on_servers) {
+            println!("{} did {:.2} of the work of {}", rack.words(), rate / other, rival.words());
         }
     }
     Ok(())
 }
 
-/// What a server sets aside for the job.
-fn bytes_on_a_server(job: &Job, place: Place) -> u64 {
-    if place == Place::Peak { job.program.peak_bytes } else { job.program.once.memory_bytes }
+fn memory_machines_cpus(cpus: &Cpus) -> usize {
+    cpus.count().div_ceil(MEMORY_MACHINES_CORE_PARTS)
 }
 
-fn on_the_servers(options: &Options, record: &Record, cpus: &Cpus, place: Place) -> Result<Run> {
-    let sized = |job: &Job| Kind { memory_bytes: bytes_on_a_server(job, place), ..job.kind() };
-    let jobs: Vec<_> = record.jobs.iter().map(sized).collect();
-    let (machines, server_bytes) = (cpus.split(SERVERS), record.dram_bytes / SERVERS as u64);
-    let servers: Vec<_> =
-        machines.iter().map(|cpus| Free { cpus: cpus.count(), bytes: server_bytes }).collect();
-    let needs: Vec<_> = jobs.iter().map(Kind::need).collect();
-    let (packer, seconds) = Packer::best(&needs, &servers);
-    let shape =
-        on_servers::Shape { machines: &machines, server_bytes, packer, calm_seconds: options.calm_seconds };
-    let day = on_servers::run(&Vec::from_iter(&jobs), &shape, jobs.len())?;
-    day.print(&format!("servers packed by {place:?}").to_lowercase(), cpus.count());
-    let quality = packing::least_seconds(&needs, &servers) / seconds;
-    println!("  the best packer is {packer:?}, with {:.0}% of a perfect one's rate", 100.0 * quality);
-    Ok(Run::of(&day, &jobs))
+impl Place {
+    fn words(self) -> &'static str {
+        match self {
+            Self::Request => "servers packed by request",
+            Self::Use => "servers that overcommit",
+            Self::Split => "the split rack",
+            Self::Mixed => "the mixed rack",
+        }
+    }
 }
 
-fn on_the_rack(options: &Options, record: &Record, cpus: &Cpus) -> Result<Run> {
-    let compute_cpus = cpus.first(cpus.count() - 1)?;
-    let cache_bytes = (record.dram_bytes as f64 * record.cache_share) as u64;
-    let shape = on_rack::Shape {
-        machines: compute_cpus.split(SERVERS),
-        memory_nodes: MEMORY_NODES as usize,
-        node_cache: cache_bytes / SERVERS as u64,
-        node_memory: (record.dram_bytes - cache_bytes) / MEMORY_NODES,
-        // Disks are cheap, so they have room for any jobs that the CPUs could run together.
-        node_spill: Some(2 * record.dram_bytes),
-    };
-    let programs: BTreeMap<_, _> =
-        record.jobs.iter().map(|job| (&job.program.once.name, &job.program.once)).collect();
-    let programs: Vec<_> = programs.into_values().collect();
-    let rack = on_rack::start(&options.rack, &shape, &programs)?;
-    // Jobs recur, so the rack has seen each program before.
-    on_rack::run(&rack, &programs, programs.len().min(compute_cpus.count()), 0)?;
-    let jobs: Vec<_> = record.jobs.iter().map(Job::kind).collect();
-    let day = on_rack::run(&rack, &Vec::from_iter(&jobs), jobs.len(), options.calm_seconds)?;
-    day.print("the rack", compute_cpus.count());
-    Ok(Run::of(&day, &jobs))
+impl Setting<'_> {
+    /// The native work that is done in the counted part of the day, as a share of what the CPUs could do.
+    fn rate_in(&self, place: Place) -> Result<f64> {
+        let (machines, before) = (self.cpus.split(self.options.machines), procfs::stolen_and_all_ticks());
+        let on_servers = |packing| {
+            let shape = on_servers::Shape { machines: &machines, server_bytes: self.machine_bytes, packing };
+            Cpus::allowed()?.without(&self.cpus)?.confine_this_thread()?;
+            on_servers::run(self.arrivals, &shape)
+        };
+        let day = match place {
+            Place::Request => on_servers(Packing::ByRequest)?,
+            Place::Use => on_servers(Packing::ByUse)?,
+            Place::Mixed => self.on_the_rack(machines.clone(), machines.len(), machines.clone())?,
+            Place::Split => {
+                let compute = self.cpus.first(self.cpus.count() - memory_machines_cpus(&self.cpus))?;
+                self.on_the_rack(
+                    compute.split(machines.len()),
+                    MEMORY_MACHINES,
+                    vec![self.cpus.without(&compute)?],
+                )?
+            }
+        };
+        let after = procfs::stolen_and_all_ticks();
+        let stolen = (after.0 - before.0) as f64 / (after.1 - before.1) as f64;
+        let (seconds, cpus) = (self.options.seconds as f64, self.cpus.count());
+        let counted = seconds / 5.0..seconds;
+        let [native, held] = [|kind: &Kind, _| kind.seconds, |_: &Kind, ran| ran].map(|seconds_of| {
+            day.cpu_seconds_within(&counted, seconds_of) / (counted.end - counted.start) / cpus as f64
+        });
+        day.print(place.words(), cpus);
+        println!(
+            "  in the counted part: work {native:.3}, CPUs held {held:.2}, slowdown {:.2}; {} kills; {:.1}% stolen{}",
+            held / native,
+            day.kills,
+            100.0 * stolen,
+            if stolen > MOST_STOLEN { ", so this day is VOID" } else { "" },
+        );
+        Ok(native)
+    }
+
+    fn on_the_rack(
+        &self,
+        machines: Vec<Cpus>,
+        memory_nodes: usize,
+        memory_cpus: Vec<Cpus>,
+    ) -> Result<Day<'_>> {
+        let pool_bytes = self.machine_bytes / POOL_PARTS;
+        let node_memory = pool_bytes * machines.len() as u64 / memory_nodes as u64;
+        let node_spill = self.options.spill.map(|times| times * node_memory);
+        let node_cache = self.machine_bytes - pool_bytes;
+        let shape =
+            on_rack::Shape { machines, memory_nodes, memory_cpus, node_cache, node_memory, node_spill };
+        let rack = on_rack::start(&self.options.rack, &shape, &self.inputs)?;
+        on_rack::run(&rack, Arrivals { jobs: &self.rehearsal, until: Duration::MAX, ..self.arrivals }, 0)?;
+        on_rack::run(&rack, self.arrivals, 0)
+    }
+}
+
+impl Day<'_> {
+    /// A job that lies partly within the span counts for that part. `seconds_of` is given a job, and how long it ran.
+    fn cpu_seconds_within(&self, span: &Range<f64>, seconds_of: fn(&Kind, f64) -> f64) -> f64 {
+        let within = self.jobs.iter().map(|job| {
+            let overlap = (job.started + job.ran).min(span.end) - job.started.max(span.start);
+            overlap.max(0.0) / job.ran * seconds_of(job.kind, job.ran) * job.kind.cpus as f64
+        });
+        within.sum()
+    }
 }

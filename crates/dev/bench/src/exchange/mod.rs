@@ -1,18 +1,22 @@
-//! How fast the pager's mechanism exchanges pages, for a job that does nothing else.
+//! How fast the pager's mechanism exchanges pages, for a job that does nothing else, and how fast it could.
+
+mod load;
+mod report;
+pub mod roofline;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::size::ByteSize;
 
+use self::load::{Figures, Load};
+use self::report::Row;
 use crate::harness::cpus::Cpus;
 use crate::harness::pages::{Pages, Shape, reservation};
 use crate::harness::rack::{Rack, RackOptions};
-use crate::harness::stats::{median, percentile};
 use crate::harness::{procfs, time_budget, workloads};
-use crate::slowdown::table::markdown;
 
 const PARTS: [&str; 3] = ["job", "compute", "memory"];
 
@@ -42,93 +46,74 @@ pub struct Options {
     /// Prints where the time of each job went, in all its loads together
     #[arg(long)]
     time_budget: bool,
+    /// Leaves out the bare pager that each load is compared with, and so the shares
+    #[arg(long)]
+    no_roofline: bool,
+    /// Writes the table's rows here, with the figures of every round
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
 }
 
-/// The clean loads only read, and `chase` dirties half of its pages. The others dirty all.
-#[derive(Clone, Copy, ValueEnum)]
-enum Load {
-    Dense,
-    DenseClean,
-    Runs,
-    RunsClean,
-    Scattered,
-    ScatteredClean,
-    Chase,
-}
-
-impl Load {
-    fn command(self, seconds: f64) -> String {
-        let (verb, run) = match self {
-            Self::Dense => ("store", 0),
-            Self::DenseClean => ("load", 0),
-            Self::Runs => ("store", 16),
-            Self::RunsClean => ("load", 16),
-            Self::Scattered => ("store", 1),
-            Self::ScatteredClean => ("load", 1),
-            Self::Chase => ("chase", 0),
-        };
-        format!("{verb} {seconds} {run}")
+impl Options {
+    /// Each number of threads with each load, in the order in which a round times them.
+    fn cases(&self) -> impl Iterator<Item = (usize, Load)> {
+        self.threads.iter().flat_map(|&threads| self.loads.iter().map(move |&load| (threads, load)))
     }
-}
-
-/// What one load came to.
-struct Figures {
-    seconds: f64,
-    touches: f64,
-    fetched: f64,
-    /// CPU seconds of the job with its agents, of the compute monitor, and of the memory nodes.
-    cpu: [f64; 3],
 }
 
 pub fn run(mut options: Options) -> Result<()> {
     if options.loads.is_empty() {
         options.loads = Load::value_variants().into();
     }
+    let job_cpus = options.rack.compute_cpus(options.cpus)?;
+    let node_cpus = Cpus::allowed()?.without(&job_cpus)?;
+    node_cpus.confine_this_thread()?;
+    let settings = options.cases().filter(|_| !options.no_roofline).map(|(threads, load)| {
+        let (job_cpus, node_cpus) = (job_cpus.iter().collect(), node_cpus.iter().collect());
+        roofline::Setting { load, threads, size: options.size, seconds: options.seconds, job_cpus, node_cpus }
+    });
+    let settings = Vec::from_iter(settings);
+    settings.iter().try_for_each(roofline::Setting::check)?;
     let other =
         options.against.clone().map(|it| RackOptions { splitkernel: Some(it), ..options.rack.clone() });
     let builds: Vec<_> =
         [("this", options.rack.clone())].into_iter().chain(other.map(|it| ("other", it))).collect();
-    let mut rounds: Vec<Vec<Vec<Figures>>> = builds.iter().map(|_| Vec::new()).collect();
+
+    let (mut rounds, mut rooflines) = (vec![Vec::new(); builds.len()], vec![Vec::new(); settings.len()]);
     for _ in 0..options.rounds {
         for ((_, rack), rounds) in builds.iter().zip(&mut rounds) {
-            rounds.push(round(rack, &options)?);
+            rounds.push(round(rack, &job_cpus, &options)?);
+        }
+        // No rack is up now, so nothing that a build does can slow the roofline.
+        for (setting, rounds) in settings.iter().zip(&mut rooflines) {
+            rounds.push(roofline::measure(setting)?);
         }
     }
-    let heading = ["load", "threads", "build", "touched", "fetched (worst)", "µs", "job", "pager", "nodes"];
-    let mut rows = vec![heading.map(String::from).into()];
-    let cases =
-        options.threads.iter().flat_map(|threads| options.loads.iter().map(move |load| (threads, load)));
-    for (case, (threads, load)) in cases.enumerate() {
+
+    let mut rows = Vec::new();
+    for (case, (threads, load)) in options.cases().enumerate() {
+        let roofline = rooflines.get(case).map(Vec::as_slice);
         for ((build, _), rounds) in builds.iter().zip(&rounds) {
-            let each = |figure: &dyn Fn(&Figures) -> f64| {
-                rounds.iter().map(|round| figure(&round[case])).collect::<Vec<_>>()
-            };
-            let rates = each(&|it| it.fetched / it.seconds / 1e3);
-            let mut row = vec![
-                load.to_possible_value().expect("none is hidden").get_name().into(),
-                threads.to_string(),
-                build.to_string(),
-                format!("{:.0}", median(&each(&|it| it.touches / it.seconds / 1e3))),
-                format!("{:.0} ({:.0})", median(&rates), percentile(&rates, 0.0)),
-                format!("{:.1}", 1e3 * *threads as f64 / median(&rates)),
-            ];
-            row.extend(
-                (0..3).map(|part| format!("{:.1}", median(&each(&|it| it.cpu[part] * 1e6 / it.fetched)))),
-            );
-            rows.push(row);
+            let rounds = rounds.iter().map(|round| round[case].clone()).collect();
+            rows.push(Row::new(load, threads, build, rounds, roofline));
         }
+        rows.extend(roofline.map(|rounds| Row::new(load, threads, "roofline", rounds.into(), None)));
     }
     println!(
-        "Thousands of pages a second. Then, for each page fetched, the µs of its thread's life, and CPU µs."
+        "Thousands of pages a second, and the share of the roofline: of its touches or its fetches, whichever is less."
     );
-    print!("Medians of {} rounds. Every page was right.\n{}", options.rounds, markdown(&rows));
+    println!("Then, for each page fetched, the µs of its thread's life, and CPU µs.");
+    print!("Medians of {} rounds. Every page was right.\n{}", options.rounds, report::table(&rows));
+    if let Some(path) = &options.json {
+        let json = serde_json::to_string_pretty(&rows)?;
+        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     Ok(())
 }
 
 /// Every load with every number of threads, on a new rack.
-fn round(rack: &RackOptions, options: &Options) -> Result<Vec<Figures>> {
-    let (size, cache, cpus) = (options.size, ByteSize(options.size.0 / 4), rack.compute_cpus(options.cpus)?);
-    Cpus::allowed()?.without(&cpus)?.confine_this_thread()?;
+fn round(rack: &RackOptions, cpus: &Cpus, options: &Options) -> Result<Vec<Figures>> {
+    let (size, cache) = (options.size, ByteSize(options.size.0 / 4));
     let shape =
         format!("--node-memory {} --node-cache {} --compute-cpus {cpus}", 2 * reservation(size), cache.0);
     let rack = Rack::up(rack, &format!("--memory 3 {shape}"))?;
@@ -145,7 +130,8 @@ fn round(rack: &RackOptions, options: &Options) -> Result<Vec<Figures>> {
             let before = spent(&rack)?;
             let answer = job.ask(&load.command(options.seconds))?;
             let (fetched, cpu) = spent_since(&rack, before)?;
-            figures.push(Figures { seconds: answer.seconds, touches: answer.touches as f64, fetched, cpu });
+            let (seconds, touches) = (answer.seconds, answer.touches as f64);
+            figures.push(Figures { seconds, touches, fetched, cpu_seconds: Some(cpu) });
         }
         job.finish()?;
         if options.time_budget {
