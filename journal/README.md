@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the wrong guesses, and why the winner won.
 Designs that lost are in the history, under the commits that the files name. [docs/internals](../docs/internals) says how
-each part works now, and [the glossary](../docs/glossary.md) has the words. A figure here is true of the commit and the machine on
+each part works now, and [the glossary](../docs/internals/glossary.md) has the words. A figure here is true of the commit and the machine on
 which it was taken. [docs/performance.md](../docs/performance.md) has the present ones.
 
 Models wrote the code, the tests and these pages. "We", "author" and "tester" all mean models.
@@ -12,6 +12,7 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [a-kernel-in-user-space](a-kernel-in-user-space.md): why jobs are ordinary Linux processes, paged from outside
 - [laying-out-the-tree](laying-out-the-tree.md): folders by role, and modules that import in one direction
 - [tidying-the-manual](tidying-the-manual.md): the manual's words, and the old results that left it
+- [a-newcomers-trial](a-newcomers-trial.md): a model moves a Slurm pipeline to the rack by the manual alone
 - [naming-the-fields](naming-the-fields.md): the encoding of messages, and what names cost
 - [upgrading-a-running-rack](upgrading-a-running-rack.md): ranges of versions, and when the rack's own may rise
 - [failure-domains](failure-domains.md): keeping copies apart when machines fail together
@@ -32,6 +33,10 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [eviction](eviction.md): how pages leave a process, and how changed ones are found
 - [holding-frames](holding-frames.md): evicting with no write protection, a little at a time, and what else a page costs
 - [the-cost-of-a-page](the-cost-of-a-page.md): how near the mechanism is to its roofline, and what did not bring it nearer
+- [asking-in-bulk](asking-in-bulk.md): one request for many foreseen pages, and what is left between a scattered page and its roofline
+- [moving-pages-in-bulk](moving-pages-in-bulk.md): profiles of five real jobs, columns that cross regions, and words that the kernel copied one by one
+- [choosing-victims](choosing-victims.md): a regression that was none, stalls that are load control, and ranking a region at a time
+- [the-roofline](the-roofline.md): a bare pager inside the benchmark, and two ways in which a share of it misled
 - [filling-in-chunks](filling-in-chunks.md): why a large fill needs no buffer, and so stays a huge page
 - [rebuilding-the-pager](rebuilding-the-pager.md): shards, event loops, and what a miss must cost
 - [against-the-old-pager](against-the-old-pager.md): every group, timed alternately, and what each new design gave
@@ -39,6 +44,12 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [replaying-jobs](replaying-jobs.md): judging each heuristic on recorded jobs, and what that found
 - [hiding-a-miss](hiding-a-miss.md): following pointers, and fetching while the thread runs; neither paid
 - [spinning-in-a-fault](spinning-in-a-fault.md): a BPF program that spares a lone miss its sleep
+- [asking-first](asking-first.md): sending a miss's request before planning it, and where the rest of a lone miss goes
+- [timing-each-heuristic](timing-each-heuristic.md): what each of the pager's heuristics gains by itself, on a quiet machine
+- [switching-within-a-run](switching-within-a-run.md): timing changes of 1% to a miss, what eleven of them gain, and why runahead does not skip from one look-up to the next
+- [foreseeing-look-ups](foreseeing-look-ups.md): how many of the hard jobs' misses runahead could foresee by giving up one look-up for the next, from single-stepped traces
+- [what-bounds-each-target](what-bounds-each-target.md): each missed target for paging with its bound, three suspected regressions, and what a compute monitor holds
+- [when-cpus-are-taken](when-cpus-are-taken.md): misses under steal and other work, and which spinning should stop
 - [who-evicts](who-evicts.md): keeping evictions out of the way of faults
 - [replacement](replacement.md): which pages leave
 - [learning-what-to-evict](learning-what-to-evict.md): a small model that each job trains on its own victims
@@ -61,10 +72,14 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [parking-and-freezing](parking-and-freezing.md): one way to keep a thread stopped, and holding a whole job still
 - [following-the-kernel](following-the-kernel.md): calls that fail halfway or race, and a fuzzer that needs no model
 - [the-agent](the-agent.md): acting inside an address space unseen, and keeping its userfaultfd open
+- [a-job-that-fits](a-job-that-fits.md): no trials, few reviews and scans, fewer stops for short processes, and where a job's CPUs lie
+- [watching-for-fifos](watching-for-fifos.md): why every open still stops after a checkpoint
 - [when-paging-starts](when-paging-starts.md): why small processes are not paged
 - [shared-memory-through-fuse](shared-memory-through-fuse.md): why `/dev/shm` is a file system of our own
 - [one-cache-for-shared-memory](one-cache-for-shared-memory.md): shared memory as a space of the same cache, and the write that both pagers could lose
 - [sandbox-and-virtual-node](sandbox-and-virtual-node.md): what a job sees, and how it starts in milliseconds
+- [site-folders](site-folders.md): letting jobs write to NFS, and how a checkpoint hears of that
+- [running-out-of-memory](running-out-of-memory.md): killing one process and not the job, and reservations that grow
 - [bounds-without-cgroups](bounds-without-cgroups.md): ports, socket buffers, CPU time and a folder's lock
 - [a-process-for-each-job](a-process-for-each-job.md): keeping one job's failures and appetites from the others
 - [core-files](core-files.md): a true core of a process that is far larger than its cache
@@ -75,11 +90,13 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [placement](placement.md): where a page lives
 - [replicating-pages](replicating-pages.md): who writes the second copy
 - [repairing-pages](repairing-pages.md): rebuilding a copy while it changes
+- [returning-memory-nodes](returning-memory-nodes.md): why a brief absence cost two whole copies, and now costs none
 - [cold-pages](cold-pages.md): holding two copies in less than twice the DRAM
 - [full-memory-nodes](full-memory-nodes.md): what a node does when it has no room at all
 - [page-digests](page-digests.md): knowing that a fetched page is the right one
 - [reading-by-datagram](reading-by-datagram.md): many reads in flight, UDP against TCP, and a slower network to measure on
 - [polling-for-pages](polling-for-pages.md): one polling thread for reads, writes and acknowledgements; hedged reads did not pay
+- [leaner-memory-nodes](leaner-memory-nodes.md): six changes to the data path, none of which made a job page faster
 - [moving-pages](moving-pages.md): what it costs to send and receive a page
 
 ## Files
@@ -93,6 +110,9 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [snapshots-and-quotas](snapshots-and-quotas.md): old values in place of copies, one instant among delegations, and limits that steps cannot break
 - [small-files-on-credit](small-files-on-credit.md): `close`, renames and locks that wait for no disk, and what each gained
 - [large-folders](large-folders.md): leasing a folder that is too large for a grant
+- [keeping-tmp-on-its-node](keeping-tmp-on-its-node.md): sending scratch files by need and not by age, and why they share no chunk
+- [commits-and-busy-folders](commits-and-busy-folders.md): where an `fsync` spends its time, and leases that nobody waits for
+- [python-environments](python-environments.md): where the requests of an install by `uv` went
 - [private-var-tmp](private-var-tmp.md): a job's own `/var/tmp`
 - [login-delegations](login-delegations.md): a login machine takes leases while it copies a tree
 - [small-files-measured](small-files-measured.md): what the benchmark of small files found, and what is left
@@ -104,10 +124,19 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 
 - [failure-detection](failure-detection.md): telling dead from slow
 - [sick-machines](sick-machines.md): whom to blame when a machine fails by halves, and when a leader hands over
+- [backing-off](backing-off.md): the retries that fed on overload in a large rack
+- [busy-or-sick](busy-or-sick.md): repairs, failovers and full links on separate machines
+- [views-as-differences](views-as-differences.md): what a change to the view costs, and who hears of checkpoints
+- [restarting-a-large-node](restarting-a-large-node.md): keeping a storage node in the rack while it loads millions of names
 - [three-seconds](three-seconds.md): where each second of a sick machine's stall went, and the one that cannot be saved
 - [admitting-by-use](admitting-by-use.md): betting that jobs use less than they reserve
+- [admitting-by-present-use](admitting-by-present-use.md): correcting that bet from heartbeats, moving a job off a short node, and what bounds `spill`
 - [admission-and-queue](admission-and-queue.md): where scheduling happens, and starting each job once
 - [an-archive-of-jobs](an-archive-of-jobs.md): where records of ended jobs are kept, each once, and how they expire whatever the date
+- [defaults-and-the-end-hook](defaults-and-the-end-hook.md): who applies a partition's settings, and how often the operator's program runs
+- [why-a-job-is-slow](why-a-job-is-slow.md): how a job's time is divided at no cost to it, and how a lock's holder is found
+- [relaying-ptrace](relaying-ptrace.md): how debuggers work on threads that the supervisor traces already, and where it holds them
+- [step-records](step-records.md): how `srun` tells of its steps, what a step's peak is, and where `salloc` runs its command
 - [one-sandbox-on-each-node](one-sandbox-on-each-node.md): how a job's steps reach its other nodes without the managers, and what a node's death costs
 - [looking-inside](looking-inside.md): who forks a program into a running job, and a core file that leaves its process unchanged
 - [container-images](container-images.md): how root mounts a tree that a user can change
@@ -132,10 +161,12 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [measuring-slowdown](measuring-slowdown.md): how not to fool ourselves
 - [widening-the-benchmark](widening-the-benchmark.md): more groups of programs, jobs that are set aside, and a storm that cannot be foreseen
 - [against-the-last-release](against-the-last-release.md): every run of two builds timed alternately, and what got slower
+- [timing-0-5-0](timing-0-5-0.md): every run behind the figures of 0.5.0, and a day that the rack lost to both rivals
 - [earlier-figures](earlier-figures.md): what earlier builds measured, with swap, the floor and the first runs on separate machines
 - [the-floor](the-floor.md): how good any pager could be
 - [a-long-day](a-long-day.md): why the rack beats servers only when memory is short, and how it packs jobs
 - [a-days-work](a-days-work.md): why a day of short jobs ran at half speed, and what `/tmp` does without consensus
+- [what-a-start-costs](what-a-start-costs.md): ids in blocks, empty logs that go, and why shims still make their own links
 - [the-tail-of-a-start](the-tail-of-a-start.md): 64 compute nodes that all chose the idlest CPU
 - [checking-the-new-formats](checking-the-new-formats.md): what independent reading, and clients' records under faults, found in the conversion, the archive and the new leader
 - [checking-tests-that-got-easier](checking-tests-that-got-easier.md): which loosened tests were put back, and why the others are as strict
@@ -145,7 +176,11 @@ Models wrote the code, the tests and these pages. "We", "author" and "tester" al
 - [what-the-fixes-cost](what-the-fixes-cost.md): the time of seven small operations before and after the fixes of 0.4.0, and what testing those fixes found
 - [checking-the-last-build](checking-the-last-build.md): what the last independent check found
 - [checking-the-fixed-build](checking-the-fixed-build.md): clients' records through 741 faults and then 160 more, with every run and every missed time limit
+- [scripts-survival-and-old-disks](scripts-survival-and-old-disks.md): 183 old bugs' scripts, the nine jobs while moved and killed, and disks of three releases
 - [checking-the-fixes-of-0-5-0](checking-the-fixes-of-0-5-0.md): clients' records through 83 faults, the scripts of 354 fixed bugs, and which promises changed
+- [checking-the-main-jobs-changes](checking-the-main-jobs-changes.md): clients' records through 51 faults on a crowded host, the mix under kills, and four bugs that directed tests found
+- [checking-admission-and-prefetch](checking-admission-and-prefetch.md): clients' records under faults and an upgrade, the rest of the mix under kills, and three bugs that directed tests found
+- [the-last-check-of-0-5-0](the-last-check-of-0-5-0.md): clients' records through 854 faults on an overloaded host, and what directed tests found
 - [ten-times-the-size](ten-times-the-size.md): what would break first
 - [the-full-rack](the-full-rack.md): moves, resumes, lost domains and an upgrade on 128 separate machines, and a job of 200 GB
 
@@ -155,6 +190,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [a-memory-node-spun-on-its-jobs-cpu](bugs/a-memory-node-spun-on-its-jobs-cpu.md): on a crowded machine, each miss waited a millisecond behind the node that had answered it
+- [long-loops-were-left-to-episodes](bugs/long-loops-were-left-to-episodes.md): continuous runahead seldom began and soon died, in some runs
 - [steps-kept-their-state-in-tmp](bugs/steps-kept-their-state-in-tmp.md): a script that emptied its temporary folders made steps erase earlier output.
 - [interrupted-backup](bugs/interrupted-backup.md): one interrupted run of the manual's backup stopped all later ones.
 - [nested-step-took-an-old-number](bugs/nested-step-took-an-old-number.md): a step that began on a job's second node was numbered 0 again, and emptied step 0's file.
@@ -171,6 +208,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [resume-cut-synced-output](bugs/resume-cut-synced-output.md): a resume cut off output that another machine had synced
 - [lost-stores-went-unreported](bugs/lost-stores-went-unreported.md): `syncfs`, an exchange, an unlock and the end of a mount hid lost stores
 - [lmdb-trusted-a-stale-index](bugs/lmdb-trusted-a-stale-index.md): LMDB lost rows after a node's death or a full moment
+- [repair-filled-slow-links](bugs/repair-filled-slow-links.md): the repair of chunks had one storage node after another taken for sick
 - [restart-hid-a-lost-copy](bugs/restart-hid-a-lost-copy.md): a restarted mount with `--write-behind` confirmed files that the last one had lost
 - [write-behind-lost-closed-files](bugs/write-behind-lost-closed-files.md): a mount with `--write-behind` that paused for 3 s lost closed files
 - [racing-resizes-missed-mappings](bugs/racing-resizes-missed-mappings.md): two nodes that resized a mapped file at once did not wait for each other's mappings
@@ -273,6 +311,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [storms-counted-only-tcp](bugs/storms-counted-only-tcp.md): a benchmark misjudged memory nodes' shares and compute nodes' sizes
+- [two-misleading-reports](bugs/two-misleading-reports.md): a job that paged was told to raise `-c`, and `scontrol` gave no deadline
+- [host-name-changed-unasked](bugs/host-name-changed-unasked.md): the rack moved a job of its own accord, and so changed its host name
 - [new-thread-took-an-announced-signal](bugs/new-thread-took-an-announced-signal.md): an ignored signal from outside cut a write short.
 - [lock-folder-was-set-aside](bugs/lock-folder-was-set-aside.md): a resumed job shared a lock that another had taken over
 - [renamed-file-looks-deleted](bugs/renamed-file-looks-deleted.md): `/proc` calls an open file deleted once another machine has renamed it (open)
@@ -337,6 +378,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [getlk-misses-a-new-files-lock](bugs/getlk-misses-a-new-files-lock.md): the question reached the metadata service before the file did
 - [stalling-node-never-fenced-itself](bugs/stalling-node-never-fenced-itself.md): a job ran twice at once on a machine that was cut off and kept stalling
 - [late-mount-was-empty](bugs/late-mount-was-empty.md): jobs saw an empty folder where a disk was mounted after their node's start
+- [a-lent-name-hid-a-swap](bugs/a-lent-name-hid-a-swap.md): `..` was wrong, or a folder listed as empty, after a call on a lent name had raced a swap
 - [kernel-misjudges-a-racing-rename](bugs/kernel-misjudges-a-racing-rename.md): the kernel took a folder that had only moved for removed, and a linked file for unlinked
 - [cut-reader-gets-eio](bugs/cut-reader-gets-eio.md): reads had no route through another node
 - [old-quota-command-applied-again](bugs/old-quota-command-applied-again.md): a late copy of the request was applied again
@@ -411,6 +453,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [inotify-sees-one-machine](bugs/inotify-sees-one-machine.md): `inotify` misses other machines' changes, and shows the file client's opens (open)
 - [offset-after-an-append](bugs/offset-after-an-append.md): the offset after an append leaves out other nodes' appends (open)
 - [fallocate-reserves-nothing](bugs/fallocate-reserves-nothing.md): `fallocate` promised the same room to everybody
+- [reserved-room-was-stranded](bugs/reserved-room-was-stranded.md): a reserved write failed, since its room was all on one disk
+- [starved-replicas-still-elected](bugs/starved-replicas-still-elected.md): three ways in which starved replicas still changed their leader
 - [lost-stores-went-unheard](bugs/lost-stores-went-unheard.md): a login program that only exited lost its stores, and readers got the old bytes
 - [cached-file-got-a-late-time](bugs/cached-file-got-a-late-time.md): an unused lease gave a write the time of its commit
 - [shared-unlock-kept-stores](bugs/shared-unlock-kept-stores.md): giving up a shared lock published no stores to a mapping
@@ -509,6 +553,8 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [overlapping-steps-waited](bugs/overlapping-steps-waited.md): a client's step waits for ever for the memory of its server's (open)
+- [copy-into-a-synchronous-file](bugs/copy-into-a-synchronous-file.md): a job failed for a loss of which `sendfile` had told it
 - [move-was-refused-with-eio](bugs/move-was-refused-with-eio.md): a refused move did not name its reason.
 - [step-failed-for-a-drained-node](bugs/step-failed-for-a-drained-node.md): a step beyond its job's nodes did not wait.
 - [killed-sharer-left-its-space-unpaged](bugs/killed-sharer-left-its-space-unpaged.md): a thread that was killed as it got an agent kept its space from being paged.
@@ -543,6 +589,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [overwriting-gave-edquot](bugs/overwriting-gave-edquot.md): overwriting short records near a quota gave `EDQUOT`
 - [thaw-was-skipped](bugs/thaw-was-skipped.md): a job that was frozen again at once did not run in between.
 - [fallocate-was-quadratic](bugs/fallocate-was-quadratic.md): each `fallocate` in `/dev/shm` took longer than the last.
+- [shared-pages-passed-the-verdict](bugs/shared-pages-passed-the-verdict.md): a job could fill shared memory far beyond `--mem` for 20 s
 - [killed-for-freed-memory](bugs/killed-for-freed-memory.md): a job was killed for memory that it had just freed.
 - [silent-mount-holds-up-writers](bugs/silent-mount-holds-up-writers.md): why a silent login machine that only has a file open holds up its writers
 - [frozen-for-a-silent-machine](bugs/frozen-for-a-silent-machine.md): a checkpoint or a move froze a job for as long as another machine was silent
@@ -675,6 +722,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 - [no-repair-from-a-sick-node](bugs/no-repair-from-a-sick-node.md): repair asked no suspected node, so jobs stalled and none started.
 - [writer-cut-from-two-disks](bugs/writer-cut-from-two-disks.md): it could save nothing, so it never gave its leases back.
 - [logs-through-a-fenced-node](bugs/logs-through-a-fenced-node.md): a reader took one node's trouble for a refusal.
+- [wait-for-a-holder-stalled-a-writer](bugs/wait-for-a-holder-stalled-a-writer.md): after a cut, the 3 s that a silent memory node is given also stalled a job
 - [cut-of-a-shared-machine](bugs/cut-of-a-shared-machine.md): two memory nodes of three were taken out, and no job started.
 - [child-on-drained-node](bugs/child-on-drained-node.md): a child of a job elsewhere was started on a drained node.
 - [steps-lack-room](bugs/steps-lack-room.md): only a job's first node was reserved, so its steps could deadlock.

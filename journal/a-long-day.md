@@ -63,3 +63,17 @@ and lost on 64 (1.38 to 1.26), since long small jobs then start late.
 
 **Leaving processes unpaged** while the cache has room would spare them the agent and the pager's first touches. With no limit on that, eight small programs ran 3%
 faster in the mean (from 12% faster to 13% slower; medians of three). That is within the noise, and it would charge jobs for all that they map, so it was not kept.
+
+## The day was rebuilt
+
+The day above flattered the rack and hurt it by turns. No rival overcommitted, every job was known and had one CPU, the score included the day's idle end, and most failures struck only the rack. [The new one](../docs/internals/benchmarks.md#the-long-day) mends those, and uses default settings.
+`day-model` went with it, since it was fitted to the old day's records.
+
+| Planned | Built | Why |
+|---|---|---|
+| A cgroup for each machine, with zswap and the kernel's kills | The benchmark measures each server ten times a second, and kills at 1.3 times its DRAM | It needs no swap and no change to the host. Compression then costs the rival nothing, which goes against the rack. Uncounted monitors go for it |
+| Jobs of up to 10G on machines of 14G | The mix's sizes, on machines of 4G | The data takes minutes to make as it is |
+| Everyday and hard programs, checkpoints, 30 µs more for each trip, and a second day with failures | Not built | |
+
+It has run only once, shrunk to three busy CPUs and 25 s, to show that every place gives right outputs. So it has no figures yet. Expect the default `spill` to decide its memory-heavy days:
+these racks can reserve only about as much as [their DRAM](admitting-by-present-use.md#why-spill-still-stops-at-seven-times), which is what Slurm can.

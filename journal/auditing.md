@@ -2,7 +2,7 @@
 
 Each part had fault tests, written by its author, with one fault and one idle or well-behaved job at a time. None could
 say whether the whole rack keeps its promises under load. `sk-audit` was written from the documents alone, and knows the
-rack only through the command line. [promises.md](../docs/promises.md) has its results.
+rack only through the command line. [The manual](../docs/internals/checking-promises.md#results) leads to its results.
 This page is its history until it was [found to miss a great deal](why-the-audits-missed-so-much.md), and made stricter.
 
 ## Three parts that share only a record

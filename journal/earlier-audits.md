@@ -1,6 +1,30 @@
 # Earlier audits
 
-Every audit before those that [promises.md](../docs/promises.md#results) reports, newest first, as it was written up then. [auditing.md](auditing.md) has the design.
+The audits of builds before 0.5.0, newest first, each as it was written up then. [auditing.md](auditing.md) has the design.
+
+## A summary, up to `e53a7cc`
+
+`sk-audit` and a second, independent checker ran on one host, on builds before the present one. [results/audit.md](../docs/results/audit.md) has those runs. [The latest checks](checking-the-fixed-build.md) used other checkers. Two audits [on 128 machines](the-full-rack.md) each found a hang.
+
+| | Runs | Faults | Operations | Runs with a wrong answer, lost data or a hang | Runs with late answers |
+|---|---|---|---|---|---|
+| [On `e53a7cc`](checking-the-last-build.md), on a busy host | 22, and four that were cut off | 388 | Not counted | 0 | 6 |
+| On `e03e69d`, on a quiet host, with no slack | 32 | 877 | 1,469,405 | 0 | 15 |
+| On `5b9c237`, on a busy host, with no slack | 37 | 609 | 1,064,012 | 1, [a stall of 52 s](bugs/new-leader-restarts-the-grace-time.md) | 22 |
+| On `af80731`, on a quiet host, with no slack | 20 | 260 | 318,360 | 0 | 3 |
+| From then to `4460826`, with CPUs of their own and no slack | 31 | 299 | 393,625 | 0 | 6 |
+
+[Trials](../docs/results/audit.md#trials) added other loads: real programs, shared databases, Slurm's commands, full disks and a login machine that fails. In 33 runs and 471 faults they found no wrong answer.
+**Real programs [with no fault](../docs/results/audit.md#with-no-fault) did:** SQLite in WAL mode and LMDB [lost commits](bugs/database-taken-in-turns.md) when machines took turns at them, and times in `/tmp` could go back. Those are fixed.
+
+**The limit of 3 s is not always kept.** On `e03e69d` 57 answers were late, by up to 2.9 s. On `af80731` 19 were, and those that we looked at were rounds of many page faults, or waited for a lock, a folder or a lease while a node failed.
+Beside builds one took 22 s, and on a starved host [there were waits of 45 to 80 s](../docs/results/audit.md#where-late-answers-come-from).
+
+Before `af80731`, 148 runs with 1,479 faults on a crowded host showed eight bugs, among them lost data in `/tmp` and a short `read` after a lock. All were fixed.
+
+**What this does not show.** These runs had no separate machines, no seals against writing, and no steps of a job's own clock.
+Models that read the code [found over thirty bugs](testers.md) in a build that had passed this audit.
+Earlier audits [passed while about a hundred bugs stood](why-the-audits-missed-so-much.md), most of which needed a call that the load does not make. The sections below have their results.
 
 ## The last audit that took the rack at its word
 

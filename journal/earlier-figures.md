@@ -664,8 +664,213 @@ Small reads miss it. Two thirds of their time is in the kernel, which sends a da
 | Simulator | 100,000 seeds; planted bugs caught | Passed, half of them with a sick machine; nine old rules for sick machines caught, as well as the memory protocol's bugs | Met |
 | [The cache's simulator](../docs/internals/pager.md#the-simulator) | Planted bugs caught | 12,000 seeds passed; 29 of 29 | Met |
 | One sick machine: other nodes' jobs | None dies; new ones start in 5 s | None died in [157 such faults](earlier-audits.md#audits-of-sick-machines), 36 of them on separate machines. New ones started within 1.9 s | Met |
-| Their stalls | 3 s | 2.9 s at worst in the last 39 faults, 14 of them on separate machines. Earlier runs had up to 10.8 s, from two causes that we then addressed. [Some waits](../docs/promises.md#what-is-not-promised) for a throttled compute node have no such bound | Met in the audit, but **missed** for those |
+| Their stalls | 3 s | 2.9 s at worst in the last 39 faults, 14 of them on separate machines. Earlier runs had up to 10.8 s, from two causes that we then addressed. [Some waits](../docs/promise-list.md#what-is-not-promised) for a throttled compute node have no such bound | Met in the audit, but **missed** for those |
 | Real faults | 500, and on separate machines | 877 at `e03e69d`, with no lost data or wrong answer, but 57 late answers. All were on one host. The times above are from [earlier audits](earlier-audits.md) | Met on one host; **missed** for the 3 s limit and for separate machines |
 | Mapping fuzzer | A million operations | Passed | Met |
 | Differential fuzzer | A million operations | No difference | Met |
-| [LTP's cases](../docs/differences.md#how-this-list-is-checked) | What passes on Linux passes in a job | 473 of 473, with 17 more left out and two given a cache that fits | Met |
+| [LTP's cases](../docs/internals/comparing-with-linux.md) | What passes on Linux passes in a job | 473 of 473, with 17 more left out and two given a cache that fits | Met |
+
+## Replaced in 0.5.0
+
+At 25% the nine took 4.92 (5.49), in [these runs](against-the-last-release.md#every-run-at-25): sort 3.98 (4.43), polars 1.66 (1.93), matmul 4.72 (4.78), xz 2.96 (3.26), duckdb 6.41 (6.71), sqlite 4.77 (4.84), pagerank 6.40 (8.72), jvm 9.53 (12.21), pool 9.83 (9.93).
+
+Writing and syncing 4 KiB took 2.0 ms, with a p99 of 4.5 ms, on a disk that took 0.35 ms. In `sk-bench file-work`, 3,000 small files in `/tmp` took 3.1 s, or 11 times as long as on the host.
+In `sk-bench spawn`, each command cost 1.0 to 1.2 ms more than on plain Linux.
+
+`sk-bench exchange`, when it had just got [its roofline](the-roofline.md):
+
+| Thousands of pages fetched a second | Threads | splitkernel | The bare pager | Share |
+|---|---|---|---|---|
+| From end to end | 4 | 347 (343) | 856 (804) | 40% (40%) |
+| In runs of 64 KiB | 4 | 251 (227) | 663 (609) | 40% (34%) |
+| Scattered, but foreseen | 4 | 205 (188) | 459 (453) | 45% (41%) |
+| Each address depends on the page before | 4 | 60 (53) | 119 (117) | 46% (42%) |
+| The same | 1 | 29 (27) | 58 (58) | 44% (40%) |
+
+`sk-bench scale nodes`, in single runs on four CPUs of a busy host:
+
+| | 128 nodes | 192 nodes |
+|---|---|---|
+| The rack is up in | 4.3 s | 22 s |
+| Leaders that hand over meanwhile | 0 | 2 |
+| Views sent when a memory node crashes | 1.2 MB | 1.3 MB |
+| Traffic while the metadata service has no leader, over that when idle | 1.9 times | 2.1 times |
+
+## What the manual gave before the last timing of 0.5.0
+
+A dagger (†) marks a figure from a build before 0.5.0. The others are from builds of 0.5.0 up to `4d602eab`. Unless it says otherwise, each is the median of three runs on a quiet host with 32 EPYC CPUs and Linux 6.18, with the worst in brackets.
+The commands are [today's](../docs/performance.md).
+
+### The nine jobs and the others
+
+| Job | Native peak | Default | 125% † | 75% † | 50% † | 25% | 25%, with `--encrypt` † |
+|---|---|---|---|---|---|---|---|
+| GNU sort | 0.7G | 1.27 (1.29) | 0.93 (0.93) | 1.36 (1.37) | 1.53 (1.62) | 4.64 (24.75) | 4.30 (4.42) |
+| Polars | 1.9G | 1.07 (1.22) | 1.03 (1.04) | 1.16 (1.50) | 1.48 (1.57) | 2.08 (6.29) | 2.22 (2.26) |
+| Matrix product | 0.8G | 1.20 (1.53) | 1.16 (1.26) | 1.78 (1.94) | 1.98 (2.11) | 3.71 (5.71) | 5.62 (5.86) |
+| xz | 0.6G | 0.90 (0.94) | 0.91 (1.01) | 1.47 (1.65) | 1.86 (2.02) | 3.40 (8.79) | 3.80 (3.83) |
+| DuckDB | 2.5G | 1.16 (2.19) | 1.09 (1.11) | 1.67 (1.77) | 2.33 (2.44) | 4.68 (7.56) | 5.27 (6.34) |
+| SQLite | 0.6G | 1.01 (1.06) | 1.12 (1.21) | 2.25 (2.32) | 3.24 (3.37) | 5.60 (9.88) | 4.98 (5.30) |
+| PageRank | 0.5G | 0.73 (0.75) | 0.91 (0.96) | 1.16 (1.17) | 1.66 (1.68) | 4.85 (5.98) | 7.90 (9.82) |
+| Java hash map | 1.1G | 1.06 (1.90) | 1.09 (1.13) | 1.42 (1.57) | 1.84 (2.23) | 5.09 (9.24) | 7.76 (8.27) |
+| Python worker pool | 1.5G | 1.12 (1.31) | 1.28 (1.34) | 2.21 (2.55) | 2.49 (2.58) | 8.59 (15.62) | 9.61 (9.79) |
+| **Geometric mean** | | **1.05** (1.29) | **1.05** (1.10) | **1.57** (1.71) | **1.99** (2.12) | **4.45** (9.26) | **5.27** (5.67) |
+
+| Job | Program | At 25% † |
+|---|---|---|
+| `pandas` | pandas | 2.0 (2.0) |
+| `spark` | PySpark | 2.4 (2.5) |
+| `lightgbm` | LightGBM | 2.8 (2.8) |
+| `dask` | Dask | 3.7 (4.1) |
+| `postgres` | PostgreSQL, whose buffers are shared memory | Over 16.2 |
+| **The everyday group** | Geometric mean | **Over 3.8** |
+| `build` | make and GCC | 4.0 (4.1) |
+| `network` | A graph of pointers in Go | 14.2 (17.8) |
+| `phrases` | A trie in Java | 15.2 (15.8) |
+| `align` | Binary searches in C++ | 21.2 (23.0) |
+| `reports` | Perl, with a forked worker for each task | 25.2 (27.4) |
+| `join` | Associative arrays in awk | Over 25.6 |
+| **The hard group** | Geometric mean | **Over 15.1** |
+| `sessions` | A mapped log in C | 7.3 (7.8) |
+| `search` | An inverted index in Node.js | 13.1 (14.6) |
+| `embeddings` | Random rows of a table in NumPy | 18.9 (20.8) |
+| **The set-aside group** | Geometric mean | **12.2 (13.3)** |
+
+### Work on files
+
+The last table is from before 0.4.0, with three racks side by side on one disk.
+
+| | On `/rack` † | For comparison |
+|---|---|---|
+| Reading 1 GiB that is not cached | 1.66 GB/s | A TCP copy over loopback does 3.04 GB/s |
+| Writing and syncing 1 GiB | 0.61 GB/s | The disk writes three copies at 0.78 GB/s |
+| Creating 4 KiB files from four nodes | 6,200 a second | The host creates 63,000 without syncing |
+
+| | On the rack | On the host |
+|---|---|---|
+| Writing and syncing 4 KiB | 633 (460) a second | 6,400 |
+| A `write` and an `fstat` | 4,425 (4,036) a second | |
+| Renames | 674 (493) a second | |
+| Cold `stat`s, at random among 20,000 files | 787 (764) a second | |
+| Creates by four nodes, each in its own folder | 10,017 (9,442) a second | |
+| The same in one folder | 517 (479) a second | |
+| By 16 nodes in one folder | 1,570 (1,567) a second | |
+| Making, reading and removing 3,000 small files in `/tmp` | 1.23 (1.60) s | 0.27 s |
+| Reading 5,000 there that are 10 s old | 0.43 (0.58) s | 0.11 s |
+| Writing 1,000 such files anew | 0.25 (0.28) s | 0.10 s |
+
+| Task | Seconds on the rack † | Slowdown † |
+|---|---|---|
+| `import pandas, sklearn`, cold | 4.1 | 3.1 (3.2) |
+| The same, warm | 2.4 | 2.0 (2.1) |
+| `pip install` of NumPy | 5.9 | 2.6 (2.8) |
+| `tar x` of 5,000 files | 4.0 | 17 (19) |
+| `ls -lR` of them, five times | 1.2 | 4.1 (4.4) |
+| `grep -r` of them, on another node | 3.0 | 32 (36) |
+| `rm -r` of them | 1.1 | 4.9 (5.3) |
+| `git clone` | 4.6 | 5.7 (6.3) |
+| `git status`, ten times | 1.0 | 5.0 (5.2) |
+| 10,000 writes of 8 KiB | 0.8 | 14 (16) |
+| `echo >> log` 1,000 times | 0.7 | 33 (36) |
+| The same, to a log that has often been synced | 1.2 | 78 (95) |
+| Writing and renaming 500 files | 1.4 | 13 (14) |
+| 200 SQLite commits | 1.5 | 3.9 (4.1) |
+| 512 MiB to `/tmp` and back | 0.6 | 3.1 (3.2) |
+| Random rows of a mapped file | 0.03 | 1.1 (1.7) |
+
+### Calls
+
+| Microseconds | On plain Linux | In a job † |
+|---|---|---|
+| Forking a small process | 214 | 712 |
+| Forking a paged process | 157 | 966 |
+| Running a small program | 812 | 2,368 |
+| Running a program that maps 64 MiB | 717 | 7,801 |
+| Starting and joining a thread | 30 | 488 |
+| `mmap` and `munmap` | 6 | 201 |
+| `madvise(MADV_DONTNEED)` | 1 | 96 |
+| `brk` | 1 | 45 |
+
+In a loop of bash on four CPUs, `/bin/true` takes 1.9 ms in a job and 1.0 ms on plain Linux, and a short Python program with a thread takes 15 ms against 9. These are [medians of three runs](a-job-that-fits.md#on-a-quiet-machine), from shortly before the last changes of 0.5.0.
+
+### Exchanging pages, and storms
+
+Every worst rate in the first table is from a round in which the host was overloaded. The last three rows of the second are from one run.
+
+| Thousands of pages fetched a second | Threads | splitkernel | The bare pager | Share |
+|---|---|---|---|---|
+| From end to end | 4 | 408 (312) | 898 (630) | 48% (42%) |
+| In runs of 64 KiB | 4 | 237 (180) | 683 (449) | 37% (35%) |
+| Scattered, but foreseen | 4 | 202 (140) | 480 (365) | 42% (38%) |
+| Each address depends on the page before | 4 | 69 (41) | 132 (82) | 46% (43%) |
+| The same | 1 | 27 (20) | 63 (47) | 44% (38%) |
+
+| | Misses a second † | Their p99 † | The quiet job's p99 † |
+|---|---|---|---|
+| One compute node with one CPU | 21,800 | 0.58 ms | |
+| One with 16 CPUs | 103,500 | 1.07 ms | |
+| Eight with two CPUs each | 198,000 | 0.81 ms | 0.48 ms |
+| The same, with one memory node slowed | 138,000 | 1.5 ms | 0.73 ms |
+| The same, with one memory node killed | 141,000 | 1.7 ms | 3.0 ms |
+
+### Repairs
+
+In `sk-bench failover`, a job of 4 GiB with a cache of 256 MiB touches random pages as fast as it can, while one of four memory nodes is killed or frozen. The table gives the range of three runs.
+
+| | The node crashes † | It goes silent † |
+|---|---|---|
+| The job's longest stall | 62 to 95 ms | 0.81 to 0.96 s |
+| Making new copies of its 2 GB | 0.9 to 1.0 s | 0.9 to 1.0 s |
+| Meanwhile the job is slower by | 9 to 52% | 26 to 29% |
+
+The copying begins at once after a crash, and 3 s after a silent node is first suspected. A node that is back by then fetches only what it has missed. With six nodes and an idle job of 1,000 MiB,
+`kill -STOP` for 3 s and `kill -CONT` added nothing to `repaired_bytes` in `splitkernel nodes --json`, and `status` showed all copies 0.15 to 0.18 s later (three runs on four shared CPUs).
+
+On [21 virtual machines](busy-or-sick.md#the-answer), jobs paged, synced files and started while machines lost power. Each figure is from one run.
+
+| Lost | Two copies after | Copied, over what was lost | The longest fault | The longest file operation |
+|---|---|---|---|---|
+| A memory machine with 8.6 GB | 21 s | 1.0 | Under 1 s | 1.6 s |
+| One failure domain of four, with 15 GB and both leaders | 18 s | 1.0 | 1.8 s | 3.5 s |
+
+Until the repair ends, some pages have one copy. A second loss in that time would kill most large jobs ([why we accept that](placement.md)).
+
+### Many nodes and many files
+
+`sk-bench scale nodes --nodes 512` starts an idle rack of 256 compute, 192 memory and 64 storage nodes on one host. These are medians of five runs, with the worst in brackets.
+
+| | 512 nodes |
+|---|---|
+| The rack is up in | 3.5 (4.6) s |
+| Leaders that hand over meanwhile | None |
+| TCP segments a second when it is idle | 24,100 (24,200) |
+| Views sent when a memory node crashes | 1.5 (1.6) MB |
+| Traffic while the metadata service has no leader, over that when idle | 1.9 (1.9) times |
+| A job has written a file, after that service's members are back | 0.5 (0.7) s |
+
+That is 16 nodes for each CPU. With 64 for each CPU, on a busy host, a rack did not come up. No rack of this size has run under load, or on separate machines.
+
+`sk-bench scale files --files N` makes N small files on five storage nodes, and kills and restarts each node in turn. Each size was run once.
+
+| Files | Host | Restarts | A member was whole after | A restart copied | Seats lost |
+|---|---|---|---|---|---|
+| 2 million | Four busy CPUs | All five | 20 to 35 s | 18 to 210 KB, where a node holds 77 MB | None |
+| 5 million | Quiet | Only the first | 22 s | 11.5 MB, where a node holds about 190 MB | None |
+
+The larger run took 202 s to make its files. We stopped it after four minutes, before it had read any back. Both runs are from before [one cause of those copies](restarting-a-large-node.md#why-a-restart-copied-chunks) was removed.
+
+### Pauses
+
+The job keeps changing every page, behind a cache of 25%, and times its own pauses. The table gives the range of three pauses. Its last row is from a busy host.
+
+| Job | A checkpoint pauses it for † | A move pauses it for † | After its node is killed, it runs again in † |
+|---|---|---|---|
+| 1 GiB, one CPU | 0.14 to 0.16 s | 0.25 to 0.37 s | 8.8 s |
+| 8 GiB, four CPUs | 0.8 to 1.0 s | 1.0 to 1.1 s | 9.1 s |
+| 32 GiB, four CPUs | Not timed | 3.7 to 6.7 s | Not timed |
+
+In the last column, the rack spends 8.7 s waiting until the old node can no longer be running the job. For comparison, the smallest job needs about 5 s to write its memory to a file and read it back.
+
+### Starts on a small rack
+
+On a small, busy rack (`sk-bench churn --compute 4 --memory 4 --storage 3 --rate 300 --seconds 12 --saturation-jobs 150`, one run), a job cost the metadata service 1.7 log entries in an array, 0.5 from 48 `run` commands at once, and 2.9 at five a second.

@@ -212,7 +212,7 @@ same page, the old code lost a write within 0.3 s, six times of six.
 
 ## Tests that the old build must fail
 
-We ran each test of [the old defects](../docs/promises.md#defects-that-must-not-come-back) against `2a0fa89`, on a busy machine with Linux 7.3. Both tests of starvation passed there, as did the
+We ran each test of [the old defects](../docs/internals/checking-promises.md#defects-that-must-not-come-back) against `2a0fa89`, on a busy machine with Linux 7.3. Both tests of starvation passed there, as did the
 programs that had first shown it, in 3 to 19 s. Four threads no longer kept a fault waiting at all times. With 32, one run of four still ended. With 64, none of four did in 90 s, and today's
 pager took 5 to 11. The tests with four threads remain beside these.
 

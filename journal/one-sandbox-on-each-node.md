@@ -55,7 +55,7 @@ A sandbox that ends in any other way, as by outgrowing `--mem`, ends its job at 
 
 ## What stays as it was
 
-- **A step on a node that its job does not hold** is still a child job, with a `/tmp` and a reservation of its own, and it needs the managers. Slurm refuses such a step. A sandbox there would keep memory and CPUs that the job never asked for until its end, and keep a one-node job from moving.
+- **A step on a node that its job does not hold,** unless that [stands in for a failed one](bugs/what-sandboxes-missed.md), is still a child job, with a `/tmp` and a reservation of its own, and it needs the managers. Slurm refuses such a step. A sandbox there would keep memory and CPUs that the job never asked for until its end, and keep a one-node job from moving.
 - **A job that began before the rack had version 15** takes that path for all its steps. One variable, set at its start, says which kind it is.
 
 ## Room for what comes next

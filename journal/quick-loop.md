@@ -80,4 +80,13 @@ With the new schedule, 2,670 tests took 1,329 s on 32 CPUs, with a build beside 
 `a_small_file_is_made_as_tar_does_in_a_dozen_requests_and_a_share_of_a_log_entry` failed in it, with 6,009 requests against a limit of 6,000. The usual count is 5,001.
 With 32 copies at once beside a build, `396d2f9b` passed the limit in 2 runs of 130, and this build in 9. With 12 at once, no run of 48 counted over 5,017.
 Waiting first until the folder was lent to the kernel changed nothing, and the cause is not known. The count is of the FUSE threads' `read` calls, so it may include reads of `/proc`.
-The test keeps its limit and its work, and now has the machine to itself.
+The test kept its limit and its work, and was given the machine to itself.
+
+**An independent check** found that this left the test as strict about the count, but that it hid a mistake in the test and did not mend it. Once no program has asked anything for 10 ms,
+[the node lends new names to the kernel](lending-to-the-kernel.md), which takes two requests for each. The test counted those only if such a pause fell before its last reading, which can happen on an empty machine too.
+With a pause of 0.3 s there, the count was 6,009 in 8 runs of 8. Without one it was 5,001 to 5,006 in 8 of 8. Pausing the storage nodes for up to 1.2 s gave at most 5,333, so the guess of a late delegation was wrong.
+The test now always waits for the lending and counts it, and runs beside others again. Its limit is 13 requests a file with those two, which leaves the job under 11, where it had under 12.
+
+**A second check, by another tester,** found the new test stricter than the old. Its work counted 6,009 to 6,013 in 6 runs, of which the job's own calls were 5,001 to 5,039. With one more request a file (a `statvfs`) it counted
+6,510 to 6,515 and failed in 6 of 6, where the old test would have passed with 5,501 to 5,595. Afterwards a `stat` of each file cost nothing, so the names had been lent. The test does not check that:
+if the lender did nothing for 0.2 s, the job would have 13 requests a file to itself. That needs a starved or broken lender, and cannot make the test fail.

@@ -20,6 +20,24 @@ The main stack is grown to its limit in advance, and at first the agent did that
 stress-ng hung on this in four runs of five when six stressors ran together, and never when each ran alone. The tracer now
 reads through `/proc/PID/mem`, which grows a stack and then fails instead of waiting (4d7504c).
 
+## Protection keys
+
+The agent inherits its creator's rights to protection keys (the PKRU register). The kernel resets them for a signal handler, and [the agent's handler](moving-pages-in-bulk.md#words-that-the-kernel-copied-one-by-one) never returns.
+So after one unreadable word the agent has access to key 0 alone. **That harms no program,** and we changed nothing. It is the state of every agent that was born before its program's first `pkey_alloc`, which gives rights only to the calling thread.
+This is from reading, since no machine of ours has such keys.
+
+| What reaches memory | With no right to its key |
+|---|---|
+| The agent's code, requests, signal stack and staging area | They have key 0 |
+| Its `vmsplice`, which holds victims' frames | It fails before any page is dropped. The batch is then write-protected and copied, as when a page is `PROT_NONE` |
+| That copy, and installs | They come from outside the address space, where the kernel checks no key |
+| Its `MADV_DONTNEED` | The kernel looks at keys only for a sealed mapping, and jobs cannot call `mseal` |
+| Its `UFFDIO_MOVE` of a huge page | It is refused if the two mappings' keys differ, whatever the rights. The pages are then fetched again and copied in |
+| Its loads for runahead | The handler fails the request, which costs a prefetch |
+| `MADV_POPULATE_READ` and `MADV_POPULATE_WRITE` | The program's own threads make them |
+
+So memory with a key is evicted more slowly, and runahead gathers no words from it. Giving the agent all keys with `wrpkru` would cure that, but we could not have tested it.
+
 ## The anchor
 
 When a userfaultfd's last descriptor closes, evicted pages read as zeros. A killed monitor closes its descriptors a moment

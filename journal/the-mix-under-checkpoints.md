@@ -51,3 +51,30 @@ All nine completed with the native output, and all nine resumed from a checkpoin
 
 Up to five of these racks shared eight CPUs, on a host whose load was 170 to 360, so the times show nothing about speed. That also put every kill in the first ninth of its run: no job resumed from a late checkpoint.
 `matmul` was told for a while that fewer than two memory nodes were up. We suspect that a starved one was thought dead, but did not check.
+
+## With kills late in the job
+
+[A script](the-mix-under-checkpoints.py) now makes such runs, and kills at seeded points: once anywhere in the job, and once in its last third. Each time a memory node gets `SIGKILL`, and within 2 s the job's compute node. Both are then started again.
+
+```sh
+taskset -c 0-3 journal/the-mix-under-checkpoints.py target/release/splitkernel /var/tmp/mix-data --seed 160102 --scale 0.4 --runs 2
+```
+
+That ran 2fb28045 with a checkpoint every 2 s, a 25% cache, and the whole rack on four CPUs that other racks shared. The data had 0.4 times the benchmark's size.
+**All 27 runs gave the native output:** for each job one with no kill, and the two below. The table gives the share of the job's work that was done when its compute node was killed.
+
+| Job | Native peak | Cache | First run | Second run |
+|---|---|---|---|---|
+| sort | 279M | 69M | 52%, 80% | 58%, 79% |
+| polars | 847M | 211M | 29% (began again), 97% | 61%, 67% |
+| matmul | 355M | 88M | 20% (began again), 93% | 76%, 81% (began again) |
+| xz | 263M | 65M | 73%, 77% | 11% (began again), 74% |
+| duckdb | 927M | 231M | 75%, 83% | 42% |
+| sqlite | 231M | 57M | 47%, 67% | 26%, 57% |
+| pagerank | 201M | 50M | 2% (began again) | 14%, 64% |
+| jvm | 442M | 110M | 36%, 70% | 26%, 44% |
+| pool | 606M | 151M | 51%, 80% | No kill |
+
+The job resumed after 27 of the 32 losses of its node. Four of the other five came in its first 2.6 s, around its first checkpoint. The fifth came 0.7 s after a resume, when [it may have none](../docs/checkpoints.md#after-a-failure).
+The points are shares of the first run's time, which varied with the host's load, so three runs ended before their last kill. The script now repeats such a run.
+Its first version took a job that was still being restored for one that had begun again. Its eight runs of three jobs, with seed 160101, gave the native output too.

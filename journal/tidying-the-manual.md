@@ -8,13 +8,35 @@ and the known issues named one problem up to three times. Several pages kept the
 ## What we chose
 
 Each page was rewritten in whole sentences, with headings for look-up. The manual now uses the field's words: metadata service, recovery epoch, log position, lease duration, journal record.
-The code keeps its own (names group, era, mark, term, step), because some of those are in stored formats, where names are the format. [The glossary](../docs/glossary.md) gives both.
+The code keeps its own (names group, era, mark, term, step), because some of those are in stored formats, where names are the format. [The glossary](../docs/internals/glossary.md) gives both.
 
 The tests' `unsafe` helpers left `sys` for a crate of their own, `test-sys`. A Cargo feature would have kept one crate of `unsafe`, but a workspace build unifies features, so the tested `sys` would have differed from the shipped one.
 
-What follows is the history that left the manual.
+## A third shorter: missed
+
+The goal was users' pages a third shorter than at `396d2f9b`, with no true fact lost. We count the README, SECURITY.md and every page directly in `docs`, by `wc -w`.
+That set has since lost promises.md and gained migrating.md, and it describes more features.
+
+| Pages | `396d2f9b` | `3df8e4c0` | After this pass |
+|---|---|---|---|
+| Operating, files, differences, glossary, security | 16,472 | 17,909 | 10,736 |
+| Slurm, moving in, sharing, suspending, checkpoints, snapshots | 6,591 | 8,859 | 7,311 |
+| The promises | 12,141 | 5,942 | 5,463 |
+| README, known issues, looking inside, performance, status | 10,878 | 11,338 | 11,717 |
+| All | 46,082 | 44,048 | 35,227 |
+
+That is **24% shorter,** where a third would be 30,721. Without markup, links' targets and comments it is 24% too: 41,847 and 31,995. The figures on performance had yet to be measured again.
+
+Of the 8,700 words that the first two rows lost, about 5,100 only moved to the internals: the code's glossary, how security is enforced, test suites, and the rules behind some limits.
+The rest went by saying things once. Open bugs stood both among the known issues and on the pages about files and differences, and what prevents a move stood in three places.
+
+To find lost facts, a script listed each old page's code spans and numbers that the new one lacked. That brought about ten back, and a second reading brought back about as many conditions that shorter sentences had blurred. The model that made the cuts also made that check, so others may remain.
+
+We could have reached the goal by moving the known issues, or the rarer differences from Linux, to the internals. But users meet those, and the package leaves the internals out. Denser sentences were the very problem that this page begins with.
 
 ## Never explained
+
+This and the next sections are history that left the manual.
 
 - One fault took 8 s on 128 machines in an early build, and one miss took 0.4 s in a storm. Each was seen once.
 - One audit of `8a9ec00` [failed, and its output was lost](earlier-audits.md#before-that), so we do not know which promise it found broken, if any.

@@ -37,4 +37,4 @@ We [tried that](../patches/commit-within-each-write.patch), and the test passed.
 - Loggers that watch for rotation `stat` their file at each line. On a crowded host, 80 bytes and an `fstat` fell from 24,000 a second to about 250. Such commits now earn the file a delegation, as opens for appending do.
   `a_logger_that_stats_its_file_after_each_line_shares_log_entries` failed before.
 
-Writes without `O_APPEND` stay that slow, even under a delegation, and so do a log that two nodes share and all writes on a login machine, which takes none. Leaving out the commit for a program that keeps doing this would bring the moving time back for its last write.
+Other writes [now do too](../commits-and-busy-folders.md). What stays that slow is a log that two nodes share and all writes on a login machine, which takes none. Leaving out the commit for a program that keeps doing this would bring the moving time back for its last write.

@@ -17,4 +17,7 @@ Then checkpoints stopped paging small processes, so a small job that was suspend
 A small job that had left its node was missed as well, since its checkpoint went only to the groups of its paged processes. The managers look for it in the job's home group, so after any earlier loss there they would also have failed such a job. A checkpoint now always reaches that group.
 The test, which caught that, is `down_spares_a_suspended_job_though_the_managers_do_not_answer`.
 
+**No memory node.** A later independent check found that `down` asked nobody if no memory node ran, and so lost a small job that was suspended in place, which `up` would have let go on.
+It now asks while a compute node runs, too (`down_spares_a_job_that_is_suspended_in_place_though_no_memory_node_runs`).
+
 **Cost.** Stopping a running rack whose settings are broken takes `--force`. So does stopping one without a quorum while any job runs.

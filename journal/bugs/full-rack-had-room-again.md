@@ -15,4 +15,5 @@ It needs one rack again, where it had tried up to six.
 ## Other tests of mappings
 
 - `racing_stores_to_one_word_leave_one_of_their_numbers_or_give_an_error` had one try, which another test's `sync` between the two stores would spoil. It now has up to ten. It was never seen to fail.
+- `syncfs_reports_stores_that_were_lost_before_it_began` once waited in vain for its race, at a load of 200 and beside tests that call `sync`. That cause is inferred, since the logs showed nothing. It now runs alone. Further tries would have let an unnoticed race pass.
 - `a_strangers_sync_hides_no_loss_in_a_databases_log` took 75 s of its 120, nearly all in fixed waits. Its eight turns now run on two racks, and it still fails without [its fix](index-outran-the-log.md).

@@ -16,7 +16,19 @@ And a stranger's `fsync` could report the loss first and so hide it, so a report
 A reading of that change, by a model, suggested that another writable descriptor could still hide the loss, and SQLite alone shows it: a second connection's checkpoint syncs the log while the writer has the lock.
 With `CHECKPOINT=1` in `strangers_sync_hides_the_loss_in_a_log.py`, four synced commits then vanished in one of eight turns. Now we remember which handles' writes were lost, and the loss counts until each of those has heard of it itself. A closed one never does.
 
-**Not chosen.** Doing so at every loss. With `FULL`, the writer hears of it from `fsync` and leaves the index alone, so its database can go on.
+**A short count passed for hearing.** `only_the_writers_own_sync_clears_an_index_of_lost_writes_to_its_log` failed once at a load of 200: its last writer's index stayed in use. We first suspected a late `RELEASE`, wrongly.
+The kernel splits a `write` into requests, and turns the error of any but the first into a short count. We took every error that we gave a request for heard. The test's 900,000 bytes come from untouched pages,
+and such a call waited 440 times, against twice for touched ones. So four of them can outlast the 4.5 s until the first refusal, which then meets the last writer midway. That run's count was not recorded,
+but a call longer than the write buffers gives the same failure every time. It also let a job that ignored the count complete without its data. SQLite writes again after a short count, and so did hear.
+
+Now, when accepted bytes are lost, the refused request's offset is compared with where its thread's call began. Only the first request's error counts as heard. A program that takes a short count for a full disk, and neither writes nor syncs that file again, now fails too.
+`sendfile`, `splice`, `copy_file_range` and `io_submit` had the same hole, and are now looked into too (`the_short_count_of_a_copy_or_an_asynchronous_write_tells_a_job_nothing_of_a_loss`, which has no `splice`, since a pipe holds too little to outlast a refusal).
+Where the call cannot be seen, as with io_uring, a request that continues its thread's last one counts as not the first.
+With `O_SYNC` a short count is true of the call's own bytes, but its sync also reports what other descriptors have lost. So a direct write's sync follows the same rule, and a sync inside a copy counts as heard [only after its first part](copy-into-a-synchronous-file.md). Those two were found by reading, and have no test:
+the other descriptor's loss would have to come between two requests of the call.
+`a_short_count_clears_no_index_of_lost_writes_to_its_log` and `a_short_count_tells_a_job_nothing_of_a_loss_but_the_next_writes_error_does` failed before.
+
+**Not chosen.** Condemning the index at every loss. With `FULL`, the writer hears of it from `fsync` and leaves the index alone, so its database can go on.
 
 **Test.** `nobody_uses_an_index_that_tells_of_lost_writes_to_its_log`, which failed before. It makes SQLite's calls, since with SQLite itself the loss is a race. The scripts of `another_users_lost_write_shuts_no_database` and `a_strangers_sync_hides_no_loss_in_a_databases_log` failed before the later changes. So did `only_the_writers_own_sync_clears_an_index_of_lost_writes_to_its_log`, which has no race. `no_commit_goes_behind_a_hole_in_a_databases_log` runs that race.
 

@@ -1,6 +1,6 @@
 # Overload can still cost a copy or a leader
 
-**Found by.** A review of the documents, by a model. All three cases are open, and each has a test that is expected to fail.
+**Found by.** A review of the documents, by a model. The first two cases are open, and each has a test that is expected to fail. The third [was cured later](../backing-off.md#replicas-that-are-starved-together).
 
 ## A slow link to one of the last two memory nodes
 

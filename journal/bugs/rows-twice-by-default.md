@@ -25,4 +25,4 @@ The file client adds the condition to pid 1's truncation, so it must know the jo
 
 **What stays.** A resume [cuts off nothing that has been synced](resume-cut-synced-output.md), so such a file gets the line and the copy, though only the job has written it.
 If the first attempt died before it had emptied the file, or had another name for it through `%N` or `%r`, the old contents stay above the line.
-The line is a write like any other, so on a full rack it fails the job at its start.
+The line is a write like any other, so on a full rack it fails the job at its start. Going on without it would bring this bug back once there was room again, so that stays.

@@ -15,6 +15,11 @@ Writes that are too long for that, or of unknown extent, run under a low limit o
 **Tests.** `a_store_over_a_write_that_has_yet_to_return_is_kept`, `a_write_that_was_seen_is_kept_though_a_timer_kills_its_thread`, `mixed_writers_of_shared_memory_lose_no_byte`.
 For what the fix could have broken: `writes_of_any_length_stay_near_the_cache`, `seals_and_limits_go_by_the_size_that_the_last_write_left`.
 
+**The first of these tests was wrong,** and failed 5 of 330 runs under freezes on a Xeon. It stored `-round` over the written `round`, and took any positive word for a lost store. The two failing words that we printed were `0x00ffffffffffffea`: only the last byte was the write's.
+Plain Linux does the same there, in 122 of 38 million rounds on a memfd, although no load ever saw a part of the write. So the kernel's `rep movsb` stores that byte twice.
+The store now leaves that byte as the write has it, and each word must equal its last store, where any number up to zero passed before. This form fails on `fec2033`, three times of three.
+A model that did not write the change confirmed that it is as strict: a write that undoes the store still changes seven bytes. On plain Linux the old form failed in 136 of 11 million rounds, and the new one in none of 10 million.
+
 **Cost.** On a busy host a write of 100 bytes takes 160 µs, where it took 80, and long ones a quarter longer. Every `close` writes the file's dirty pages back.
 Compute nodes need Linux 6.16: by reading, older kernels take the file's lock in `close`, where the supervisor could hang, and let a write-back outlive its page.
 

@@ -24,12 +24,29 @@
 
 **Cost.** Such a step waits for the managers, if it leads from one sandbox to another.
 
+## Each step on a substitute node had an empty `/tmp`
+
+**How it showed.** A job's second node died before its first step. Two steps each added a line to a file in `/tmp`, and on the node that took its place the second counted one.
+
+**Cause.** The job had no sandbox on a node that it did not hold, so each step there was a child job.
+
+**Fix.** The job's first node keeps a *lineup*: the nodes that steps take, in order. A step that passes over a failed node changes it, and a node from outside the job that enters it, a *stand-in*, gets a sandbox.
+Later steps follow the lineup, also once the failed node is back. If a stand-in fails too, the job ends as `NODE_FAIL` when a step needs it.
+
+The first fix only mapped failed nodes to stand-ins. An independent test, by a model, then got an empty `/tmp` from a step that named the returned node, and from a narrow step that had used another of the job's own.
+
+| Also considered | Why not |
+|---|---|
+| End the job, as Slurm does | A job with `--no-requeue` that the last release completed would fail |
+| Hand the failed node's share to the stand-in, in the managers' log | A node that is only out of reach still has its sandbox, so the share is not free. As a child, the stand-in borrows it when it is |
+
+**Tests.** `a_node_that_stands_in_for_a_failed_one_keeps_its_place_and_its_files`, `steps_that_did_without_a_node_keep_their_places_when_it_returns`.
+
+**Cost.** The stand-in's memory stays reserved until the job ends, and each step of a job on several nodes asks its first node one more question.
+
 ## What remains
 
-A step on a node that its job does not hold is still a child job. No fix was tried for either result:
-
-- Two overlapping ones each reserve the job's `--mem`. The managers see no deadlock while one of them runs.
-- A node that stands in for a failed one gives each step an empty `/tmp`. Ending the job instead would break the promise that a step uses another node. A cure must hand the failed node's share, and its sandbox, to the substitute.
+A step that asks for a node outside its job is still a child job. Two overlapping ones each reserve the job's `--mem`, and the managers see no deadlock while one of them runs. [Failing the second](overlapping-steps-waited.md) did more harm.
 
 ## What held
 
