@@ -44,7 +44,7 @@ pub fn marker_name(attempt: AttemptId) -> String {
 
 /// An older manager could not store [`JobReport::log_is_empty`](crate::job::JobReport::log_is_empty), and an older `logs`
 /// would call such a log gone.
-pub const EMPTY_LOGS_GO_SINCE: Version = Version(15);
+pub const EMPTY_LOGS_GO_SINCE: Version = Version(16);
 
 impl JobInfo {
     /// Whether the attempt may have printed something to its log, as opposed to nothing or to an output file.

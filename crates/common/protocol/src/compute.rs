@@ -195,7 +195,7 @@ pub enum Request {
         step: u32,
         signal: i32,
     },
-    /// From another compute node, since version 15: which job has taken this lock.
+    /// From another compute node, since version 16: which job has taken this lock.
     LockHolder {
         inode: crate::storage::InodeId,
         lock: crate::storage::Lock,

@@ -8,15 +8,16 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// Versions 11 to 13 are no longer spoken, but a stored log's entries are applied by the rules of their own version.
+/// Versions 11 to 14 are no longer spoken, but a stored log's entries are applied by the rules of their own version.
 ///
 /// 14. Stricter rules for commits, quotas and the queue.
 /// 15. One sandbox for a job on each of its nodes, and lost ranges and reserved room in files.
+/// 16. Jobs whose memory grows, records of steps, memory nodes that return, and changes of files in bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(pub u32);
 
 /// The range includes the newest version of the release before, so that a rack can run both.
-const SPOKEN: Versions = Versions { oldest: Version(14), newest: Version(15) };
+const SPOKEN: Versions = Versions { oldest: Version(15), newest: Version(16) };
 
 /// Stands before the two versions in the binary. Tests make an older or a newer build by changing those in a copy.
 pub const MARK: [u8; 24] = *b"splitkernel's versions:\0";

@@ -91,7 +91,7 @@ impl Editions {
 /// What one link has told its node.
 pub struct Feed {
     node: NodeName,
-    /// The view that the node last said it has, and those that were sent after it. A node of version 14 gives no digest.
+    /// The view that the node last said it has, and those that were sent after it. A node of version 15 gives no digest.
     views: VecDeque<(Epoch, Option<ViewDigest>)>,
     /// The last of those, if this replica has it.
     base: Option<Arc<Edition>>,

@@ -144,7 +144,7 @@ impl Folder {
             .map(drop)
     }
 
-    /// The same for many files, as a rule in two entries of the metadata service's log. It needs version 15.
+    /// The same for many files, as a rule in two entries of the metadata service's log. It needs version 16.
     pub async fn remove_all(&self, names: Vec<String>) -> Result<()> {
         // Only a lone change recalls a lease, and the folder is likely to have one.
         let [first, others @ ..] = &names[..] else { return Ok(()) };

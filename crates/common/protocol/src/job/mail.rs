@@ -20,7 +20,7 @@ pub struct Mail {
 
 impl Mail {
     /// An older manager could not store it.
-    pub const SINCE: Version = Version(15);
+    pub const SINCE: Version = Version(16);
 
     pub fn is_wanted_for(&self, state: JobState) -> bool {
         self.on_end

@@ -85,7 +85,7 @@ pub struct VirtualNode {
     pub other_nodes: Vec<NodeName>,
     pub user: User,
     pub resources: Resources,
-    /// Earlier runs have shown how much cache it needs, so a node of version 14 need not find out. Later ones ignore it.
+    /// Earlier runs have shown how much cache it needs, so a node of version 15 need not find out. Later ones ignore it.
     pub is_need_known: bool,
     /// A *stay* is an attempt's time on one node. The first is 0, and each move takes a new number, even if it fails.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]

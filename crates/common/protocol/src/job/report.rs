@@ -104,7 +104,7 @@ impl Usage {
 
 impl JobReport {
     /// An older manager could not read a stored report that has steps, or waits for locks and CPUs.
-    pub const DETAILS_SINCE: Version = Version(15);
+    pub const DETAILS_SINCE: Version = Version(16);
 
     /// Adds what the job did on earlier nodes. The fault latencies, but for the longest, are those of the last node.
     pub fn after(self, earlier: &Self) -> Self {

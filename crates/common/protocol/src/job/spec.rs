@@ -52,7 +52,7 @@ pub struct Resources {
 
 impl Resources {
     /// From this version on, a job's memory can be changed, and running out of it need not end the job.
-    pub const GROWTH_SINCE: Version = Version(15);
+    pub const GROWTH_SINCE: Version = Version(16);
 
     /// Whether the job's program may run on this node.
     pub fn may_begin_on(&self, name: NodeName) -> bool {
@@ -365,7 +365,7 @@ pub struct Labels {
 }
 
 impl Labels {
-    pub const SUBMIT_LINE_SINCE: Version = Version(15);
+    pub const SUBMIT_LINE_SINCE: Version = Version(16);
     pub const SUBMIT_LINE_BYTES_MAX: usize = 512;
 }
 

@@ -32,7 +32,7 @@ pub struct ProbeReport {
 /// Shows that the link works, and may bring a newer [view](RackView), which is encoded once for all nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Echo {
-    /// The whole view, for a node of version 14.
+    /// The whole view, for a node of version 15.
     pub view: Option<Payload>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update: Option<ViewUpdate>,
@@ -71,7 +71,7 @@ pub struct Heartbeat {
     pub node: NodeId,
     /// The newest view that the node has.
     pub epoch: Epoch,
-    /// Of that view. A node of version 14 gives none.
+    /// Of that view. A node of version 15 gives none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub view_digest: Option<ViewDigest>,
     pub status: NodeStatus,

@@ -33,7 +33,7 @@ typed_number! {
 /// The most jobs that one request may name.
 pub const JOBS_AT_ONCE_MAX: usize = 100_000;
 
-pub const SCRIPTS_SINCE: crate::version::Version = crate::version::Version(15);
+pub const SCRIPTS_SINCE: crate::version::Version = crate::version::Version(16);
 
 /// The longest that the manager holds a request that waits for news.
 pub const LONG_POLL: Duration = Duration::from_millis(1000);

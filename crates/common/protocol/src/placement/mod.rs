@@ -20,7 +20,7 @@ use crate::version::Version;
 pub const GROUP_COUNT: u16 = 512;
 pub const COPIES: usize = 2;
 /// The first version whose chains may have a [returning](Group::returning) node.
-pub const RETURNS_SINCE: Version = Version(15);
+pub const RETURNS_SINCE: Version = Version(16);
 
 typed_number! {
     /// A set of regions that share their memory nodes.

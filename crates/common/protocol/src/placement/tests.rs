@@ -49,7 +49,7 @@ impl Rack {
     }
 
     fn reconcile(&mut self) {
-        let version = if self.is_being_upgraded { Version(14) } else { RETURNS_SINCE };
+        let version = if self.is_being_upgraded { Version(15) } else { RETURNS_SINCE };
         self.map.reconcile(Epoch(self.epoch), &self.members, &self.domains, version);
     }
 

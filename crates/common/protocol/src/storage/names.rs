@@ -121,13 +121,13 @@ pub enum NamesRequest {
         session: SessionId,
         cursor: Option<FeedCursor>,
     },
-    /// Since version 15. A `Replay` and then each `Change`, in one log entry. Answered with `Outcomes`, unless a step fails.
+    /// Since version 16. A `Replay` and then each `Change`, in one log entry. Answered with `Outcomes`, unless a step fails.
     ReplayAndChange {
         id: ChangeId,
         steps: Vec<Step>,
         changes: Vec<(ChangeId, Change)>,
     },
-    /// Since version 15. A `Change` that makes a file, which is delegated to its maker if it can be. Answered with `Created`.
+    /// Since version 16. A `Change` that makes a file, which is delegated to its maker if it can be. Answered with `Created`.
     CreateAndDelegate {
         id: ChangeId,
         change: Change,
@@ -347,7 +347,7 @@ pub struct NamesCall {
     /// What earlier answers rested on.
     pub seen: Vec<LogMark>,
     /// Set in a search for the leader. A node that does not lead waits this long for a change of leader, [`LONG_POLL`] at
-    /// most, and then answers [`NamesResponse::Candidates`]. A node of version 14 ignores it.
+    /// most, and then answers [`NamesResponse::Candidates`]. A node of version 15 ignores it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub awaits_leader: Option<Duration>,
 }

@@ -31,7 +31,7 @@ pub enum Query {
         inode: InodeId,
         lock: Lock,
     },
-    /// Like `TestLock`, but only for telling a user, so it recalls no lease and voids no checkpoint. Since version 15.
+    /// Like `TestLock`, but only for telling a user, so it recalls no lease and voids no checkpoint. Since version 16.
     LockHolder {
         inode: InodeId,
         lock: Lock,

@@ -16,7 +16,7 @@ use crate::state::stored::{MovePhase, Start};
 use crate::state::{Command, Queue, ROOT};
 
 /// An older node would not know that nobody has asked for the move.
-pub(super) const SINCE: Version = Version(15);
+pub(super) const SINCE: Version = Version(16);
 /// After a move has failed, its node's next job is tried this much later.
 pub(crate) const PAUSE_MS: u64 = 30_000;
 

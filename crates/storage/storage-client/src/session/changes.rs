@@ -23,7 +23,7 @@ impl Session {
         self.change_then(change, user, |changed| changed).await
     }
 
-    /// Makes all in one entry of the log, since version 15. Unlike [`Self::change`], it recalls no lease and waits for no
+    /// Makes all in one entry of the log, since version 16. Unlike [`Self::change`], it recalls no lease and waits for no
     /// room. It is only for a session that has no leases and no scratch folders.
     pub async fn try_changes(
         &self,

@@ -27,7 +27,7 @@ impl Session {
         expect_reply!(self.query(Query::TestLock { inode, lock }).await?, NamesReply::Conflict(found) => found)
     }
 
-    /// Finds a stored lock that is in the way of this one, and whose it is. The rack must have version 15.
+    /// Finds a stored lock that is in the way of this one, and whose it is. The rack must have version 16.
     pub async fn lock_holder(
         &self,
         inode: InodeId,

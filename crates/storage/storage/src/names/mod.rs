@@ -176,14 +176,14 @@ pub enum Command {
     TakeSnapshots(FileTime),
     /// One step in freeing what only deleted snapshots showed.
     PruneSnapshots,
-    /// Since version 15.
+    /// Since version 16.
     ReplayAndChange {
         id: ChangeId,
         steps: Vec<Step>,
         changes: Vec<(ChangeId, Change)>,
         now: FileTime,
     },
-    /// Since version 15. Its reply lacks the grant, which [`Names::add_grant`] adds.
+    /// Since version 16. Its reply lacks the grant, which [`Names::add_grant`] adds.
     CreateAndDelegate {
         id: ChangeId,
         change: Change,
@@ -276,7 +276,7 @@ impl StateMachine for Names {
             }
             Command::DiskStarted { disk, address, capacity_bytes, token, configured } => {
                 configured.into_iter().for_each(|(disk, address)| self.catalog.expect_disk(disk, address));
-                let keeps_weight = self.rack_version() >= sk_protocol::version::Version(15);
+                let keeps_weight = self.rack_version() >= sk_protocol::version::Version(16);
                 let life = self.catalog.start_disk(disk, address, capacity_bytes, token, keeps_weight);
                 return Ok(NamesReply::Life(life));
             }

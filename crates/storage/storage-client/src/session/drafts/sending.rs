@@ -16,7 +16,7 @@ impl Session {
     pub(super) async fn change_contents(&self, folder: &Arc<Folder>, change: Change) -> Result<Changed> {
         folder.draft.lock().give_up_size_of(change.subject());
         let mut outcome = None;
-        if self.has_version(Version(15)).await? {
+        if self.has_version(Version(16)).await? {
             let (waiter, told) = oneshot::channel();
             folder.draft.lock().queue_change(change.clone(), waiter);
             self.send_if_due(folder);

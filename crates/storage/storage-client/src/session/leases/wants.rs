@@ -76,7 +76,7 @@ impl Session {
         let is_earned = inode.kind == FileKind::Regular
             && leases.state.lock().demand.was_denied(*parent)
             && !self.is_near_quota(inode.uid)
-            && self.has_version(Version(15)).await?;
+            && self.has_version(Version(16)).await?;
         let releases_at_request = leases.state.lock().holder.releases_ever();
         Ok(is_earned.then(|| NewFileWant { place: (*parent, name.clone()), releases_at_request }))
     }

@@ -68,9 +68,9 @@ fn a_restart_changes_a_disks_weight_only_if_its_size_has_changed_much() {
         assert_eq!(rack.names.catalog.record(disk).unwrap().capacity_bytes, capacity_bytes);
         rack.names.catalog.map().disks[&disk].capacity_bytes
     };
-    rack.names.high_water.version = sk_protocol::version::Version(14);
-    assert_eq!(weight_after_start(&mut rack, 1000 << 20), 1000 << 20);
     rack.names.high_water.version = sk_protocol::version::Version(15);
+    assert_eq!(weight_after_start(&mut rack, 1000 << 20), 1000 << 20);
+    rack.names.high_water.version = sk_protocol::version::Version(16);
     assert_eq!(weight_after_start(&mut rack, 900 << 20), 1000 << 20);
     assert_eq!(weight_after_start(&mut rack, 1200 << 20), 1000 << 20);
     assert_eq!(weight_after_start(&mut rack, 500 << 20), 500 << 20);
