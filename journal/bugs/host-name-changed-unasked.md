@@ -19,3 +19,5 @@ An independent test, by a model, set it to 0, and two jobs made five moves in 12
 **Tests.** `by_default_no_shortage_lasts_so_that_no_job_is_moved_unasked` fails with the old 30 s as the default. `if_the_operator_asks_a_job_is_moved_off_a_node_that_keeps_paging` is the first to make such a move on a real rack.
 
 **Cost.** By default, jobs that have outgrown their node page until one of them ends, though another node may have room. What the moves gain has not been measured on a real rack.
+
+**Removed.** With the setting off by default and no measured gain, these moves left the product before any release had them, and those two tests with them. [The patch](../patches/moving-jobs-off-short-nodes.patch) puts them back.

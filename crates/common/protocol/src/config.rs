@@ -35,12 +35,6 @@ pub struct RackConfig {
     pub grace_seconds: u64,
     /// How long a job that was cancelled or ran out of time has between `SIGTERM` and `SIGKILL`, as Slurm's `KillWait`.
     pub kill_wait_seconds: u64,
-    // Gains time for the jobs of a node that keeps paging while another has room, since one of them then gets a whole cache.
-    // That gain has not been measured. Off because the moved job's host name changes though nobody asked for that. Turn it
-    // on where no batch job relies on its host name. See journal/bugs/host-name-changed-unasked.md.
-    /// A compute node that has been short of cache for this long has a batch job moved off it. Without it, none is.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub move_jobs_after_seconds: Option<u64>,
     /// The most that a memory node copies from others each second, to repair or rebalance.
     pub repair_rate: ByteSize,
     /// The most that each memory node keeps on its disk. Without it, seven times the node's capacity, if half the
@@ -99,7 +93,6 @@ impl Default for RackConfig {
             silence_ms: 1000,
             grace_seconds: 30,
             kill_wait_seconds: 30,
-            move_jobs_after_seconds: None,
             repair_rate: ByteSize(768 * MIB),
             spill: None,
             compress: true,

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use sk_protocol::config::RackConfig;
 use sk_protocol::ids::AttemptId;
 use sk_protocol::job::Resources;
 use sk_protocol::manager::{CacheUse, JobUse, Shortage};
@@ -56,26 +55,14 @@ struct History {
 pub struct CacheGauge {
     cache_bytes: u64,
     cpus: usize,
-    /// `None` unless the operator wants jobs moved, which is all that a lasting shortage leads to.
-    lasting_after: Option<Duration>,
     observed: Instant,
     jobs: BTreeMap<AttemptId, History>,
     loss: f64,
-    short_since: Option<Instant>,
 }
 
 impl CacheGauge {
-    pub fn new(cache_bytes: u64, cpus: usize, config: &RackConfig, now: Instant) -> Self {
-        let lasting_after = config.move_jobs_after_seconds.map(Duration::from_secs);
-        Self {
-            cache_bytes,
-            cpus,
-            lasting_after,
-            observed: now,
-            jobs: BTreeMap::new(),
-            loss: 0.0,
-            short_since: None,
-        }
+    pub fn new(cache_bytes: u64, cpus: usize, now: Instant) -> Self {
+        Self { cache_bytes, cpus, observed: now, jobs: BTreeMap::new(), loss: 0.0 }
     }
 
     /// Takes all the running jobs.
@@ -92,17 +79,9 @@ impl CacheGauge {
         self.loss += lost_cpu_seconds / self.cpus.max(1) as f64 / LOSS_SECONDS;
         if earlier.values().any(|gone| gone.told.is_large_for(self.cache_bytes)) {
             // What was lost beside that job says nothing of what will be without it.
-            (self.loss, self.short_since) = (self.loss.min(SHORT_LOSS), None);
+            self.loss = self.loss.min(SHORT_LOSS);
         }
-        self.short_since = (self.loss >= SHORT_LOSS).then(|| self.short_since.unwrap_or(now));
-        // A job that has just moved here loses time too, while it refills a cache that has room for it.
-        let is_overfull = samples.iter().map(|sample| sample.whole_bytes).sum::<u64>() > self.cache_bytes;
-        let lasting_after = self.lasting_after.filter(|_| is_overfull);
-        let shortage = match self.short_since {
-            None => Shortage::None,
-            Some(since) if lasting_after.is_some_and(|time| now - since >= time) => Shortage::Lasting,
-            Some(_) => Shortage::Recent,
-        };
+        let shortage = if self.loss >= SHORT_LOSS { Shortage::Recent } else { Shortage::None };
         samples.sort_by_key(|sample| (Reverse(sample.reservation_bytes), sample.attempt));
         let largest = samples.iter().take(CacheUse::JOBS_MAX);
         CacheUse { shortage, jobs: largest.map(|sample| self.jobs[&sample.attempt].told).collect() }
@@ -144,41 +123,18 @@ mod tests {
         }
     }
 
-    fn told(jobs_at: impl Fn(u64) -> Vec<Sample>) -> Vec<CacheUse> {
-        told_with(&RackConfig::default(), jobs_at)
-    }
-
     /// What a node of 1G and 4 CPUs tells at each of 200 seconds.
-    fn told_with(config: &RackConfig, jobs_at: impl Fn(u64) -> Vec<Sample>) -> Vec<CacheUse> {
+    fn told(jobs_at: impl Fn(u64) -> Vec<Sample>) -> Vec<CacheUse> {
         let start = Instant::now();
-        let mut gauge = CacheGauge::new(GIB, 4, config, start);
+        let mut gauge = CacheGauge::new(GIB, 4, start);
         (0..200).map(|second| gauge.observe(start + Duration::from_secs(second), jobs_at(second))).collect()
     }
 
     #[test]
-    fn by_default_no_shortage_lasts_so_that_no_job_is_moved_unasked() {
-        let told = told(|second| vec![job(1, 2 * GIB, second as f64)]);
-        assert!(told[10..].iter().all(|told| told.shortage == Shortage::Recent));
-    }
-
-    #[test]
-    fn no_shortage_lasts_among_jobs_that_fit_so_that_a_moved_job_stays() {
-        let config = RackConfig { move_jobs_after_seconds: Some(0), ..RackConfig::default() };
-        let told = told_with(&config, |second| vec![job(1, 512 * MIB, second as f64)]);
-        assert!(told[10..].iter().all(|told| told.shortage == Shortage::Recent));
-    }
-
-    #[test]
-    fn a_shortage_lasts_after_the_operators_time_and_is_judged_anew_when_a_large_job_leaves() {
-        let config = RackConfig { move_jobs_after_seconds: Some(30), ..RackConfig::default() };
-        let told = told_with(&config, |second| {
-            let mut jobs = vec![job(1, GIB, second.min(100) as f64), job(100 + second, MIB, 0.0)];
-            jobs.extend((second < 50).then(|| job(2, 256 * MIB, 0.0)));
-            jobs
-        });
-        let shortages = [0, 10, 40, 50, 70, 90, 130].map(|second| told[second].shortage);
-        use Shortage::{Lasting, None, Recent};
-        assert_eq!(shortages, [None, Recent, Lasting, Recent, Recent, Lasting, None]);
+    fn a_node_is_short_only_while_its_jobs_lose_time() {
+        let told = told(|second| vec![job(1, GIB, second.min(100) as f64), job(100 + second, MIB, 0.0)]);
+        let shortages = [0, 10, 90, 130].map(|second| told[second].shortage);
+        assert_eq!(shortages, [Shortage::None, Shortage::Recent, Shortage::Recent, Shortage::None]);
     }
 
     #[test]

@@ -88,7 +88,6 @@ pub enum Wanted {
     /// If that fails, it is to run on.
     Moved {
         stay: u16,
-        is_unasked: bool,
     },
 }
 

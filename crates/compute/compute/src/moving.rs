@@ -38,7 +38,7 @@ pub fn time_allowed(job: &Job) -> Duration {
 }
 
 /// Saves the job, and keeps it frozen until the manager has decided. Says whether it has left. If not, it runs again.
-pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u16, is_unasked: bool) -> bool {
+pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u16) -> bool {
     let (manager, node, attempt) = (monitor.membership.manager(), job.node.compute, job.node.attempt);
     let mut presence = job.presence.lock().await;
     // The checkpoint is named after the stay that is to begin from it.
@@ -46,8 +46,7 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
     let offer = async {
         // Should the original be killed meanwhile, its shim would free its live spaces.
         let generation = Some(Generation::PINNED);
-        let (orphans, code, output_mark) =
-            save(monitor, job, running, folder.name(), generation, is_unasked).await?;
+        let (orphans, code, output_mark) = save(monitor, job, running, folder.name(), generation).await?;
         let has_standbys = job.spec.checkpoint_schedule() != Schedule::Never;
         let made_names = if has_standbys { running.files.made_names() } else { Default::default() };
         let progress = Progress {
@@ -155,7 +154,6 @@ async fn save(
     running: &Running,
     checkpoint: AttemptId,
     generation: Option<Generation>,
-    is_unasked: bool,
 ) -> anyhow::Result<(Orphans, Vec<CodeFile>, OutputMark)> {
     let (Monitor { files, mounts, .. }, began) = (monitor, Instant::now());
     save_ahead(monitor, job, running, false).await?;
@@ -171,11 +169,6 @@ async fn save(
     let flushed = began.elapsed();
     let freeze = async {
         let held = running.shim.save(checkpoint_path(monitor, checkpoint), false).await??;
-        let is_reachable = held.is_listening && job.spec.batch.as_ref().is_none_or(|it| !it.private_network);
-        let tie = held.tie_to_node.as_deref().or(is_reachable.then_some("other machines may connect to it"));
-        if let Some(tie) = tie.filter(|_| is_unasked) {
-            anyhow::bail!("{tie}, so it is moved only on request");
-        }
         if let Some(generation) = generation {
             running.shim.order(FreezerOrder::Keep(generation)).await?;
         }

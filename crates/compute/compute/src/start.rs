@@ -199,9 +199,7 @@ impl Monitor {
                 Order::Suspend { attempt, unless_locking } => {
                     self.jobs.want(attempt, Wanted::Suspended { order: number, unless_locking })
                 }
-                Order::Save { attempt, stay, is_unasked } => {
-                    self.jobs.want(attempt, Wanted::Moved { stay, is_unasked })
-                }
+                Order::Save { attempt, stay } => self.jobs.want(attempt, Wanted::Moved { stay }),
                 Order::Rehearse { virtual_node, spec, array_task, progress } => {
                     let job = Job::new(virtual_node, spec, Arrival::Move);
                     job.go_on_from(*progress);

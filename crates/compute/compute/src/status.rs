@@ -18,7 +18,7 @@ pub async fn keep_reporting(monitor: &Monitor) {
     let memory_bytes = metrics.gauge("job_memory_bytes", "Job memory, wherever it is");
     let mut idleness = Idleness::default();
     let (cache_bytes, cpus) = (monitor.cache.lock().bytes(), monitor.cpus.lock().size());
-    let mut gauge = CacheGauge::new(cache_bytes, cpus, &monitor.context.config, Instant::now());
+    let mut gauge = CacheGauge::new(cache_bytes, cpus, Instant::now());
     loop {
         // A job passes through these in this order, so none is missed.
         let last_order = *monitor.last_order.lock();

@@ -50,8 +50,8 @@ pub async fn follow_orders(monitor: &Monitor, job: &Job, running: &Running, rehe
             resume(monitor, job, running).await;
         }
         answer(monitor, job, wanted, refusal);
-        if let Wanted::Moved { stay, is_unasked } = wanted
-            && moving::hand_over(monitor, job, running, stay, is_unasked).await
+        if let Wanted::Moved { stay } = wanted
+            && moving::hand_over(monitor, job, running, stay).await
         {
             break;
         }

@@ -225,7 +225,5 @@ pub struct Saved {
     pub standby_obstacle: Option<String>,
     /// Why the job must not leave this node while it is suspended, if there is a reason.
     pub tie_to_node: Option<String>,
-    /// It has a TCP port on an address other than loopback.
-    pub is_listening: bool,
     pub code: Vec<sk_protocol::storage::CodeFile>,
 }

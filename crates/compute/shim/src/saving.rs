@@ -96,9 +96,7 @@ pub fn write(
         description.manifest.has_datagram_socket().then(|| "it has a datagram socket".into());
     let code = holdings::code_files(&description.manifest);
     let inputs = holdings::input_files(&description.manifest);
-    let is_listening =
-        holdings::own_ports(&description.manifest).iter().any(|it| !it.ip().to_canonical().is_loopback());
-    Ok(Saved { in_rack, in_tmp, inputs, code, standby_obstacle, tie_to_node, is_listening })
+    Ok(Saved { in_rack, in_tmp, inputs, code, standby_obstacle, tie_to_node })
 }
 
 /// Asks the memory nodes for the pages of a saved job.

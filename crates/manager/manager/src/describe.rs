@@ -187,12 +187,9 @@ impl Queue {
     fn order_to_move(&self, id: JobId, node: NodeId, after: OrderNumber) -> Option<(OrderNumber, Order)> {
         let job = &self.jobs[&id];
         let (start, attempt) = (job.start.as_ref()?, AttemptId { job: id, attempt: job.attempt });
-        let Move { stay, to, order, phase, is_unasked } =
-            start.move_under_way().filter(|it| it.order > after)?.clone();
+        let Move { stay, to, order, phase } = start.move_under_way().filter(|it| it.order > after)?.clone();
         match phase {
-            MovePhase::Saving if node == start.node => {
-                Some((order, Order::Save { attempt, stay, is_unasked }))
-            }
+            MovePhase::Saving if node == start.node => Some((order, Order::Save { attempt, stay })),
             MovePhase::Rehearsing(progress) if node == to.node => {
                 let (virtual_node, spec) = self.grant(attempt, node, stay);
                 Some((order, Order::Rehearse { virtual_node, spec, array_task: job.array_task(), progress }))

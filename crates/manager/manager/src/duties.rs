@@ -14,7 +14,6 @@ use tokio::time::sleep;
 
 use crate::leader::lending::{Lenders, lenders_among};
 use crate::leader::moving::next_for_a_drain;
-use crate::leader::relief;
 use crate::leader::resuming::has_retry_due;
 use crate::monitor::Monitor;
 use crate::state::{Command, MemberChange, Past, RackState, Reply};
@@ -254,17 +253,15 @@ impl Monitor {
         }
     }
 
-    /// What jobs use changes with no entry, so that too needs an empty one, if it could let a job start or move.
+    /// What jobs use changes with no entry, so that too needs an empty one, if it could let a job start.
     async fn follow_gauges(self: Arc<Self>) {
-        let (mut decided_by, mut decided_at) = (Arc::default(), Instant::now());
+        let mut decided_by = Arc::default();
         loop {
             let gauges = Arc::new(self.survey(|survey| survey.gauges()));
             self.proposer.set_gauges(gauges.clone());
-            let is_short = gauges.has_lasting_shortage();
-            let is_due = (gauges != decided_by && (is_short || self.read(could_start_more)))
-                || (is_short && decided_at.elapsed() >= Duration::from_millis(relief::PAUSE_MS));
+            let is_due = gauges != decided_by && self.read(could_start_more);
             if is_due && self.propose(Command::Members(Vec::new())).await.is_ok() {
-                (decided_by, decided_at) = (gauges, Instant::now());
+                decided_by = gauges;
             }
             sleep(GAUGE_INTERVAL).await;
         }

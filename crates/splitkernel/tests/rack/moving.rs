@@ -122,31 +122,6 @@ fn a_drain_moves_what_it_can_and_names_the_rest_and_the_moved_job_outlives_the_n
 }
 
 #[test]
-fn if_the_operator_asks_a_job_is_moved_off_a_node_that_keeps_paging() {
-    let rack = Rack::up("--compute 2");
-    rack.reconfigure(|config| {
-        config.move_jobs_after_seconds = Some(1);
-        let small = config.nodes.get_mut(&"compute-0".parse().unwrap()).unwrap();
-        small.capacity = Some(ByteSize(64 * MIB));
-        // One thread could not lose a twentieth of many CPUs' time.
-        small.cpus = Some(rustix::thread::sched_getcpu().to_string());
-    });
-    rack.cli("drain compute-1").succeeded();
-    let script = r#"exec python3 -c '
-import os, zlib
-blocks, first = [os.urandom(1 << 16) * 16 for _ in range(128)], os.uname().nodename
-sums = list(map(zlib.crc32, blocks))
-print(first, flush=True)
-while os.uname().nodename == first: assert list(map(zlib.crc32, blocks)) == sums
-print(os.uname().nodename, list(map(zlib.crc32, blocks)) == sums)'"#;
-    let id = submit(&rack, "", script);
-    wait_until("it has its memory", || !log(&rack, &id).is_empty());
-    rack.cli("drain compute-1 --undo").succeeded();
-    rack.cli(&format!("wait {id}")).succeeded();
-    assert_eq!(log(&rack, &id), "compute-0\ncompute-1 True\n");
-}
-
-#[test]
 fn a_job_runs_on_where_it_was_if_its_target_declines_or_dies() {
     let rack = Rack::up("--compute 2");
     let id = start_holder(&rack, "-w compute-0 --cache 32M");

@@ -47,13 +47,7 @@ pub enum Order {
     Resume { attempt: AttemptId },
     /// Freeze and save the attempt, so that another node can begin this stay of it. The node answers with
     /// [`Saved`](crate::manager::Request::Saved).
-    Save {
-        attempt: AttemptId,
-        stay: u16,
-        /// No user or operator wants this move, so the node refuses if others may be relying on where the job is.
-        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-        is_unasked: bool,
-    },
+    Save { attempt: AttemptId, stay: u16 },
     /// Rebuild a saved attempt, and run none of it unless [`Rehearsed`](crate::manager::Request::Rehearsed) is granted.
     Rehearse {
         virtual_node: VirtualNode,

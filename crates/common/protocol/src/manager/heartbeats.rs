@@ -152,8 +152,6 @@ pub enum Shortage {
     #[default]
     None,
     Recent,
-    /// They have for the node's `move_jobs_after_seconds`, if it has any, and no large job has left meanwhile.
-    Lasting,
 }
 
 /// Sizes are rounded down, so that the figures of a steady job do not change.

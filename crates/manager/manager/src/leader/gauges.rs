@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use sk_protocol::ids::NodeName;
-use sk_protocol::manager::{CacheUse, JobUse, Shortage};
+use sk_protocol::manager::{CacheUse, JobUse};
 
 use super::rooms::Room;
 use crate::state::Members;
@@ -23,10 +23,6 @@ pub(super) struct Gauged<'a> {
 }
 
 impl Gauges {
-    pub fn has_lasting_shortage(&self) -> bool {
-        self.0.values().any(|node| node.shortage == Shortage::Lasting)
-    }
-
     /// Those of the node's jobs that it tells of, unless they have since left it or been suspended.
     pub(super) fn jobs_on<'a>(
         &'a self,
@@ -50,13 +46,7 @@ impl Gauges {
 
     fn correct(&self, queue: &Queue, room: &mut Room) {
         let Some(node) = self.0.get(&room.node.name) else { return };
-        let is_large = |used: &JobUse| used.is_large_for(room.member.capacity_bytes);
-        let still_there = self.jobs_on(queue, room.node.name).filter(|it| is_large(it.used)).count();
-        let has_lost_one = still_there < node.jobs.iter().filter(|used| is_large(used)).count();
-        room.shortage = match node.shortage {
-            Shortage::Lasting if has_lost_one => Shortage::Recent,
-            shortage => shortage,
-        };
+        room.shortage = node.shortage;
         for Gauged { job, start, used } in self.jobs_on(queue, room.node.name) {
             let (resources, before) = (&queue.spec_of(job).resources, start.expected);
             let after = if resources.cache.is_some() {

@@ -23,7 +23,6 @@ mod limits;
 pub(crate) mod moving;
 mod pass;
 mod preemption;
-pub(crate) mod relief;
 pub(crate) mod resuming;
 mod retries;
 mod rooms;
@@ -229,9 +228,7 @@ impl Leader {
         moving::relieve_draining_nodes(&mut self.draft, &self.upgraded);
         self.scheduler.follow(&mut self.draft);
         if !self.holds_starts && !self.draft.state().queue.doubt.awaits_archive {
-            let may_move =
-                self.upgraded.is_empty() && self.draft.state().members.view.version >= relief::SINCE;
-            self.scheduler.schedule(&mut self.draft, may_move);
+            self.scheduler.schedule(&mut self.draft);
         }
         forgetting::forget_excess(&mut self.draft);
         self.draft.finish()

@@ -42,13 +42,13 @@ pub(super) fn begin(
         return Ok(Reply::Done);
     }
     let to = find_target(state, upgraded, job, request.to)?;
-    Ok(draft.record(Change { by, command: Command::BeginMove { job, to, is_unasked: false } }))
+    Ok(draft.record(Change { by, command: Command::BeginMove { job, to } }))
 }
 
 /// This comes before queued jobs are started, or on a busy rack no room would ever be left for it.
 pub(super) fn relieve_draining_nodes(draft: &mut Draft, upgraded: &Upgraded) {
     while let Some((job, to)) = next_for_a_drain(draft.state(), upgraded, draft.now()) {
-        draft.decide(Command::BeginMove { job, to, is_unasked: false });
+        draft.decide(Command::BeginMove { job, to });
     }
 }
 

@@ -21,7 +21,7 @@ use super::lending::{self, Lenders};
 use super::pass::{Candidate, Pass, Patience, Verdict};
 use super::preemption::Refusals;
 use super::waiting::{Class, Line, Obstacle, Waiting};
-use super::{relief, resuming, stuck};
+use super::{resuming, stuck};
 use crate::state::queue::{Job, Queue};
 use crate::state::stored::Cause;
 use crate::state::{Command, RackState};
@@ -100,9 +100,7 @@ impl Scheduler {
         self.refusals.now = now;
     }
 
-    /// `may_move` says that any compute node could read what another saves.
-    pub fn schedule(&mut self, draft: &mut Draft, may_move: bool) {
-        let may_relieve = may_move && self.gauges.has_lasting_shortage();
+    pub fn schedule(&mut self, draft: &mut Draft) {
         let mut has_begun_any = false;
         // Each round but the last starts, resumes or fails a job.
         loop {
@@ -112,17 +110,17 @@ impl Scheduler {
                 has_begun_any = true;
             }
             let queue = &draft.state().queue;
-            if queue.runnable.is_empty() && queue.resuming.is_empty() && !may_relieve {
+            if queue.runnable.is_empty() && queue.resuming.is_empty() {
                 break;
             }
             let (state, now) = (draft.state(), draft.now());
-            let mut outcome = self.choose(state, now, false, may_relieve);
+            let mut outcome = self.choose(state, now, false);
             // Looking for a hold walks every placement group, which a pass that changes nothing need not pay for.
             let has_effect = !outcome.decisions.is_empty()
                 || !state.queue.resuming.is_empty()
                 || outcome.front.iter().flatten().any(|(line, _)| !self.fronts.contains_key(line));
             if has_effect && state.members.admission_hold().is_some() {
-                outcome = self.choose(state, now, true, false);
+                outcome = self.choose(state, now, true);
             }
             self.adopt(outcome, now).into_iter().for_each(|it| draft.decide(it));
             // A job's start may be what another waited for.
@@ -196,7 +194,7 @@ impl Scheduler {
     }
 
     /// The result may be thrown away, since this changes no job's place in the order.
-    fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool, may_relieve: bool) -> Outcome {
+    fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool) -> Outcome {
         let pass = Pass::new(state, &self.gauges, &self.deadlines, &self.refusals, now);
         unpark(&mut self.waiting, &mut self.offer, &pass);
         let cpus = pass.rooms.iter().map(|room| u64::from(room.member.cpus)).sum();
@@ -210,10 +208,6 @@ impl Scheduler {
         walk.serve(rest);
 
         let mut outcome = walk.outcome;
-        // The state does not show yet which jobs this pass suspends.
-        if may_relieve && outcome.decisions.iter().all(|it| matches!(it, Command::Start(_))) {
-            outcome.decisions.extend(relief::next_move(&state.queue, &self.gauges, &walk.pass.rooms, now));
-        }
         outcome.blocked.drain(..).for_each(|(id, obstacle)| self.waiting.park(id, obstacle));
         outcome
     }

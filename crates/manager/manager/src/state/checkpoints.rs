@@ -191,8 +191,7 @@ impl Queue {
             return Err("the job does not wait for a node to resume on".into());
         }
         let stay = start.last_move().checked_add(1).ok_or(NO_STAY_LEFT)?;
-        let moving =
-            Move { stay, to, order: self.next_order(), phase: MovePhase::Restoring, is_unasked: false };
+        let moving = Move { stay, to, order: self.next_order(), phase: MovePhase::Restoring };
         self.change_start(id, |start| start.moving = Some(moving.into()));
         self.touched.nodes.push(to.node.name);
         Ok(())

@@ -87,9 +87,6 @@ pub enum Command {
     BeginMove {
         job: JobId,
         to: Target,
-        /// It is only to relieve the job's node.
-        #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
-        is_unasked: bool,
     },
     /// See [`sk_protocol::manager::Request::Saved`].
     Saved {

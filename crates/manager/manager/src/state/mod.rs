@@ -166,7 +166,7 @@ impl RackState {
                 queue.note_suspended(now, node, attempt, order, refusal);
             }
             Command::Resume { job, uid } => queue.resume(now, job, uid)?,
-            Command::BeginMove { job, to, is_unasked } => queue.begin_move(job, to, is_unasked)?,
+            Command::BeginMove { job, to } => queue.begin_move(job, to)?,
             Command::Saved { node, attempt, stay, outcome } => {
                 queue.note_saved(now, node, attempt, stay, outcome)
             }

@@ -63,13 +63,13 @@ impl Queue {
         }
     }
 
-    pub(super) fn begin_move(&mut self, id: JobId, to: Target, is_unasked: bool) -> Result<(), String> {
+    pub(super) fn begin_move(&mut self, id: JobId, to: Target) -> Result<(), String> {
         let start = self.check_movable(id, ROOT)?;
         if start.move_under_way().is_some() || start.node.name == to.node.name {
             return Err(format!("job {id} is being moved already"));
         }
         let stay = start.last_move() + 1;
-        let moving = Move { stay, to, order: self.next_order(), phase: MovePhase::Saving, is_unasked };
+        let moving = Move { stay, to, order: self.next_order(), phase: MovePhase::Saving };
         self.change_start(id, |start| start.moving = Some(moving.into()));
         Ok(())
     }

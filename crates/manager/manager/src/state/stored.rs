@@ -299,9 +299,6 @@ pub struct Move {
     /// The order to save the attempt, and then that to rehearse it.
     pub order: OrderNumber,
     pub phase: MovePhase,
-    /// It is only to relieve the job's node.
-    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
-    pub is_unasked: bool,
 }
 
 /// What a moving job gets on its next node.

@@ -1,4 +1,4 @@
-//! Admission and moves by what running jobs use now.
+//! Admission by what running jobs use now.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +11,6 @@ use sk_protocol::size::MIB;
 use super::expectations::{daily, teach_shape};
 use super::*;
 use crate::leader::explain::Outlook;
-use crate::leader::relief::PAUSE_MS;
 
 impl Rack {
     /// The job has so many MiB in its node's cache, and no more.
@@ -32,20 +31,6 @@ impl Rack {
             self.change(MemberChange::Room(self.id(node), room));
         }
         self
-    }
-
-    /// Runs the jobs on `compute-0`, and then adds an empty `compute-1`.
-    fn crowded<const JOBS: usize>(specs: [JobSpec; JOBS]) -> (Self, [JobId; JOBS]) {
-        let mut rack = Self::new(1, &[16, 16, 16]);
-        let jobs = specs.map(|spec| rack.submit(spec));
-        rack.join("compute-1", 1);
-        (rack, jobs)
-    }
-
-    fn leaving(&self) -> Vec<JobId> {
-        let is_leaving =
-            |id: &JobId| self.state.queue.jobs[id].start.as_ref().unwrap().move_under_way().is_some();
-        self.state.queue.running().map(|(_, id)| id).filter(is_leaving).collect()
     }
 }
 
@@ -172,62 +157,4 @@ fn the_status_counts_what_waiting_jobs_lack() {
     let lacks = Outlook::of(&rack.state, &rack.gauges).lacks();
     assert_eq!(lacks[0], ("CPUs".into(), 2));
     assert!(lacks.len() == 2 && lacks[1].0.starts_with("room to reserve --mem") && lacks[1].1 == 1);
-}
-
-#[test]
-fn a_lasting_shortage_moves_one_job_the_largest_that_fits_elsewhere() {
-    let (mut rack, [huge, large, medium]) = Rack::crowded([(); 3].map(|()| daily("new")));
-    let uses = [
-        JobUse { evicted_bytes: 700 * MIB, ..rack.holds(huge, 500) },
-        rack.holds(large, 300),
-        rack.holds(medium, 200),
-    ];
-    rack.hear("compute-0", Shortage::Recent, &uses);
-    assert_eq!(rack.leaving(), []);
-    for _ in 0..2 {
-        rack.hear("compute-0", Shortage::Lasting, &uses);
-        assert_eq!(rack.leaving(), [large]);
-    }
-    let orders = rack.state.queue.orders(rack.id("compute-0"), Default::default());
-    assert!(matches!(orders.last(), Some((_, sk_protocol::job::Order::Save { is_unasked: true, .. }))));
-}
-
-#[test]
-fn a_job_that_could_not_be_moved_is_left_alone_and_the_next_is_tried_after_a_pause() {
-    let (mut rack, [large, medium]) = Rack::crowded([(); 2].map(|()| daily("new")));
-    let uses = [rack.holds(large, 600), rack.holds(medium, 400)];
-    for expected in [large, medium] {
-        rack.hear("compute-0", Shortage::Lasting, &uses);
-        assert_eq!(rack.leaving(), [expected]);
-        let (node, attempt) = (rack.id("compute-0"), rack.job(expected).attempt);
-        rack.apply(Command::Saved { node, attempt, stay: 1, outcome: Err("it has a terminal".into()) });
-        assert_eq!(rack.leaving(), []);
-        rack.now.0 += PAUSE_MS;
-    }
-    rack.hear("compute-0", Shortage::Lasting, &uses);
-    assert_eq!(rack.leaving(), []);
-}
-
-#[test]
-fn no_job_is_moved_that_has_chosen_its_node_its_cache_or_no_checkpoints_or_is_attached() {
-    let unpaused = batch(|batch| batch.checkpoints = sk_protocol::checkpoints::Schedule::Never);
-    let mut tied = daily("new");
-    tied.resources.node = Some(name("compute-0"));
-    let (mut rack, jobs) = Rack::crowded([tied, unpaused, pinned(200, daily("new")), attached(1, 1)]);
-    rack.hear("compute-0", Shortage::Lasting, &jobs.map(|job| rack.holds(job, 300)));
-    assert_eq!(rack.leaving(), []);
-}
-
-#[test]
-fn a_move_takes_no_room_that_a_waiting_job_has_claimed_or_that_is_short_itself() {
-    let (mut rack, jobs) = Rack::crowded([(); 3].map(|()| daily("new")));
-    let (other, wide) = (rack.submit(attached(1, 1)), rack.submit(attached(4, 1)));
-    rack.hear("compute-0", Shortage::Lasting, &jobs.map(|job| rack.holds(job, 300)));
-    rack.assert_waits(wide, "CPUs");
-    assert_eq!(rack.leaving(), []);
-    rack.hear("compute-1", Shortage::Recent, &[rack.holds(other, 10)]);
-    rack.apply(Command::Abandoned(vec![wide]));
-    assert_eq!(rack.leaving(), []);
-    rack.hear("compute-1", Shortage::None, &[rack.holds(other, 10)]);
-    assert_eq!(rack.leaving().len(), 1);
 }
