@@ -10,6 +10,7 @@ fn main() -> ExitCode {
             sk_shim::job_shim()
         }
         Some("job-visit") => sk_shim::job_visit(),
+        Some("job-login") => sk_shim::job_login(),
         Some("job-idle") => sk_shim::job_idle(),
         _ => sk_cli::run(),
     }

@@ -185,6 +185,7 @@ impl Arguments {
             program.omitted.push(OptionalVariable::Ntasks);
         }
         if script.is_some() {
+            self.streams.ask_for_login_environment(&mut program);
             environment::describe_submission(&mut program, paths, &self.options, &self.tasks, &self.streams);
         }
 

@@ -1,16 +1,15 @@
 //! What a script finds around it: its streams, and the variables that only its submitter can set.
 
 use std::ffi::OsString;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_compute::{LOGIN_VARIABLE, path_with_our_commands};
 use sk_protocol::job::{OptionalVariable, Program};
 
 use super::paths::{FILES_VARIABLE, Paths};
 use super::{JobOptions, TaskOptions};
 
-const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 /// What a login would have set.
 const LOGIN_VARIABLES: [&str; 4] = ["HOME", "LOGNAME", "SHELL", "USER"];
 
@@ -28,7 +27,7 @@ pub struct StreamOptions {
     /// Whether to keep what those files hold: append or truncate [default: truncate, but a requeued job keeps a file that others have written]
     #[arg(long, value_name = "MODE", value_parser = open_mode)]
     open_mode: Option<char>,
-    /// The variables to pass on: ALL, NONE, or a list such as ALL,A=1 or A=1,B [default: ALL]
+    /// The variables to pass on: ALL, NONE, NIL, or a list such as ALL,A=1 or A=1,B. Without ALL or NIL, a script also gets your login environment [default: ALL]
     #[arg(long, value_name = "LIST")]
     export: Option<String>,
 }
@@ -36,6 +35,14 @@ pub struct StreamOptions {
 impl StreamOptions {
     pub fn appends(&self) -> Option<bool> {
         self.open_mode.map(|mode| mode == 'a')
+    }
+
+    /// As under Slurm, a script that is not given all its submitter's variables gets those of a login instead.
+    pub fn ask_for_login_environment(&self, script: &mut Program) {
+        let declines = |item: &&str| ["ALL", "NIL"].iter().any(|word| item.eq_ignore_ascii_case(word));
+        let asks =
+            self.export.as_deref().is_some_and(|list| !split_outside_quotes(list).iter().any(declines));
+        script.set_variable(LOGIN_VARIABLE, asks.then_some("1"));
     }
 
     pub fn export(&self, program: &mut Program) {
@@ -136,11 +143,5 @@ pub fn describe_submission(
     program.set_variable("SLURM_SUBMIT_DIR", Some(paths.here()));
     program.set_variable(FILES_VARIABLE, paths.files.clone());
     program.files_alias = paths.files.clone();
-
-    // So the script's `srun` is ours, also where the image has a real Slurm's.
-    let path = program.variable("PATH").unwrap_or(DEFAULT_PATH.as_ref());
-    let others = std::env::split_paths(path).filter(|folder| folder != Path::new(JOB_COMMANDS_DIR));
-    let path: Option<OsString> =
-        std::env::join_paths([JOB_COMMANDS_DIR.into()].into_iter().chain(others)).ok();
-    program.set_variable("PATH", path);
+    program.set_variable("PATH", Some(path_with_our_commands(program.variable("PATH"))));
 }

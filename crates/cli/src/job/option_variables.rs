@@ -60,7 +60,8 @@ pub const SRUN_FOR_A_NEW_JOB: OptionVariables = OptionVariables(
      SLURM_QOS:qos= SLURM_SIGNAL:signal= SLURM_BURST_BUFFER:bb= SLURM_CORE_SPEC:core-spec= \
      SLURM_CPUS_PER_GPU:cpus-per-gpu= SLURM_GPU_BIND:gpu-bind= SLURM_GPU_FREQ:gpu-freq= SLURM_GRES_FLAGS:gres-flags= \
      SLURM_MEM_PER_GPU:mem-per-gpu= SLURM_NTASKS_PER_GPU:ntasks-per-gpu= SLURM_THREAD_SPEC:thread-spec= \
-     SLURM_TRES_BIND:tres-bind= SLURM_TRES_PER_TASK:tres-per-task= SLURM_USE_MIN_NODES:use-min-nodes",
+     SLURM_TRES_BIND:tres-bind= SLURM_TRES_PER_TASK:tres-per-task= SLURM_USE_MIN_NODES:use-min-nodes \
+     SLURM_JOBID:jobid= SLURM_JOB_ID:jobid=",
 );
 
 pub const SCANCEL: OptionVariables = OptionVariables(

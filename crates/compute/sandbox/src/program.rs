@@ -1,16 +1,21 @@
 //! What a job takes over from the command that started it, and what the rack adds.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::Mode;
 use rustix::process::Resource;
+use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::{JobId, NodeName};
 use sk_protocol::job::{
     ArrayTask, CLUSTER_NAME, DEFAULT_PARTITION, JobSpec, Limit, OptionalVariable, Program, Tasks, Timestamp,
     VirtualNode,
 };
+
+pub const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+/// A script that has this variable gets its user's login environment beneath its own.
+pub const LOGIN_VARIABLE: &str = "SLURM_GET_USER_ENV";
 
 pub const LIMITS: [(Limit, Resource); 5] = [
     (Limit::CoreSize, Resource::Core),
@@ -34,6 +39,13 @@ pub fn inherit_from_caller() -> Program {
         limits: LIMITS.map(|(limit, resource)| (limit, soft_limit(resource))).into(),
         ..Program::default()
     }
+}
+
+/// A `PATH` by which a script's `srun` is ours, also where the image has a real Slurm's.
+pub fn path_with_our_commands(path: Option<&OsStr>) -> OsString {
+    let others = std::env::split_paths(path.unwrap_or(DEFAULT_PATH.as_ref()));
+    let others = others.filter(|folder| folder != Path::new(JOB_COMMANDS_DIR));
+    std::env::join_paths([JOB_COMMANDS_DIR.into()].into_iter().chain(others)).expect("no part has a colon")
 }
 
 /// Tells the job who it is, under our names and under Slurm's, which scripts already use.
@@ -107,8 +119,6 @@ pub fn describe_job(program: &mut Program, node: &VirtualNode, spec: &JobSpec, t
         program.set_variable(name, None::<&str>);
     }
     program.set_variable("SPLITKERNEL_CONTAINER_IMAGE", program.image.clone());
-    // The caller's own temporary folder is not in the job's `/tmp`, and anywhere else is read-only.
-    program.environment.retain(|(key, value)| key != "TMPDIR" || !is_below_host_tmp(Path::new(value)));
 }
 
 /// The first nodes take what is left over.
@@ -121,11 +131,6 @@ fn in_short_form(numbers: &[u32]) -> String {
     let run =
         |run: &[u32]| if run.len() == 1 { run[0].to_string() } else { format!("{}(x{})", run[0], run.len()) };
     numbers.chunk_by(u32::eq).map(run).collect::<Vec<_>>().join(",")
-}
-
-fn is_below_host_tmp(path: &Path) -> bool {
-    ["/tmp", "/var/tmp", "/run"].iter().any(|tmp| path.starts_with(tmp))
-        && !["/tmp", "/var/tmp"].map(Path::new).contains(&path)
 }
 
 /// The most digits to which a number in a file's name is padded.

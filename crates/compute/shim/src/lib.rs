@@ -26,7 +26,7 @@ mod start;
 mod steps;
 mod zygote;
 
-pub use init::{job_idle, job_visit};
+pub use init::{job_idle, job_login, job_visit};
 use sk_sandbox::output::pipe_for;
 use sk_sandbox::{bounds, control, curve, lines, messages, node_names, program, sandbox, self_fence, stop};
 pub use zygote::job_shim;

@@ -6,6 +6,7 @@
 
 mod clocks;
 mod container;
+mod environment;
 mod home;
 mod host;
 mod log;
@@ -39,6 +40,7 @@ use sk_protocol::ids::JobId;
 use sk_protocol::job::{Exit, Recipients, kill_message};
 use sk_sys::launch::{close_others_on_exec, reset_signals, send_signal};
 
+pub use self::environment::job_login;
 use self::log::PlannedLog;
 use self::output::Outputs;
 use self::parent::Parent;

@@ -11,11 +11,9 @@ use nix::errno::Errno;
 use rustix::process::Rlimit;
 use sk_protocol::job::{Program, unseen_directory_warning};
 
-use super::privileges;
+use super::{environment, privileges};
 use crate::control::Launch;
-use crate::program::LIMITS;
-
-const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
+use crate::program::{DEFAULT_PATH, LIMITS};
 
 /// Returns a warning if the job has to start elsewhere.
 pub fn enter_directory(program: &Program) -> anyhow::Result<Option<String>> {
@@ -51,9 +49,17 @@ pub fn become_program(launch: &Launch, streams: [OwnedFd; 3], go: PipeReader, wa
         std::process::exit(125);
     }
     warnings.iter().for_each(|warning| _ = writeln!(io::stderr(), "splitkernel: {warning}"));
-    let name = Path::new(&launch.program.arguments[0]).display();
-    match execute(&launch.program) {
-        Errno::ENOENT if launch.script.is_some() => {
+    let (mut program, is_script) = (launch.program.clone(), launch.script.is_some());
+    if !(is_script && environment::begin_with_login(&mut program)) {
+        environment::settle(&mut program, is_script);
+    }
+    execute_or_exit(&program, is_script)
+}
+
+pub fn execute_or_exit(program: &Program, is_script: bool) -> ! {
+    let name = Path::new(&program.arguments[0]).display();
+    match execute(program) {
+        Errno::ENOENT if is_script => {
             eprintln!("splitkernel: the compute node lacks the program that the script's #! line names");
             std::process::exit(127)
         }

@@ -5,6 +5,7 @@ mod allocations;
 mod cancelling;
 mod clients;
 mod commands;
+mod environment;
 mod manuals;
 mod memory;
 mod month;
