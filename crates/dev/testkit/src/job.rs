@@ -1,5 +1,6 @@
 //! Commands that a test runs and talks to.
 
+use std::cell::Cell;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -8,6 +9,13 @@ use std::thread::JoinHandle;
 use rustix::process::Signal;
 
 use crate::{TIMEOUT, procfs, wait_for};
+
+const LAST_SEEN_CHARACTERS: usize = 2000;
+
+thread_local! {
+    /// The latest command that this thread has run to its end, and what it printed.
+    pub(crate) static LAST_SEEN: Cell<String> = Cell::default();
+}
 
 /// Runs a command to its end, with no input.
 #[track_caller]
@@ -81,18 +89,35 @@ impl Running {
 
     /// Closes its input and waits for its end. The output is what `read_line` has not taken.
     #[track_caller]
-    pub fn finish(mut self) -> Finished {
+    pub fn finish(self) -> Finished {
+        self.finish_while_growing(|| 0)
+    }
+
+    /// For a command that may be silent for long. It is stuck only if `progress` too has stood still for all that time.
+    #[track_caller]
+    pub fn finish_while_growing(mut self, progress: impl Fn() -> u64) -> Finished {
         self.close_input();
-        let mut stdout = String::new();
+        let (mut stdout, mut reached) = (String::new(), 0);
         loop {
             match self.lines.recv_timeout(TIMEOUT) {
                 Ok(line) => stdout += &line,
                 Err(RecvTimeoutError::Disconnected) => break,
-                Err(_) => panic!("stuck: {}\n{stdout}\n{}", self.description.clone(), self.kill_for_stderr()),
+                Err(_) => {
+                    let before = std::mem::replace(&mut reached, progress());
+                    assert!(
+                        reached > before,
+                        "stuck: {}\n{stdout}\n{}",
+                        self.description.clone(),
+                        self.kill_for_stderr()
+                    );
+                }
             }
         }
         let status = wait_for("the command ends", || self.child.try_wait().unwrap());
-        Finished { description: self.description.clone(), status, stdout, stderr: self.kill_for_stderr() }
+        let (description, stderr) = (self.description.clone(), self.kill_for_stderr());
+        let printed: String = stderr.chars().chain(stdout.chars()).take(LAST_SEEN_CHARACTERS).collect();
+        LAST_SEEN.set(format!("; last saw {description} ({status}): {printed}"));
+        Finished { description, status, stdout, stderr }
     }
 
     /// For a command that something else must end.

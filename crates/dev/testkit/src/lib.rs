@@ -29,15 +29,16 @@ pub use rack::{Node, Rack, binary};
 /// How long a test waits for what must happen. It is no promise of speed, and allows for a busy host.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Polls until `probe` gives something.
+/// Polls until `probe` gives something. If it never does, the message has the last command that `probe` has run.
 #[track_caller]
 pub fn wait_for<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + TIMEOUT;
+    job::LAST_SEEN.take();
     loop {
         if let Some(found) = probe() {
             return found;
         }
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        assert!(Instant::now() < deadline, "gave up waiting until {what}{}", job::LAST_SEEN.take());
         std::thread::sleep(Duration::from_millis(25));
     }
 }

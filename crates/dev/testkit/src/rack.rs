@@ -139,8 +139,14 @@ impl Rack {
     /// Also gives the job's `--report`, or null if it wrote none.
     #[track_caller]
     pub fn run_with_report(&self, options: &str, program: &[&str]) -> (Finished, Value) {
+        self.with_report(|option| self.run(&format!("{options} {option}"), program))
+    }
+
+    /// `run` must add the option that it is given to its job's.
+    #[track_caller]
+    pub fn with_report(&self, run: impl FnOnce(&str) -> Finished) -> (Finished, Value) {
         let report = tempfile::NamedTempFile::new_in(&self.dir).unwrap();
-        let finished = self.run(&format!("{options} --report {}", report.path().display()), program);
+        let finished = run(&format!("--report {}", report.path().display()));
         (finished, serde_json::from_slice(&fs::read(report.path()).unwrap()).unwrap_or_default())
     }
 

@@ -59,7 +59,12 @@ fn gives_its_native_output(group: &str, job: &str, cache: &str) {
         native.path(),
         "taskset -c \"$(awk '/Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status)\" sh run",
     );
-    let (finished, report) = rack.run_with_report(&format!("-c 1 --cache {cache} -D /rack"), &["sh", "run"]);
+    // These jobs print only to that file.
+    let printed_bytes = || fs::read(rack.files().join("output")).map_or(0, |output| output.len() as u64);
+    let (finished, report) = rack.with_report(|report| {
+        let job = rack.spawn(&format!("-c 1 --cache {cache} -D /rack {report}"), &["sh", "run"]);
+        job.finish_while_growing(printed_bytes)
+    });
     finished.succeeded();
     let [expected, found] =
         [native.path(), &rack.files()].map(|folder| fs::read(folder.join("output")).unwrap());
