@@ -311,6 +311,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [scripts-lacked-slurms-environment](bugs/scripts-lacked-slurms-environment.md): `TMPDIR`, `HOSTNAME`, the login environment and `SLURM_JOB_ID`
 - [storms-counted-only-tcp](bugs/storms-counted-only-tcp.md): a benchmark misjudged memory nodes' shares and compute nodes' sizes
 - [two-misleading-reports](bugs/two-misleading-reports.md): a job that paged was told to raise `-c`, and `scontrol` gave no deadline
 - [host-name-changed-unasked](bugs/host-name-changed-unasked.md): the rack moved a job of its own accord, and so changed its host name
@@ -553,6 +554,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [new-forms-had-a-released-version](bugs/new-forms-had-a-released-version.md): a rack of 0.5.0 would have been sent messages that it cannot read
 - [overlapping-steps-waited](bugs/overlapping-steps-waited.md): a client's step waits for ever for the memory of its server's (open)
 - [copy-into-a-synchronous-file](bugs/copy-into-a-synchronous-file.md): a job failed for a loss of which `sendfile` had told it
 - [move-was-refused-with-eio](bugs/move-was-refused-with-eio.md): a refused move did not name its reason.

@@ -7,8 +7,7 @@ What the rack does of its own accord must not change what a job sees.
 
 **Fix.** Such moves happen only if the operator sets `move_jobs_after_seconds`. The compute node reads it, and without it never calls a shortage lasting. So the managers' rules and all messages are as they were, and a short node still takes no more large jobs.
 
-An independent test, by a model, set it to 0, and two jobs made five moves in 12 s. A moved job's refill had counted as a shortage, and the node that it had left had room. So a shortage now lasts only while a node's jobs do not fit its cache
-(`no_shortage_lasts_among_jobs_that_fit_so_that_a_moved_job_stays`).
+An independent test, by a model, set it to 0, and two jobs made five moves in 12 s. A moved job's refill had counted as a shortage, and the node that it had left had room. So a shortage now lasts only while a node's jobs do not fit its cache.
 
 | Other ways | Why not |
 |---|---|
@@ -16,8 +15,6 @@ An independent test, by a model, set it to 0, and two jobs made five moves in 12
 | Move only jobs that have not read the name | Shells and Python call `uname` as they start, and the name is in each job's variables too |
 | Remove these moves | A site whose jobs ignore their host names can use them |
 
-**Tests.** `by_default_no_shortage_lasts_so_that_no_job_is_moved_unasked` fails with the old 30 s as the default. `if_the_operator_asks_a_job_is_moved_off_a_node_that_keeps_paging` is the first to make such a move on a real rack.
-
 **Cost.** By default, jobs that have outgrown their node page until one of them ends, though another node may have room. What the moves gain has not been measured on a real rack.
 
-**Removed.** With the setting off by default and no measured gain, these moves left the product before any release had them, and those two tests with them. [The patch](../patches/moving-jobs-off-short-nodes.patch) puts them back.
+**Removed.** With the setting off by default and no measured gain, these moves left the product before any release had them. [The patch](../patches/moving-jobs-off-short-nodes.patch) puts them back, with their tests.

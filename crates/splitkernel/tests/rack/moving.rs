@@ -5,7 +5,6 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
-use sk_protocol::size::{ByteSize, MIB};
 use sk_testkit::{OtherBuild, Rack, Running, finish, procfs, start, wait_for, wait_until};
 
 use crate::batch::{field, submit};

@@ -10,6 +10,7 @@ mod environment;
 mod home;
 mod host;
 mod log;
+mod login;
 mod notice;
 mod output;
 mod parent;
@@ -40,8 +41,8 @@ use sk_protocol::ids::JobId;
 use sk_protocol::job::{Exit, Recipients, kill_message};
 use sk_sys::launch::{close_others_on_exec, reset_signals, send_signal};
 
-pub use self::environment::job_login;
 use self::log::PlannedLog;
+pub use self::login::job_login;
 use self::output::Outputs;
 use self::parent::Parent;
 use self::pids::{PidAllocator, PidFiles};
