@@ -190,6 +190,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Lost data
 
+- [output-in-a-site-folder](bugs/output-in-a-site-folder.md): a job completed though its output file had been emptied, or its disk was full
 - [a-memory-node-spun-on-its-jobs-cpu](bugs/a-memory-node-spun-on-its-jobs-cpu.md): on a crowded machine, each miss waited a millisecond behind the node that had answered it
 - [long-loops-were-left-to-episodes](bugs/long-loops-were-left-to-episodes.md): continuous runahead seldom began and soon died, in some runs
 - [steps-kept-their-state-in-tmp](bugs/steps-kept-their-state-in-tmp.md): a script that emptied its temporary folders made steps erase earlier output.
@@ -311,6 +312,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Wrong answers
 
+- [lock-in-a-site-folder](bugs/lock-in-a-site-folder.md): a job resumes inside a lock that another has taken over. Open
 - [scripts-lacked-slurms-environment](bugs/scripts-lacked-slurms-environment.md): `TMPDIR`, `HOSTNAME`, the login environment and `SLURM_JOB_ID`
 - [storms-counted-only-tcp](bugs/storms-counted-only-tcp.md): a benchmark misjudged memory nodes' shares and compute nodes' sizes
 - [two-misleading-reports](bugs/two-misleading-reports.md): a job that paged was told to raise `-c`, and `scontrol` gave no deadline
@@ -554,6 +556,9 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 
 ### Crashes and hangs
 
+- [shared-memory-weighed-an-eighth](bugs/shared-memory-weighed-an-eighth.md): a bystander was killed in place of the largest process
+- [renamed-site-folder-stranded-a-job](bugs/renamed-site-folder-stranded-a-job.md): a suspended job never found its working folder again
+- [short-transfer-spun-under-strace](bugs/short-transfer-spun-under-strace.md): a call that rightly gave a short count never returned
 - [new-forms-had-a-released-version](bugs/new-forms-had-a-released-version.md): a rack of 0.5.0 would have been sent messages that it cannot read
 - [overlapping-steps-waited](bugs/overlapping-steps-waited.md): a client's step waits for ever for the memory of its server's (open)
 - [copy-into-a-synchronous-file](bugs/copy-into-a-synchronous-file.md): a job failed for a loss of which `sendfile` had told it

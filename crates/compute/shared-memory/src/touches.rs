@@ -39,6 +39,12 @@ pub struct Sharing {
     pub uses: u64,
 }
 
+impl Sharing {
+    pub fn own_pages(&self) -> u64 {
+        self.own * PIECE_PAGES
+    }
+}
+
 impl MappedPart {
     fn words(&self) -> Range<u64> {
         self.pages.start / WORD_PAGES..self.pages.end.div_ceil(WORD_PAGES)

@@ -56,6 +56,12 @@ impl SiteFolders {
         self.all.iter().any(|folder| Path::new(OsStr::from_bytes(path.to_bytes())).starts_with(&folder.path))
     }
 
+    /// The same, but for the site folders themselves, which cannot be renamed.
+    pub fn have_below(&self, path: &CStr) -> bool {
+        self.contain(path)
+            && self.all.iter().all(|folder| folder.path != Path::new(OsStr::from_bytes(path.to_bytes())))
+    }
+
     /// For one of our links in `/proc`. It does not touch the file system.
     pub fn contain_target_of(&self, link: &Path) -> bool {
         !self.is_empty()

@@ -82,6 +82,20 @@ fn strace_follows_a_shells_children() {
 }
 
 #[test]
+fn a_transfer_that_rightly_ends_short_ends_under_strace() {
+    let script = r#"strace -o log /usr/bin/python3 -Sc '
+import os, socket
+reader, writer = os.pipe(); os.set_blocking(writer, False)
+print("pipe", 0 < os.write(writer, bytes(1 << 20)) < 1 << 20)
+near, far = socket.socketpair(); near.setblocking(False)
+print("socket", 0 < near.send(bytes(1 << 24)) < 1 << 24)
+near, far = socket.socketpair(); far.send(b"abcd"); far.close()
+print("stream", near.recv(8, socket.MSG_WAITALL))'
+        strace -o log cp /rack/script copy; cmp /rack/script copy; echo copied"#;
+    debug(&[], script, &["pipe True", "socket True", "stream b'abcd'", "copied"]);
+}
+
+#[test]
 fn an_agent_cannot_be_attached_to() {
     let script = "/rack/program & await ready; strace -p $(pgrep -nx sk-agent) || kill $!";
     debug(&[], script, &["Operation not permitted"]);

@@ -76,13 +76,25 @@ fn a_job_writes_to_a_site_folder_with_its_users_rights_and_nowhere_else() {
     let alice = rack.account(ALICE);
     let script = "echo $HOME; echo 7 > ~/made; mv made result; ../id -u
         for path in ../roots/a ../below/a ../zero /mnt/other/a; do (echo > $path) 2> /dev/null && echo $path; done
-        grep -c . slurm-$SLURM_JOB_ID.out";
+        until [ $(grep -c . slurm-$SLURM_JOB_ID.out) = 2 ]; do sleep 0.05; done; echo 2";
     let mut command = alice.command("sbatch --wait --parsable --wrap");
     let submitted = finish(command.arg(script).current_dir("/mnt/site/alice").env("HOME", "/mnt/site/alice"));
     assert_eq!(submitted.stderr, "");
     let output = fs::read_to_string(format!("/mnt/site/alice/slurm-{}.out", submitted.succeeded().trim()));
     assert_eq!(output.unwrap(), format!("/mnt/site/alice\n{ALICE}\n2\n"));
     assert_eq!(fs::metadata("/mnt/site/alice/result").unwrap().uid(), ALICE);
+}
+
+#[test]
+fn an_output_file_in_a_site_folder_loses_nothing_in_silence() {
+    let rack = rack_with("", Sharing::Shared);
+    let run = |script: &str| {
+        finish(rack.command("sbatch --wait -o out --wrap").arg(script).current_dir("/mnt/site"))
+    };
+    run("echo result; ln -s /dev/stdout /tmp/log; echo note > /tmp/log; echo end").succeeded();
+    assert_eq!(fs::read_to_string("/mnt/site/out").unwrap(), "result\nnote\nend\n");
+    on_host("mount -o remount,size=1M /mnt/site");
+    assert!(!run("seq 1000000; true").status.success());
 }
 
 #[test]
@@ -218,6 +230,18 @@ fn a_job_whose_output_is_in_a_site_folder_begins_again_and_spares_others_lines()
 }
 
 #[test]
+fn a_suspended_job_goes_on_in_its_working_folder_though_that_has_been_renamed() {
+    let rack = rack_with("--compute 1", Sharing::Shared);
+    let mut job = Job::start(&rack, "");
+    job.run("mkdir('run'); chdir('run')");
+    job.order("suspend").succeeded();
+    on_host("cd /mnt/site; mv run old; mkdir run");
+    job.order("resume").succeeded();
+    job.run("mkdir('result')");
+    assert!(fs::exists("/mnt/site/old/result").unwrap());
+}
+
+#[test]
 fn no_job_leaves_a_machine_that_has_a_local_site_folder() {
     let rack = rack_with("--compute 2", Sharing::Local);
     let mut job = Job::start(&rack, "");
@@ -313,5 +337,25 @@ fn a_site_folder_that_cannot_work_is_refused_by_name() {
         let answer = rack.cli("start compute-0");
         fs::write(&path, &settings).unwrap();
         assert!(!answer.status.success() && answer.stderr.contains(reason), "{line}: {answer:?}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    fn a_job_begins_again_if_its_lock_in_a_site_folder_was_taken_over() {
+        let rack = rack_with("--compute 1", Sharing::Shared);
+        let script = "mkdir /mnt/site/lock; echo ready; until [ -e /rack/go ]; do sleep 0.05; done";
+        let id = submit(&rack, "--requeue", script);
+        wait_until("it has the lock", || log(&rack, &id) == "ready\n");
+        rack.cli(&format!("checkpoint {id}")).succeeded();
+        rack.kill("compute-0");
+        on_host("rmdir /mnt/site/lock");
+        rack.start("compute-0");
+        fs::write(rack.files().join("go"), "").unwrap();
+        rack.cli(&format!("wait {id}")).succeeded();
+        let has_resumed = rack.json(&format!("jobs {id}"))[0]["resumed"] == true;
+        sk_testkit::must_fail_with("it has resumed", || assert!(!has_resumed, "it has resumed"));
     }
 }

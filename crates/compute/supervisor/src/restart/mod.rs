@@ -62,6 +62,8 @@ pub struct Restart {
     /// A child of the thread's has ended since a `sigwait` last gave it `SIGCHLD`.
     pub is_owed_sigchld: bool,
     owed_error: Option<Box<OwedError>>,
+    /// Set from the end of a followed call of which a debugger is told, until the thread has moved on.
+    ended: Option<Box<Registers>>,
 }
 
 /// A call that we have set going again, and follow to its end.
@@ -182,6 +184,11 @@ impl Restart {
         {
             self.awaited = 0;
         }
+        let place = |it: &Registers| (it.rip, it.rsp, it.orig_rax, it.rax, arguments(it));
+        self.ended.take_if(|ended| place(ended) != place(&registers));
+        if self.ended.is_some() {
+            return Ok(());
+        }
         let earlier = self.followed.take();
         if let Some(earlier) = earlier.as_ref().filter(|earlier| earlier.has_yet_to_restart(&registers)) {
             registers = earlier.registers;
@@ -278,6 +285,18 @@ impl Restart {
                 Ok(written > 0 || [ERESTARTSYS, EINTR].contains(&registers.rax))
             }
         }
+    }
+
+    /// For a followed call that is over, and whose thread is to pause all the same. Its count may be short, and rightly so.
+    pub fn note_end(&mut self, tracee: Tracee) -> io::Result<()> {
+        if !self.is_following() && !tracee.is_entering_call()? {
+            self.ended = Some(tracee.registers()?.into());
+        }
+        Ok(())
+    }
+
+    pub fn forget_end(&mut self) {
+        self.ended = None;
     }
 
     /// At the exit from a `sigwait`. Returns true if that now counts as interrupted.

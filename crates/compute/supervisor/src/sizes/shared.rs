@@ -23,7 +23,10 @@ impl SharedMappings {
     }
 
     pub fn used_pages(&self) -> u64 {
-        self.within(&ALL_ADDRESSES).iter().map(|(_, part)| self.files.touches().sharing(part).own).sum()
+        self.within(&ALL_ADDRESSES)
+            .iter()
+            .map(|(_, part)| self.files.touches().sharing(part).own_pages())
+            .sum()
     }
 
     /// Gives each mapping's address, and also how far other processes have used its pages.

@@ -89,7 +89,13 @@ impl Tracer {
         let task = self.tracees.task_mut(tracee);
         let Some(exit_action) = task.exit_action.take() else {
             task.must_pause |= match task.restart.is_following() {
-                true => task.restart.on_syscall(&thread)?,
+                true => {
+                    let goes_on = task.restart.on_syscall(&thread)?;
+                    if !goes_on && task.must_pause && task.pace.is_some() {
+                        task.restart.note_end(tracee)?;
+                    }
+                    goes_on
+                }
                 false => is_watched && task.restart.may_be_cut_short(&thread)?,
             };
             return self.tracees.resume(tracee, 0);

@@ -35,6 +35,18 @@ impl Login {
 }
 
 #[test]
+fn shared_memory_counts_in_full_when_the_largest_process_is_chosen() {
+    let login = Login::up("");
+    let script = "hog 30 small & await small
+        python3 -c 'import mmap
+shared = mmap.mmap(-1, 300 << 20)
+for _ in range(300): shared.write(b\"x\" * (1 << 20))' 2>/dev/null
+        large=$?; touch small.go; wait $!; echo $large $? >statuses";
+    login.end_of(&login.submit_hogs("--mem 128M", script));
+    assert_eq!(login.read("statuses"), "137 0\n");
+}
+
+#[test]
 fn only_the_largest_process_dies_when_a_job_runs_out_of_memory() {
     let login = Login::up("");
     // The bystander is the larger in the cache, and its memory must be whole afterwards.

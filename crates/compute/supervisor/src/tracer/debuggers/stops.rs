@@ -180,6 +180,7 @@ impl Tracer {
         if !thread.is_entering_call()? {
             task.must_pause |= attachment.call.is_some();
         } else if attachment.call.is_none() && !task.is_amid_our_calls() {
+            task.restart.forget_end();
             let entry = thread.registers()?;
             attachment.call = Some(OwnCall { number: entry.orig_rax, site: call_site(&entry) });
             if attachment.motion == Motion::ToCall {

@@ -161,10 +161,9 @@ pub fn describe(
     }
     filtered?;
     // A suspended job would go on with a copy of a file that has changed meanwhile, as is right only for the system's.
+    // Nor would it find a folder that has been renamed.
     let tie_to_node = manifest.inodes.iter().find_map(|inode| match inode {
-        Inode::Local { path, fingerprint: Some(_), .. } if site_folders.contain(path) => {
-            Some(format!("it uses {path:?}"))
-        }
+        Inode::Local { path, .. } if site_folders.have_below(path) => Some(format!("it uses {path:?}")),
         _ => None,
     });
     Ok(Description::new(manifest, spaces, links, tie_to_node))
