@@ -40,8 +40,8 @@ use crate::rack::Rack;
 
 /// The name of the process that serves `files/`. All others are called after their nodes.
 const MOUNT: &str = "mount";
-/// How long the mount gets to write back what it holds.
-const UNMOUNT_WAIT: Duration = Duration::from_secs(3);
+/// The mount allows itself the grace time to save what it holds, and needs a little longer to end.
+const UNMOUNT_WAIT_BEYOND_GRACE: Duration = Duration::from_secs(15);
 const KILL_WAIT: Duration = Duration::from_secs(30);
 /// A process that was sent `SIGKILL` a moment ago may still be handing back its memory.
 const DYING_WAIT: Duration = Duration::from_secs(10);
@@ -52,6 +52,8 @@ pub struct Host<'a> {
     _lock: File,
     /// The device of a mount that is about to be replaced.
     dead_mount: Cell<Option<(u32, u32)>>,
+    /// Why the mount that this command has ended may not have saved everything.
+    mount_failure: Cell<Option<String>>,
 }
 
 /// A process that this command started.
@@ -89,7 +91,7 @@ impl<'a> Host<'a> {
         let lock = lock().with_context(|| {
             format!("cannot write to {}; try as root, or choose another --rack", rack.dir().display())
         })?;
-        Ok(Self { rack, _lock: lock, dead_mount: Cell::new(None) })
+        Ok(Self { rack, _lock: lock, dead_mount: Cell::new(None), mount_failure: Cell::new(None) })
     }
 
     pub fn is_running(&self, name: &str) -> bool {
@@ -174,7 +176,7 @@ impl<'a> Host<'a> {
     }
 
     /// Needs no configuration, so it also works after that was damaged. Nodes are built to crash,
-    /// and have no other way to stop.
+    /// and have no other way to stop. If the mount could not save its files, the rack stops all the same, and this fails.
     pub fn stop_all(&self) -> Result<()> {
         self.stop_mount()?;
         let records: Vec<_> =
@@ -183,7 +185,14 @@ impl<'a> Host<'a> {
         for record in records {
             fs::remove_file(record)?;
         }
-        mounts::unmount_under(&self.rack.dir().canonicalize()?)
+        mounts::unmount_under(&self.rack.dir().canonicalize()?)?;
+        match self.mount_failure.take() {
+            None => Ok(()),
+            Some(why) => bail!(
+                "the rack has stopped, but changes to {} may be lost, so check what was last written there: {why}",
+                self.rack.files_dir().display()
+            ),
+        }
     }
 
     fn stop_mount(&self) -> Result<()> {
@@ -192,13 +201,23 @@ impl<'a> Host<'a> {
     }
 
     fn end_mount_process(&self) -> Result<()> {
-        if let Some(mount) = Self::process_of(self.rack, MOUNT) {
-            mount.signal(Signal::TERM)?;
-            mount.signal(Signal::CONT)?;
-            mount.ends_by(Instant::now() + UNMOUNT_WAIT);
-            kill_all(vec![mount])?;
-        }
-        Ok(())
+        let Some(mount) = Self::process_of(self.rack, MOUNT) else { return Ok(()) };
+        let grace = self.rack.config().unwrap_or_default().grace_seconds;
+        let log = self.rack.dir().join(format!("logs/{MOUNT}.log"));
+        let logged_before = fs::metadata(&log).map_or(0, |found| found.len() as usize);
+        mount.signal(Signal::TERM)?;
+        mount.signal(Signal::CONT)?;
+        let failure =
+            if mount.dies_by(Instant::now() + Duration::from_secs(grace) + UNMOUNT_WAIT_BEYOND_GRACE) {
+                // It is no child of ours, so only its last message tells how it has ended.
+                let log = fs::read(&log).unwrap_or_default();
+                let last_lines = String::from_utf8_lossy(log.get(logged_before..).unwrap_or_default());
+                last_lines.lines().rev().find_map(|line| line.strip_prefix("splitkernel: ")).map(String::from)
+            } else {
+                Some("the mount did not end within the grace time".into())
+            };
+        self.mount_failure.set(failure);
+        kill_all(vec![mount])
     }
 }
 

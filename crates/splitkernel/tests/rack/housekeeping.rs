@@ -172,19 +172,44 @@ fn only_the_administrator_sees_what_keeps_a_node_from_draining_and_only_as_text(
     assert!(seen.contains("1 jobs left") && !seen.contains("secret"), "{seen}");
 }
 
-#[test]
-fn the_manuals_backup_is_exact_the_second_time_too() {
-    let (rack, backups) = (Rack::up(""), tempfile::tempdir().unwrap());
+/// The manual's script, which makes its backups in the working folder.
+fn backup_recipe(rack: &Rack) -> String {
     let manual = include_str!("../../../../docs/snapshots.md");
     let recipe = manual.split("## Backups").nth(1).unwrap().split("```").nth(1).unwrap();
-    let recipe = recipe
+    recipe
         .trim_start_matches("sh")
         .replace(" /backup/", " ./")
         .replace("/mnt/rack", rack.files().to_str().unwrap())
         .replace(
             "splitkernel ",
             &format!("{} --rack {} ", sk_testkit::binary().display(), rack.dir().display()),
-        );
+        )
+}
+
+#[test]
+fn the_manuals_backup_keeps_all_that_it_could_copy_and_names_the_rest() {
+    let (rack, backups) = (Rack::up(""), tempfile::tempdir().unwrap());
+    let back_up = |rsync| {
+        let recipe = backup_recipe(&rack).replace("rsync ", rsync);
+        finish(std::process::Command::new("sh").args(["-ec", &recipe]).current_dir(&backups)).status.code()
+    };
+    let saved = |name| std::fs::read_to_string(backups.path().join(name)).ok();
+    rack.shell("-D /rack", "echo old > closed; chown 1001 closed; chmod 600 closed");
+    assert_eq!(back_up("rsync "), Some(0));
+    for night in ["1\n", "2\n"] {
+        std::fs::write(rack.files().join("work"), night).unwrap();
+        assert_eq!(back_up("setpriv --bounding-set -dac_override,-dac_read_search rsync "), Some(23));
+        assert_eq!([saved("rack/work"), saved("rack.old/closed")], [Some(night.into()), Some("old\n".into())]);
+        assert!(saved("rack.missing").unwrap().contains("closed"));
+    }
+    assert_eq!(back_up("rsync "), Some(0));
+    assert_eq!([saved("rack/closed"), saved("rack.missing")], [Some("old\n".into()), None]);
+}
+
+#[test]
+fn the_manuals_backup_is_exact_the_second_time_too() {
+    let (rack, backups) = (Rack::up(""), tempfile::tempdir().unwrap());
+    let recipe = backup_recipe(&rack);
     for change in ["echo 1 > one; ln one other", "rm other; echo 2 > one; echo 3 > other"] {
         rack.shell("-D /rack", &format!("{change}; touch -d 2020-01-01 one other"));
         finish(std::process::Command::new("sh").args(["-ec", &recipe]).current_dir(&backups)).succeeded();

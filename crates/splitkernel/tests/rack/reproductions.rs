@@ -92,7 +92,7 @@ fn a_job_of_many_writers_outlives_a_paused_storage_node() {
 }
 
 #[test]
-fn fallocate_counts_two_copies_in_tmp_and_all_bytes_beyond_a_files_end() {
+fn fallocate_counts_three_copies_in_tmp_and_all_bytes_beyond_a_files_end() {
     assert_holds("fallocate_misjudges_the_free_room");
 }
 

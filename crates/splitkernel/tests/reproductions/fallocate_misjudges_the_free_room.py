@@ -1,16 +1,18 @@
 #!/usr/bin/env python3
 """F21: /tmp behaves like any folder. docs/files.md: `fallocate` "gives `ENOSPC` for more than `df` shows as free".
 
-One call is for a file in /tmp that fits only because /tmp has two copies. Another extends a large file by more than is free.
-Right: the first succeeds and the second fails. CONTROL=1 asks for less in /tmp, and extends an empty file."""
+One call reserves most of the free room for a file in /tmp, which is then written. One asks for more there, which would fit only if no
+chunk of /tmp ever got a third copy. Another extends a large file by more than is free.
+Right: the first succeeds and the others fail. CONTROL=1 extends an empty file."""
 
 import os
 
 from rack import Rack, verdict
 
-size, extended = ("200M", "empty") if os.environ.get("CONTROL") else ("280M", "full")
+extended = "empty" if os.environ.get("CONTROL") else "full"
 SCRIPTS = [
-    f"fallocate -l {size} /tmp/a || echo 'refused what fits in /tmp'; head -c {size} /dev/urandom > /tmp/a; sync /tmp/a",
+    "! fallocate -l 280M /tmp/a || echo 'granted 280M of 248M in /tmp'; fallocate -l 230M /tmp/a || echo 'refused 230M';"
+    "head -c 230M /dev/urandom 1<> /tmp/a; sync /tmp/a",
     f"head -c 150M /dev/urandom > full; sleep 2; ! fallocate -o 150M -l 149M {extended} || echo 'granted 299M of 248M'",
 ]
 

@@ -49,7 +49,7 @@ impl Inode {
         }
     }
 
-    /// If that would make more than `count_max` ranges, the narrowest gaps between them are lost too.
+    /// If that would make more than `count_max` ranges, the narrowest gaps between them are marked too.
     pub fn mark_lost(&mut self, ranges: &[Range<u64>], count_max: usize) {
         let size = self.attributes.size;
         self.edit_flagged(|FlaggedRanges { lost, .. }| {

@@ -44,9 +44,9 @@ pub struct File {
 pub struct FlaggedRanges {
     /// Holes, whose first write has room set aside for it. They read as zeros.
     pub reserved: Ranges,
-    /// That room is for a scratch file's fewer copies.
+    /// That room is for a scratch file's fewer copies. That counts only before version 16.
     pub is_scratch: bool,
-    /// They cannot be read. They lie within the file's size.
+    /// Stores to them were lost, and they read as they were last saved. They lie within the file's size.
     pub lost: Ranges,
 }
 

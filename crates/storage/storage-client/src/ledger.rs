@@ -21,7 +21,7 @@ struct State {
     next_change: u64,
     changes_under_way: BTreeSet<u64>,
     /// For each [`ChunkKind`].
-    chunk_counts: [u64; 3],
+    chunk_counts: [u64; 5],
     abandoned: Vec<u64>,
     held: HashMap<InodeId, u32>,
     orphans_heard: u64,

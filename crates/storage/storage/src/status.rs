@@ -28,6 +28,7 @@ const MEASURE_EVERY: Duration = Duration::from_millis(200);
 /// An older report may have arrived late.
 const MEASURE_AT_LEAST_EVERY: Duration = Duration::from_secs(30);
 const ROOM_NOISE_BYTES: u64 = 256 << 10;
+const LISTED_FILES_MAX: usize = 10;
 
 /// Returns once another node has taken this one's name, at another address.
 pub async fn report_to_manager(
@@ -210,15 +211,34 @@ fn describe(local: &LocalDisk, replica: &Replica, standing: Option<&Standing>) -
         ("names_leader", group.is_leader),
         (NAMES_LOG_IS_BEHIND, group.is_behind),
     ];
+    let (used_bytes, capacity_bytes) = (local.store.used_bytes(), local.store.room().capacity_bytes);
+    let trouble = local.warning().or(group.shortage).or(fullness.map(String::from));
+    let losses = if ready && group.is_leader { replica.group.read_local(describe_lost_stores) } else { None };
     NodeStatus {
         epoch: standing.map(|standing| standing.epoch).unwrap_or_default(),
-        used_bytes: local.store.used_bytes(),
-        capacity_bytes: Some(local.store.room().capacity_bytes),
+        used_bytes: used_bytes
+            + local.store.space.held_bytes().min(capacity_bytes.saturating_sub(used_bytes)),
+        capacity_bytes: Some(capacity_bytes),
         ready,
         fully_replicated: shortfall.is_none(),
         note: group.waiting.clone().filter(|_| !is_spare).or(shortfall),
-        warning: local.warning().or(group.shortage).or(fullness.map(String::from)),
+        warning: trouble.into_iter().chain(losses).reduce(|first, second| format!("{first}; also, {second}")),
         details: details.chain(roles.map(|(name, value)| (name.into(), value.into()))).collect(),
         ..NodeStatus::default()
     }
+}
+
+/// A file does not know its names, so this gives inode numbers.
+fn describe_lost_stores(names: &Names) -> Option<String> {
+    let files = names.files_with_lost_stores();
+    let more = files.len().checked_sub(LISTED_FILES_MAX).filter(|&more| more > 0);
+    let listed = files.take(LISTED_FILES_MAX).flat_map(|id| names.tree().attributes(id));
+    let list = listed
+        .map(|file| format!("inode {} of user {}", file.inode.0, file.uid))
+        .chain(more.map(|more| format!("and {more} more")))
+        .reduce(|list, next| format!("{list}, {next}"))?;
+    Some(format!(
+        "a login machine has lost stores to mapped files, which have their earlier bytes: {list}; find each with \
+         `find -inum`, and write it again, replace it or remove it"
+    ))
 }

@@ -120,17 +120,22 @@ pub enum Change {
         inode: InodeId,
         offset: u64,
         length: u64,
-        /// The file's chunks have fewer copies.
+        /// The file's chunks have fewer copies. That counts only before version 16.
         is_scratch: bool,
     },
-    /// Stores to these ranges were lost, and their program may never hear of it. Nobody can read them until they are overwritten,
-    /// punched out or cut off. Since version 15.
+    /// Turns a range into a hole and reserves it, or does neither. Since version 16.
+    Zero {
+        inode: InodeId,
+        offset: u64,
+        length: u64,
+    },
+    /// Stores to these ranges were lost, and their program may never hear of it. The rack's status names the file until they are
+    /// overwritten, punched out or cut off. Reads give what was last saved. Since version 15.
     MarkLost {
         inode: InodeId,
         ranges: Vec<Range<u64>>,
     },
-    /// The program has heard of the loss after all, so the earlier bytes can be read again. A marked range that reaches beyond
-    /// these stays whole. Since version 15.
+    /// The program has heard of the loss after all. A marked range that reaches beyond these stays whole. Since version 15.
     UnmarkLost {
         inode: InodeId,
         ranges: Vec<Range<u64>>,
@@ -173,12 +178,17 @@ impl Change {
         match self {
             Self::Commit(_)
             | Self::Punch { .. }
+            | Self::Zero { .. }
             | Self::Extend { .. }
             | Self::MarkLost { .. }
             | Self::UnmarkLost { .. } => true,
             Self::SetAttributes { changes, .. } => changes.size.is_some(),
             _ => false,
         }
+    }
+
+    pub fn reserves_room(&self) -> bool {
+        matches!(self, Self::Reserve { .. } | Self::Zero { .. })
     }
 
     /// The directory that gains or loses a name, unless it is a rename, which may have two.
@@ -221,6 +231,7 @@ impl Change {
             | Self::Punch { inode, .. }
             | Self::Extend { inode, .. }
             | Self::Reserve { inode, .. }
+            | Self::Zero { inode, .. }
             | Self::MarkLost { inode, .. }
             | Self::UnmarkLost { inode, .. }
             | Self::SetLock { inode, .. } => *inode,
@@ -266,6 +277,7 @@ impl Change {
             Self::SetAttributes { changes, .. } => changes.if_printed_by.is_none(),
             Self::Rewrite { .. }
             | Self::Reserve { .. }
+            | Self::Zero { .. }
             | Self::MarkLost { .. }
             | Self::UnmarkLost { .. }
             | Self::SetLock { .. }

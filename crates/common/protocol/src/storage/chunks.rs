@@ -1,6 +1,7 @@
 //! Immutable, checksummed pieces of files.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ pub const CHUNK_BYTES_MAX: usize = 4 << 20;
 pub const INLINE_BYTES_MAX: usize = 64 << 10;
 /// Each block of a chunk has its own checksum, so that a small read is checked without fetching the rest.
 pub const BLOCK_BYTES: usize = 16 << 10;
+/// A [hold](ChunkRequest::Hold) that is not renewed ends, since it may be a late request of an earlier leader's.
+pub const HOLD_LASTS: Duration = Duration::from_secs(120);
 
 /// Made up by the writer without asking anyone, and never used for other bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,17 +31,22 @@ pub enum ChunkKind {
     Ordinary,
     Scratch,
     Compacted,
+    Reserved,
+    ReservedScratch,
 }
 
 impl ChunkId {
     const SCRATCH_BIT: u64 = 1 << 63;
     const COMPACTED_BIT: u64 = 1 << 62;
+    const RESERVED_BIT: u64 = 1 << 61;
 
     pub fn new(session: SessionId, number: u64, kind: ChunkKind) -> Self {
         let bit = match kind {
             ChunkKind::Ordinary => 0,
             ChunkKind::Scratch => Self::SCRATCH_BIT,
             ChunkKind::Compacted => Self::COMPACTED_BIT,
+            ChunkKind::Reserved => Self::RESERVED_BIT,
+            ChunkKind::ReservedScratch => Self::RESERVED_BIT | Self::SCRATCH_BIT,
         };
         Self { session, sequence: number | bit }
     }
@@ -46,6 +54,11 @@ impl ChunkId {
     /// Compaction wrote it in order to free a larger room, so it may use the room that disks keep from writers.
     pub fn is_compacted(self) -> bool {
         self.sequence & Self::COMPACTED_BIT != 0
+    }
+
+    /// Its file has reserved room, so it may use the room that disks [hold](ChunkRequest::Hold).
+    pub fn is_reserved(self) -> bool {
+        self.sequence & Self::RESERVED_BIT != 0
     }
 
     /// A chunk of a job's `/tmp` must outlive one storage node, but not the job's own. So two nodes hold it, and
@@ -145,6 +158,11 @@ pub enum ChunkRequest {
     SpreadAll { chunks: Vec<(ChunkId, Blocks)> },
     /// Like `Get`, but the node asks the holders, which the reader cannot reach. Since version 14.
     Fetch { chunk: ChunkLocation, blocks: Range<u32> },
+    /// From the metadata service's leader: the node keeps this much room for [reserved](ChunkId::is_reserved) chunks, for
+    /// [`HOLD_LASTS`]. Since version 16.
+    Hold { bytes: u64 },
+    /// From the metadata service's leader: like `Copy`, but the copies may take the held room. Since version 16.
+    CopyIntoHeldRoom { chunks: Vec<ChunkLocation> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -236,7 +236,7 @@ pub struct Layout {
     pub extents: Vec<Extent>,
     /// The chunks that `extents` name, ascending by id.
     pub chunks: Vec<ChunkLocation>,
-    /// The ranges that are [lost](super::Change::MarkLost), whatever extents lie there. Ascending and disjoint.
+    /// The ranges that are [lost](super::Change::MarkLost). Only builds of version 15 list any, and refuse to read them.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub lost: Vec<Range<u64>>,
     /// The lists are complete from the offset asked for up to here: `u64::MAX` if no more follow. It is a multiple

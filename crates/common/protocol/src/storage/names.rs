@@ -71,6 +71,11 @@ pub enum NamesRequest {
     Silences,
     /// From a writer that has met full disks. Answered with `Done` if compaction is freeing room, and else with `NoSpace`.
     WantRoom,
+    /// The same for a reservation that was refused. No disk need be full, so a checkpoint gives way only if it then fits.
+    /// Since version 16.
+    WantRoomFor {
+        change: Change,
+    },
     /// From the managers' leader, before it gives out ids up to this one. Answered with `AnnouncedJob`.
     AnnounceJob {
         last: JobId,
@@ -219,6 +224,7 @@ impl NamesRequest {
             | Self::AnswerInquiry(_)
             | Self::Silences
             | Self::WantRoom
+            | Self::WantRoomFor { .. }
             | Self::WantQuota { .. }
             | Self::AnnounceJob { .. }
             | Self::Revoke { .. }

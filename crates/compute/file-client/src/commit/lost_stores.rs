@@ -1,9 +1,10 @@
 //! Gives up writes that cannot be saved, and marks their ranges in the inode if nobody is sure to hear of that.
 //!
 //! A job hears of a loss or fails, and a `write` is followed by a `close` that can fail. But on a login machine nothing need
-//! follow a store to a mapping. The file would then pass for what its program has made, on every machine.
+//! follow a store to a mapping. So the rack's status names the marked files. The mark is taken back if `msync` or `fsync` does
+//! report the loss.
 //!
-//! If `msync` or `fsync` does report the loss, the mark is taken back. No mapping could ever store to a marked page again.
+//! A mark keeps nobody from reading. The kernel reads whole pages, so an error for a lost byte would take synced ones with it.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -61,8 +61,8 @@ impl Committer {
             self.seal_at_end_of_write(inode, state);
         }
         let after = if state.pending.stores_in_order() { state.pending.sealed_count() } else { 0 };
-        let upload =
-            (batch.kind != BatchKind::Patch).then(|| self.begin_upload(inode, &batch, is_part, after));
+        let upload = (batch.kind != BatchKind::Patch)
+            .then(|| self.begin_upload(inode, state.attributes(), &batch, is_part, after));
         self.enqueue(inode, state, Sealed { batch, written_at, is_part, upload, room: Some(room) });
     }
 
@@ -288,7 +288,7 @@ impl Committer {
             while let Err(error) = stored
                 && inode.is_reprieved(error).await
             {
-                stored = self.session.store_scratch(batch.data.clone()).await;
+                stored = store(&self.session, inode, batch.data.clone()).await;
             }
             if matches!(stored, Err(FileError::NoSpace)) && self.upload_again_in_order(inode, chunks.len()) {
                 continue;

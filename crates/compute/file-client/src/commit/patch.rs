@@ -14,7 +14,7 @@ use sk_storage_client::Session;
 
 use super::commit;
 use super::merge::{Merged, covered_ranges, is_scattered};
-use super::uploads::claim_reserved_room;
+use super::uploads::{self, claim_reserved_room};
 use crate::Result;
 use crate::inode::batch::Batch;
 use crate::inode::range_reader::{RangeReader, clip};
@@ -138,7 +138,7 @@ async fn commit_runs(session: &Session, inode: &Inode, mode: CommitMode, parts: 
         return Ok(());
     }
     let data = Bytes::from(data);
-    let store = || session.store(data.clone());
+    let store = || uploads::store(session, inode, data.clone());
     let chunk = claim_reserved_room(session, (inode, data.len() as u64), store().await, store).await?;
     let extent = |(offset, length, chunk_offset)| Extent { offset, length, chunk: chunk.id(), chunk_offset };
     let extents = places.into_iter().map(extent).collect();

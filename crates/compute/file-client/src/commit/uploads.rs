@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use sk_protocol::storage::{Attributes, FileError};
+use sk_protocol::storage::{Attributes, ChunkKind, FileError};
 use sk_storage_client::{Session, StoredChunk};
 
 use super::Committer;
@@ -20,16 +20,23 @@ type Upload = tokio::task::JoinHandle<Result<StoredChunk>>;
 
 impl Committer {
     /// The upload waits until `after` of the file's batches have been committed or lost.
-    pub(super) fn begin_upload(&self, inode: &Inode, batch: &Batch, is_part: bool, after: u64) -> Upload {
+    pub(super) fn begin_upload(
+        &self,
+        inode: &Inode,
+        file: Attributes,
+        batch: &Batch,
+        is_part: bool,
+        after: u64,
+    ) -> Upload {
         let (session, data, is_shared) = (self.session.clone(), batch.data.clone(), inode.is_shared());
         let will_be_a_step = !is_part && self.can_be_a_step(inode, batch) && session.is_delegated(inode.id);
+        let kind = chunk_kind(inode, file, data.len() as u64);
         let mut settled = inode.settled_batches.subscribe();
         self.runtime.spawn(async move {
             _ = settled.wait_for(|&count| count >= after).await;
-            match (is_shared, will_be_a_step) {
-                (false, _) => session.store_scratch(data).await,
-                (true, true) => session.store(data).await,
-                (true, false) => session.store_or_inline(data).await,
+            match is_shared && !will_be_a_step {
+                true => session.store_or_inline_as(kind, data).await,
+                false => session.store_as(kind, data).await,
             }
         })
     }
@@ -41,7 +48,8 @@ impl Committer {
     /// Their chunks are given up, and each batch is stored only once those before it are committed.
     pub(super) fn upload_again_in_order(&self, inode: &Inode, refused: usize) -> bool {
         let mut state = inode.state.lock();
-        let (Attributes { size, reserved_bytes, .. }, pending) = (state.attributes(), &mut state.pending);
+        let (file @ Attributes { size, reserved_bytes, .. }, pending) =
+            (state.attributes(), &mut state.pending);
         let overwrites =
             |batch: &Batch| batch.kind != BatchKind::Append && batch.segments(0..size).next().is_some();
         let may_help = pending.sealed().len() > 1
@@ -52,7 +60,8 @@ impl Committer {
         let settled = pending.settled_count();
         for (index, sealed) in pending.begin_storing_in_order().enumerate().skip(refused) {
             if index == refused || sealed.upload.is_some() {
-                let upload = self.begin_upload(inode, &sealed.batch, sealed.is_part, settled + index as u64);
+                let upload =
+                    self.begin_upload(inode, file, &sealed.batch, sealed.is_part, settled + index as u64);
                 sealed.upload.replace(upload).inspect(|earlier| earlier.abort());
             }
         }
@@ -61,8 +70,8 @@ impl Committer {
     }
 }
 
-/// Tries again while so many bytes meet full disks although their file has reserved room. Others' chunks can take that for a
-/// while, until their commits have been refused and they are deleted.
+/// Tries again while so many bytes meet full disks although their file has reserved room. Chunks whose commits are refused can
+/// take that until they are deleted, and so can the bytes that a zeroing has replaced.
 pub(super) async fn claim_reserved_room<T, Attempt: Future<Output = Result<T>>>(
     session: &Session,
     (inode, bytes): (&Inode, u64),
@@ -70,8 +79,11 @@ pub(super) async fn claim_reserved_room<T, Attempt: Future<Output = Result<T>>>(
     attempt: impl Fn() -> Attempt,
 ) -> Result<T> {
     let began = Instant::now();
-    // A file's last batch may overwrite a little besides.
-    let has_reserved = || inode.state.lock().attributes().reserved_bytes >= bytes.div_ceil(2);
+    if matches!(outcome, Err(FileError::NoSpace)) && inode.is_shared() {
+        // Another machine may have reserved the room since this one last looked.
+        inode.learn(session.attributes(inode.id).await?, began);
+    }
+    let has_reserved = || has_room_for(inode.state.lock().attributes(), bytes);
     while matches!(outcome, Err(FileError::NoSpace))
         && has_reserved()
         && began.elapsed() < RESERVED_ROOM_WAIT_MAX
@@ -84,7 +96,22 @@ pub(super) async fn claim_reserved_room<T, Attempt: Future<Output = Result<T>>>(
 }
 
 pub(super) async fn store(session: &Session, inode: &Inode, data: Bytes) -> Result<StoredChunk> {
-    if inode.is_shared() { session.store(data).await } else { session.store_scratch(data).await }
+    let file = inode.state.lock().attributes();
+    session.store_as(chunk_kind(inode, file, data.len() as u64), data).await
+}
+
+/// Whether so many bytes may be what the file has reserved room for. Its last batch may overwrite a little besides.
+fn has_room_for(file: Attributes, bytes: u64) -> bool {
+    file.reserved_bytes >= bytes.div_ceil(2)
+}
+
+fn chunk_kind(inode: &Inode, file: Attributes, bytes: u64) -> ChunkKind {
+    match (inode.is_shared(), has_room_for(file, bytes)) {
+        (true, false) => ChunkKind::Ordinary,
+        (true, true) => ChunkKind::Reserved,
+        (false, false) => ChunkKind::Scratch,
+        (false, true) => ChunkKind::ReservedScratch,
+    }
 }
 
 pub(super) fn take_upload(inode: &Inode, index: usize, sort: (BatchKind, bool)) -> Option<(Batch, Upload)> {

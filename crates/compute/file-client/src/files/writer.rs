@@ -410,9 +410,22 @@ impl Writer {
     /// The kernel drops the hole's pages only afterwards, so a thread that stores to one could have all of it written again.
     /// Until we have had them dropped, write-backs are taken to have zeros there.
     pub async fn punch(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        self.erase(file, range, false).await
+    }
+
+    /// Like [`Self::punch`], but the hole has reserved room. If there is none, it erases nothing.
+    pub async fn zero(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+        // Stores that come during the erasing are dropped, so a refusal should come before it.
+        self.namespace.reserve(&file.inode, range.clone()).await?;
+        let is_one_change = self.namespace.can_zero().await?;
+        self.erase(file, range.clone(), is_one_change).await?;
+        if is_one_change { Ok(()) } else { self.namespace.reserve(&file.inode, range).await }
+    }
+
+    async fn erase(&self, file: &OpenFile, range: Range<u64>, reserves: bool) -> Result<()> {
         self.committer.collect_others_stores(&file.inode).await?;
         file.inode.state.lock().begin_punch(range.clone());
-        let outcome = self.commit_hole(file, range.clone()).await;
+        let outcome = self.commit_hole(file, range.clone(), reserves).await;
         self.kernel_cache.drop_pages(&file.inode, range).await;
         file.inode.state.lock().end_punch();
         outcome
@@ -430,12 +443,20 @@ impl Writer {
         Ok(Committer::erase_unsent(&file.inode, hole).await)
     }
 
-    async fn commit_hole(&self, file: &OpenFile, range: Range<u64>) -> Result<()> {
+    async fn commit_hole(&self, file: &OpenFile, range: Range<u64>, reserves: bool) -> Result<()> {
+        let (offset, length) = (range.start, range.end - range.start);
+        let change = async || match reserves {
+            true => self.namespace.zero(&file.inode, range.clone()).await,
+            false => self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await,
+        };
+        // A refusal must come before the kept bytes go.
+        if reserves && file.inode.state.lock().pending.is_kept() {
+            change().await?;
+        }
         if !self.erase_kept(file, range.clone()).await? {
             self.committer.sync(file).await?;
         }
-        let (offset, length) = (range.start, range.end - range.start);
-        self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
+        change().await?;
         file.inode.state.lock().note_erased(range);
         // A change of size that follows in the same call waits for the mappings itself.
         let is_resizing = file.inode.state.lock().mapping.is_resizing();

@@ -370,17 +370,10 @@ impl Volume {
                 clear_set_id(&client, &file.inode).await?;
             }
             let allocation = async {
-                // Zeroing reserves before its punch too, so that it erases nothing if it is going to fail.
-                if reserves {
-                    client.namespace.reserve(&file.inode, range.clone()).await?;
-                }
-                if punches {
-                    client.writer.punch(&file, range.clone()).await?;
-                }
-                if punches && reserves {
-                    client.namespace.reserve(&file.inode, range.clone()).await
-                } else {
-                    Ok(())
+                match (punches, reserves) {
+                    (true, true) => client.writer.zero(&file, range.clone()).await,
+                    (true, false) => client.writer.punch(&file, range.clone()).await,
+                    (false, _) => client.namespace.reserve(&file.inode, range.clone()).await,
                 }
             };
             if growth.is_some() {

@@ -370,6 +370,17 @@ impl Namespace {
         Ok(())
     }
 
+    pub async fn can_zero(&self) -> Result<bool> {
+        self.session.has_version(sk_protocol::version::Version(16)).await
+    }
+
+    /// See [`Change::Zero`].
+    pub async fn zero(&self, inode: &Inode, range: Range<u64>) -> Result<()> {
+        let asked_at = Instant::now();
+        inode.learn(self.session.zero(inode.id, range).await?, asked_at);
+        Ok(())
+    }
+
     /// Makes the file at least this long.
     pub async fn extend(&self, inode: &Inode, size: u64) -> Result<()> {
         let (before, asked_at) = (inode.state.lock().attributes(), Instant::now());

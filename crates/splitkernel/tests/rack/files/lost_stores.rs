@@ -1,6 +1,7 @@
 //! Stores to a mapping that cannot be saved are reported to those whom they concern, and harm nobody else.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use sk_testkit::procfs::Signal;
 use sk_testkit::{Rack, wait_until};
@@ -206,8 +207,14 @@ fn first_bytes(reader: &mut Puppet, pages: u32) -> Vec<String> {
     (0..pages).map(|page| reader.ask(&format!("pread(f, 1, {page} * 4096)[0]"))).collect()
 }
 
+/// Whether `status` names `file` as one whose stores were lost.
+fn is_reported(rack: &Rack) -> bool {
+    let inode = fs::metadata(rack.files().join("file")).unwrap().ino();
+    rack.json("status")["problems"].to_string().contains(&format!("inode {inode} of user 1001"))
+}
+
 #[test]
-fn stores_that_a_login_program_has_lost_cannot_be_read_on_any_machine() {
+fn stores_that_a_login_program_has_lost_are_reported_and_leave_the_saved_bytes_on_every_machine() {
     let rack = Rack::up("");
     let mut readers = ["compute-0", "files"].map(|place| mapper(&rack, place));
     readers[0].run("f = open('file', O_CREAT | O_RDONLY)");
@@ -216,23 +223,39 @@ fn stores_that_a_login_program_has_lost_cannot_be_read_on_any_machine() {
     for name in ["file", ".snapshots/after/file"] {
         for reader in &mut readers {
             reader.run(&format!("f = open('{name}', O_RDONLY)"));
-            assert_eq!(first_bytes(reader, 5), ["121", "121", "EIO", "EIO", "0"], "{name}");
-            assert_eq!(reader.ask("lseek(f, 0, SEEK_HOLE)"), "16384", "a copy must not skip them");
+            assert_eq!(first_bytes(reader, 5), ["121", "121", "0", "0", "0"], "{name}");
         }
     }
+    wait_until("the loss is reported", || is_reported(&rack));
+    assert!(rack.cli("down").refusal().contains("the rack has stopped, but changes"));
+    rack.cli("up").succeeded();
+    wait_until("the report has outlasted a restart", || is_reported(&rack));
+    fs::remove_file(rack.files().join("file")).unwrap();
+    wait_until("the report is gone", || !rack.cli("status").succeeded().contains("lost stores"));
 }
 
 #[test]
-fn lost_stores_can_be_overwritten_punched_out_or_cut_off() {
+fn lost_stores_leave_the_synced_bytes_of_their_own_pages_readable() {
+    let rack = Rack::up("");
+    rack.shell("", "cd /rack; yes | head -c 6000 > file; truncate -s 8192 file; chown 1001 file");
+    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
+    let mut user = mapper(&rack, "files");
+    user.run("m = mapped('file'); m[0] = m[8191] = b'x'; unmap(m)");
+    user.0.finish().succeeded();
+    wait_until("the loss is reported", || is_reported(&rack));
+    assert_eq!(rack.shell("", "tr -dc y < /rack/file | wc -c"), "3000\n");
+}
+
+#[test]
+fn the_report_of_lost_stores_ends_once_they_are_overwritten_punched_out_or_cut_off() {
     let rack = Rack::up("");
     lose_stores_unheard(&rack);
     rack.cli("quota set --user 1001 --bytes none").succeeded();
     let [mut job, mut user] = ["compute-0", "files"].map(|place| mapper(&rack, place));
-    job.run("f = open('file', O_RDWR); pwrite(f, b'z' * 2048, 8192); fsync(f)");
-    assert_eq!(job.ask("pread(f, 1, 12287)"), "EIO");
-    job.run("punch(f, 10240, 2048)");
-    assert_eq!(first_bytes(&mut job, 4), ["121", "121", "122", "EIO"]);
+    job.run("f = open('file', O_RDWR); pwrite(f, b'z' * 2048, 8192); fsync(f); punch(f, 10240, 2048)");
+    wait_until("the last page is reported", || is_reported(&rack));
     job.run("ftruncate(f, 12288); ftruncate(f, 16384)");
+    wait_until("the report is gone", || !is_reported(&rack));
     user.run("f = open('file', O_RDONLY)");
     assert_eq!(first_bytes(&mut user, 4), ["121", "121", "122", "0"]);
 }
@@ -255,6 +278,7 @@ fn stores_whose_loss_msync_has_reported_can_be_made_again_once_there_is_room() {
         next.0.finish().succeeded();
     }
     assert_eq!(rack.shell("", "tail -c 8192 /rack/file | tr -dc xz"), "zz");
+    wait_until("the report is gone", || !is_reported(&rack));
 }
 
 /// On the login machine. Each has `file` mapped as `m`, of which pages 2 and 3 are holes.
@@ -274,44 +298,47 @@ fn lost_stores_stay_marked_if_only_another_mapper_hears_of_them() {
     assert_eq!(other.ask("msync(m)"), "EDQUOT");
     storer.0.finish().succeeded();
     assert_eq!(other.ask("msync(m)"), "EDQUOT");
-    let mut reader = mapper(&rack, "compute-0");
-    reader.run("f = open('file', O_RDONLY)");
-    assert_eq!(first_bytes(&mut reader, 4), ["121", "121", "EIO", "0"]);
+    // The status of a rack that has just started cannot be from before that call.
+    other.0.finish().succeeded();
+    rack.cli("down");
+    rack.cli("up").succeeded();
+    wait_until("the loss is reported", || is_reported(&rack));
 }
 
 #[test]
-fn another_machines_mapping_does_not_go_on_showing_what_lost_stores_replaced() {
+fn stores_whose_loss_msync_has_reported_can_be_made_again_beside_an_idle_mapper() {
     let rack = Rack::up("");
-    rack.shell(
-        "",
-        "cd /rack; truncate -s 8192 file; chown 1001 file; head -c 4096 /dev/zero > full; chown 1001 full",
-    );
-    rack.cli("quota set --user 1001 --bytes 1K").succeeded();
-    let [mut job, mut user] = ["compute-0", "files"].map(|place| mapper(&rack, place));
-    // A system call gives EFAULT where a load would give SIGBUS.
-    job.run(
-        "m = mapped('file'); m.raw; out = pipe()[1]; copy = lambda at: libc.write(out, c.byref(m, at), 1)",
-    );
-    user.run("m = mapped('file'); m[4096] = b'x'; unmap(m)");
-    wait_until("the page is gone", || job.ask("copy(4096)") == "-1");
-    assert_eq!(job.ask("copy(0)"), "1");
-    job.0.finish().succeeded();
+    let [mut storer, _idle] = two_mappers_at_a_quota(&rack);
+    storer.run("m[8192] = b'x'");
+    assert_eq!(storer.ask("msync(m)"), "EDQUOT");
+    assert_eq!(storer.ask("pread(open('file', O_RDONLY), 1, 8192)[0]"), "0");
+    rack.cli("quota set --user 1001 --bytes none").succeeded();
+    let mut next = mapper(&rack, "compute-0");
+    next.run("m = mapped('file', 16384); m[8192] = b'z'; msync(m)");
+    next.0.finish().succeeded();
+}
+
+#[test]
+fn down_waits_until_the_mount_has_saved_the_stores_to_its_mappings() {
+    let rack = Rack::up("");
+    let mut user = mapper(&rack, "files");
+    user.run("Path('file').write_bytes(bytes(8192)); m = mapped('file'); msync(m)");
+    let storage = ["storage-0", "storage-1", "storage-2"];
+    user.run("m[:]");
+    storage.iter().for_each(|node| rack.freeze(node));
+    user.run("m.raw = b'x' * 8192");
+    let down = sk_testkit::start(&mut rack.command("down"));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    storage.iter().for_each(|node| rack.resume(node));
+    down.finish().succeeded();
+    rack.cli("up").succeeded();
+    assert_eq!(rack.shell("", "tr -dc x < /rack/file | wc -c"), "8192\n");
 }
 
 mod known_issues {
     use sk_testkit::must_fail_with;
 
     use super::*;
-
-    #[test]
-    fn stores_whose_loss_msync_has_reported_leave_no_mark_beside_an_idle_mapper() {
-        let rack = Rack::up("");
-        let [mut storer, _idle] = two_mappers_at_a_quota(&rack);
-        storer.run("m[8192] = b'x'");
-        assert_eq!(storer.ask("msync(m)"), "EDQUOT");
-        let byte = storer.ask("pread(open('file', O_RDONLY), 1, 8192)[0]");
-        must_fail_with("EIO", || assert_eq!(byte, "0"));
-    }
 
     #[test]
     fn zeros_that_were_stored_to_a_mapping_can_be_overwritten_at_a_quota() {

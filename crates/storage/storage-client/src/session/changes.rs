@@ -175,7 +175,7 @@ impl Session {
                 Err(FileError::RoomTaken) => {
                     drop(under_way);
                     if !self
-                        .wait_for_unreserved_room(*lacks_room_since.get_or_insert_with(Instant::now))
+                        .wait_for_unreserved_room(&change, *lacks_room_since.get_or_insert_with(Instant::now))
                         .await
                     {
                         return Err(FileError::RoomTaken);

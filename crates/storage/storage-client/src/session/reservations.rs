@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use sk_protocol::storage::{Attributes, Change, FileError, NamesRequest};
+use sk_protocol::storage::{Attributes, Change, FileError, InodeId, NamesRequest};
 use sk_protocol::version::Version;
 
 use super::Session;
@@ -32,12 +32,23 @@ impl Session {
                 Ok(None)
             };
         }
-        let changed = self.change(Change::Reserve { inode: file.inode, offset, length, is_scratch }).await?;
+        let change = Change::Reserve { inode: file.inode, offset, length, is_scratch };
+        self.change_that_reserves(change, length).await.map(Some)
+    }
+
+    /// See [`Change::Zero`]. Gives the file's new attributes.
+    pub async fn zero(&self, inode: InodeId, range: Range<u64>) -> Result<Attributes, FileError> {
+        let (offset, length) = (range.start, range.end - range.start);
+        self.change_that_reserves(Change::Zero { inode, offset, length }, length).await
+    }
+
+    async fn change_that_reserves(&self, change: Change, length: u64) -> Result<Attributes, FileError> {
+        let changed = self.change(change).await?;
         if length > SMALL_BYTES {
             // The heartbeat's answer says whether writes must now wait until they are saved.
             self.confirm_holds().await?;
         }
-        Ok(Some(changed.attributes))
+        Ok(changed.attributes)
     }
 
     /// Fails unless the rack has this many bytes free. Deleted files count for a while, so it waits as long as the free space grows.
@@ -59,8 +70,16 @@ impl Session {
     }
 
     /// Says whether a change that has got `RoomTaken` ever `since` should be tried again, and waits if so.
-    pub(super) async fn wait_for_unreserved_room(&self, since: Instant) -> bool {
-        if since.elapsed() < COMPACTION_WAIT_MAX && self.ask(NamesRequest::WantRoom).await.is_ok() {
+    pub(super) async fn wait_for_unreserved_room(&self, change: &Change, since: Instant) -> bool {
+        let request = match change.reserves_room() {
+            true => (self.has_version(Version(16)).await == Ok(true))
+                .then(|| NamesRequest::WantRoomFor { change: change.clone() }),
+            false => Some(NamesRequest::WantRoom),
+        };
+        if since.elapsed() < COMPACTION_WAIT_MAX
+            && let Some(request) = request
+            && self.ask(request).await.is_ok()
+        {
             self.0.quotas.expect_room(Limit::Rack);
             tokio::time::sleep(COMPACTION_PAUSE).await;
             return true;

@@ -36,33 +36,38 @@ impl Session {
 
     /// Makes 1 to [`CHUNK_BYTES_MAX`] bytes durable, for a later [`Session::commit`].
     pub async fn store(&self, data: Bytes) -> Result<StoredChunk, FileError> {
-        self.store_as(self.new_chunk(ChunkKind::Ordinary), data).await
+        self.store_as(ChunkKind::Ordinary, data).await
     }
 
     /// Like [`Session::store`], but leaves a small chunk to its commit, so that the two cost one sync.
     pub async fn store_or_inline(&self, data: Bytes) -> Result<StoredChunk, FileError> {
+        self.store_or_inline_as(ChunkKind::Ordinary, data).await
+    }
+
+    pub async fn store_or_inline_as(&self, kind: ChunkKind, data: Bytes) -> Result<StoredChunk, FileError> {
         match data.len() {
-            1..=INLINE_BYTES_MAX => Ok(StoredChunk::inline(self.new_chunk(ChunkKind::Ordinary), data)),
-            _ => self.store(data).await,
+            1..=INLINE_BYTES_MAX => Ok(StoredChunk::inline(self.new_chunk(kind), data)),
+            _ => self.store_as(kind, data).await,
         }
     }
 
     /// Like [`Session::store`], for [a scratch file](sk_protocol::storage::ChunkId::is_scratch).
     pub async fn store_scratch(&self, data: Bytes) -> Result<StoredChunk, FileError> {
-        self.store_as(self.new_chunk(ChunkKind::Scratch), data).await
+        self.store_as(ChunkKind::Scratch, data).await
     }
 
     /// Like [`Session::store`], for [compaction](sk_protocol::storage::ChunkId::is_compacted).
     pub async fn store_compacted(&self, data: Bytes) -> Result<StoredChunk, FileError> {
-        self.store_as(self.new_chunk(ChunkKind::Compacted), data).await
+        self.store_as(ChunkKind::Compacted, data).await
     }
 
     pub(super) fn new_chunk(&self, kind: ChunkKind) -> Uncommitted {
         self.0.ledger.new_chunk(kind)
     }
 
-    async fn store_as(&self, uncommitted: Uncommitted, data: Bytes) -> Result<StoredChunk, FileError> {
+    pub async fn store_as(&self, kind: ChunkKind, data: Bytes) -> Result<StoredChunk, FileError> {
         assert!((1..=CHUNK_BYTES_MAX).contains(&data.len()));
+        let uncommitted = self.new_chunk(kind);
         let blocks = Blocks::seal(uncommitted.id, data);
         self.unless_ended(self.0.client.store(uncommitted, blocks)).await
     }

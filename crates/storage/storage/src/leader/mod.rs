@@ -7,6 +7,7 @@ mod compaction;
 mod contention;
 pub mod deadlocks;
 mod defragmentation;
+mod holds;
 mod holdups;
 mod inquiries;
 mod leases;
@@ -88,6 +89,8 @@ pub struct Leadership {
     started: OnceLock<Instant>,
     /// Spares those who wait for its leases a tick.
     session_ended: Notify,
+    /// Spares the disks a tick, in which others could take the room.
+    pub new_reservation: Notify,
     /// Repair has made up for this many losses.
     repaired_losses: Mutex<Option<u64>>,
     backlog: Mutex<Backlog>,
@@ -142,6 +145,7 @@ pub async fn run(replica: Arc<Replica>) {
             tokio::join!(
                 sessions::run(replica),
                 leases::run(replica, term),
+                holds::run(replica),
                 holdups::run(replica),
                 members::run(replica),
                 repair::run(replica),

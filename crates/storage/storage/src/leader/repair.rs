@@ -101,7 +101,7 @@ impl Repair<'_> {
                     break;
                 }
                 page.retain(|chunk| !routine || waited.contains(&chunk.id) || !self.fresh.insert(chunk.id));
-                self.repair(&page, &map).await;
+                self.repair(&page, &map, copies < DURABLE_COPIES).await;
                 whole &= self.catalog(|catalog| !page.iter().any(|chunk| catalog.is_short(chunk.id)));
                 if !more {
                     break;
@@ -111,8 +111,8 @@ impl Repair<'_> {
         whole
     }
 
-    /// If a disk refuses, it goes on to the next best.
-    async fn repair(&mut self, page: &[ChunkLocation], map: &DiskMap) {
+    /// If a disk refuses, it goes on to the next best. Only a chunk that is down to one copy may take reserved room.
+    async fn repair(&mut self, page: &[ChunkLocation], map: &DiskMap, may_take_held_room: bool) {
         let mut refusing = Vec::new();
         loop {
             let short: Vec<_> = self.catalog(|catalog| {
@@ -121,7 +121,7 @@ impl Repair<'_> {
                     .filter_map(|it| catalog.locate(it.id))
                     .collect()
             });
-            let mut spare_bytes = BTreeMap::new();
+            let (mut spare_bytes, holds) = (BTreeMap::new(), self.replica.group.read_local(Names::holds));
             let targets = |chunk: &ChunkLocation| {
                 let mut holders = chunk.holders.clone();
                 holders.retain(|disk| map.disks.get(disk).is_some_and(|info| info.state == DiskState::Up));
@@ -131,7 +131,9 @@ impl Repair<'_> {
                     held < chunk.holders.len() && (copies >= DURABLE_COPIES || chunk.id.is_scratch());
                 let needed = if can_wait { u64::from(chunk.length) } else { 0 };
                 for disk in map.ranked(chunk.id).into_iter().filter(|disk| !refusing.contains(disk)) {
-                    let spare = spare_bytes.entry(disk).or_insert_with(|| self.spare_bytes(disk));
+                    let spare = spare_bytes.entry(disk).or_insert_with(|| {
+                        self.spare_bytes(disk).saturating_sub(holds.get(&disk).copied().unwrap_or(0))
+                    });
                     if holders.len() - held + copies < map.copies_of(chunk.id)
                         && map.is_apart(disk, &holders)
                         && self.can_take_copies(disk)
@@ -143,7 +145,7 @@ impl Repair<'_> {
                 }
                 holders.split_off(held)
             };
-            let failed = self.copy(&short, targets).await;
+            let failed = self.copy(&short, targets, may_take_held_room).await;
             if failed.is_empty() {
                 return;
             }
@@ -197,7 +199,7 @@ impl Repair<'_> {
                 .filter(|&disk| is_whole && !chunk.holders.contains(&disk) && self.can_take_copies(disk))
                 .collect()
         };
-        let failed = self.copy(&page, targets).await;
+        let failed = self.copy(&page, targets, false).await;
         self.avoid(failed);
 
         let is_misplaced =
@@ -227,7 +229,7 @@ impl Repair<'_> {
     async fn level_free_room(&mut self) {
         let levelling = self.replica.group.read_local(Names::levelling);
         if let Some(Levelling { from, to, chunks }) = levelling.filter(|it| self.can_take_copies(it.to)) {
-            let failed = self.copy(&chunks, |_| vec![to]).await;
+            let failed = self.copy(&chunks, |_| vec![to], true).await;
             self.avoid(failed);
             self.trim(from, chunks.iter().map(|chunk| chunk.id).collect()).await;
         }
@@ -258,6 +260,7 @@ impl Repair<'_> {
         &self,
         chunks: &[ChunkLocation],
         mut targets: impl FnMut(&ChunkLocation) -> Vec<Disk>,
+        may_take_held_room: bool,
     ) -> Vec<(Disk, ChunkError)> {
         let mut plan = BTreeMap::<Disk, Vec<ChunkLocation>>::new();
         for chunk in chunks {
@@ -268,16 +271,25 @@ impl Repair<'_> {
             let gone = views
                 .wait_for(|view| view.as_ref().is_some_and(|view| seen_as(view, disk) == DiskState::Down));
             tokio::select! {
-                copied = self.copy_to(disk, chunks) => copied.err().map(|error| (disk, error)),
+                copied = self.copy_to(disk, chunks, may_take_held_room) => copied.err().map(|error| (disk, error)),
                 _ = gone => Some((disk, ChunkError::NotReady)),
             }
         });
         join_all(copies).await.into_iter().flatten().collect()
     }
 
-    async fn copy_to(&self, disk: Disk, chunks: Vec<ChunkLocation>) -> Result<(), ChunkError> {
+    async fn copy_to(
+        &self,
+        disk: Disk,
+        chunks: Vec<ChunkLocation>,
+        may_take_held_room: bool,
+    ) -> Result<(), ChunkError> {
         let retractions = self.catalog(|catalog| catalog.record(disk).map_or(0, |record| record.retractions));
-        let answer = self.replica.client.ask_disk(disk, ChunkRequest::Copy(chunks), COPY_TIMEOUT).await;
+        let request = match may_take_held_room && self.replica.group.read_local(Names::disks_hold_room) {
+            true => ChunkRequest::CopyIntoHeldRoom { chunks },
+            false => ChunkRequest::Copy(chunks),
+        };
+        let answer = self.replica.client.ask_disk(disk, request, COPY_TIMEOUT).await;
         let ChunkReply::Copied(receipt, chunks) = answer? else { return Err(ChunkError::NotReady) };
         if !chunks.is_empty() {
             _ = self.replica.group.propose(&Command::AddCopies { receipt, retractions, chunks }).await;

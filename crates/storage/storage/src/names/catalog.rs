@@ -119,6 +119,11 @@ impl Catalog {
         self.chunks.get(&id).map_or(0.0, |chunk| chunk.used_bytes as f64 / f64::from(chunk.length))
     }
 
+    /// The bytes of a chunk that its file no longer uses.
+    pub fn unused_bytes(&self, id: ChunkId) -> u64 {
+        self.chunks.get(&id).map_or(0, |chunk| u64::from(chunk.length).saturating_sub(chunk.used_bytes))
+    }
+
     /// Those in chunk stores.
     pub fn chunks_after(&self, after: Option<ChunkId>) -> impl Iterator<Item = ChunkLocation> {
         self.chunks

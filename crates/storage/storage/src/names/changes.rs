@@ -122,6 +122,9 @@ impl Names {
             Change::Reserve { inode, offset, length, is_scratch } => {
                 self.reserve(inode, offset..offset.saturating_add(length), is_scratch, now)?
             }
+            Change::Zero { inode, offset, length } => {
+                self.zero(inode, offset..offset.saturating_add(length), now)?
+            }
             Change::MarkLost { inode, ranges } => self.mark_lost(inode, &ranges, now)?,
             Change::UnmarkLost { inode, ranges } => self.unmark_lost(inode, ranges, now)?,
             Change::SetLock { inode, lock } => {

@@ -109,6 +109,7 @@ impl Names {
     }
 
     /// No limit refuses it. Where the names or the owner's quota have no room for more ranges, the file's are made wider instead.
+    /// That costs no data, since a mark only names its file in the rack's status.
     pub(super) fn mark_lost(
         &mut self,
         id: InodeId,

@@ -9,6 +9,7 @@ mod copysets;
 mod credit;
 mod feed;
 mod foreign_links;
+mod free_room;
 mod inline;
 mod lease_updates;
 mod leases;
@@ -19,6 +20,7 @@ mod queries;
 mod quotas;
 mod relocation;
 mod reservations;
+mod reservations_before_16;
 mod room;
 mod sessions;
 mod snapshots;
@@ -45,6 +47,7 @@ pub use self::catalog::Catalog;
 use self::checkpoints::Checkpoints;
 use self::credit::Credits;
 use self::feed::Feed;
+pub use self::free_room::Verdict;
 use self::leases::Leases;
 pub use self::levelling::Levelling;
 pub use self::locks::Locks;
@@ -190,6 +193,16 @@ pub enum Command {
         user: Option<Identity>,
         now: FileTime,
     },
+}
+
+impl Command {
+    pub fn reserves_room(&self) -> bool {
+        match self {
+            Self::Change(_, change, ..) => change.reserves_room(),
+            Self::ReplayAndChange { changes, .. } => changes.iter().any(|(_, change)| change.reserves_room()),
+            _ => false,
+        }
+    }
 }
 
 impl StateMachine for Names {

@@ -49,7 +49,7 @@ impl Names {
                 let location = self.catalog.locate(id).or_else(uncommitted).ok_or(FileError::ChunkGone)?;
                 NamesReply::Location(location, self.catalog.map().clone())
             }
-            Query::Space => NamesReply::Space(self.unreserved_space().unwrap_or_else(|| self.disks_space())),
+            Query::Space => NamesReply::Space(self.unreserved_space()),
         })
     }
 
@@ -65,10 +65,7 @@ impl Names {
         let mut rest = inode.file()?.extents.ending_after(offset);
         let extents: Vec<_> = rest.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
         let chunks: BTreeSet<_> = extents.iter().map(|extent| extent.chunk).collect();
-        let mut more_lost = inode.flagged().into_iter().flat_map(|it| it.lost.within(offset..u64::MAX));
-        let lost = more_lost.by_ref().take(limit.min(PAGE_ITEMS_MAX) as usize).collect();
-        let next =
-            rest.next().map(|it| it.offset).into_iter().chain(more_lost.next().map(|it| it.start)).min();
+        let next = rest.next().map(|it| it.offset);
         let end_before = |next: u64| match next / WORD_BYTES * WORD_BYTES {
             aligned if aligned > offset => aligned,
             _ => next.max(offset),
@@ -77,7 +74,7 @@ impl Names {
             attributes: self.tree.attributes(id)?,
             extents,
             chunks: chunks.into_iter().filter_map(|chunk| self.catalog.locate(chunk)).collect(),
-            lost,
+            lost: Vec::new(),
             complete_until: next.map_or(u64::MAX, end_before),
         })
     }
@@ -92,7 +89,7 @@ impl Names {
     }
 
     /// On the disks that are up, in ascending order.
-    pub(super) fn free_bytes_by_domain(&self) -> Vec<u64> {
+    fn free_bytes_by_domain(&self) -> Vec<u64> {
         let map = self.catalog.map();
         let up = map.disks.iter().filter(|(_, info)| info.state == DiskState::Up);
         let free = up.filter_map(|(&disk, _)| Some((disk.name(), self.catalog.record(disk)?.free_bytes())));
@@ -150,6 +147,11 @@ impl Names {
             }
         }
         verdicts
+    }
+
+    /// The oldest first.
+    pub fn files_with_lost_stores(&self) -> impl ExactSizeIterator<Item = InodeId> {
+        self.usage.files_with_lost_stores().iter().copied()
     }
 
     pub fn has_session(&self, id: SessionId) -> bool {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use imbl::OrdSet;
 use sk_file_tree::{Charge, Extents, Inode, xattr_bytes};
 use sk_protocol::storage::{
     Change, CheckpointId, CommitMode, DiskUsage, FileError, InodeId, Inventory, PAGE_ITEMS_MAX, Quota, Step,
@@ -27,6 +28,8 @@ const OVERDRAFT_BYTES: u64 = 1 << 20;
 pub struct Usage {
     by_user: BTreeMap<u32, Charge>,
     total: Charge,
+    /// The files that have a name, and a [mark](Change::MarkLost) of lost stores.
+    marked: OrdSet<InodeId>,
 }
 
 impl Default for Usage {
@@ -37,7 +40,7 @@ impl Default for Usage {
 
 impl Usage {
     pub fn of(tree: &sk_file_tree::Tree) -> Self {
-        let mut usage = Self { by_user: BTreeMap::new(), total: Charge::default() };
+        let mut usage = Self { by_user: BTreeMap::new(), total: Charge::default(), marked: OrdSet::new() };
         tree.inodes().for_each(|inode| usage.add(inode));
         usage
     }
@@ -45,6 +48,20 @@ impl Usage {
     pub fn add(&mut self, inode: &Inode) {
         let uid = inode.attributes.uid;
         self.set(uid, self.get(uid).plus(Charge::of(inode)));
+        self.note_marks(inode.attributes.inode, Some(inode));
+    }
+
+    fn note_marks(&mut self, id: InodeId, inode: Option<&Inode>) {
+        let flagged = inode.filter(|inode| inode.attributes.links > 0).and_then(Inode::flagged);
+        if flagged.is_some_and(|flagged| flagged.lost.count() > 0) {
+            self.marked.insert(id);
+        } else if self.marked.contains(&id) {
+            self.marked.remove(&id);
+        }
+    }
+
+    pub fn files_with_lost_stores(&self) -> &OrdSet<InodeId> {
+        &self.marked
     }
 
     fn set(&mut self, uid: u32, charge: Charge) {
@@ -80,6 +97,7 @@ impl Names {
         let outcome = change(self);
         counted(self).into_iter().for_each(|(uid, new)| self.usage.set(uid, self.usage.get(uid).plus(new)));
         before.into_iter().for_each(|(uid, old)| self.usage.set(uid, self.usage.get(uid).minus(old)));
+        ids.iter().for_each(|&id| self.usage.note_marks(id, self.tree.inode(id).ok()));
         outcome
     }
 
@@ -164,7 +182,11 @@ impl Names {
                     file.links == 0 || may_add_file(foreign_link.map_or(file.uid, |&(.., maker)| maker))
                 })
             }
-            Change::Commit(_) | Change::Punch { .. } | Change::Reserve { .. } | Change::SetXattr { .. } => {
+            Change::Commit(_)
+            | Change::Punch { .. }
+            | Change::Reserve { .. }
+            | Change::Zero { .. }
+            | Change::SetXattr { .. } => {
                 let inode = self.tree.inode(change.subject())?;
                 let uid = inode.attributes.uid;
                 may_grow(uid)
@@ -216,6 +238,11 @@ impl Names {
                 let holes = inode.unallocated(*offset..offset.saturating_add(*length));
                 data = data.saturating_add(holes.bytes_in(0..u64::MAX));
                 count += holes.count() as u64;
+            }
+            Change::Zero { offset, length, .. } => {
+                let range = *offset..offset.saturating_add(*length);
+                data = data.saturating_add(inode.unallocated(range.clone()).bytes_in(0..u64::MAX));
+                count = (count + splits(&range) + 1).saturating_add_signed(extents.growth_by_cut(range));
             }
             Change::SetXattr { change, .. } => {
                 let mut xattrs = inode.xattrs.clone();

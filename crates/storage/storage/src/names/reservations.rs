@@ -1,20 +1,21 @@
 //! Room that `fallocate` has set aside for files' holes.
 //!
-//! Chunk stores know nothing of it, and take any chunk that fits. It is kept here, by refusing commits that would use it for other bytes.
+//! The disks [hold](super::free_room) it. A commit is also refused if it would use that room for other bytes, as when a disk has
+//! yet to hear of a new reservation.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use itertools::Itertools;
-use sk_file_tree::{Charge, Extents, Inode, Ranges};
+use sk_file_tree::{Extents, Inode, Ranges};
 use sk_protocol::storage::{
-    CHUNK_BYTES_MAX, COPIES, Change, Commit, CommitMode, FILE_BYTES_MAX, FileError, FileTime, InodeId, Space,
+    COPIES, Change, CheckpointId, ChunkId, Commit, CommitMode, Disk, DiskState, FILE_BYTES_MAX, FileError,
+    FileTime, InodeId, Space,
 };
+use sk_protocol::version::Version;
 
+use super::free_room::{Demand, FreeRoom, Verdict, with_slack};
 use super::{Names, Outcome};
 
-/// One part in this many is set aside besides, for small overwrites. A mapping makes those whenever a page is written back
-/// before it is full.
-const SLACK_PARTS: u64 = 32;
 const SMALL_OVERWRITE_BYTES: u64 = 64 << 10;
 
 impl Names {
@@ -35,93 +36,156 @@ impl Names {
         Ok(id)
     }
 
+    pub(super) fn zero(&mut self, id: InodeId, range: Range<u64>, now: FileTime) -> Outcome<InodeId> {
+        if range.end > FILE_BYTES_MAX {
+            return Err(FileError::TooLarge);
+        }
+        self.punch(id, range.clone(), now)?;
+        self.reserve(id, range, false, now)
+    }
+
     /// Fails if the change needs room that is reserved for other bytes, or reserves more than is free.
     pub(super) fn check_unreserved_room(&self, change: &Change) -> Outcome<()> {
-        let (needed, free) = match *change {
-            Change::Reserve { inode, offset, length, is_scratch } => {
+        if !self.disks_hold_room() {
+            return self.check_unreserved_room_before_16(change);
+        }
+        match self.room_for(change)? {
+            Verdict::Fits => Ok(()),
+            Verdict::Wait { .. } => Err(FileError::RoomTaken),
+            Verdict::Never => Err(FileError::NoSpace),
+        }
+    }
+
+    pub fn room_for(&self, change: &Change) -> Outcome<Verdict> {
+        let demand = match *change {
+            Change::Reserve { inode, offset, length, .. } => {
                 let holes = self.tree.inode(inode)?.unallocated(offset..offset.saturating_add(length));
-                let needed = self.as_shared_bytes(holes.bytes_in(0..u64::MAX), is_scratch);
-                if needed > self.disks_space().total_bytes {
-                    return Err(FileError::NoSpace);
-                }
-                (with_slack(needed), self.space_besides_reservations().free_bytes)
+                Demand::Reservation { bytes: holes.bytes_in(0..u64::MAX), freed_bytes: 0 }
+            }
+            Change::Zero { inode: id, offset, length } => {
+                let (inode, range) = (self.tree.inode(id)?, offset..offset.saturating_add(length));
+                let is_in_a_snapshot = self.tree.bytes_to_keep(id) > 0;
+                let stored = inode.file()?.extents.within(range.clone());
+                let freed = stored.filter(|part| !is_in_a_snapshot && !self.catalog.is_pinned(part.chunk));
+                let freed_bytes = freed.map(|part| u64::from(part.length)).sum();
+                Demand::Reservation { bytes: length - inode.reserved_bytes_in(range), freed_bytes }
             }
             Change::Commit(ref commit) if self.has_reservations() => {
                 let inode = self.tree.inode(commit.inode)?;
-                let (needed, is_scratch) =
-                    (unreserved_bytes_of(commit, inode), commit.chunks.iter().all(|it| it.id.is_scratch()));
-                let free = match needed <= SMALL_OVERWRITE_BYTES && only_overwrites(change, inode) {
-                    true => self.disks_space().free_bytes.saturating_sub(self.reserved_bytes()),
-                    false => self.space_besides_reservations().free_bytes,
-                };
-                (self.as_shared_bytes(needed, is_scratch), free)
+                let bytes = unreserved_bytes_of(commit, inode);
+                match commit.chunks.iter().any(|chunk| chunk.id.is_reserved()) {
+                    true => Demand::WriteInHeldRoom {
+                        bytes,
+                        may_use_slack: is_small_overwrite(change, inode, bytes),
+                    },
+                    false => Demand::Write { bytes },
+                }
             }
-            _ => return Ok(()),
+            _ => return Ok(Verdict::Fits),
         };
-        if needed <= free.saturating_sub(self.fragment_bytes()) { Ok(()) } else { Err(FileError::RoomTaken) }
+        Ok(self.free_room().judge(demand))
     }
 
-    /// The space that is left for anybody, if any is reserved.
-    pub(super) fn unreserved_space(&self) -> Option<Space> {
-        self.has_reservations().then(|| self.space_besides_reservations())
+    /// What `df` shows.
+    pub(super) fn unreserved_space(&self) -> Space {
+        let space = self.disks_space();
+        match () {
+            () if !self.has_reservations() => space,
+            () if !self.disks_hold_room() => self.unreserved_space_before_16(),
+            () => {
+                Space { free_bytes: space.free_bytes.saturating_sub(self.free_room().kept_bytes()), ..space }
+            }
+        }
     }
 
-    /// The part of that which commits may take.
+    /// What commits may take, if any room is reserved.
     pub(super) fn unreserved_bytes(&self) -> Option<u64> {
-        self.unreserved_space().map(|space| space.free_bytes.saturating_sub(self.fragment_bytes()))
+        self.has_reservations().then(|| match self.disks_hold_room() {
+            true => self.free_room().unreserved_bytes(),
+            false => self.unreserved_space_before_16().free_bytes,
+        })
     }
 
-    /// Each disk's last free bytes may be too few for a chunk, so reservations cannot count on them.
-    fn fragment_bytes(&self) -> u64 {
-        let disks = self.catalog.records_of_those_up().count();
-        (disks * CHUNK_BYTES_MAX / self.copies_on_disks_that_are_up()) as u64
+    /// For each disk that is up and can be told.
+    pub fn holds(&self) -> BTreeMap<Disk, u64> {
+        if self.disks_hold_room() { self.free_room().holds() } else { BTreeMap::new() }
+    }
+
+    pub fn disks_hold_room(&self) -> bool {
+        self.rack_version() >= Version(16)
     }
 
     pub(super) fn has_reservations(&self) -> bool {
         self.usage.total().reserved_bytes > 0
     }
 
-    fn reserved_bytes(&self) -> u64 {
-        let Charge { reserved_bytes, reserved_scratch_bytes, .. } = self.usage.total();
-        reserved_bytes.saturating_sub(reserved_scratch_bytes)
-            + self.as_shared_bytes(reserved_scratch_bytes, true)
-    }
-
-    /// A new chunk's last copy is counted on its disk only a while after its commit, so this goes by the chunks too.
-    fn space_besides_reservations(&self) -> Space {
-        let kept_bytes = with_slack(self.reserved_bytes());
-        let (space, chunks) = (self.disks_space(), self.catalog.chunk_bytes());
-        let capacity = self.space_with(self.copies_on_disks_that_are_up()).total_bytes;
-        let wanted = chunks.shared + self.as_shared_bytes(chunks.scratch, true);
-        let free = space.free_bytes.min(capacity.saturating_sub(wanted)).min(self.room_for_all_copies());
-        Space { free_bytes: free.saturating_sub(kept_bytes), ..space }
-    }
-
-    /// The emptiest failure domain takes one copy of each chunk at most, so the others need room for the rest.
-    fn room_for_all_copies(&self) -> u64 {
-        let mut places = self.free_bytes_by_domain();
-        if places.len() < COPIES {
-            places = self.catalog.records_of_those_up().map(|record| record.free_bytes()).sorted().collect();
+    fn free_room(&self) -> FreeRoom {
+        let (map, copies) = (self.catalog.map(), self.copies_on_disks_that_are_up() as u64);
+        let disks =
+            || map.disks.iter().filter_map(|(&disk, info)| Some((disk, info, self.catalog.record(disk)?)));
+        let up = || {
+            let up = disks().filter(|(_, info, _)| info.state == DiskState::Up);
+            up.map(|(disk, _, record)| (disk, record.free_bytes()))
+        };
+        let mut domains = map.domains.group(up().map(|(disk, free)| (disk.name(), (disk, free))));
+        if domains.len() < COPIES {
+            domains = up().map(|disk| vec![disk]).collect();
         }
-        let others = places.into_iter().rev().skip(1).fold(0, u64::saturating_add);
-        others.checked_div(self.copies_on_disks_that_are_up() as u64 - 1).unwrap_or(u64::MAX)
+        let (chunks, reserved_bytes) = (self.catalog.chunk_bytes(), self.usage.total().reserved_bytes);
+        let wanted = chunks.shared * copies + chunks.scratch * copies.min(map.durable_copies() as u64);
+        let held: u64 = disks().map(|(.., record)| record.held_bytes).sum();
+        let has_lost_a_disk =
+            disks().any(|(_, info, record)| info.state == DiskState::Down && record.capacity_bytes > 0);
+        let capacity = self.space_with(copies as usize).total_bytes;
+        FreeRoom {
+            domains,
+            copies,
+            reserved_bytes,
+            owed_bytes: wanted.saturating_sub(held),
+            total_bytes: self.disks_space().total_bytes,
+            is_degraded: has_lost_a_disk
+                && with_slack(reserved_bytes).saturating_add(wanted / copies) > capacity,
+        }
     }
 
-    /// Space is counted in bytes of shared files, which have more copies than scratch files.
-    fn as_shared_bytes(&self, bytes: u64, is_scratch: bool) -> u64 {
-        let copies = self.copies_on_disks_that_are_up() as u64;
-        let own_copies =
-            if is_scratch { copies.min(self.catalog.map().durable_copies() as u64) } else { copies };
-        (u128::from(bytes) * u128::from(own_copies)).div_ceil(copies.into()) as u64
+    /// The running jobs' checkpoints that keep old data, if dropping them would free this much.
+    pub fn standbys_that_would_free(&self, bytes: u64) -> Vec<CheckpointId> {
+        let standbys = || self.checkpoints.iter().filter(|found| !found.saved.spec.is_only_copy);
+        let mut keepers = Vec::new();
+        let mut in_orphans = 0;
+        for spec in standbys().map(|found| &found.saved.spec) {
+            let open = spec.in_rack.iter().chain(&spec.in_tmp).flat_map(|&id| self.tree.attributes(id));
+            let kept: u64 = open.filter(|file| file.links == 0).map(|file| file.allocated_bytes()).sum();
+            keepers.extend((kept > 0).then_some(spec.id));
+            in_orphans += kept;
+        }
+        // This spares most refusals a look at every saved extent.
+        if in_orphans + self.catalog.kept_bytes().values().sum::<u64>() < bytes {
+            return Vec::new();
+        }
+        let mut pins = BTreeMap::<ChunkId, u64>::new();
+        for found in standbys() {
+            let files = found.saved.inodes.iter().chain(found.guards.iter()).flat_map(Inode::file);
+            let chunks = files.flat_map(|file| file.extents.iter()).map(|extent| extent.chunk);
+            let mut keeps_any = false;
+            for chunk in chunks.filter(|&chunk| self.catalog.unused_bytes(chunk) > 0) {
+                *pins.entry(chunk).or_default() += 1;
+                keeps_any = true;
+            }
+            keepers.extend(keeps_any.then_some(found.saved.spec.id));
+        }
+        let only_theirs = pins.into_iter().filter(|&(chunk, count)| count >= self.catalog.pin_count(chunk));
+        let in_chunks: u64 = only_theirs.map(|(chunk, _)| self.catalog.unused_bytes(chunk)).sum();
+        if in_orphans + in_chunks >= bytes { keepers } else { Vec::new() }
     }
 }
 
-fn with_slack(bytes: u64) -> u64 {
-    bytes.saturating_add(bytes / SLACK_PARTS)
+pub fn is_small_overwrite(change: &Change, inode: &Inode, unreserved_bytes: u64) -> bool {
+    unreserved_bytes <= SMALL_OVERWRITE_BYTES && only_overwrites(change, inode)
 }
 
 /// The bytes of the commit's chunks that neither the reservations which it spends cover, nor their slack.
-fn unreserved_bytes_of(commit: &Commit, inode: &Inode) -> u64 {
+pub fn unreserved_bytes_of(commit: &Commit, inode: &Inode) -> u64 {
     let written: Ranges = written_ranges(commit, inode.attributes.size).collect();
     let spent: u64 = written.iter().map(|range| inode.reserved_bytes_in(range)).sum();
     let stored: u64 = commit.chunks.iter().map(|chunk| u64::from(chunk.length)).sum();

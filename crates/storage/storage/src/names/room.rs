@@ -78,9 +78,11 @@ impl Names {
             Change::CreateUnnamed { .. } | Change::LinkUnnamed { .. } => self.takes_new_names(),
             Change::SetXattr { change, .. } => change.value.is_none() || self.takes_new_names(),
             Change::Rename { name, new_name, .. } if new_name.len() <= name.len() => true,
-            Change::Rename { .. } | Change::Commit(_) | Change::Punch { .. } | Change::Reserve { .. } => {
-                self.free_bytes() > 0
-            }
+            Change::Rename { .. }
+            | Change::Commit(_)
+            | Change::Punch { .. }
+            | Change::Reserve { .. }
+            | Change::Zero { .. } => self.free_bytes() > 0,
             Change::SetLock { inode, lock } if self.has_version_14() && lock.family.is_for_programs() => {
                 let (hoard, free) = (self.locks.count() as u64 * LOCK_BYTES, self.free_bytes());
                 let is_assured = self.is_next_lock_assured(*inode, hoard);

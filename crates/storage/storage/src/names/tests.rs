@@ -4,6 +4,7 @@ mod flagged;
 mod grants;
 mod inline;
 mod quotas;
+mod reservations;
 mod room;
 mod rules;
 mod snapshots;
@@ -338,6 +339,11 @@ fn any_change() -> impl Strategy<Value = Change> {
             offset,
             &chunk
         )),
+        (inode(), offset(), offset()).prop_map(|(inode, offset, length)| Change::Zero {
+            inode,
+            offset,
+            length
+        }),
         (inode(), offset(), offset()).prop_map(|(inode, offset, length)| Change::Punch {
             inode,
             offset,

@@ -11,6 +11,7 @@ use sk_protocol::storage::{
 };
 use sk_transport::Peer;
 
+use crate::store::space::Claim;
 use crate::upkeep::{self, LocalDisk};
 
 /// A little less than the writer waits. It sends what is left inline.
@@ -21,8 +22,14 @@ pub async fn answer(
     peer: Peer,
     request: ChunkRequest,
 ) -> Result<ChunkReply, ChunkError> {
-    let from_leader =
-        matches!(request, ChunkRequest::Delete(_) | ChunkRequest::Sweep(_) | ChunkRequest::SweepAll);
+    let from_leader = matches!(
+        request,
+        ChunkRequest::Delete(_)
+            | ChunkRequest::Sweep(_)
+            | ChunkRequest::SweepAll
+            | ChunkRequest::Hold { .. }
+            | ChunkRequest::CopyIntoHeldRoom { .. }
+    );
     match peer {
         Peer::Node(node) if node.role == Role::Storage => {}
         Peer::Node(node) if node.role == Role::Compute && !from_leader => {}
@@ -46,6 +53,7 @@ pub async fn answer(
                 .or(Err(ChunkError::Missing));
         }
         ChunkRequest::Get { .. } => return Err(ChunkError::NotReady),
+        ChunkRequest::Hold { bytes } => local.store.space.hold(bytes),
         _ if receipt.is_err() => return Err(ChunkError::NotReady),
         ChunkRequest::Put { chunk, blocks } => {
             return put(local, receipt?, chunk, blocks).await.map(ChunkReply::Stored);
@@ -63,7 +71,10 @@ pub async fn answer(
             return Ok(ChunkReply::SpreadAll(receipts.collect()));
         }
         ChunkRequest::Probe => {}
-        ChunkRequest::Copy(chunks) => return copy_all(&local, receipt?, chunks).await,
+        ChunkRequest::Copy(chunks) => return copy_all(&local, receipt?, chunks, Claim::Unreserved).await,
+        ChunkRequest::CopyIntoHeldRoom { chunks } => {
+            return copy_all(&local, receipt?, chunks, Claim::Held).await;
+        }
         ChunkRequest::Check(chunk) => {
             if local.store.check(chunk).await == Err(ChunkError::Damaged) {
                 upkeep::report_lost(&local, vec![chunk]).await;
@@ -101,8 +112,9 @@ async fn copy_all(
     local: &LocalDisk,
     receipt: Receipt,
     chunks: Vec<ChunkLocation>,
+    claim: Claim,
 ) -> Result<ChunkReply, ChunkError> {
-    let outcomes = join_all(chunks.iter().map(|chunk| copy(local, chunk))).await;
+    let outcomes = join_all(chunks.iter().map(|chunk| copy(local, chunk, claim))).await;
     let copied: Vec<_> = outcomes.iter().flatten().copied().collect();
     match outcomes.into_iter().filter_map(Result::err).find(|&error| error != ChunkError::Missing) {
         Some(error) if copied.is_empty() => Err(error),
@@ -110,25 +122,29 @@ async fn copy_all(
     }
 }
 
-async fn copy(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, ChunkError> {
+async fn copy(local: &LocalDisk, chunk: &ChunkLocation, claim: Claim) -> Result<ChunkId, ChunkError> {
     if local.store.vouch(chunk.id, chunk.length).await {
         return Ok(chunk.id);
     }
-    local.copy_window.admit(chunk.length, fetch_and_store(local, chunk)).await
+    local.copy_window.admit(chunk.length, fetch_and_store(local, chunk, claim)).await
 }
 
-async fn fetch_and_store(local: &LocalDisk, chunk: &ChunkLocation) -> Result<ChunkId, ChunkError> {
+async fn fetch_and_store(
+    local: &LocalDisk,
+    chunk: &ChunkLocation,
+    claim: Claim,
+) -> Result<ChunkId, ChunkError> {
     // An earlier request that its sender has given up may have fetched it while this one waited.
     if local.store.vouch(chunk.id, chunk.length).await {
         return Ok(chunk.id);
     }
     if !local.store.has_place_of(chunk.id, chunk.length.into())
-        && !local.store.has_room_for(chunk.length.into())
+        && !local.store.fits(chunk.length.into(), claim)
     {
         return Err(ChunkError::Full);
     }
     let blocks = gather(local, chunk).await.ok_or(ChunkError::Missing)?;
-    let stored = local.store.put(chunk.id, blocks).await;
+    let stored = local.store.put_with(chunk.id, blocks, claim).await;
     local.sweep_queue.add([chunk.id]);
     stored?;
     local.counters.repaired_bytes.inc_by(chunk.length.into());

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use crate::leader::deadlocks::Wait;
 use crate::leader::{self, Replica};
-use crate::names::{Command, Names};
+use crate::names::{Command, Names, Verdict};
 
 type Answer = Result<Result<NamesReply, FileError>, GroupError>;
 
@@ -247,6 +247,21 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
             }
             Command::ForgetCheckpoints(standbys)
         }
+        NamesRequest::WantRoomFor { change } => {
+            let lacking_bytes = match replica.group.read_local(|names| names.room_for(&change)) {
+                Ok(Verdict::Wait { lacking_bytes }) => lacking_bytes,
+                // The next try gets its answer.
+                Ok(Verdict::Fits | Verdict::Never) | Err(_) => return Ok(Ok(NamesReply::Done)),
+            };
+            let is_coming = replica.leadership.room_demand.note_full_disks();
+            if is_coming || leader::room_awaits_a_silent_session(replica) {
+                return Ok(Ok(NamesReply::Done));
+            }
+            match replica.group.read_local(|names| names.standbys_that_would_free(lacking_bytes)) {
+                standbys if standbys.is_empty() => return Ok(Err(FileError::NoSpace)),
+                standbys => Command::ForgetCheckpoints(standbys),
+            }
+        }
         NamesRequest::AwaitCopies => return await_copies(replica).await,
         NamesRequest::Map => {
             return Ok(Ok(NamesReply::Map(replica.group.read_local(|names| names.catalog().map().clone()))));
@@ -283,7 +298,11 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         }
         NamesRequest::Disk(disk, report) => return take_report(replica, disk, report).await,
     };
-    replica.group.propose(&command).await
+    let outcome = replica.group.propose(&command).await;
+    if command.reserves_room() {
+        replica.leadership.new_reservation.notify_one();
+    }
+    outcome
 }
 
 async fn hear(replica: &Replica, mut heartbeat: SessionHeartbeat) -> Answer {

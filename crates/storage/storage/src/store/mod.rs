@@ -28,7 +28,7 @@ use self::index::{Condition, Entry, Index, Place};
 use self::own_files::OwnFiles;
 use self::packs::Packs;
 use self::record::PackId;
-use self::space::Space;
+use self::space::{Claim, Space};
 
 const CHUNKS_FOLDER: &str = "chunks";
 const PACKS_FOLDER: &str = "packs";
@@ -90,8 +90,7 @@ impl ChunkStore {
 
     /// What writers may fill. It changes as other programs fill and free the file system.
     pub fn room(&self) -> Room {
-        let room = self.space.measure(self.used_bytes()).unwrap_or_default();
-        Room { capacity_bytes: room.capacity_bytes - space::kept_for_compaction(room.capacity_bytes), ..room }
+        self.space.measure(self.used_bytes()).map(|found| found.own_room()).unwrap_or_default()
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -117,6 +116,10 @@ impl ChunkStore {
 
     /// Returns once the chunk would survive a power loss, unless it is a scratch chunk.
     pub async fn put(&self, id: ChunkId, blocks: Blocks) -> Result<(), ChunkError> {
+        self.put_with(id, blocks, Claim::of(id)).await
+    }
+
+    pub async fn put_with(&self, id: ChunkId, blocks: Blocks, claim: Claim) -> Result<(), ChunkError> {
         let length = blocks.data.len();
         if !(1..=CHUNK_BYTES_MAX).contains(&length) || !blocks.are_intact(id, 0) {
             return Err(ChunkError::Damaged);
@@ -125,7 +128,7 @@ impl ChunkStore {
         if self.vouch_locked(id, length as u32).await {
             return Ok(());
         }
-        let _room = self.reserve(id, length as u64).ok_or(ChunkError::Full)?;
+        let _room = self.reserve(id, length as u64, claim).ok_or(ChunkError::Full)?;
         let written = if length <= PACKED_BYTES_MAX {
             self.packs.append(id, blocks, None).await
         } else {
@@ -142,7 +145,7 @@ impl ChunkStore {
     }
 
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.fits(bytes, false)
+        self.fits(bytes, Claim::Unreserved)
     }
 
     /// Whether a new copy would only replace one of this length, as it does a damaged one.
@@ -150,18 +153,14 @@ impl ChunkStore {
         self.index.lock().get(id).is_some_and(|entry| u64::from(entry.length) >= bytes)
     }
 
-    fn fits(&self, bytes: u64, is_compacted: bool) -> bool {
-        let used = self.used_bytes();
-        self.space.measure(used).is_ok_and(|Room { capacity_bytes, .. }| {
-            let kept = if is_compacted { 0 } else { space::kept_for_compaction(capacity_bytes) };
-            used + bytes + kept <= capacity_bytes
-        })
+    pub fn fits(&self, bytes: u64, claim: Claim) -> bool {
+        self.space.measure(self.used_bytes()).is_ok_and(|found| found.fits(bytes, claim))
     }
 
-    fn reserve(&self, id: ChunkId, bytes: u64) -> Option<Reservation<'_>> {
+    fn reserve(&self, id: ChunkId, bytes: u64, claim: Claim) -> Option<Reservation<'_>> {
         let others = self.arriving_bytes.fetch_add(bytes, Ordering::SeqCst);
         Some(Reservation { arriving_bytes: &self.arriving_bytes, bytes })
-            .filter(|_| self.has_place_of(id, bytes) || self.fits(others + bytes, id.is_compacted()))
+            .filter(|_| self.has_place_of(id, bytes) || self.fits(others + bytes, claim))
     }
 
     /// Whether the chunk is intact and on disk. If so, no sweep that is under way will delete it.

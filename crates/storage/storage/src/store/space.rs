@@ -6,10 +6,12 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use sk_protocol::config::RackConfig;
 use sk_protocol::ids::Role;
-use sk_protocol::storage::{CHUNK_BYTES_MAX, COPIES, Room};
+use sk_protocol::storage::{CHUNK_BYTES_MAX, COPIES, ChunkId, HOLD_LASTS, Room};
 use sk_sys::spill_claim::SpillClaim;
 
 /// Chunks leave this much free, or a quarter of a small disk. Names may grow into one half. The other is for the log's
@@ -33,6 +35,57 @@ pub fn kept_for_compaction(capacity_bytes: u64) -> u64 {
     (capacity_bytes / COMPACTION_PARTS / chunk_bytes).min(COMPACTION_CHUNKS_MAX) * chunk_bytes
 }
 
+/// Which of a disk's room a chunk may take. Each may also take that of those before it.
+#[derive(Clone, Copy)]
+pub enum Claim {
+    Unreserved,
+    /// What the disk holds for reserved bytes.
+    Held,
+    Compaction,
+}
+
+impl Claim {
+    pub fn of(chunk: ChunkId) -> Self {
+        match () {
+            () if chunk.is_compacted() => Self::Compaction,
+            () if chunk.is_reserved() => Self::Held,
+            () => Self::Unreserved,
+        }
+    }
+}
+
+/// A disk's room for chunks at one moment.
+pub(super) struct Measurement {
+    /// If no other storage node wrote to this file system.
+    room: Room,
+    used_bytes: u64,
+    held_bytes: u64,
+    /// What the file system has left for the chunks of all its storage nodes, and their number.
+    shared_bytes: u64,
+    storage_nodes: u64,
+}
+
+impl Measurement {
+    /// What writers may fill, while the file system's other storage nodes fill as much.
+    pub fn own_room(&self) -> Room {
+        let kept = kept_for_compaction(self.room.capacity_bytes);
+        let share = (self.used_bytes + self.shared_bytes).saturating_sub(kept);
+        let share = share.min(self.used_bytes + self.shared_bytes.saturating_sub(kept) / self.storage_nodes);
+        Room { capacity_bytes: share.min(self.room.capacity_bytes - kept), ..self.room }
+    }
+
+    pub fn fits(&self, bytes: u64, claim: Claim) -> bool {
+        let (wanted, capacity) = (self.used_bytes + bytes, self.room.capacity_bytes);
+        match claim {
+            Claim::Unreserved if self.held_bytes > 0 => {
+                wanted.saturating_add(self.held_bytes) <= self.own_room().capacity_bytes
+            }
+            Claim::Unreserved | Claim::Held => wanted + kept_for_compaction(capacity) <= capacity,
+            Claim::Compaction => wanted <= capacity,
+        }
+    }
+}
+
 pub struct Space {
     folder: File,
     /// The operator's bound on chunks. It bounds names too, apart from them.
@@ -44,6 +97,10 @@ pub struct Space {
     /// What managers and memory nodes count on, of this file system's free space.
     owed_to_managers: AtomicU64,
     claimed_for_spilling: AtomicU64,
+    /// How many have their chunks on this file system.
+    storage_nodes: AtomicU64,
+    /// The room that is kept for reserved bytes, and when the leader last said so.
+    hold: Mutex<(u64, Instant)>,
 }
 
 impl Space {
@@ -57,7 +114,18 @@ impl Space {
             sharers: 1.into(),
             owed_to_managers: 0.into(),
             claimed_for_spilling: 0.into(),
+            storage_nodes: 1.into(),
+            hold: Mutex::new((0, Instant::now())),
         }
+    }
+
+    pub fn hold(&self, bytes: u64) {
+        *self.hold.lock() = (bytes, Instant::now());
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        let (bytes, since) = *self.hold.lock();
+        if since.elapsed() < HOLD_LASTS { bytes } else { 0 }
     }
 
     /// On one machine, several nodes would each count on the same free space and memory.
@@ -97,12 +165,13 @@ impl Space {
             .into_iter()
             .map(|folder| bytes_below(folder) * (DISK_BYTES_PER_NAMES_BYTE - 1));
         let claims = here(Role::Memory).into_iter().map(SpillClaim::read);
+        self.storage_nodes.store(here(Role::Storage).len().max(1) as u64, Ordering::Relaxed);
         self.owed_to_managers.store(managers.sum(), Ordering::Relaxed);
         self.claimed_for_spilling.store(claims.fold(0, u64::saturating_add), Ordering::Relaxed);
     }
 
     /// With chunks of `used_bytes` on the disk.
-    pub(super) fn measure(&self, used_bytes: u64) -> io::Result<Room> {
+    pub(super) fn measure(&self, used_bytes: u64) -> io::Result<Measurement> {
         let disk = rustix::fs::fstatvfs(&self.folder)?;
         let reserved = RESERVED_BYTES.min(disk.f_blocks * disk.f_frsize / 4);
         let (free, names_files) =
@@ -127,10 +196,18 @@ impl Space {
             .saturating_sub(reserved + owed_to_names)
             .saturating_sub(self.owed_to_managers.load(Ordering::Relaxed) + for_spilling)
             .min(in_new_files);
-        Ok(Room {
+        let room = Room {
             capacity_bytes: self.capacity_bytes.min(used_bytes + for_chunks),
             names_bytes: names_limits.into_iter().fold(NAMES_BYTES_MAX, u64::min),
             ..Room::default()
+        };
+        let storage_nodes = self.storage_nodes.load(Ordering::Relaxed);
+        Ok(Measurement {
+            room,
+            used_bytes,
+            held_bytes: self.held_bytes(),
+            shared_bytes: for_chunks,
+            storage_nodes,
         })
     }
 }

@@ -213,7 +213,13 @@ impl Names {
                 !matches!(commit.mode, CommitMode::Append | CommitMode::AppendPart)
                     && commit.extents.iter().any(|extent| extent.offset < size)
             }
-            _ => matches!(change, Change::Punch { .. } | Change::MarkLost { .. } | Change::UnmarkLost { .. }),
+            _ => matches!(
+                change,
+                Change::Punch { .. }
+                    | Change::Zero { .. }
+                    | Change::MarkLost { .. }
+                    | Change::UnmarkLost { .. }
+            ),
         }
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::*;
-use crate::names::Levelling;
 
 const MIB: u64 = 1 << 20;
 
@@ -17,22 +16,18 @@ fn resize(inode: InodeId, size: u64) -> Change {
 }
 
 impl Rack {
-    /// As a client finds them, in pages of one.
+    /// The marked bytes, which a client must be able to read all the same.
     fn lost(&self, file: InodeId) -> BTreeSet<u64> {
-        let (mut lost, mut offset) = (BTreeSet::new(), 0);
-        while offset < u64::MAX {
-            let layout = self.names.layout(file, offset, 1).unwrap();
-            lost.extend(layout.lost.into_iter().flatten());
-            offset = layout.complete_until;
-        }
-        lost
+        assert_eq!(self.names.layout(file, 0, 99).unwrap().lost, []);
+        let flagged = self.names.tree.any_inode(file).unwrap().flagged();
+        flagged.into_iter().flat_map(|flagged| flagged.lost.iter()).flatten().collect()
     }
 }
 
 proptest! {
     #[test]
     fn each_byte_is_stored_reserved_or_lost_as_in_a_model_also_after_a_restart(
-        steps in prop::collection::vec((0..6, 0..60u64, 1..20u32), 0..40),
+        steps in prop::collection::vec((0..7, 0..60u64, 1..20u32), 0..40),
     ) {
         let (mut rack, session, inode) = Rack::of_version_14();
         let ([mut stored, mut reserved, mut lost], mut size) = (<[BTreeSet<u64>; 3]>::default(), 0);
@@ -67,6 +62,11 @@ proptest! {
                     size = offset;
                     resize(inode, size)
                 }
+                5 => {
+                    [&mut stored, &mut lost].into_iter().for_each(|set| cut(set, &range));
+                    reserved.extend(range);
+                    Change::Zero { inode, offset, length: length.into() }
+                }
                 _ => {
                     let old = rack.extents(inode);
                     let chunk = rack.store(session, stored.len() as u32, &[0, 1]);
@@ -79,6 +79,7 @@ proptest! {
             let file = rack.names.tree.attributes(inode).unwrap();
             prop_assert_eq!([file.stored_bytes, file.reserved_bytes], [stored.len() as u64, reserved.len() as u64]);
             prop_assert_eq!((rack.lost(inode), rack.names.bytes()), (lost.clone(), bytes));
+            prop_assert_eq!(rack.names.files_with_lost_stores().eq([inode]), !lost.is_empty());
         }
     }
 }
@@ -95,68 +96,7 @@ fn reserved_room_is_kept_from_chunks_whose_last_copy_is_not_counted_yet() {
         };
         (0..mib).take_while(write).count()
     };
-    assert_eq!([fill(other, 1024), fill(file, 960)], [1023 - 960 - 30 - 4, 960]);
-}
-
-/// Disks that take whole chunks only, and a writer that offers each chunk to them in an order of its choosing.
-impl Rack {
-    fn free_mib(&self, disk: u16) -> u64 {
-        self.names.catalog.record(Disk(disk)).unwrap().free_bytes() / MIB
-    }
-
-    /// Writes 2 MiB, and says whether the rack has taken them.
-    fn write_in_order(
-        &mut self,
-        (session, inode): (SessionId, InodeId),
-        order: &[u16],
-        kind: ChunkKind,
-    ) -> bool {
-        let id = ChunkId::new(session, self.next(), kind);
-        let with_room = order.iter().copied().filter(|&disk| self.free_mib(disk) >= 2);
-        let disks: Vec<_> = with_room.take(self.names.catalog.map().copies_of(id)).collect();
-        let chunk = NewChunk { id, ..self.store(session, 2 * MIB as u32, &disks) };
-        self.commit(inode, self.names.tree.attributes(inode).unwrap().size, &chunk).is_ok()
-    }
-
-    fn level(&mut self) -> bool {
-        let Some(Levelling { from, to, chunks }) = self.names.levelling() else { return false };
-        let chunks: Vec<_> = chunks.iter().map(|chunk| chunk.id).collect();
-        assert!(self.free_mib(to.0) >= 2 * chunks.len() as u64);
-        let trim = Command::TrimCopies(chunks.iter().map(|&chunk| (chunk, from)).collect());
-        self.apply(Command::AddCopies { receipt: self.receipt(to.0), retractions: 0, chunks });
-        self.apply(trim);
-        true
-    }
-}
-
-proptest! {
-    #[test]
-    fn all_reserved_room_can_be_written_wherever_chunks_are_placed(
-        (disks_mib, orders) in (2..7u16).prop_flat_map(|disks| (
-            prop::collection::vec(20..90u64, usize::from(disks)),
-            prop::collection::vec(Just(Vec::from_iter(0..disks)).prop_shuffle(), 1..9),
-        )),
-        chunks in 1..30u64,
-        are_scratch: [bool; 2],
-    ) {
-        let (mut rack, session, file) = Rack::with_file(disks_mib.len() as u16);
-        for (disk, mib) in (0..).map(Disk).zip(disks_mib) {
-            let room = Room { capacity_bytes: mib * MIB, names_bytes: 1 << 30, ..Room::default() };
-            rack.apply(Command::DiskMeasured(disk, room));
-        }
-        let other = rack.create(session, InodeId::FILES, "other", FileKind::Regular);
-        let [kind, others_kind] = are_scratch.map(|it| if it { ChunkKind::Scratch } else { ChunkKind::Ordinary });
-        let reserve = Change::Reserve { inode: file, offset: 0, length: chunks * 2 * MIB, is_scratch: are_scratch[0] };
-        prop_assume!(rack.change(session, reserve).is_ok());
-        let mut orders = orders.iter().cycle();
-        while rack.write_in_order((session, other), orders.next().unwrap(), others_kind) {}
-        for (written, order) in (0..chunks).zip(orders) {
-            while !rack.write_in_order((session, file), order, kind) {
-                prop_assert!(rack.level(), "only {written} chunks fit");
-            }
-        }
-        prop_assert_eq!(rack.names.catalog.all_short().filter(|id| id.is_scratch()).count(), 0);
-    }
+    assert_eq!([fill(other, 1024), fill(file, 960)], [1023 - 960 - 30, 960]);
 }
 
 #[test]
