@@ -199,7 +199,10 @@ fn the_manuals_backup_keeps_all_that_it_could_copy_and_names_the_rest() {
     for night in ["1\n", "2\n"] {
         std::fs::write(rack.files().join("work"), night).unwrap();
         assert_eq!(back_up("setpriv --bounding-set -dac_override,-dac_read_search rsync "), Some(23));
-        assert_eq!([saved("rack/work"), saved("rack.old/closed")], [Some(night.into()), Some("old\n".into())]);
+        assert_eq!(
+            [saved("rack/work"), saved("rack.old/closed")],
+            [Some(night.into()), Some("old\n".into())]
+        );
         assert!(saved("rack.missing").unwrap().contains("closed"));
     }
     assert_eq!(back_up("rsync "), Some(0));

@@ -28,6 +28,9 @@ pub fn first_inodes() -> impl Iterator<Item = Inode> {
     folders.into_iter().map(move |(_, id, mode)| directory(id, mode)).chain([root])
 }
 
+/// Begins the names of discarded folders. Those of jobs' folders begin with a digit.
+const DISCARDED: &str = "discarded-";
+
 impl Tree {
     pub fn find(&self, parent: InodeId, name: &[u8]) -> Outcome<Option<InodeId>> {
         if name.len() > NAME_BYTES_MAX {
@@ -232,6 +235,41 @@ impl Tree {
             self.drop_link(id);
         }
         Ok(top)
+    }
+
+    /// Whether there are more names than this below the folder. It looks at no more.
+    pub fn has_more_names_below(&self, top: InodeId, count: usize) -> bool {
+        let (mut waiting, mut found) = (vec![top], 0);
+        while let Some(id) = waiting.pop() {
+            let Ok(folder) = self.inodes[&id].directory() else { continue };
+            found += folder.entries.len();
+            if found > count {
+                return true;
+            }
+            waiting.extend(folder.entries.values());
+        }
+        false
+    }
+
+    /// Moves a scratch folder, or a folder in one, to where no job looks. It stays until it has been emptied.
+    pub fn discard(&mut self, parent: InodeId, name: &[u8], now: FileTime) -> Outcome<InodeId> {
+        let folder = self.find(parent, name)?.ok_or(FileError::NotFound)?;
+        self.detach(parent, name, now);
+        self.attach(InodeId::SCRATCH, format!("{DISCARDED}{}", folder.0).into_bytes(), folder, now);
+        Ok(folder)
+    }
+
+    /// With its name in [`InodeId::SCRATCH`].
+    pub fn first_discarded(&self) -> Option<(&Name, InodeId)> {
+        let all = &self.inode(InodeId::SCRATCH).ok()?.directory().ok()?.entries;
+        let (name, &folder) = all.range(DISCARDED.as_bytes().to_vec()..).next()?;
+        name.starts_with(DISCARDED.as_bytes()).then_some((name, folder))
+    }
+
+    /// It must be empty.
+    pub fn remove_discarded(&mut self, name: &[u8], folder: InodeId, now: FileTime) {
+        self.detach(InodeId::SCRATCH, name, now);
+        self.drop_link(folder);
     }
 
     fn check_removable(&self, id: InodeId, as_directory: bool) -> Outcome<()> {

@@ -14,6 +14,8 @@ use crate::inode::{Inode, SCRATCH_WRITE_DELAY, Sharing};
 const PERIOD: Duration = Duration::from_millis(250);
 /// How long writes may wait for company. Somebody may be following a shared file, such as a log.
 const SHARED_WRITE_DELAY: Duration = Duration::from_millis(500);
+/// Each file that is being saved has tasks on the heap, whose memory is worth giving back after this many.
+const FILES_IN_A_BURST: usize = 1024;
 
 /// Counting jobs' records may take this share of a CPU.
 const COUNTING_TIME_SHARE: u32 = 100;
@@ -21,11 +23,17 @@ const LONGEST_COUNTING_INTERVAL: Duration = Duration::from_secs(2);
 
 pub async fn run(client: Weak<Client>) {
     let (mut count_due, mut prepared_for) = (Instant::now(), None);
+    let mut most_unsettled = 0;
     loop {
         tokio::time::sleep(PERIOD).await;
         let Some(client) = client.upgrade() else { return };
         // In this order, or a new folder could be taken for one that has been removed.
         let (unsettled, in_use) = (client.inodes.unsettled(), client.scratch.in_use());
+        most_unsettled = unsettled.len().max(most_unsettled);
+        if most_unsettled >= FILES_IN_A_BURST && unsettled.len() < most_unsettled / 4 {
+            most_unsettled = 0;
+            client.runtime.spawn_blocking(sk_sys::heap::give_back_free_memory);
+        }
         for inode in unsettled {
             write_behind(&client, &inode, &in_use);
             client.inodes.unmark_if_settled(&inode);

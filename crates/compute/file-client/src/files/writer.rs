@@ -366,13 +366,16 @@ impl Writer {
             let inodes = self.inodes.buffering();
             let open_bytes: usize =
                 inodes.iter().map(|inode| inode.state.lock().pending.open_capacity()).sum();
-            let is_crowded_out = held_up_bytes(&file.inode) == 0
-                && inodes.iter().map(|inode| held_up_bytes(inode)).sum::<usize>()
-                    > self.buffers.total_bytes() / 2;
+            let others_held_up_bytes = match held_up_bytes(&file.inode) {
+                0 => inodes.iter().map(|inode| held_up_bytes(inode)).sum(),
+                _ => 0,
+            };
+            let is_crowded_out = others_held_up_bytes > self.buffers.total_bytes() / 2;
             if is_crowded_out && let Some(buffer) = self.take_from_users_reserve(file, bytes) {
                 return buffer;
             }
-            if is_crowded_out || open_bytes > self.buffers.total_bytes() / 2 {
+            // Neither kind of buffer comes free soon by itself.
+            if others_held_up_bytes + open_bytes > self.buffers.total_bytes() / 2 {
                 self.free_open_batches(&inodes);
             }
             if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {

@@ -162,7 +162,7 @@ fn a_small_reservation_leaves_others_their_room_while_a_storage_node_is_down() {
     let rack = Rack::up("--storage 4 --node-disk 48M");
     rack.shell(
         "-D /rack",
-        "for n in $(seq 48); do head -c 1M /dev/urandom > $n; done; fallocate -l 4096 small",
+        "for n in $(seq 48); do dd if=/dev/zero of=$n bs=1M count=1; done; fallocate -l 4096 small",
     );
     rack.wait_until_replicated();
     rack.kill("storage-3");
@@ -211,10 +211,10 @@ fn zeroing_erases_nothing_if_it_finds_no_room() {
 #[test]
 fn a_checkpoint_gives_way_to_a_reservation_only_if_that_then_fits() {
     const JOB: &str =
-        "head -c 24M /dev/urandom > /tmp/file; echo ready; until [ -e /rack/go ]; do sleep 0.2; done
+        "dd if=/dev/zero of=/tmp/file bs=1M count=48; echo ready; until [ -e /rack/go ]; do sleep 0.2; done
 rm /tmp/file; echo removed; sleep 1000";
-    let rack = Rack::up("--node-disk 64M");
-    rack.shell("", "head -c 16M /dev/urandom > /rack/data");
+    let rack = Rack::up("--node-disk 256M");
+    rack.shell("", "dd if=/dev/zero of=/rack/data bs=1M count=64");
     let id = sk_testkit::finish(rack.command("submit --requeue --mem 128M -- sh -c").arg(JOB)).succeeded();
     let id = id.split_whitespace().last().unwrap();
     let await_line = |line| wait_until(line, || rack.cli(&format!("logs {id}")).stdout.contains(line));
@@ -222,13 +222,13 @@ rm /tmp/file; echo removed; sleep 1000";
     rack.cli(&format!("checkpoint {id}")).succeeded();
     rack.shell("", "touch /rack/go");
     await_line("removed");
-    let is_kept = || rack.json("quota")[0]["kept_bytes"].as_u64() >= Some(20 << 20);
+    let is_kept = || rack.json("quota")[0]["kept_bytes"].as_u64() >= Some(48 << 20);
     wait_until("only the checkpoint has the file", is_kept);
 
     let mut user = Puppet::on(&rack, "compute-0");
     user.run("f = open('file', O_CREAT | O_WRONLY)");
-    assert_eq!((user.ask("posix_fallocate(f, 0, 60 << 20)"), is_kept()), ("ENOSPC".into(), true));
-    user.run("posix_fallocate(f, 0, 32 << 20)");
+    assert_eq!((user.ask("posix_fallocate(f, 0, 200 << 20)"), is_kept()), ("ENOSPC".into(), true));
+    user.run("posix_fallocate(f, 0, 152 << 20)");
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod overdrafts;
 mod relocation;
 mod repair;
 mod rewrite;
+mod scratch;
 mod sessions;
 mod silence;
 pub mod silences_copy;
@@ -152,6 +153,7 @@ pub async fn run(replica: Arc<Replica>) {
                 backlog::run(replica),
                 checkpoint::run(replica),
                 trash::run(replica),
+                scratch::run(replica),
                 snapshots::run(replica),
                 compaction::run(replica),
                 relocation::run(replica),

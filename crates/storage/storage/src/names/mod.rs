@@ -193,6 +193,10 @@ pub enum Command {
         user: Option<Identity>,
         now: FileTime,
     },
+    /// Since version 16. One step in emptying the scratch folders that were too large to remove at once.
+    PruneScratch {
+        now: FileTime,
+    },
 }
 
 impl Command {
@@ -273,6 +277,7 @@ impl StateMachine for Names {
             Command::ExcuseExtents { uid, bytes } => self.excuse_extents(uid, bytes),
             Command::TakeSnapshots(now) => self.take_snapshots(now),
             Command::PruneSnapshots => self.prune_snapshots(),
+            Command::PruneScratch { now } => self.prune_scratch(now)?,
             Command::ForgetCheckpoints(ids) => self.forget_checkpoints(ids),
             Command::UpdateLeases(id, update, now) => {
                 self.once(id, |names| names.update_leases(id.session, update, now))?;

@@ -175,7 +175,10 @@ impl Names {
             keepers.extend(keeps_any.then_some(found.saved.spec.id));
         }
         let only_theirs = pins.into_iter().filter(|&(chunk, count)| count >= self.catalog.pin_count(chunk));
-        let in_chunks: u64 = only_theirs.map(|(chunk, _)| self.catalog.unused_bytes(chunk)).sum();
+        let map = self.catalog.map();
+        let on_disks =
+            only_theirs.map(|(chunk, _)| self.catalog.unused_bytes(chunk) * map.copies_of(chunk) as u64);
+        let in_chunks = on_disks.sum::<u64>() / map.copies() as u64;
         if in_orphans + in_chunks >= bytes { keepers } else { Vec::new() }
     }
 }

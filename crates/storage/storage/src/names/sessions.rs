@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sk_protocol::ids::{AttemptId, Incarnation, NodeId, NodeName};
 use sk_protocol::storage::{
-    Change, ChangeId, ChunkId, FileError, FileTime, InodeId, NamesReply, SessionHolder, SessionId,
+    Change, ChangeId, ChunkId, FileError, FileTime, InodeId, NamesReply, SessionHolder, SessionId, Step,
     scratch_name,
 };
 
 use super::stored::{self, Session};
 use super::{Names, Outcome};
+
+/// No checkpoint has more, so the folder of a job that is suspended or moved is out of its way at once.
+const NAMES_REMOVED_AT_ONCE_MAX: usize = 100_000;
+const NAMES_PRUNED_AT_ONCE: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct Sessions {
@@ -195,8 +199,32 @@ impl Names {
         if self.sessions.iter().any(|(_, session)| session.scratch.contains(&attempt)) {
             return self.scratch_folder(attempt);
         }
-        let linked = self.linked_files_below(self.scratch_folder(attempt)?);
+        let top = self.scratch_folder(attempt)?;
+        if self.rack_version() >= sk_protocol::version::Version(16)
+            && self.tree.has_more_names_below(top, NAMES_REMOVED_AT_ONCE_MAX)
+        {
+            return self.tree.discard(InodeId::SCRATCH, scratch_name(attempt).as_bytes(), now);
+        }
+        let linked = self.linked_files_below(top);
         self.counting(&linked, |names| names.tree.change(Change::RemoveScratch(attempt), None, now))
+    }
+
+    /// One step in emptying the scratch folders that were too large to remove at once.
+    pub(super) fn prune_scratch(&mut self, now: FileTime) -> Outcome<()> {
+        for _ in 0..NAMES_PRUNED_AT_ONCE {
+            let Some((own_name, parent)) = self.tree.first_discarded() else { break };
+            match self.tree.inode(parent)?.directory()?.entries.first_key_value() {
+                None => self.tree.remove_discarded(&own_name.clone(), parent, now),
+                Some((name, &child)) if self.is_folder(child) => {
+                    _ = self.tree.discard(parent, &name.clone(), now)?
+                }
+                Some((name, _)) => {
+                    let change = Change::Unlink { parent, name: name.clone() };
+                    self.change(SessionId::default(), Step { change, number: None, at: now })?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn abandon(&mut self, session: SessionId, sequences: Vec<u64>) -> Outcome<()> {

@@ -106,3 +106,32 @@ fn room_that_only_one_failure_domain_has_is_not_shown_as_free() {
     let Ok(NamesReply::Space(space)) = rack.names.query(session, Query::Space) else { panic!() };
     assert_eq!((space.total_bytes, space.free_bytes), (2 << 30, 2 << 30));
 }
+
+#[test]
+fn a_very_large_scratch_folder_is_removed_in_small_steps() {
+    let (mut rack, session, _) = Rack::of_version_14();
+    rack.names.high_water.version = Version(16);
+    let inodes_before = rack.names.inode_count();
+    let top = rack.change(session, Change::MakeScratch { attempt: ATTEMPT, uid: 0, gid: 0 }).unwrap().inode;
+    let mut parent = top;
+    for _ in 0..101 {
+        parent = rack.create(session, parent, "folder", FileKind::Directory);
+        let files = (0..1000).map(|name| rack.create(session, parent, &name.to_string(), FileKind::Regular));
+        let (inode, name) = (files.max().unwrap(), parent.0.to_string().into());
+        rack.change(session, Change::Link { inode, parent: top, name }).unwrap();
+    }
+    rack.apply(Command::EndSession(session, NOW));
+    assert_eq!(rack.names.scratch_folder(ATTEMPT), Err(FileError::NotFound));
+    rack.names = Names::from_snapshot(&rack.names.snapshot()).unwrap();
+    loop {
+        let orphans: Vec<_> = rack.names.tree.orphans().map(|(number, _)| number).collect();
+        assert!(orphans.len() <= 4096, "one command has removed {} files", orphans.len());
+        rack.apply(Command::DestroyOrphans(orphans));
+        if rack.names.tree.first_discarded().is_none() {
+            break;
+        }
+        rack.apply(Command::PruneScratch { now: NOW });
+    }
+    assert_eq!(rack.names.inode_count(), inodes_before);
+    assert_eq!(rack.names.usage, crate::names::Usage::of(&rack.names.tree));
+}
