@@ -7,6 +7,7 @@ mod compaction;
 mod contention;
 pub mod deadlocks;
 mod defragmentation;
+mod holds;
 mod holdups;
 mod inquiries;
 mod leases;
@@ -16,6 +17,7 @@ mod overdrafts;
 mod relocation;
 mod repair;
 mod rewrite;
+mod scratch;
 mod sessions;
 mod silence;
 pub mod silences_copy;
@@ -88,6 +90,8 @@ pub struct Leadership {
     started: OnceLock<Instant>,
     /// Spares those who wait for its leases a tick.
     session_ended: Notify,
+    /// Spares the disks a tick, in which others could take the room.
+    pub new_reservation: Notify,
     /// Repair has made up for this many losses.
     repaired_losses: Mutex<Option<u64>>,
     backlog: Mutex<Backlog>,
@@ -142,12 +146,14 @@ pub async fn run(replica: Arc<Replica>) {
             tokio::join!(
                 sessions::run(replica),
                 leases::run(replica, term),
+                holds::run(replica),
                 holdups::run(replica),
                 members::run(replica),
                 repair::run(replica),
                 backlog::run(replica),
                 checkpoint::run(replica),
                 trash::run(replica),
+                scratch::run(replica),
                 snapshots::run(replica),
                 compaction::run(replica),
                 relocation::run(replica),
