@@ -1,5 +1,7 @@
 # Keeping `/tmp` on its node
 
+Keeping has since been [removed](bugs/kept-files-were-lost-at-a-quota.md). Local opens and truncations, and shared entries, remain.
+
 ## The problem
 
 A file in `/tmp` was sent after 5 s, with a chunk and two log entries of its own. From then on each `open` asked the metadata service for its layout, though no other

@@ -42,8 +42,6 @@ struct State {
     ledger: Ledger,
     /// Out of the ledger, but not yet out of the kernel.
     leaving_bytes: u64,
-    /// File data that the file system holds itself, at the cost of pages.
-    set_aside_bytes: u64,
     stopped: bool,
 }
 
@@ -81,12 +79,6 @@ impl PageCache {
         }
     }
 
-    /// Lowers the limits by this much, until the next call. It must stay below the target.
-    pub fn set_aside(&self, bytes: u64) {
-        self.0.state.lock().set_aside_bytes = bytes;
-        self.edit(|_| ());
-    }
-
     pub fn close_account(&self, owner: Owner) {
         self.edit(|ledger| ledger.close_account(owner));
     }
@@ -94,8 +86,8 @@ impl PageCache {
     /// An owner's pages: all of them, and at most how many the limits leave no room for.
     pub fn usage(&self, owner: Owner) -> (u64, u64) {
         let state = self.0.state.lock();
-        let all = state.ledger.bytes() + state.leaving_bytes + state.set_aside_bytes;
-        let beyond_limit = all.saturating_sub(self.0.limits.limit_bytes);
+        let beyond_limit =
+            (state.ledger.bytes() + state.leaving_bytes).saturating_sub(self.0.limits.limit_bytes);
         let bytes = state.ledger.bytes_of(owner);
         (bytes, beyond_limit.min(bytes + state.leaving_bytes))
     }
@@ -103,7 +95,7 @@ impl PageCache {
     fn edit(&self, edit: impl FnOnce(&mut Ledger)) {
         let mut state = self.0.state.lock();
         edit(&mut state.ledger);
-        if state.staying_bytes() > self.0.limits.target_bytes {
+        if state.ledger.uncovered_bytes() > self.0.limits.target_bytes {
             self.0.over_target.notify_one();
         }
     }
@@ -138,12 +130,8 @@ impl Drop for PageCache {
 }
 
 impl State {
-    fn staying_bytes(&self) -> u64 {
-        self.ledger.uncovered_bytes() + self.set_aside_bytes
-    }
-
     fn bytes(&self) -> u64 {
-        self.staying_bytes() + self.leaving_bytes
+        self.ledger.uncovered_bytes() + self.leaving_bytes
     }
 }
 
@@ -153,7 +141,7 @@ impl Shared {
         let mut state = self.state.lock();
         while !state.stopped {
             let before = state.ledger.bytes();
-            if state.staying_bytes() <= self.limits.target_bytes {
+            if state.ledger.uncovered_bytes() <= self.limits.target_bytes {
                 self.over_target.wait(&mut state);
                 continue;
             }
@@ -171,16 +159,6 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn pages_give_way_to_what_is_set_aside() {
-        let (tell, evicted) = std::sync::mpsc::channel();
-        let limits = PageCacheLimits { target_bytes: 1 << 20, limit_bytes: 2 << 20 };
-        let cache = PageCache::start(limits, move |_, range| _ = tell.send(range)).unwrap();
-        cache.record(Owner::default(), 1, 0..1 << 20);
-        cache.set_aside(256 << 10);
-        assert_eq!(evicted.recv(), Ok(0..256 << 10));
-    }
 
     #[test]
     fn an_eviction_that_waits_for_a_request_does_not_hold_it_up_while_allowances_are_set() {

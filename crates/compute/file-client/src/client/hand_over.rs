@@ -155,12 +155,12 @@ impl FileClient {
                 .scratch_prober
                 .with_file(inode.id, |file| sk_sys::write_back::complete(file.as_fd()))
                 .await;
-            self.0.committer.commit_early(inode).await;
+            self.0.committer.commit_all(inode).await;
         }
         if is_open && mounts.scratch_prober.with_file(inode.id, File::sync_all).await.is_none() {
             self.0.kernel_cache.drop_pages(inode, WHOLE_FILE).await;
         }
-        self.0.committer.commit_early(inode).await;
+        self.0.committer.commit_all(inode).await;
         // The job has yet to hear of such a loss, and its next node could not tell it.
         inode.state.lock().losses.since(0)?;
         let Some(changes) = inode.state.lock().unsaved_times.get().map(AttributeChanges::from) else {

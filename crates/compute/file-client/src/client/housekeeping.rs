@@ -1,15 +1,13 @@
 //! What happens with the passing of time: write-behind, and giving memory back.
 
-use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use sk_protocol::ids::AttemptId;
 use sk_protocol::storage::Change;
 
 use crate::client::Client;
 use crate::client::records::{INODES_MAX, count_records};
-use crate::inode::{Inode, SCRATCH_WRITE_DELAY, Sharing};
+use crate::inode::{Inode, SCRATCH_WRITE_DELAY};
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// How long writes may wait for company. Somebody may be following a shared file, such as a log.
@@ -27,18 +25,16 @@ pub async fn run(client: Weak<Client>) {
     loop {
         tokio::time::sleep(PERIOD).await;
         let Some(client) = client.upgrade() else { return };
-        // In this order, or a new folder could be taken for one that has been removed.
-        let (unsettled, in_use) = (client.inodes.unsettled(), client.scratch.in_use());
+        let unsettled = client.inodes.unsettled();
         most_unsettled = unsettled.len().max(most_unsettled);
         if most_unsettled >= FILES_IN_A_BURST && unsettled.len() < most_unsettled / 4 {
             most_unsettled = 0;
             client.runtime.spawn_blocking(sk_sys::heap::give_back_free_memory);
         }
         for inode in unsettled {
-            write_behind(&client, &inode, &in_use);
+            write_behind(&client, &inode);
             client.inodes.unmark_if_settled(&inode);
         }
-        client.kept_writes.charge_page_cache();
         if let Some(snapshot) = client.session.awaited_snapshot()
             && prepared_for.replace(snapshot) != Some(snapshot)
         {
@@ -62,15 +58,10 @@ async fn commit_for_snapshot(client: Arc<Client>, snapshot: u64) {
     client.session.note_committed_for(snapshot);
 }
 
-fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>, folders_in_use: &HashSet<AttemptId>) {
+fn write_behind(client: &Arc<Client>, inode: &Arc<Inode>) {
     let delay = if inode.is_shared() { SHARED_WRITE_DELAY } else { SCRATCH_WRITE_DELAY };
     let mut state = inode.state.lock();
-    let is_due =
-        state.pending.is_kept() || state.pending.open_since().is_some_and(|at| at.elapsed() >= delay);
-    // The kernel can still write pages back after their folder has been removed. Those must not be kept for ever.
-    let is_in_use = matches!(inode.sharing, Sharing::Scratch(folder) if folders_in_use.contains(&folder));
-    if is_due && !(is_in_use && client.kept_writes.try_to_keep(inode, &mut state)) {
-        state.pending.end_keeping();
+    if state.pending.open_since().is_some_and(|since| since.elapsed() >= delay) {
         client.committer.seal_between_writes(inode, &mut state);
     }
     if state.pending.is_empty()

@@ -31,7 +31,6 @@ use crate::coherence::watcher::Watcher;
 use crate::commit::Committer;
 use crate::files::OpenFiles;
 use crate::files::databases::Databases;
-use crate::files::kept_writes::KeptWrites;
 use crate::files::locks::Locks;
 use crate::files::reader::Reader;
 use crate::files::writer::Writer;
@@ -71,7 +70,6 @@ pub struct Client {
     pub directories: Directories,
     pub moved_folders: MovedFolders,
     pub reader: Reader,
-    pub kept_writes: Arc<KeptWrites>,
     pub writer: Writer,
 }
 
@@ -140,19 +138,11 @@ impl Client {
         let directories = Directories::new(session.clone(), inodes.clone(), kernel_cache.clone());
         let moved_folders =
             MovedFolders::new(session.clone(), inodes.clone(), kernel_cache.clone(), loans.clone());
-        let kept_writes = Arc::new(KeptWrites::new(
-            session.clone(),
-            inodes.clone(),
-            kernel_cache.clone(),
-            committer.clone(),
-            budget.kept_bytes,
-        ));
         let reader = Reader::new(
             session.clone(),
             kernel_cache.clone(),
             committer.clone(),
             revalidator.clone(),
-            kept_writes.clone(),
             &budget,
         );
         let writer = Writer::new(
@@ -160,7 +150,6 @@ impl Client {
             kernel_cache.clone(),
             committer.clone(),
             namespace.clone(),
-            kept_writes.clone(),
             budget.write_buffer_bytes,
         );
         Ok(Self {
@@ -186,7 +175,6 @@ impl Client {
             directories,
             moved_folders,
             reader,
-            kept_writes,
             writer,
         })
     }

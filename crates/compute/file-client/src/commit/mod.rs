@@ -9,7 +9,6 @@ mod merge;
 mod patch;
 mod uploads;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -106,51 +105,12 @@ impl Committer {
 
     /// Returns when every write so far is committed or lost. Under a delegation, that is not yet durable.
     pub async fn commit_all(self: &Arc<Self>, inode: &Arc<Inode>) {
-        self.commit_after(inode, |state| state.pending.end_keeping()).await;
-    }
-
-    /// The same, but a refusal does not lose a kept batch. It then goes to the file's reprieve, and this
-    /// goes on waiting.
-    pub async fn commit_early(self: &Arc<Self>, inode: &Arc<Inode>) {
-        self.commit_after(inode, |_| ()).await;
-    }
-
-    async fn commit_after(self: &Arc<Self>, inode: &Arc<Inode>, prepare: fn(&mut State)) {
         let goal = {
             let mut state = inode.state.lock();
-            prepare(&mut state);
             self.seal(inode, &mut state);
             state.pending.sealed_count()
         };
         _ = inode.settled_batches.subscribe().wait_for(|&settled| settled >= goal).await;
-    }
-
-    /// [Takes back](State::erase_unsent) a scratch file's writes to the range, once no kept batch is on its way.
-    pub async fn erase_unsent(inode: &Inode, range: Range<u64>) -> bool {
-        let mut progress = inode.settled_batches.subscribe();
-        loop {
-            match &mut *inode.state.lock() {
-                state if state.pending.is_idle() || !state.pending.is_kept() => {
-                    return state.erase_unsent(range);
-                }
-                _ => {}
-            }
-            _ = progress.changed().await;
-        }
-    }
-
-    /// For an `fsync`, which fails if the batch finds no room, but does not lose it.
-    async fn commit_kept_batch(self: &Arc<Self>, inode: &Arc<Inode>) -> Result<()> {
-        let refusal = match &mut *inode.state.lock() {
-            state if state.pending.is_kept() => state.reprieve.grant(),
-            _ => return Ok(()),
-        };
-        tokio::select! {
-            biased;
-            Ok(error) = refusal => return Err(error),
-            () = self.commit_early(inode) => inode.state.lock().reprieve.withdraw(),
-        }
-        Ok(())
     }
 
     /// The same for a write-back. The kernel sends many small ones, so those that come during one commit share the next.
@@ -216,7 +176,6 @@ impl Committer {
         hides_error: impl Future<Output = bool>,
     ) -> Result<()> {
         let _listener = Listener::begin(file);
-        self.commit_kept_batch(&file.inode).await?;
         self.commit_all(&file.inode).await;
         if file.inode.is_shared() {
             self.session.flush().await?;
@@ -248,7 +207,6 @@ impl Committer {
             }
             match outcome {
                 Ok(count) => inode.state.lock().pending.note_committed(count),
-                Err(error) if inode.state.lock().take_back_if_kept(error) => {}
                 Err(error) => self.lose_pending(&inode, error).await,
             }
             let mut state = inode.state.lock();

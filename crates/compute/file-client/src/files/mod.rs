@@ -2,7 +2,6 @@
 
 mod closing;
 pub mod databases;
-pub mod kept_writes;
 pub mod locks;
 mod opening;
 pub mod reader;

@@ -13,7 +13,6 @@ use tokio::sync::{RwLock, RwLockWriteGuard, Semaphore};
 use crate::Result;
 use crate::coherence::revalidator::Revalidator;
 use crate::commit::Committer;
-use crate::files::kept_writes::KeptWrites;
 use crate::inode::handles::OpenFile;
 use crate::inode::range_reader::RangeReader;
 use crate::inode::{Inode, PageRequest};
@@ -46,7 +45,6 @@ pub struct Reader {
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
     revalidator: Arc<Revalidator>,
-    kept_writes: Arc<KeptWrites>,
     /// A permit is a byte.
     in_flight: Semaphore,
     prefetched_bytes_max: usize,
@@ -59,7 +57,6 @@ impl Reader {
         kernel_cache: Arc<KernelCache>,
         committer: Arc<Committer>,
         revalidator: Arc<Revalidator>,
-        kept_writes: Arc<KeptWrites>,
         budget: &Budget,
     ) -> Self {
         Self {
@@ -67,7 +64,6 @@ impl Reader {
             kernel_cache,
             committer,
             revalidator,
-            kept_writes,
             in_flight: Semaphore::new(budget.reads_in_flight_bytes as usize),
             prefetched_bytes_max: budget.prefetched_bytes as usize,
             answering: RwLock::default(),
@@ -215,18 +211,8 @@ impl Reader {
         if may_have_dirty_pages {
             self.kernel_cache.collect_stores(inode).await;
         }
-        // These are read before the layout, which has them if they are committed meanwhile.
-        let kept: Option<Ranges> = {
-            let state = &mut *inode.state.lock();
-            self.kept_writes.try_to_keep(inode, state).then(|| state.pending.ranges().collect())
-        };
-        match kept {
-            Some(_) => self.kept_writes.charge_page_cache(),
-            // What was lost must not pass for a hole.
-            None => self.committer.commit_all(inode).await,
-        }
-        let kept = kept.unwrap_or_default();
-        let kept_end = kept.iter().last().map_or(0, |last| last.end);
+        // What was lost must not pass for a hole.
+        self.committer.commit_all(inode).await;
         if inode.state.lock().losses.are_missed_by(file) && !file.is_onlooker() {
             return Err(FileError::Unreadable);
         }
@@ -235,12 +221,12 @@ impl Reader {
         let mut searched_until = data_until;
         loop {
             let layout = reader.layout_at(searched_until).await?;
-            let size = layout.attributes.size.max(kept_end);
+            let size = layout.attributes.size;
             if start >= size {
                 return Ok(None);
             }
             let stored = layout.extents.iter().map(|extent| extent.offset..extent.end());
-            let data: Ranges = stored.chain(layout.lost.iter().cloned()).chain(kept.iter()).collect();
+            let data: Ranges = stored.chain(layout.lost.iter().cloned()).collect();
             for part in data.within(searched_until..layout.complete_until) {
                 let first_page = part.start / PAGE_BYTES * PAGE_BYTES;
                 if for_data {

@@ -13,7 +13,6 @@ use sk_protocol::storage::{Change, FILE_BYTES_MAX, FileError};
 use crate::Result;
 use crate::callers::system_calls;
 use crate::commit::Committer;
-use crate::files::kept_writes::KeptWrites;
 use crate::inode::batch::{Batch, BatchKind, Segment};
 use crate::inode::buffers::{Buffer, Buffers, LARGE_BYTES};
 use crate::inode::changed_pages::by_page;
@@ -134,7 +133,6 @@ pub struct Writer {
     kernel_cache: Arc<KernelCache>,
     committer: Arc<Committer>,
     namespace: Arc<Namespace>,
-    kept_writes: Arc<KeptWrites>,
     buffers: Arc<Buffers>,
     /// For the rest of an append whose first part is committed.
     reserve: Arc<Buffers>,
@@ -148,7 +146,6 @@ impl Writer {
         kernel_cache: Arc<KernelCache>,
         committer: Arc<Committer>,
         namespace: Arc<Namespace>,
-        kept_writes: Arc<KeptWrites>,
         buffer_bytes: u64,
     ) -> Self {
         Self {
@@ -156,7 +153,6 @@ impl Writer {
             kernel_cache,
             committer,
             namespace,
-            kept_writes,
             buffers: Buffers::new(buffer_bytes),
             reserve: Buffers::new(LARGE_BYTES as u64),
             users_reserves: Mutex::default(),
@@ -359,11 +355,11 @@ impl Writer {
         Ok(())
     }
 
-    /// Sealed batches free their buffers by themselves. Open ones are kept or sent early only if they crowd those out.
+    /// Sealed batches free their buffers by themselves. Open ones are sent early only if they crowd those out.
     async fn wait_for_buffer(&self, file: &OpenFile, bytes: usize) -> Buffer {
         let mut buffer = std::pin::pin!(self.buffers.take(bytes));
         loop {
-            let inodes = self.inodes.buffering();
+            let inodes = self.inodes.unsettled();
             let open_bytes: usize =
                 inodes.iter().map(|inode| inode.state.lock().pending.open_capacity()).sum();
             let others_held_up_bytes = match held_up_bytes(&file.inode) {
@@ -376,7 +372,7 @@ impl Writer {
             }
             // Neither kind of buffer comes free soon by itself.
             if others_held_up_bytes + open_bytes > self.buffers.total_bytes() / 2 {
-                self.free_open_batches(&inodes);
+                inodes.iter().for_each(|inode| self.committer.seal(inode, &mut inode.state.lock()));
             }
             if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
                 return buffer;
@@ -387,18 +383,6 @@ impl Writer {
                 return buffer;
             }
         }
-    }
-
-    fn free_open_batches(&self, inodes: &[Arc<Inode>]) {
-        for inode in inodes {
-            let state = &mut inode.state.lock();
-            // A writer's next write would need a buffer for all of the batch again.
-            let may_keep = state.pending.is_kept() || !state.handles.has_writer();
-            if !(may_keep && self.kept_writes.try_to_keep(inode, state)) {
-                self.committer.seal(inode, state);
-            }
-        }
-        self.kept_writes.charge_page_cache();
     }
 
     fn take_from_users_reserve(&self, file: &OpenFile, bytes: usize) -> Option<Buffer> {
@@ -434,32 +418,14 @@ impl Writer {
         outcome
     }
 
-    /// Says whether the file has a kept batch, which then has the hole.
-    async fn erase_kept(&self, file: &OpenFile, hole: Range<u64>) -> Result<bool> {
-        if !file.inode.state.lock().pending.is_kept() {
-            return Ok(false);
-        }
-        // The file's size may rest on the very bytes that go.
-        let size = file.inode.state.lock().size();
-        self.namespace.change(Change::Extend { inode: file.inode.id, size }).await?;
-        file.inode.state.lock().losses.of(file)?;
-        Ok(Committer::erase_unsent(&file.inode, hole).await)
-    }
-
     async fn commit_hole(&self, file: &OpenFile, range: Range<u64>, reserves: bool) -> Result<()> {
         let (offset, length) = (range.start, range.end - range.start);
-        let change = async || match reserves {
-            true => self.namespace.zero(&file.inode, range.clone()).await,
-            false => self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await,
-        };
-        // A refusal must come before the kept bytes go.
-        if reserves && file.inode.state.lock().pending.is_kept() {
-            change().await?;
+        self.committer.sync(file).await?;
+        if reserves {
+            self.namespace.zero(&file.inode, range.clone()).await?;
+        } else {
+            self.namespace.change(Change::Punch { inode: file.inode.id, offset, length }).await?;
         }
-        if !self.erase_kept(file, range.clone()).await? {
-            self.committer.sync(file).await?;
-        }
-        change().await?;
         file.inode.state.lock().note_erased(range);
         // A change of size that follows in the same call waits for the mappings itself.
         let is_resizing = file.inode.state.lock().mapping.is_resizing();

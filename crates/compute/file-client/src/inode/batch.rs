@@ -176,11 +176,6 @@ impl Batch<Buffer> {
         fits
     }
 
-    pub fn move_to_copy(&mut self, copy: Buffer) {
-        assert_eq!(copy.len(), self.len());
-        self.data = copy;
-    }
-
     pub fn freeze(self) -> (Batch, Room) {
         let mut room = None;
         let frozen = self.with_data(|buffer| {
@@ -193,11 +188,6 @@ impl Batch<Buffer> {
 }
 
 impl Batch {
-    /// Undoes [`Batch::freeze`], by a copy that has no room to spare.
-    pub fn thaw(self, room: Room) -> Batch<Buffer> {
-        self.with_data(|data| Buffer::copy_of(&data, room))
-    }
-
     pub fn empty_append() -> Self {
         Self {
             kind: BatchKind::Append,

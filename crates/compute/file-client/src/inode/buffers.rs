@@ -35,8 +35,7 @@ pub type Room = OwnedSemaphorePermit;
 pub struct Buffer {
     room: Option<Room>,
     memory: Memory,
-    /// Where its memory is used again.
-    home: Option<Arc<Buffers>>,
+    home: Arc<Buffers>,
 }
 
 enum Memory {
@@ -53,16 +52,6 @@ impl Buffers {
 
     pub fn total_bytes(&self) -> usize {
         self.total_bytes
-    }
-
-    pub fn used_bytes(&self) -> usize {
-        self.total_bytes - self.room.available_permits()
-    }
-
-    /// Gives a buffer with no room to spare, which counts as `overhead` more than it is.
-    pub fn try_copy(&self, data: &[u8], overhead: usize) -> Option<Buffer> {
-        let room = self.room.clone().try_acquire_many_owned((data.len() + overhead) as u32).ok()?;
-        Some(Buffer::copy_of(data, room))
     }
 
     pub fn try_take(self: &Arc<Self>, bytes: usize) -> Option<Buffer> {
@@ -83,7 +72,7 @@ impl Buffers {
             Memory::Large(idle.buffers.pop().unwrap_or_else(|| PageBuffer::new(LARGE_BYTES)), 0)
         };
         idle.buffers.truncate(self.room.available_permits().div_ceil(LARGE_BYTES));
-        Buffer { room: Some(room), memory, home: Some(self.clone()) }
+        Buffer { room: Some(room), memory, home: self.clone() }
     }
 
     /// Frees the idle buffers if none was wanted since the last call.
@@ -101,14 +90,10 @@ fn capacity_for(bytes: usize) -> usize {
 }
 
 impl Buffer {
-    pub fn copy_of(data: &[u8], room: Room) -> Self {
-        Self { room: Some(room), memory: Memory::copy_of(data), home: None }
-    }
-
     pub fn capacity(&self) -> usize {
         match &self.memory {
             Memory::Small(bytes) => bytes.capacity(),
-            Memory::Large(pages, _) => pages.len(),
+            Memory::Large(..) => LARGE_BYTES,
         }
     }
 
@@ -147,10 +132,8 @@ impl AsRef<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Memory::Large(pages, _) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new()))
-            && let Some(home) = &self.home
-        {
-            home.idle.lock().buffers.push(pages);
+        if let Memory::Large(pages, _) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new())) {
+            self.home.idle.lock().buffers.push(pages);
         }
     }
 }
@@ -160,7 +143,12 @@ pub struct Parked(Memory);
 
 impl Parked {
     pub fn new(data: &[u8]) -> Self {
-        Self(Memory::copy_of(data))
+        if data.len() <= SMALL_BYTES {
+            return Self(Memory::Small(data.to_vec()));
+        }
+        let mut pages = PageBuffer::new(data.len());
+        pages.copy_from_slice(data);
+        Self(Memory::Large(pages, data.len()))
     }
 }
 
@@ -173,15 +161,6 @@ impl Deref for Parked {
 }
 
 impl Memory {
-    fn copy_of(data: &[u8]) -> Self {
-        if data.len() <= SMALL_BYTES {
-            return Self::Small(data.to_vec());
-        }
-        let mut pages = PageBuffer::new(data.len());
-        pages.copy_from_slice(data);
-        Self::Large(pages, data.len())
-    }
-
     fn contents(&self) -> &[u8] {
         match self {
             Self::Small(bytes) => bytes,

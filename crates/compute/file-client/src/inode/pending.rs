@@ -25,22 +25,10 @@ pub struct Sealed {
     pub room: Option<Room>,
 }
 
-/// Whether a scratch file's only batch is [kept](crate::files::kept_writes) apart from the write buffers. A kept batch covers
-/// none of the file's stored bytes.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Keeping {
-    #[default]
-    No,
-    Kept,
-    /// It is kept, after it has been sent and found no room.
-    Refused,
-}
-
 #[derive(Default)]
 pub struct Pending {
     sealed: VecDeque<Sealed>,
     open: Option<(Batch<Buffer>, Instant)>,
-    keeping: Keeping,
     /// How many batches were ever sealed.
     sealed_count: u64,
     /// The thread that appended last, unless its `write` is known to be over.
@@ -76,9 +64,8 @@ impl Pending {
         self.open.as_ref().map(|(_, since)| *since)
     }
 
-    /// Of its write buffer, which a kept batch lacks.
     pub fn open_capacity(&self) -> usize {
-        self.open.as_ref().filter(|_| !self.is_kept()).map_or(0, |(batch, _)| batch.data.capacity())
+        self.open.as_ref().map_or(0, |(batch, _)| batch.data.capacity())
     }
 
     /// What its batches take of the buffers.
@@ -88,7 +75,7 @@ impl Pending {
     }
 
     pub fn discard_open(&mut self) {
-        (self.open, self.keeping) = (None, Keeping::No);
+        self.open = None;
     }
 
     /// The open batch, if it is the only one and its place in the file is known.
@@ -112,59 +99,14 @@ impl Pending {
         self.open_batch().is_some_and(|batch| batch.segments(0..offset).next().is_some())
     }
 
-    /// Where the writes lie. An append's place is only a guess.
-    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        self.all_segments().map(|segment| segment.range())
-    }
-
-    /// Moves the only batch to the buffer that `copy` gives. Says whether it is kept now.
-    pub fn keep(&mut self, copy: impl FnOnce(&[u8]) -> Option<Buffer>) -> bool {
-        if !self.is_kept()
-            && let Some(batch) = self.sole_overwrite()
-            && let Some(buffer) = copy(&batch.data)
-        {
-            batch.move_to_copy(buffer);
-            self.keeping = Keeping::Kept;
-        }
-        self.is_kept()
-    }
-
-    pub fn is_kept(&self) -> bool {
-        self.keeping != Keeping::No
-    }
-
-    /// From now on a refusal loses the writes, like any others.
-    pub fn end_keeping(&mut self) {
-        self.keeping = Keeping::No;
-    }
-
-    pub fn was_kept_batch_refused(&self) -> bool {
-        self.keeping == Keeping::Refused
-    }
-
-    /// For a refusal of the oldest batch. If that is kept, it is opened again as if it had never been sent. Says whether it is.
-    pub fn reopen_if_kept(&mut self) -> bool {
-        let is_kept = self.is_kept();
-        let Some(Sealed { batch, room: Some(room), .. }) = self.sealed.pop_front_if(|_| is_kept) else {
-            return false;
-        };
-        self.open = Some((batch.thaw(room), Instant::now()));
-        (self.sealed_count, self.refused_at, self.keeping) = (self.sealed_count - 1, None, Keeping::Refused);
-        true
-    }
-
     pub fn open_batch(&self) -> Option<&Batch<Buffer>> {
         self.open.as_ref().map(|(batch, _)| batch)
     }
 
     /// Moves the open batch to a larger buffer, or begins one of this kind.
     pub fn use_buffer(&mut self, kind: BatchKind, buffer: Buffer) {
-        let was_kept = std::mem::take(&mut self.keeping) != Keeping::No;
         match &mut self.open {
-            Some((batch, since)) => {
-                batch.move_to(buffer);
-                *since = if was_kept { Instant::now() } else { *since };
-            }
+            Some((batch, _)) => batch.move_to(buffer),
             open => *open = Some((Batch::new(kind, buffer), Instant::now())),
         }
     }
@@ -229,7 +171,7 @@ impl Pending {
     /// So many of the oldest batches have been committed.
     pub fn note_committed(&mut self, count: usize) {
         self.sealed.drain(..count);
-        (self.refused_at, self.keeping) = (None, Keeping::No);
+        self.refused_at = None;
         self.stores_in_order &= !self.sealed.is_empty();
     }
 

@@ -1,16 +1,16 @@
 //! Spares a scratch file's writes that were sent early, as for a checkpoint or a move, and then found no room.
 //!
-//! Left alone, the job might have deleted the file before it was sent. So the refusal goes to whoever hurried the writes.
-//! Young writes then get the time that they would have had, and [kept](crate::files::kept_writes) ones stay until they are needed.
+//! Left alone, the job might have deleted the file before it was sent. So the refusal goes to whoever hurried the writes,
+//! and they get the time that they would have had.
 
 use std::time::{Duration, Instant};
 
 use sk_protocol::storage::FileError;
 use tokio::sync::oneshot;
 
-use super::{Inode, State};
+use super::Inode;
 
-/// A scratch file's writes stay in the write buffers for this long, and are then kept or sent.
+/// Most scratch files are deleted sooner than this, and so are never sent.
 pub const SCRATCH_WRITE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -43,28 +43,17 @@ impl Reprieve {
 }
 
 impl Inode {
-    /// Says whether writes that met this error should be sent again, and waits if so. Kept ones are left to [`State::take_back_if_kept`].
+    /// Says whether writes that met this error should be sent again, and waits if so.
     pub async fn is_reprieved(&self, error: FileError) -> bool {
         let is_reprieved = {
-            let State { reprieve, pending, .. } = &mut *self.state.lock();
+            let reprieve = &mut self.state.lock().reprieve;
             let was_frozen = reprieve.frozen_at.is_some_and(|at| at.elapsed() < SCRATCH_WRITE_DELAY);
-            is_for_lack_of_room(error) && !pending.is_kept() && (reprieve.tell(error) || was_frozen)
+            is_for_lack_of_room(error) && (reprieve.tell(error) || was_frozen)
         };
         if is_reprieved {
             tokio::time::sleep(SCRATCH_WRITE_DELAY).await;
         }
         is_reprieved
-    }
-}
-
-impl State {
-    /// For a commit that has failed. Says whether its batch is kept again, and so is not lost.
-    pub fn take_back_if_kept(&mut self, error: FileError) -> bool {
-        let is_kept = is_for_lack_of_room(error) && self.pending.reopen_if_kept();
-        if is_kept {
-            self.reprieve.tell(error);
-        }
-        is_kept
     }
 }
 

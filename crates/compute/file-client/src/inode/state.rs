@@ -210,10 +210,10 @@ impl State {
             && !self.losses.await_syncfs()
     }
 
-    /// Whether the open batch may replace bytes that are committed. Only a batch that does not can be kept.
-    pub fn may_replace_stored_bytes(&self) -> bool {
+    /// Whether the open batch may replace bytes that are committed.
+    fn may_replace_stored_bytes(&self) -> bool {
         let Attributes { size, stored_bytes, .. } = self.attributes;
-        !self.pending.is_kept() && stored_bytes > 0 && self.pending.has_open_write_below(size)
+        stored_bytes > 0 && self.pending.has_open_write_below(size)
     }
 
     /// For a truncation or a hole in a scratch file. Takes back the writes to the range, and says whether the others may be committed later.

@@ -19,7 +19,7 @@ use crate::callers::jobs::JobRecord;
 pub struct Inodes {
     table: Mutex<Table>,
     /// The scratch files, which can be thousands, are kept apart from the shared ones, which each change of names looks through.
-    unsettled: [Mutex<HashMap<InodeId, Unsettled>>; 2],
+    unsettled: [Mutex<HashMap<InodeId, Arc<Inode>>>; 2],
     /// Those of the unsettled that have had stores to a mapping.
     patched: Mutex<HashMap<InodeId, Arc<Inode>>>,
     /// The shared files that are open for writing.
@@ -32,12 +32,6 @@ struct Table {
     /// When a file that we had written last left the table, with the only record of its newest size.
     written_file_left_at: Option<Instant>,
     renamed_at: Option<Instant>,
-}
-
-struct Unsettled {
-    inode: Arc<Inode>,
-    /// Its writes are [kept](crate::files::kept_writes), and so take no write buffer.
-    is_kept: bool,
 }
 
 struct Entry {
@@ -128,25 +122,7 @@ impl Inodes {
         self.unsettled[usize::from(inode.is_shared())]
             .lock()
             .entry(inode.id)
-            .and_modify(|known| known.is_kept = false)
-            .or_insert_with(|| Unsettled { inode: inode.clone(), is_kept: false });
-    }
-
-    /// Call it with the state locked.
-    pub fn mark_kept(&self, inode: &Inode) {
-        self.unsettled[usize::from(inode.is_shared())]
-            .lock()
-            .entry(inode.id)
-            .and_modify(|it| it.is_kept = true);
-    }
-
-    /// The unsettled inodes that may have write buffers.
-    pub fn buffering(&self) -> Vec<Arc<Inode>> {
-        let mut inodes = Vec::new();
-        for kind in &self.unsettled {
-            inodes.extend(kind.lock().values().filter(|it| !it.is_kept).map(|it| it.inode.clone()));
-        }
-        inodes
+            .or_insert_with(|| inode.clone());
     }
 
     pub fn unsettled(&self) -> Vec<Arc<Inode>> {
@@ -154,7 +130,7 @@ impl Inodes {
     }
 
     fn unsettled_of_kind(&self, is_shared: bool) -> Vec<Arc<Inode>> {
-        self.unsettled[usize::from(is_shared)].lock().values().map(|it| it.inode.clone()).collect()
+        self.unsettled[usize::from(is_shared)].lock().values().cloned().collect()
     }
 
     pub fn mark_patched(&self, inode: &Arc<Inode>) {

@@ -8,16 +8,12 @@ const BOUND_MIN: u64 = 48 * MIB;
 const SHARES: u64 = 29;
 /// Moving any amount of file data costs the monitor up to this much in stacks, requests and heap that it cannot return.
 const OVERHEAD_MIN: u64 = 16 * MIB;
-/// A checkpoint or a move waits while all of it is sent.
-const KEPT_BYTES_MAX: u64 = 40 * MIB;
 
 /// The parts add up to 29/32 at most. The rest is for overhead, and pages that the kernel has made but not yet asked us to fill.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     pub page_cache: PageCacheLimits,
     pub write_buffer_bytes: u64,
-    /// Scratch files' writes that stay on this node. What they take comes out of the page cache.
-    pub kept_bytes: u64,
     /// Changes to delegated files that programs no longer wait for.
     pub unsaved_bytes: u64,
     pub reads_in_flight_bytes: u64,
@@ -35,7 +31,6 @@ impl Budget {
         Self {
             page_cache: PageCacheLimits { target_bytes: 15 * share, limit_bytes: 17 * share },
             write_buffer_bytes: 5 * share,
-            kept_bytes: (5 * share).min(KEPT_BYTES_MAX),
             unsaved_bytes: 2 * share,
             reads_in_flight_bytes: 2 * share,
             kernel_dirty_bytes: 3 * share,

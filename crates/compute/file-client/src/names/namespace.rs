@@ -164,7 +164,7 @@ impl Namespace {
             self.refresh_attributes(&inode).await?;
         }
         let is_cut = match changes.size {
-            Some(size) if !inode.is_shared() => Committer::erase_unsent(&inode, size..u64::MAX).await,
+            Some(size) if !inode.is_shared() => inode.state.lock().erase_unsent(size..u64::MAX),
             _ => false,
         };
         if let Some(attributes) = self.defer_times(&inode, changes) {

@@ -58,14 +58,6 @@ impl ScratchFolders {
         self.session.send_scratch_steps(self.folder(attempt)?).await
     }
 
-    pub fn in_use(&self) -> HashSet<AttemptId> {
-        let attempt_of = |&(_, sharing): &(_, Sharing)| match sharing {
-            Sharing::Scratch(attempt) => Some(attempt),
-            Sharing::Shared => None,
-        };
-        self.folders.lock().values().filter_map(attempt_of).collect()
-    }
-
     fn folder(&self, attempt: AttemptId) -> Result<InodeId> {
         Ok(self.folders.lock().get(scratch_name(attempt).as_bytes()).ok_or(FileError::NotFound)?.0)
     }

@@ -116,21 +116,6 @@ fn drop_pages(job: &mut Puppet) {
 }
 
 #[test]
-fn old_files_in_tmp_are_read_rewritten_and_resized_without_the_storage_nodes() {
-    let rack = Rack::up("");
-    let mut job = make_files(&rack, 500);
-    let before = names_requests(&rack);
-    job.run(AGE);
-    drop_pages(&mut job);
-    assert_eq!(job.ask(READ_ALL), "True");
-    job.run("[(Path(name).write_text('new'), truncate(name, 5)) for name in listdir()]");
-    drop_pages(&mut job);
-    assert_eq!(job.ask("{Path(name).read_bytes() for name in listdir()}"), r"{b'new\x00\x00'}");
-    let requests = names_requests(&rack) - before;
-    assert!(requests < 250, "{requests} requests for 500 files");
-}
-
-#[test]
 fn files_in_tmp_that_have_been_sent_are_opened_without_the_storage_nodes() {
     let rack = Rack::up("");
     let mut job = make_files(&rack, 20);
@@ -142,7 +127,7 @@ fn files_in_tmp_that_have_been_sent_are_opened_without_the_storage_nodes() {
 }
 
 #[test]
-fn files_in_tmp_that_their_node_has_no_room_for_share_log_entries() {
+fn small_files_in_tmp_share_log_entries() {
     let rack = Rack::up("");
     rack.reconfigure(|config| config.file_cache = sk_protocol::size::ByteSize(48 << 20));
     let mut job = make_files(&rack, 0);
@@ -156,27 +141,21 @@ fn files_in_tmp_that_their_node_has_no_room_for_share_log_entries() {
     assert_eq!(job.ask(READ_ALL), "True");
 }
 
-/// The quota would not have refused these writes when they were made.
 #[test]
-fn old_files_in_tmp_count_near_a_quota_and_outlive_its_refusal_and_a_refused_move() {
-    let rack = Rack::up("--compute 2");
-    let user = rack.account(1001);
-    rack.shell("", "mkdir -m 777 /rack/all");
-    let script = "await() { touch $1; until [ -e $2 ]; do sleep 0.05; done; }
-        for name in a b c; do head -c 1M /dev/urandom > /tmp/$name; done; cksum /tmp/? > sums; sleep 6; await old go
-        for name in a b c; do dd if=/tmp/$name iflag=nocache count=0 status=none; done; cksum /tmp/? | cmp - sums && sync /tmp/?";
-    let mut submit = user.command("submit --parsable -w compute-0 -D /rack/all --wrap");
-    let id = sk_testkit::finish(submit.arg(script)).succeeded();
-    let (id, folder) = (id.trim(), rack.files().join("all"));
-    wait_until("its files are old", || folder.join("old").exists());
-    rack.cli("quota set --user 1001 --bytes 1536K").succeeded();
-    wait_until("one file counts", || user.cli("quota").succeeded().contains("M/1.5M"));
-    assert!(rack.cli(&format!("move {id} --to compute-1")).refusal().contains("quota"));
-    // Younger writes would be sent again by then, and lost.
-    std::thread::sleep(std::time::Duration::from_secs(10));
-    rack.cli("quota set --user 1001 --bytes none").succeeded();
-    std::fs::write(folder.join("go"), "").unwrap();
-    rack.cli(&format!("wait {id}")).succeeded();
+fn an_old_file_in_tmp_outlives_changes_after_its_user_has_reached_a_quota() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("chdir('/tmp'); data = urandom(100 << 10)");
+    job.run("[(f := open(name, O_CREAT | O_WRONLY), fchown(f, 1001, 0), write(f, data), close(f)) for name in 'ab']");
+    let counted =
+        || rack.json("quota").as_array().unwrap().iter().filter_map(|it| it["bytes"].as_u64()).max();
+    wait_until("they count", || counted() >= Some(200 << 10));
+    rack.cli("quota set --user 1001 --bytes 200K").succeeded();
+    job.run("a, b = (open(name, O_RDWR) for name in 'ab'); pwrite(a, b'new', 0); fsync(a)");
+    assert_eq!(job.ask("posix_fallocate(b, 0, 1 << 30)"), "EDQUOT");
+    drop_pages(&mut job);
+    assert_eq!(job.ask("[Path(name).read_bytes() for name in 'ab'] == [b'new' + data[3:], data]"), "True");
+    job.0.finish().succeeded();
 }
 
 #[test]
@@ -196,7 +175,6 @@ fn a_file_in_tmp_loses_the_link_that_a_rename_takes() {
     assert_eq!(job.ask("stat('b').st_nlink"), "1");
 }
 
-/// Each of these calls would have succeeded if the file had been sent while there was room.
 #[test]
 fn old_files_in_tmp_can_be_searched_shortened_and_punched_after_the_room_has_gone() {
     let rack = Rack::up("");
@@ -204,9 +182,11 @@ fn old_files_in_tmp_can_be_searched_shortened_and_punched_after_the_room_has_gon
     job.run("chdir('/tmp'); import ctypes as c; data = urandom(300 << 10); hole = bytes(64 << 10)");
     job.run("[(f := open(name, O_CREAT | O_WRONLY), fchown(f, 1001, 0), pwrite(f, data, len(hole)), ftruncate(f, 1 << 20), close(f)) for name in 'abcd']");
     job.run(&format!("Path('e').write_bytes(data * 8); chown('e', 1001, 0); {AGE}"));
+    let counted =
+        || rack.json("quota").as_array().unwrap().iter().filter_map(|it| it["bytes"].as_u64()).max();
+    wait_until("they count", || counted() >= Some((12 * 300) << 10));
     rack.cli("quota set --user 1001 --bytes 1K").succeeded();
-    job.run("a, b, c_, d, e = (open(name, O_RDWR) for name in 'abcde')");
-    assert_eq!(job.ask("fsync(a)"), "EDQUOT");
+    job.run("a, b, c_, d, e = (open(name, O_RDWR) for name in 'abcde'); fsync(a)");
     assert_eq!(job.ask("lseek(b, 0, SEEK_DATA) >> 10, lseek(b, 64 << 10, SEEK_HOLE) >> 10"), "(64, 364)");
     job.run("ftruncate(c_, len(hole) + 1000); ftruncate(e, len(data))");
     job.run("assert c.CDLL(None).fallocate(d, 3, c.c_long(len(hole) + 1000), c.c_long(1 << 20)) == 0");
