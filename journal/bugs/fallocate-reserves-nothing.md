@@ -12,7 +12,7 @@
 
 **A flaw in that fix.** An independent test of it, by a model, found that the call hung if another machine truncated the file during the check. The check lent the inode's lock to a task that waited for the kernel's size to fall,
 which it cannot within a `fallocate`. It now waits as the rest of that call does (`fallocate_returns_although_another_node_truncates_during_its_check_for_room`).
-The check also counted three copies for `/tmp`, and deducted a file's stored bytes from a range beyond its end (`fallocate_counts_two_copies_in_tmp_and_all_bytes_beyond_a_files_end`).
+The check also counted three copies for `/tmp`, and deducted a file's stored bytes from a range beyond its end (`fallocate_counts_three_copies_in_tmp_and_all_bytes_beyond_a_files_end`).
 
 **Fix.** The inode lists the holes that are reserved. They count as the file's bytes in quotas, and the metadata service refuses a commit whose chunks would take room that is reserved for other bytes. The writer then waits for deleted files and for compaction, as on full disks.
 A commit spends the reservation that it covers. Three details were needed to keep the promise:

@@ -25,7 +25,9 @@ The client now remembers which handles could have backed a mapping at each loss.
 | Clearing the mark when any one `msync` reports the loss | The kernel does not say whose stores it writes back, so another mapper's call could hide the loss |
 | Marking a database's index | Its next user maps it in order to set it up anew, and would get `SIGBUS` |
 
-**Tests.** `stores_that_a_login_program_has_lost_cannot_be_read_on_any_machine`, `lost_stores_can_be_overwritten_punched_out_or_cut_off` and `another_machines_mapping_does_not_go_on_showing_what_lost_stores_replaced`. All failed before, as did `stores_whose_loss_msync_has_reported_can_be_made_again_once_there_is_room` with the flaw.
+**Later.** [Marks no longer refuse reads](marks-made-synced-bytes-unreadable.md), and the tests that showed `EIO` now look at `status`.
+
+**Tests.** `stores_whose_loss_msync_has_reported_can_be_made_again_once_there_is_room` failed with the flaw.
 `lost_stores_stay_marked_if_only_another_mapper_hears_of_them` checks the other side.
 
 **Cost.** If a second program on the machine has the file open for reading and writing and never syncs it, the mark stays though the storer has heard. A job that has mapped a marked page gets `SIGBUS`, whichever of its bytes it uses.

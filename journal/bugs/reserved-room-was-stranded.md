@@ -18,7 +18,9 @@ The metadata service knows only of committed chunks, so a file with reserved roo
 **Not chosen.** Slack alone: the imbalance grows with the square root of the number of chunks, and with whatever a disk's absence has left. Counting a file in `/tmp` at three copies: that mends racks of three equal disks only.
 Placing chunks by free room: every writer would need each disk's present figure, and parallel writers would all choose the same disks.
 
-**Tests.** `reserved_room_in_tmp_can_be_written_though_all_that_is_left_of_it_is_on_one_disk` failed in 6 of 6 runs before. `all_reserved_room_can_be_written_wherever_chunks_are_placed` draws disks' sizes and placements, and fails without any one of the three fixes.
+**Tests.** An earlier form of `reserved_room_can_be_written_though_all_that_is_left_of_it_is_on_one_disk` failed in 6 of 6 runs before. `all_reserved_room_can_be_written_wherever_chunks_are_placed` draws disks' sizes and placements, and fails without any one of the three fixes.
 The script then passed in 32 of 32 runs, with 10 to 60 MiB on three and five disks.
 
 **Cost.** While any room is reserved, other writers get `ENOSPC` 4 MiB sooner on each disk. `df` does not show that.
+
+**Later.** [Disks now hold the room](reserved-room-harmed-others.md), for three copies in `/tmp` too. Levelling is needed only with four disks or more.
