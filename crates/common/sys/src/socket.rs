@@ -41,6 +41,23 @@ pub fn names_senders(socket: impl AsFd) -> bool {
     })
 }
 
+/// Makes the socket drop every packet that arrives, until `SO_DETACH_FILTER` is set. Gives false, and changes nothing, if it has
+/// a filter already or may not be given one.
+pub fn drop_all_packets(socket: impl AsFd) -> bool {
+    let (socket, mut length) = (socket.as_fd().as_raw_fd(), 0);
+    // SAFETY: with a length of zero, the kernel writes only the length of the filter.
+    let outcome = unsafe {
+        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_GET_FILTER, std::ptr::null_mut(), &raw mut length)
+    };
+    let mut keep_nothing =
+        libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: 0 };
+    let program = libc::sock_fprog { len: 1, filter: &raw mut keep_nothing };
+    let (value, bytes) = ((&raw const program).cast(), size_of_val(&program) as libc::socklen_t);
+    // SAFETY: the kernel reads `program` and its one instruction, which both outlive the call.
+    (outcome, length) == (0, 0)
+        && unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, bytes) } == 0
+}
+
 pub fn set_option(socket: impl AsFd, level: i32, option: i32, value: i32) -> io::Result<()> {
     let (socket, value) = (socket.as_fd().as_raw_fd(), (&raw const value).cast());
     // SAFETY: the kernel reads no more than the four bytes that `value` points to.

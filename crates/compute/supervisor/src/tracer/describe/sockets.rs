@@ -19,7 +19,7 @@ use sk_sys::ptrace::Tracee;
 use sk_sys::socket_list::{self, UnixSocket};
 
 use super::inodes::Inodes;
-use super::tcp::{self, word};
+use super::tcp::{self, SendQueue, word};
 use super::{Result, lasting, not_now};
 use crate::batch::Caller;
 use crate::identity::Identity;
@@ -28,7 +28,7 @@ use crate::resumed::Resumed;
 use crate::socket_options;
 
 /// A delayed acknowledgement takes up to 40 ms on loopback.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(60);
+const ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_millis(60);
 /// The states of `netinet/tcp.h`, which Unix sockets use too.
 const ESTABLISHED: u8 = 1;
 const FIN_WAIT2: u8 = 5;
@@ -271,22 +271,24 @@ impl Sockets {
 
     /// Gives each TCP socket all that its peer has been given to send, and that it has yet to read.
     pub fn add_unread_bytes(&self, files: &mut [OpenFile]) -> Result<()> {
-        let deadline = Instant::now() + ACKNOWLEDGEMENT_TIMEOUT;
-        let unsent =
-            self.connections.iter().map(|(index, socket)| Ok((*index, tcp::unsent(socket, deadline)?)));
-        let unsent = unsent.collect::<Result<HashMap<_, _>>>()?;
+        let deadline = Instant::now() + ACKNOWLEDGEMENT_WAIT;
+        // Bytes go on moving from senders to receivers, so the senders are read first.
+        let queues =
+            self.connections.iter().map(|(index, socket)| Ok((*index, SendQueue::of(socket, deadline)?)));
+        let (queues, empty) = (queues.collect::<Result<HashMap<_, _>>>()?, SendQueue::default());
         for (index, socket) in &self.connections {
             if let FileKind::Socket(Socket {
                 state: SocketState::Connected { unread: bytes, peer, undelivered, .. },
                 ..
             }) = &mut files[index.0].kind
             {
-                *bytes = unread(socket)?;
-                bytes.extend(peer.iter().flat_map(|peer| &unsent[peer]));
-                *undelivered = peer.map_or(0, |peer| unsent[&peer].len() as u64);
+                let queue = peer.map_or(&empty, |peer| &queues[&peer]);
+                let (delivered, rest) = queue.continue_at(socket, || unread(socket))?;
+                (*bytes, *undelivered) = (delivered, rest.len() as u64);
+                bytes.extend(rest);
             }
         }
-        self.connections.iter().try_for_each(|(index, socket)| tcp::check_unsent(socket, unsent[index].len()))
+        Ok(())
     }
 
     fn connect(&mut self, index: FileIndex, own: End, peer: End) {
