@@ -129,6 +129,25 @@ fn a_frozen_job_can_be_flushed_and_takes_its_signals_once_it_is_thawed() {
 }
 
 #[test]
+fn a_job_is_not_saved_without_a_sigstop_that_came_as_it_froze() {
+    let rack = Rack::up("--compute 1");
+    let (freezer, id) = (Freezer::new(&rack), crate::batch::submit(&rack, "", "exec sleep 1000"));
+    let sleeper = wait_for("it sleeps", || {
+        procfs::descendants(rack.pid("compute-0")).into_iter().find(|&pid| procfs::name_of(pid) == "sleep")
+    });
+    let (attempt, describe) =
+        (freezer.running_job().unwrap(), || rack.cli(&format!("inspect --movable {id}")));
+    wait_until("it can be described", || describe().status.success());
+    freezer.ask(Request::Freeze { attempt }).unwrap();
+    procfs::signal(sleeper, rustix::process::Signal::STOP);
+    assert!(describe().refusal().contains("stopped"));
+    freezer.ask(Request::Thaw { attempt }).unwrap();
+    assert!(describe().refusal().contains("has been stopped by a signal"));
+    procfs::signal(sleeper, rustix::process::Signal::CONT);
+    wait_until("it can be described again", || describe().status.success());
+}
+
+#[test]
 fn a_frozen_job_can_be_killed() {
     let rack = Rack::up("--compute 1");
     let freezer = Freezer::new(&rack);

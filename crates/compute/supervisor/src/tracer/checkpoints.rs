@@ -4,7 +4,7 @@ use std::io;
 use std::sync::mpsc::SyncSender;
 
 use sk_manifest::Refusal;
-use sk_sys::ptrace::Tracee;
+use sk_sys::ptrace::{Stop, Tracee};
 
 use super::freeze::Freeze;
 use super::tracees::{Tracees, Traps};
@@ -52,7 +52,16 @@ impl Tracer {
     ) -> io::Result<Result<Description, Refusal>> {
         let description =
             describe::describe(&self.job, &mut self.stops, &mut self.tracees, self.first, needing_agents);
-        self.handle_ready_stops().map(|()| description)
+        self.handle_ready_stops()?;
+        // No mask holds `SIGSTOP` back, so a thread takes one as soon as it makes a call for us. Only its new pause shows that.
+        let is_unstopped =
+            |thread| self.tracees.paused_stop(thread) == Some(Stop::Paused { job_control: false });
+        Ok(description.and_then(|description| {
+            match self.tracees.tasks().all(|(thread, _)| is_unstopped(thread)) {
+                true => Ok(description),
+                false => Err(Refusal::NotNow("one of its processes has just been stopped or killed".into())),
+            }
+        }))
     }
 
     /// Pages a frozen job's forked children, and the light processes that `choose` gives. That is asked again afterwards, and
