@@ -133,6 +133,7 @@ pub fn settings(pid: i32, address: u64) -> Option<Settings> {
 #[derive(Default)]
 pub struct Details {
     flags: String,
+    /// In memory, or in swap.
     pub has_private_pages: bool,
 }
 
@@ -153,12 +154,16 @@ impl Details {
 }
 
 pub fn mappings_in_detail(pid: i32) -> io::Result<Vec<(Mapping, Details)>> {
+    parse_smaps(lines_of_smaps(pid)?)
+}
+
+fn parse_smaps(lines: impl Iterator<Item = io::Result<String>>) -> io::Result<Vec<(Mapping, Details)>> {
     let mut all: Vec<(Mapping, Details)> = Vec::new();
-    for line in lines_of_smaps(pid)? {
+    for line in lines {
         let line = line?;
         match (line.split_once(':'), all.last_mut()) {
-            (Some(("Anonymous", size)), Some((_, traits))) => {
-                traits.has_private_pages = size.trim() != "0 kB"
+            (Some(("Anonymous" | "Swap", size)), Some((_, traits))) => {
+                traits.has_private_pages |= size.trim() != "0 kB"
             }
             (Some(("VmFlags", flags)), Some((_, traits))) => {
                 traits.flags = flags.into();
@@ -172,6 +177,18 @@ pub fn mappings_in_detail(pid: i32) -> io::Result<Vec<(Mapping, Details)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mapping_that_is_wholly_in_swap_has_private_pages() {
+        for (resident, swapped, expected) in [(0, 8, true), (8, 0, true), (0, 0, false)] {
+            let text = format!(
+                "7f00-9f00 rw-p 00000000 00:00 0 \nAnonymous: {resident:>12} kB\nSwap: {swapped:>17} kB\n\
+                 SwapPss: {swapped:>14} kB\nVmFlags: rd wr mr mw me ac"
+            );
+            let all = parse_smaps(text.lines().map(|line| Ok(line.into()))).unwrap();
+            assert_eq!(Vec::from_iter(all.iter().map(|(_, it)| it.has_private_pages)), [expected], "{text}");
+        }
+    }
 
     #[test]
     fn only_the_programs_own_fileless_memory_is_anonymous() {
