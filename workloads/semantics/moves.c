@@ -520,6 +520,30 @@ PROMISE(a_move_keeps_the_vectors_and_tiles_of_running_threads) {
     for (int n = 0; n < 2; n++) CHECK(pthread_join(threads[n], NULL) == 0);
 }
 
+static void await_moves_in_a_handler(int signal) {
+    await_moves();
+    has_moved = true;
+}
+
+// A thread that has ever used a tile has larger signal frames. On another processor, this checks only the usual frame.
+PROMISE(a_move_inside_a_signal_handler_keeps_the_vectors_that_it_has_interrupted) {
+    enum { ARCH_REQ_XCOMP_PERM = 0x1023, TILE_DATA = 18 };
+    uint8_t shape[64] = {[0] = 1, [16] = 64, [48] = 16};
+    if (syscall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, TILE_DATA) == 0)
+        __asm__ volatile("ldtilecfg %0; tilezero %%tmm0; tilerelease" : : "m"(shape));
+    else
+        put(1, "skipped the frame with tiles: this processor has no AMX\n");
+    uint64_t before[16][4], after[16][4];
+    long call = SYS_kill, pid = getpid();
+    fill(before, sizeof before, 1);
+    CHECK(signal(SIGUSR1, await_moves_in_a_handler) != SIG_ERR);
+    __asm__ volatile(EACH_VECTOR("vmovdqu 32*\\n(%[before]), %%ymm\\n") "syscall;" EACH_VECTOR("vmovdqu %%ymm\\n, 32*\\n(%[after])")
+                     : "+a"(call)
+                     : "D"(pid), "S"(SIGUSR1), [before] "r"(before), [after] "r"(after)
+                     : "memory", "cc", "rcx", "r11", ALL_VECTORS);
+    CHECK(has_moved && holds(after, sizeof after, 1));
+}
+
 static void *die_holding(void *mutex) {
     CHECK(pthread_mutex_lock(mutex) == 0);
     await_moves();

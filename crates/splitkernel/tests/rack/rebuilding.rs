@@ -7,6 +7,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use sk_protocol::compute::JOB_COMMANDS_DIR;
+use sk_sys::ptrace::Tracee;
+use sk_sys::socket::set_option;
 use sk_testkit::{Rack, finish, procfs, wait_for, wait_until};
 
 use crate::batch::{field, submit};
@@ -82,6 +84,7 @@ promises! {
     a_move_keeps_signals_and_timers,
     a_move_keeps_the_settings_of_threads_and_their_process,
     a_move_keeps_the_vectors_and_tiles_of_running_threads,
+    a_move_inside_a_signal_handler_keeps_the_vectors_that_it_has_interrupted,
     a_move_keeps_parents_groups_sessions_orphans_and_zombies,
     moves_neither_cut_a_sleep_short_nor_begin_it_again,
     no_clock_goes_back_at_a_move,
@@ -101,6 +104,43 @@ fn a_move_keeps_connections_within_a_private_network() {
 #[test]
 fn a_move_loses_no_byte_of_a_connection_that_is_full() {
     holds_across_moves("a_move_loses_no_byte_of_a_connection_that_is_full", "--private-network");
+}
+
+#[test]
+fn a_job_moves_though_bytes_that_count_as_sent_are_never_acknowledged() {
+    let rack = Rack::up("--compute 2");
+    let script = r#"exec python3 -uc '
+import os, socket, time
+listener = socket.create_server(("127.0.0.1", 0))
+sender, receiver = socket.create_connection(listener.getsockname()), listener.accept()[0]
+data = os.urandom(16 << 20)
+sent = sender.send(data, socket.MSG_DONTWAIT)
+open("/proc/self/comm", "w").write("full")
+print(sender.fileno(), receiver.fileno())
+while not os.path.exists("/rack/go"): time.sleep(0.05)
+assert receiver.recv(sent, socket.MSG_WAITALL) == data[:sent] and sender.recv(1) == b"x"
+sender.close()
+assert receiver.recv(1) == b""'"#;
+    let id = submit(&rack, "--private-network", script);
+    let numbers =
+        wait_for("its connection is full", || Some(log(&rack, &id)).filter(|it| it.ends_with('\n')));
+    let processes = procfs::descendants(rack.pid(&field(&rack, &id, "node")));
+    let process = Tracee(processes.into_iter().find(|&pid| procfs::name_of(pid) == "full").unwrap() as i32);
+    let ends =
+        Vec::from_iter(numbers.split_whitespace().map(|it| process.descriptor(it.parse().unwrap()).unwrap()));
+    // If a packet arrives while the send queue is open for repair, Linux takes all of that queue for sent.
+    let repair = |option, value| set_option(&ends[0], libc::SOL_TCP, option, value).unwrap();
+    repair(libc::TCP_REPAIR, 1);
+    repair(libc::TCP_REPAIR_QUEUE, 2);
+    rustix::io::write(&ends[1], b"x").unwrap();
+    wait_until("the byte has arrived", || rustix::io::ioctl_fionread(&ends[0]) == Ok(1));
+    repair(libc::TCP_REPAIR, -1);
+    drop(ends);
+
+    // Bytes that are still moving would make a try fail, but these never move.
+    wait_until("it has moved", || rack.cli(&format!("move {id}")).status.success());
+    std::fs::write(rack.files().join("go"), "").unwrap();
+    assert_completes(&rack, &id);
 }
 
 #[test]

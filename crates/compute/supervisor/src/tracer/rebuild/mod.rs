@@ -79,7 +79,7 @@ pub fn rebuild(
             .context("cannot tie a step's tasks to its srun")?;
         for saved in &live.threads {
             spaces.check_is_outside_old_vdso(&tracees.memory_of(family.tracee(saved.tid)), live, saved)?;
-            thread::restore(job, tracees, family.caller(stops, saved.tid), live.threads[0].tid, saved)
+            thread::restore(job, tracees, family.caller(stops, saved.tid), live, saved)
                 .with_context(|| format!("cannot rebuild thread {}", saved.tid))?;
         }
         remove_workspace(tracees, family.caller(stops, live.threads[0].tid))?;

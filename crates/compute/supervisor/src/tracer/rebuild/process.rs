@@ -14,7 +14,8 @@ use sk_manifest::{
 
 use super::family::Family;
 use super::stash::Stash;
-use super::{thread, timers};
+use super::thread::{self, TILE_DATA};
+use super::timers;
 use crate::addresses::pages_touched;
 use crate::batch::{Batch, Caller};
 use crate::filter::later;
@@ -29,8 +30,6 @@ use crate::tracer::tracees::{Light, Memory, Tracees};
 use crate::tracer::{adoption, mapping_settings, spent_edges};
 
 const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
-/// The only registers that a process must ask for: those of AMX.
-const TILE_DATA: u64 = 18;
 
 pub struct Rebuilt<'a> {
     pub job: &'a Job,

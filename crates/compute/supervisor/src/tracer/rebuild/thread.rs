@@ -5,7 +5,7 @@ use std::io;
 use libc::*;
 use linux_raw_sys::general::_LINUX_CAPABILITY_VERSION_3;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use sk_manifest::{Credentials, Pid, Rseq, Thread, timer_of};
+use sk_manifest::{Credentials, Live, Rseq, Thread, timer_of};
 use sk_sys::checkpoint::registers_of;
 use zerocopy::IntoBytes;
 
@@ -16,6 +16,11 @@ use crate::procfs::Fields;
 use crate::restart::Restart;
 use crate::tracer::thread_settings;
 use crate::tracer::tracees::Tracees;
+
+/// The only registers that a process must ask for: those of AMX.
+pub const TILE_DATA: u64 = 18;
+/// In an `xsave` area: `XSTATE_BV`, which has a bit for each set of registers that the area holds.
+const HELD_SETS_OFFSET: usize = 512;
 
 /// Only in a job of root's can they differ from the seed's. For any other, the kernel refuses these calls.
 pub fn set_credentials(caller: &mut Caller, wanted: &Credentials) -> io::Result<()> {
@@ -55,7 +60,7 @@ pub fn restore(
     job: &Job,
     tracees: &mut Tracees,
     mut caller: Caller,
-    process: Pid,
+    process: &Live,
     saved: &Thread,
 ) -> io::Result<()> {
     let (thread, mut batch) = (caller.tracee, caller.batch());
@@ -79,7 +84,7 @@ pub fn restore(
         let information = batch.put_words(signal);
         batch.call(
             SYS_rt_tgsigqueueinfo,
-            &[process as u64, saved.tid as u64, signal[0] as u32 as u64, information],
+            &[process.threads[0].tid as u64, saved.tid as u64, signal[0] as u32 as u64, information],
         );
     }
     let mut _pin = None;
@@ -88,7 +93,9 @@ pub fn restore(
         batch.call(SYS_rseq, &[address, bytes.into(), 0, signature.into()]);
     }
     caller.run(batch)?;
-    caller.load_extended_registers(&saved.extended_registers)?;
+    for area in areas_to_load(&saved.extended_registers, process.permitted_registers) {
+        caller.load_extended_registers(&area)?;
+    }
 
     let (restart, registers) = Restart::restore(&mut caller, registers_of(saved.registers), saved.call)?;
     Borrowed::pause_as(caller.stops, thread, registers, saved.blocked_signals)?;
@@ -99,4 +106,35 @@ pub fn restore(
     saved.cpus.iter().filter_map(|&place| job.machine.cpus.get(place)).for_each(|&cpu| cpus.set(cpu));
     let cpus = if cpus.count() == 0 { job.cpu_set() } else { cpus };
     Ok(sched_setaffinity(rustix::process::Pid::from_raw(thread.0), &cpus)?)
+}
+
+/// Every thread of a process that may use tiles first loads some, so that the kernel makes room for them.
+///
+/// A thread that has used a tile gets larger signal frames from then on, though inside a handler its registers show no tile. If
+/// it returned from such a frame without that room, the kernel would silently restore only x87 and SSE
+/// (`check_xstate_in_sigframe` in `arch/x86/kernel/fpu/signal.c`). A smaller frame is restored whole with either room.
+fn areas_to_load(saved: &[u8], permitted: u64) -> impl Iterator<Item = Vec<u8>> {
+    let with_tiles = (permitted >> TILE_DATA & 1 == 1).then(|| {
+        let mut area = saved.to_vec();
+        *area.get_mut(HELD_SETS_OFFSET + TILE_DATA as usize / 8)? |= 1 << (TILE_DATA % 8);
+        Some(area)
+    });
+    with_tiles.flatten().into_iter().chain([saved.to_vec()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_may_have_used_a_tile_loads_one_before_its_own_registers() {
+        let mut saved = vec![0; 11_008];
+        saved[HELD_SETS_OFFSET] = 0b111;
+        let held_sets = |permitted| {
+            let areas = areas_to_load(&saved, permitted);
+            Vec::from_iter(areas.map(|it| u64::from_le_bytes(*it[HELD_SETS_OFFSET..].first_chunk().unwrap())))
+        };
+        assert_eq!(held_sets(0x2_02e7), [0b111]);
+        assert_eq!(held_sets(0x6_02e7), [0x4_0007, 0b111]);
+    }
 }
