@@ -63,7 +63,15 @@ pub enum Inode {
         is_folder: bool,
     },
     /// A file of the system image, of `/proc` or of `/sys`, or a device. `device` and `number` are as the job saw them.
-    Local { path: CString, device: u64, number: u64, fingerprint: Option<u64> },
+    Local {
+        path: CString,
+        device: u64,
+        number: u64,
+        fingerprint: Option<u64>,
+        /// A hash of all of a large file, which then decides in place of the `fingerprint`. Since version 16.
+        #[serde(default, skip_serializing_if = "is_default")]
+        digest: Option<u64>,
+    },
     /// The pipe that pid 1 gives the job under this descriptor.
     Stream(u8),
     /// `name` is that of a FIFO.

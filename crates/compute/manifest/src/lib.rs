@@ -17,6 +17,7 @@ mod upgrade;
 
 use std::collections::BTreeSet;
 use std::ffi::CString;
+use std::hash::Hasher;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,9 @@ pub struct Manifest {
     /// What its root shows of its container image and of `[mounts]`, by path. The shim fills this in.
     #[serde(default, skip_serializing_if = "is_default")]
     pub image_entries: Vec<(CString, ImageEntry)>,
+    /// The paths that `[mounts]` had on the node where it began. The shim fills this in. Since version 16.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub mount_points: Option<BTreeSet<CString>>,
 }
 
 /// A job's root has the image's entries as they were when it began, whatever has become of their names.
@@ -103,6 +107,7 @@ pub struct Seed {
     /// It is false for a checkpoint from before version 14, which has no `image_entries`.
     pub lists_entries: bool,
     pub script_time: Option<Duration>,
+    pub mount_points: Option<BTreeSet<CString>>,
 }
 
 /// Why a job was not described. It has come to no harm.
@@ -142,6 +147,7 @@ impl Manifest {
             // The two fields came with the same version, and a later checkpoint always has this one.
             lists_entries: self.ticks.is_some(),
             script_time: self.script_time,
+            mount_points: self.mount_points.clone(),
         }
     }
 
@@ -203,4 +209,17 @@ impl NodeClass {
 /// The hash for contents that no adversary chooses.
 pub fn hash(bytes: &[u8]) -> u64 {
     twox_hash::XxHash3_64::oneshot(bytes)
+}
+
+/// The same, for contents that are too large to hold.
+pub fn hash_all(mut source: impl std::io::Read) -> std::io::Result<u64> {
+    let (mut hasher, mut piece) = (twox_hash::XxHash3_64::new(), vec![0; 64 << 10]);
+    loop {
+        match source.read(&mut piece) {
+            Ok(0) => return Ok(hasher.finish()),
+            Ok(length) => hasher.write(&piece[..length]),
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
 }

@@ -2,9 +2,21 @@
 
 use sk_protocol::version::Version;
 
-use crate::{Manifest, Refusal};
+use crate::{Inode, Manifest, Refusal};
 
 impl Manifest {
+    /// Leaves out what a rack of this `version` may not know, and can do without.
+    pub fn reduce_for(&mut self, version: Version) {
+        if version < Version(16) {
+            self.mount_points = None;
+            for inode in &mut self.inodes {
+                if let Inode::Local { digest, .. } = inode {
+                    *digest = None;
+                }
+            }
+        }
+    }
+
     /// Refuses if the job has something that a rack of this `version` may not know.
     pub fn check_readable_by(&self, version: Version) -> Result<(), Refusal> {
         if self.live_processes().any(|live| live.space.is_light) {

@@ -1,13 +1,14 @@
 //! Follows a job's container image, its entries and the folders of `[mounts]` by their inode numbers. Users update them by turning a link or swapping folders.
 
-use std::ffi::CString;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{CString, OsStr};
 use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxAttributes, StatxFlags, readlinkat, statx};
-use sk_manifest::{ImageEntry, Manifest};
+use sk_manifest::{ImageEntry, Manifest, Seed};
 
 use crate::sandbox::{CONTAINER_IMAGE_DIR, IMAGE_DIR, in_image};
 
@@ -19,6 +20,31 @@ fn look_at(path: &Path) -> io::Result<Statx> {
 
 fn is_mounted(found: &Statx) -> bool {
     found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+}
+
+/// The paths at which a job has a folder of `[mounts]`, or a closed one in its place. `mounts` are this node's.
+///
+/// A `seed` from before version 16 does not list them. Nothing marks them among the entries of a container image, and older
+/// ones have no entry for the rack's top folder, or none at all.
+pub fn mount_points(mounts: &BTreeMap<PathBuf, PathBuf>, seed: Option<&Seed>) -> BTreeSet<PathBuf> {
+    let as_path = |path: &CString| PathBuf::from(OsStr::from_bytes(path.to_bytes()));
+    match seed {
+        Some(Seed { mount_points: Some(paths), .. }) => paths.iter().map(as_path).collect(),
+        Some(seed) if seed.lists_entries => {
+            let listed = seed.image_entries.iter().map(|(path, _)| as_path(path));
+            let tops = mounts.iter().filter(|(_, folder)| is_top(folder)).map(|(path, _)| path.clone());
+            listed
+                .filter(|path| seed.container_image.is_none() || mounts.contains_key(path))
+                .chain(tops)
+                .collect()
+        }
+        _ => mounts.keys().cloned().collect(),
+    }
+}
+
+/// For a folder as `[mounts]` names it.
+pub fn is_top(folder: &Path) -> bool {
+    folder.iter().all(|name| name == "/")
 }
 
 /// Notes the folders of `[mounts]`, for a job with no image.

@@ -6,15 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use sk_manifest::Refusal;
-use sk_pager::JobMemory;
 use sk_protocol::view::RackView;
-use sk_shared_memory::JobFolder;
 use sk_supervisor::{Hold, PagingScope, Supervisor};
 use sk_sys::ptrace::Tracee;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::messages::{Answer, FreezerOrder, FromShim, Saved};
-use super::saving::{self, FREEZE_TIMEOUT};
+use super::saving::{self, Belongings, FREEZE_TIMEOUT};
 use crate::sampler::Sampler;
 
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,8 +26,7 @@ pub struct Freezer(mpsc::Sender<(u64, FreezerOrder)>);
 struct State {
     init: Tracee,
     supervisor: Arc<Supervisor>,
-    memory: JobMemory,
-    shared_memory: JobFolder,
+    job: Belongings,
     sampler: Arc<Sampler>,
     views: watch::Receiver<Arc<RackView>>,
     /// The job is frozen for as long as this is kept.
@@ -41,23 +38,14 @@ impl Freezer {
     pub fn start(
         init: i32,
         supervisor: Arc<Supervisor>,
-        memory: JobMemory,
-        shared_memory: JobFolder,
+        job: Belongings,
         sampler: Arc<Sampler>,
         views: watch::Receiver<Arc<RackView>>,
         outbox: mpsc::Sender<FromShim>,
     ) -> Self {
         let (orders, mut received) = mpsc::channel(ORDERS_MAX);
-        let mut state = State {
-            init: Tracee(init),
-            supervisor,
-            memory,
-            shared_memory,
-            sampler,
-            views,
-            hold: None,
-            is_suspended: false,
-        };
+        let mut state =
+            State { init: Tracee(init), supervisor, job, sampler, views, hold: None, is_suspended: false };
         tokio::spawn(async move {
             while let Some((number, order)) = received.recv().await {
                 let answer = state.obey(order).await.map_err(|it| format!("{it:#}"));
@@ -116,10 +104,10 @@ impl State {
             }
             FreezerOrder::DumpCore(pid) => self.dump_core(pid).await?,
             FreezerOrder::Keep(generation) => {
-                self.memory.pages().keep(generation);
+                self.job.memory.pages().keep(generation);
                 self.await_memory().await?
             }
-            FreezerOrder::Forget { except } => self.memory.pages().forget_checkpoints(except),
+            FreezerOrder::Forget { except } => self.job.memory.pages().forget_checkpoints(except),
             FreezerOrder::Abandon => {
                 tokio::task::spawn_blocking(super::holdings::reset_connections_on_close).await?
             }
@@ -139,7 +127,7 @@ impl State {
     }
 
     async fn await_memory(&self) -> anyhow::Result<()> {
-        let pages = self.memory.pages().clone();
+        let pages = self.job.memory.pages().clone();
         Ok(tokio::task::spawn_blocking(move || pages.flush()).await??)
     }
 
@@ -149,8 +137,7 @@ impl State {
         path: PathBuf,
         with_spare_files: bool,
     ) -> anyhow::Result<Result<Saved, Refusal>> {
-        let (supervisor, memory, shared_memory) =
-            (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
+        let (supervisor, job) = (self.supervisor.clone(), self.job.clone());
         let (is_suspended, sampler) = (self.is_suspended, self.sampler.clone());
         let hold = self.hold.take_if(|_| !is_suspended);
         let version = self.views.borrow().version;
@@ -163,8 +150,7 @@ impl State {
             };
             // The next node's count begins at zero.
             sampler.measure_cpu_time();
-            saving::write(description, &memory, &shared_memory, &path, version, with_spare_files)
-                .map(|saved| (hold, saved))
+            saving::write(description, &job, &path, version, with_spare_files).map(|saved| (hold, saved))
         };
         Ok(self.on_its_cpus(work).await?.map(|(hold, saved)| {
             (self.hold, self.is_suspended) = (self.hold.take().or(hold), true);
@@ -199,8 +185,8 @@ impl State {
 
     /// Eviction comes first, so that most pages are read and hashed only once. The flush then sees to the rest.
     async fn write_out(&self) -> anyhow::Result<()> {
-        let (supervisor, memory, shared_memory) =
-            (self.supervisor.clone(), self.memory.clone(), self.shared_memory.clone());
+        let (supervisor, Belongings { memory, shared_memory, .. }) =
+            (self.supervisor.clone(), self.job.clone());
         let work = move || {
             supervisor
                 .page_processes(PagingScope::ToFreeTheNode, ADOPTION_TIMEOUT)
@@ -218,7 +204,7 @@ impl State {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> anyhow::Result<T> {
         let (report, outcome) = oneshot::channel();
-        self.memory.spawn_thread("suspend", move || _ = report.send(work()))?;
+        self.job.memory.spawn_thread("suspend", move || _ = report.send(work()))?;
         Ok(outcome.await?)
     }
 }

@@ -1,8 +1,11 @@
 //! Saves a shim's job as a checkpoint, or finds out whether it could be saved.
 
+use std::collections::BTreeSet;
+use std::ffi::CString;
 use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
@@ -23,6 +26,14 @@ pub const FREEZE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a job runs between tries, in all, before we give up on a state that should have passed.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What is saved of a job besides its processes.
+#[derive(Clone)]
+pub struct Belongings {
+    pub memory: JobMemory,
+    pub shared_memory: JobFolder,
+    pub mount_points: BTreeSet<PathBuf>,
+}
 
 /// A node of version 14 cannot rebuild a light process.
 pub fn paging_scope(rack: Version) -> PagingScope {
@@ -61,8 +72,7 @@ pub fn describe(
 /// The job must have been frozen since it was described.
 pub fn write(
     mut description: Description,
-    memory: &JobMemory,
-    shared_memory: &JobFolder,
+    Belongings { memory, shared_memory, mount_points }: &Belongings,
     path: &Path,
     version: Version,
     with_spare_files: bool,
@@ -71,6 +81,9 @@ pub fn write(
     super::container_image::describe(&mut description.manifest)?;
     let script_time = fs::metadata(in_image(SCRIPT_PATH)).and_then(|script| script.modified());
     description.manifest.script_time = script_time.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    description.manifest.mount_points =
+        mount_points.iter().map(|it| CString::new(it.as_os_str().as_bytes()).ok()).collect();
+    description.manifest.reduce_for(version);
     description.manifest.check_readable_by(version)?;
     let tie_to_node = holdings::tie_to_node(&description.manifest).or(description.tie_to_node.take());
     let work = || {

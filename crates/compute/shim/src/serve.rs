@@ -1,8 +1,10 @@
 //! A shim's main thread: it opens the job's memory, starts its supervisor, and answers the monitor.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::mem::ManuallyDrop;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,7 +32,7 @@ use super::freezer::Freezer;
 use super::holdings;
 use super::inspection::{admit_visitor, answer_later};
 use super::messages::{Admission, Answer, FromShim, Notice, Question, Source, Status, ToShim};
-use super::{saving, spare_files};
+use super::{container_image, saving, spare_files};
 use crate::announcements::Announcements;
 use crate::bounds::process_table;
 use crate::curve::{Curve, Mean};
@@ -76,6 +78,8 @@ struct Tenant {
     checkpoint: Option<Checkpoint>,
     views: watch::Sender<Arc<RackView>>,
     has_standbys: bool,
+    /// See [`Manifest::mount_points`](sk_manifest::Manifest::mount_points).
+    mount_points: BTreeSet<PathBuf>,
     /// The number of the last [`Notice::MustVoid`] that has been answered.
     voided: watch::Sender<u64>,
     supervisor: Option<Arc<Supervisor>>,
@@ -267,13 +271,15 @@ impl Tenant {
         // Its size must not refuse a file that the job could grow to hold.
         let shared_memory =
             prepared.shared_memory.open(&memory, memory_max.unwrap_or_default().max(node.resources.memory).0);
-        if let Some(checkpoint) = &mut checkpoint {
+        let seed = checkpoint.as_ref().map(|it| it.manifest.seed());
+        let mount_points = container_image::mount_points(&prepared.config.mounts, seed.as_ref());
+        if let Some((checkpoint, mut seed)) = checkpoint.as_mut().zip(seed) {
             checkpoint.restore_shared_tree(&shared_memory.files())?;
             checkpoint
                 .spares
                 .extend(source.iter().flat_map(|it| spare_files::list(&checkpoint.manifest, it)));
             // Pid 1 reads this only once it is launched, which waits for our answer.
-            let (init, mut seed) = (prepared.pid_requests.try_clone()?, checkpoint.manifest.seed());
+            let init = prepared.pid_requests.try_clone()?;
             // After a refusal, any other job is tried again later. This one would begin again.
             let is_standby = |it: &Source| it.generation.is_some_and(|it| it != Generation::PINNED);
             let awaits_ports = source.as_ref().is_some_and(|it| is_standby(it) && !it.has_private_network);
@@ -311,6 +317,7 @@ impl Tenant {
             memory,
             views,
             has_standbys,
+            mount_points,
             voided: watch::Sender::default(),
             supervisor: None,
             freezer: None,
@@ -361,8 +368,11 @@ impl Tenant {
         self.freezer = Some(Freezer::start(
             self.init,
             supervisor.clone(),
-            self.memory.clone(),
-            self.shared_memory.clone(),
+            saving::Belongings {
+                memory: self.memory.clone(),
+                shared_memory: self.shared_memory.clone(),
+                mount_points: self.mount_points.clone(),
+            },
             self.sampler.clone(),
             self.views.subscribe(),
             outbox,

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use sk_manifest::{FileKind, Inode, InodeIndex, Manifest, Volume};
 use sk_sandbox::checkpoint_files::of_rack_file;
-use sk_supervisor::{Description, Spare};
+use sk_supervisor::{Description, Spare, is_execute_only};
 
 use super::holdings;
 use super::messages::Source;
@@ -47,7 +47,7 @@ fn write(original: &Path, bytes: u64, copy: &Path) -> io::Result<()> {
     let original = File::open(original)?;
     let mode = original.metadata()?.mode();
     // The copy's own mode says whether some users may only execute the original.
-    let mode = if ((mode & 0o111) << 2) & !mode == 0 { 0o600 } else { 0o700 };
+    let mode = if is_execute_only(mode) { 0o700 } else { 0o600 };
     let copy = File::options().write(true).create_new(true).mode(mode).open(copy)?;
     let (time, mut copy) = (original.metadata()?.modified()?, BufWriter::with_capacity(BUFFER_BYTES, copy));
     io::copy(&mut original.take(bytes), &mut copy)?;

@@ -12,7 +12,7 @@ use sk_sys::ptrace::Tracee;
 use crate::vdso;
 
 /// A file up to this long is hashed whole.
-const SMALL_FILE_BYTES: u64 = 64 << 10;
+pub const SMALL_FILE_BYTES: u64 = 64 << 10;
 /// A job's script is no longer. The image may have a tmpfs of the host's too, whose files could outgrow the shim.
 const SCRIPT_BYTES_MAX: u64 = 4 << 20;
 
@@ -63,8 +63,8 @@ impl Mounts {
 
 /// Tells a regular file of the system image from another version of it. The kernel's own files have no fingerprint.
 ///
-/// Hashing large libraries whole would lengthen every pause. So those go by their length, their time, which packages keep,
-/// and their beginning, which for a program has its build id.
+/// A large one goes by its length, its time, which packages keep, and its beginning, which for a program has its build id.
+/// That decides only if it has no [digest](crate::system_files).
 pub fn fingerprint(link: &Path) -> io::Result<Option<u64>> {
     let kind = rustix::fs::statfs(link)?.f_type;
     let name = std::fs::read_link(link)?;

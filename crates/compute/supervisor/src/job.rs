@@ -20,6 +20,7 @@ use crate::site_folders::SiteFolders;
 use crate::sizes::Sizes;
 use crate::standby::Standby;
 use crate::subreapers::Subreapers;
+use crate::system_files::SystemFiles;
 
 pub struct Job {
     pub memory: JobMemory,
@@ -47,6 +48,7 @@ pub struct Job {
     pub resumed: RefCell<Resumed>,
     pub standby: Arc<Standby>,
     pub site_folders: RefCell<SiteFolders>,
+    pub system_files: RefCell<SystemFiles>,
     /// The device and inode of each standard stream that its first process began with.
     pub streams: OnceCell<[(u64, u64); 3]>,
     /// See [`crate::uncached_mounts`].
@@ -98,6 +100,7 @@ impl Job {
             resumed: RefCell::default(),
             standby: standby.into(),
             site_folders: SiteFolders::new(machine.site_folders.clone()).into(),
+            system_files: RefCell::default(),
             streams: OnceCell::new(),
             uncached_devices: OnceCell::new(),
             machine,

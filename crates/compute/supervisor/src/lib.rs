@@ -46,6 +46,7 @@ mod socket_options;
 mod standby;
 mod stops;
 mod subreapers;
+mod system_files;
 mod thread_memory;
 mod timers;
 mod tracer;
@@ -80,6 +81,7 @@ pub use crate::site_folders::SiteFolder;
 pub use crate::sizes::ProcFolders;
 use crate::sizes::Sizes;
 pub use crate::standby::{Standby, Void};
+pub use crate::system_files::is_execute_only;
 use crate::tracer::Tracer;
 
 /// A tracer that has not answered by then is busy, and so puts no scan off.

@@ -64,8 +64,9 @@ pub fn replace_root(image: &Path, seed: Option<&Seed>, launch: &Launch) -> anyho
         }
     };
 
+    let mount_points = crate::container_image::mount_points(&launch.mounts, seed);
     let mut paths: Vec<_> =
-        KEPT.map(Path::new).into_iter().chain(launch.mounts.keys().map(PathBuf::as_path)).collect();
+        KEPT.map(Path::new).into_iter().chain(mount_points.iter().map(PathBuf::as_path)).collect();
     paths.extend(launch.site_folders.iter().chain([&launch.rack_dir]).map(PathBuf::as_path));
     paths.sort();
     paths.dedup_by(|later, earlier| later.starts_with(earlier));

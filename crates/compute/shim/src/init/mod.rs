@@ -9,6 +9,7 @@ mod container;
 mod home;
 mod host;
 mod log;
+mod mounts;
 mod notice;
 mod output;
 mod parent;

@@ -1,28 +1,21 @@
 //! Adds a job's own mounts to the node's image, and steps inside.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use nix::sched::CloneFlags;
-use rustix::fs::{Mode, OFlags, ResolveFlags};
-use rustix::io::Errno;
+use rustix::fs::Mode;
 use rustix::mount::MountFlags;
-use sk_manifest::{ImageEntry, Seed};
+use sk_manifest::Seed;
 use sk_protocol::compute::SCRIPT_PATH;
-use sk_protocol::storage::HOMES_NAME;
 
-use super::home::MOUNTED_HOMES;
-use super::host;
-use super::saved_inodes::{Saved, may_have_been_replaced};
+use super::{host, mounts};
 use crate::bounds::limits;
 use crate::control::Launch;
-use crate::sandbox::mounts::{Access, bind, bind_open, make_read_only};
+use crate::sandbox::mounts::{Access, bind, make_read_only};
 use crate::sandbox::{IMAGE_DIR, PROC_FILES, SYS_PATHS, in_image, scratch};
 
 /// The parts of `/proc` through which user 0 could change the machine, even with no capabilities.
@@ -49,27 +42,10 @@ pub fn enter(launch: &Launch, seed: Option<&Seed>) -> anyhow::Result<(Vec<String
     bind(&launch.files, in_image("/rack"), Access::Writable)?;
     scratch::mount(&launch.scratch).context("cannot mount its /tmp and /var/tmp")?;
     bind(&launch.shared_memory, in_image("/dev/shm"), Access::Writable)?;
-    let mut warnings = Vec::new();
-    for (path, folder) in &launch.mounts {
-        let failure = format!("cannot put the rack's folder {} at {}", folder.display(), path.display());
-        let target = in_image(path);
-        let is_bound = match seed {
-            Some(seed) => bind_earlier_folder(seed, path, folder, launch),
-            None => match reach_rack_folder(&launch.files, folder, Some(mode_for(folder, path))) {
-                // A user may have put a link or a file there, which must not fail everybody's jobs.
-                Err(Errno::LOOP | Errno::NOTDIR) => {
-                    warnings.push(format!("warning: {failure}, since a link or a file is in its way"));
-                    Ok(false)
-                }
-                found => {
-                    found.map_err(Into::into).and_then(|found| bind_writable(found, &target)).map(|()| true)
-                }
-            },
-        };
-        if !is_bound.context(failure.clone())? {
-            cover(&target, || Ok(rustix::fs::chmod(&target, Mode::empty())?)).context(failure)?;
-        }
-    }
+    let warnings = match seed {
+        Some(seed) => mounts::bind_earlier(launch, seed).map(|()| Vec::new())?,
+        None => mounts::bind_named(launch)?,
+    };
     launch
         .script
         .as_deref()
@@ -116,7 +92,7 @@ fn add_files_alias(launch: &Launch) -> io::Result<()> {
 }
 
 /// Gives this job a read-only folder of its own, with what `fill` puts there.
-fn cover(folder: &Path, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+pub fn cover(folder: &Path, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     rustix::mount::mount("cover", folder, "tmpfs", MountFlags::empty(), c"mode=0755")?;
     fill()?;
     make_read_only(folder)
@@ -133,60 +109,4 @@ fn cover_proc(machine_files: &Path, user_is_root: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
-}
-
-fn bind_writable(folder: OwnedFd, target: &Path) -> anyhow::Result<()> {
-    Ok(bind_open(folder.as_fd(), target, Access::Writable)?)
-}
-
-/// Binds the folder that a resumed job had at `path`, and never another that has its name by now.
-///
-/// Gives false if that has been removed, or if the job had none.
-fn bind_earlier_folder(seed: &Seed, path: &Path, folder: &Path, launch: &Launch) -> anyhow::Result<bool> {
-    let bind = |found| bind_writable(found, &in_image(path));
-    let named = reach_rack_folder(&launch.files, folder, None);
-    let is_top = folder.iter().all(|name| name == "/");
-    match seed.image_entries.iter().find(|(at, _)| OsStr::from_bytes(at.to_bytes()) == path) {
-        Some(&(_, ImageEntry::Folder(number))) => {
-            Ok(Saved::Folder(number).bind(&launch.files, named.ok(), bind)?.is_some())
-        }
-        _ if seed.lists_entries && !is_top => Ok(false),
-        _ => {
-            bind(named?)?;
-            ensure!(
-                !may_have_been_replaced(&launch.files, folder, launch.submitted.unwrap_or_default())?,
-                "it may have been replaced since the job began, and a checkpoint from before protocol version 14 \
-                 does not say which folder the job had"
-            );
-            Ok(true)
-        }
-    }
-}
-
-/// Like `/tmp`, until an operator says otherwise. But among the homes, one user could then take another's name.
-fn mode_for(folder: &Path, path: &Path) -> Mode {
-    let holds_homes =
-        path == Path::new(MOUNTED_HOMES) || folder.iter().find(|&it| it != "/") == Some(HOMES_NAME.as_ref());
-    Mode::from_bits_truncate(if holds_homes { 0o755 } else { 0o1777 })
-}
-
-/// With a `mode`, it makes the folder if that is missing. Users may own its parents, so no link is followed on the way.
-fn reach_rack_folder(files: &Path, folder: &Path, mode: Option<Mode>) -> rustix::io::Result<OwnedFd> {
-    let mut reached = rustix::fs::open(files, OFlags::CLOEXEC, Mode::empty())?;
-    for name in folder.strip_prefix("/").unwrap_or(folder) {
-        let open = || {
-            let resolve = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
-            let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-            rustix::fs::openat2(&reached, name, flags, Mode::empty(), resolve)
-        };
-        let next = open().or_else(|error| {
-            let mode = mode.ok_or(error)?;
-            rustix::process::umask(Mode::empty());
-            // Another job may have been quicker.
-            _ = rustix::fs::mkdirat(&reached, name, mode);
-            open()
-        });
-        reached = next?;
-    }
-    Ok(reached)
 }

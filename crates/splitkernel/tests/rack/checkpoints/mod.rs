@@ -1,6 +1,7 @@
 //! A `--requeue` job goes on from its standby checkpoint after its compute node is killed, or else begins again.
 
 mod files;
+mod machines;
 mod mounts;
 mod output;
 mod repeated;

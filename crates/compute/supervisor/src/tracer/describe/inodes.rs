@@ -17,12 +17,14 @@ use super::{Result, lasting, not_now};
 use crate::identity::{Identity, Mounts};
 use crate::job::Job;
 use crate::procfs::own_path;
+use crate::system_files::COPIED_BYTES_MAX;
 
 /// That of `/dev/null`, `/dev/urandom` and their kin, which have no state.
 const MEMORY_DEVICES: u32 = 1;
 
 pub struct Inodes<'a> {
     pub job: &'a Job,
+    any_process: Tracee,
     /// The job's root, as our links name it.
     root: PathBuf,
     pub mounts: Mounts,
@@ -40,6 +42,7 @@ impl<'a> Inodes<'a> {
         let sample = File::from(memfd_create("sample", MemfdFlags::CLOEXEC)?);
         Ok(Self {
             job,
+            any_process,
             root: fs::read_link(format!("/proc/{}/root", any_process.0))?,
             mounts: Mounts::of(any_process)?,
             kernel_memory: Identity::of(own_path(&sample))?.device,
@@ -139,15 +142,23 @@ impl<'a> Inodes<'a> {
                 return not_now(format!("is reading {shown:?}"));
             }
             (FileType::RegularFile | FileType::Directory, ..) if bytes.ends_with(b" (deleted)") => {
-                return lasting(format!("uses {path:?}, which has been replaced or removed on its node"));
+                if kind.is_dir() || self.job.site_folders.borrow().contain(&path) {
+                    return lasting(format!("uses {path:?}, which has been replaced or removed on its node"));
+                }
+                self.describe_copy(link, &shown, device)?
             }
             _ if kind.is_file()
                 || kind.is_dir()
                 || kind.is_char_device() && found.major == MEMORY_DEVICES =>
             {
                 let device = self.job.resumed.borrow().shown_device(device);
-                let fingerprint = self.job.site_folders.borrow().fingerprint(&path, link)?;
-                Inode::Local { path, device, number, fingerprint }
+                let site_folders = self.job.site_folders.borrow();
+                let fingerprint = site_folders.fingerprint(&path, link)?;
+                let digest = match fingerprint.is_some() && !site_folders.contain(&path) {
+                    true => self.job.system_files.borrow_mut().digest(link)?,
+                    false => None,
+                };
+                Inode::Local { path, device, number, fingerprint, digest }
             }
             (FileType::CharacterDevice, ..) => return lasting(format!("has a terminal open, {shown:?}")),
             _ => {
@@ -156,6 +167,28 @@ impl<'a> Inodes<'a> {
                 ));
             }
         })
+    }
+
+    /// For a system file that has lost its name, as by an upgrade. The job goes on with a copy wherever it is rebuilt.
+    fn describe_copy(&mut self, link: &Path, shown: &Path, device: u64) -> Result<Inode> {
+        let Some(copy) = self.job.system_files.borrow_mut().copy(self.any_process, link)? else {
+            let most = COPIED_BYTES_MAX >> 20;
+            return lasting(format!(
+                "uses over {most} MiB of system files that have been replaced, such as {shown:?}"
+            ));
+        };
+        // Another file may get the original's number, and the loader would take that for a library that it has loaded. An
+        // inode whose number cannot match has the job shown another device there.
+        let folder =
+            shown.ancestors().skip(1).find(|it| self.as_we_see(it).is_dir()).unwrap_or(Path::new("/"));
+        let path = CString::new(folder.as_os_str().as_bytes()).map_err(io::Error::from)?;
+        let device = self.job.resumed.borrow().shown_device(device);
+        self.add(Inode::Local { path, device, number: 0, fingerprint: None, digest: None });
+        self.describe_new(&copy, Identity::of(&copy)?)
+    }
+
+    fn as_we_see(&self, path: &Path) -> PathBuf {
+        self.root.join(path.strip_prefix("/").unwrap_or(path))
     }
 }
 

@@ -67,6 +67,7 @@ pub fn describe(
     let leaders: Vec<_> = family.iter().map(|(it, _)| *it).filter(|&it| tracees.contains(it)).collect();
     refuse_shared_tables(leaders.clone())?;
     let segments = memory::segments(job, first)?;
+    job.system_files.borrow_mut().begin_description();
 
     let (mut files, mut processes, mut spaces) = (Files::new(job, first)?, Vec::new(), Vec::new());
     let mut zombies_usage = HashMap::new();
@@ -125,6 +126,7 @@ pub fn describe(
     if !needing_agents.is_empty() {
         return not_now("a process that has mapped a file that another has open could not be paged");
     }
+    job.system_files.borrow_mut().end_description();
     let links = std::mem::take(&mut files.inodes.links);
     let ((inodes, files), resumed) = (files.finish(&in_mappings)?, job.resumed.borrow());
     let manifest = Manifest {
@@ -141,6 +143,7 @@ pub fn describe(
         container_image: None,
         image_entries: Vec::new(),
         script_time: None,
+        mount_points: None,
         ipc_objects_made: job.ipc_objects_made.get(),
     };
     manifest.check().or_else(|flaw| lasting(flaw.to_string()))?;

@@ -135,7 +135,7 @@ fn find(
                 removed.entry(path.clone()).or_default().push(place);
             }
         }
-        Inode::Local { path, number, fingerprint, .. } => {
+        Inode::Local { path, number, fingerprint, digest, .. } => {
             locate(seed, path, place)?;
             let link = procfs::descriptor_path(seed.tracee.0, place as i32);
             let site_folders = job.site_folders.borrow();
@@ -143,10 +143,12 @@ fn find(
                 !site_folders.contain(path) || Identity::of(&link)?.number == *number,
                 "it has been replaced"
             );
-            ensure!(
-                site_folders.fingerprint(path, &link)? == *fingerprint,
-                "this node has another version of it"
-            );
+            let found = site_folders.fingerprint(path, &link)?;
+            let is_same = match digest {
+                Some(_) => found.is_some() && job.system_files.borrow_mut().digest(&link)? == *digest,
+                None => found == *fingerprint,
+            };
+            ensure!(is_same, "this node has another version of it");
         }
         Inode::Pipe { name, owner: [user, group], capacity, contents, mode } => {
             seed.make(|batch| {

@@ -3,11 +3,11 @@
 //! Later moves take it along like any removed file, and it goes with the last process that uses it.
 
 use std::ffi::{CStr, OsStr};
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustix::fs::ResolveFlags;
@@ -15,18 +15,12 @@ use sk_sys::ptrace::Tracee;
 
 use crate::identity::Identity;
 use crate::procfs::own_path;
+use crate::system_files;
 
-/// The new file is root's, so that the job can neither change it nor lack the quota for it. An executable `spare` stands
-/// for a program that may not be read.
+/// An executable `spare` stands for a program that may not be read.
 pub fn copy_to_tmp(seed: Tracee, spare: &Path) -> io::Result<OwnedFd> {
-    let (mut spare, tmp) = (File::open(spare)?, format!("/proc/{}/root/tmp", seed.0));
-    let mut copy = File::options().write(true).custom_flags(libc::O_TMPFILE | libc::O_EXCL).open(tmp)?;
-    io::copy(&mut spare, &mut copy)?;
-    copy.set_modified(spare.metadata()?.modified()?)?;
     let is_execute_only = spare.metadata()?.permissions().mode() & 0o100 != 0;
-    copy.set_permissions(Permissions::from_mode(if is_execute_only { 0o111 } else { 0o555 }))?;
-    copy.sync_all()?;
-    Ok(File::open(own_path(&copy))?.into())
+    Ok(system_files::copy_to_tmp(seed, spare, is_execute_only)?.into())
 }
 
 /// Stands for a system file that is gone from its device, and whose number there may be another's by now.
