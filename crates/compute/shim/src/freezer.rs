@@ -118,6 +118,7 @@ impl State {
                     .map_err(anyhow::Error::msg)?
             }
             FreezerOrder::Release => {
+                self.sampler.set_rebuilding(false);
                 let is_released =
                     tokio::task::spawn_blocking(move || supervisor.release(RELEASE_TIMEOUT)).await?;
                 ensure!(is_released, "its supervisor did not answer");

@@ -37,6 +37,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Roughly what the kernel holds for each.
 const TASK_BYTES: u64 = 32 << 10;
 const DESCRIPTOR_BYTES: u64 = 256;
+/// A table of descriptors never shrinks, and a rebuilt process's has had room for the whole job's.
+const SLOT_BYTES: u64 = 8;
 const MAPPING_BYTES: u64 = 256;
 
 struct Process {
@@ -46,6 +48,7 @@ struct Process {
     resident_bytes: u64,
     page_table_bytes: u64,
     descriptor_slots: u64,
+    descriptors: u64,
 }
 
 /// What the sampler and the rest of the shim tell each other.
@@ -58,6 +61,7 @@ pub struct Sampler {
     cpu_time: Mutex<Usage>,
     cpu_wait: Mutex<Duration>,
     memory_was_slow: AtomicBool,
+    is_rebuilding: AtomicBool,
 }
 
 impl Sampler {
@@ -100,6 +104,11 @@ impl Sampler {
         // A process that is reaped during the count is missed.
         known.user_cpu_seconds = known.user_cpu_seconds.max(found.user_cpu_seconds);
         known.system_cpu_seconds = known.system_cpu_seconds.max(found.system_cpu_seconds);
+    }
+
+    /// While a job is rebuilt, each of its processes has a descriptor for every one of the job's files. Those are not charged.
+    pub fn set_rebuilding(&self, is_rebuilding: bool) {
+        self.is_rebuilding.store(is_rebuilding, Ordering::SeqCst);
     }
 
     pub fn note_slow_memory_node(&self) {
@@ -177,6 +186,8 @@ fn wait_for_excess(uid: u32, sampler: &Arc<Sampler>) -> Stop {
     loop {
         std::thread::sleep(interval);
         let (began, survey) = (Instant::now(), *sampler.survey.lock());
+        let descriptor_bytes =
+            if sampler.is_rebuilding.load(Ordering::SeqCst) { 0 } else { DESCRIPTOR_BYTES };
         let processes = list_processes();
         let bounds = sampler.bounds.lock().expect("the sampler has been started");
         let tasks: u64 = processes.iter().map(|process| process.threads).sum();
@@ -189,7 +200,10 @@ fn wait_for_excess(uid: u32, sampler: &Arc<Sampler>) -> Stop {
         let spaces = spaces_of(&processes);
         let sum = |bytes_of: fn(&Process) -> u64| spaces.iter().map(|space| bytes_of(space)).sum::<u64>();
         let kernel_bytes = tasks * TASK_BYTES
-            + processes.iter().map(|process| process.descriptor_slots * DESCRIPTOR_BYTES).sum::<u64>()
+            + processes
+                .iter()
+                .map(|it| it.descriptor_slots * SLOT_BYTES + it.descriptors * descriptor_bytes)
+                .sum::<u64>()
             + sum(|space| space.page_table_bytes);
         let is_over = |bytes| bytes + survey.bytes > bounds.bytes;
         let mut bytes = kernel_bytes + sum(|space| space.resident_bytes);
@@ -231,6 +245,8 @@ fn list_processes() -> Vec<Process> {
             resident_bytes: sum_of(&status, &["RssAnon:", "RssShmem:", "VmSwap:"]) << 10,
             page_table_bytes: sum_of(&status, &["VmPTE:"]) << 10,
             descriptor_slots: sum_of(&status, &["FDSize:"]),
+            // The size of this folder is the number of its entries.
+            descriptors: std::fs::metadata(format!("/proc/{pid}/fd")).map_or(0, |it| it.len()),
         }
     };
     numbers_in("/proc").map(describe).collect()

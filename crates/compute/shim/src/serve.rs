@@ -241,6 +241,7 @@ impl Tenant {
         name_job_in_panics(node.attempt.job);
         let (views, reports) = (watch::Sender::new(view), outbox.clone());
         let sampler = Arc::<Sampler>::default();
+        sampler.set_rebuilding(checkpoint.is_some());
         let sampler_for_reports = sampler.clone();
         let observer = Observer::Job {
             node: node.compute,

@@ -2,6 +2,7 @@
 
 mod files;
 mod machines;
+mod many_files;
 mod mounts;
 mod output;
 mod repeated;

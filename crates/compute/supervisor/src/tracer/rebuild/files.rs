@@ -8,6 +8,7 @@ use std::os::fd::AsFd;
 use anyhow::{Context, Result, ensure};
 use libc::*;
 use rustix::fs::OFlags;
+use rustix::pipe::fcntl_setpipe_size;
 use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile};
 use sk_sys::rack_files::{self, REOPENED_OUTPUT_FLAGS, SEQUENTIAL_OUTPUT_FLAGS};
 
@@ -165,8 +166,12 @@ fn find(
                     batch.call(SYS_fchown, &[place, u64::from(*user), u64::from(*group)]);
                     mode.iter().for_each(|&mode| _ = batch.call(SYS_fchmod, &[place, mode.into()]));
                 }
-                batch.call(SYS_fcntl, &[place, F_SETPIPE_SZ as u64, (*capacity).max(contents.len() as u64)]);
             })?;
+            // The seed would be refused while its user's other pipes on this machine exceed `fs.pipe-user-pages-soft`.
+            fcntl_setpipe_size(
+                seed.tracee.descriptor(place as i32)?,
+                contents.len().max(*capacity as usize),
+            )?;
             refill(seed, place, contents)?;
         }
         Inode::Memory { contents } => {

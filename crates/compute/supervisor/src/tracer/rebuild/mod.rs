@@ -27,7 +27,7 @@ use sk_sys::ptrace::Tracee;
 
 use self::family::Family;
 use self::spaces::Spaces;
-use self::stash::Stash;
+pub use self::stash::Stash;
 use super::tracees::Tracees;
 use crate::batch::Caller;
 use crate::description::Checkpoint;

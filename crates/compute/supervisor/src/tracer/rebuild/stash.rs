@@ -33,6 +33,11 @@ impl Stash {
         }
     }
 
+    /// The lowest limit on open files under which the job can be rebuilt.
+    pub fn descriptors_needed(&self) -> u64 {
+        self.inodes.iter().chain(&self.files).max().map_or(0, |last| last + 1)
+    }
+
     /// These descriptors only lead to the inodes, and no process keeps one.
     pub fn inode(&self, inode: InodeIndex) -> u64 {
         self.inodes[inode.0]
