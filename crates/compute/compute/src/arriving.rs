@@ -52,7 +52,7 @@ pub async fn take_over(
         Some((checkpoint, _)) => checkpoint.rehearse(job_files),
         None => {
             job_files.expect_locks(job.node.memory_id());
-            job.earlier.get().inspect(|it| job_files.inherit_names(it.made_names.clone()));
+            job.earlier.get().inspect(|it| job_files.inherit(it.made_names.clone(), it.read_files.clone()));
         }
     }
     let rebuild = async {

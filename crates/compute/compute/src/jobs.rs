@@ -212,6 +212,7 @@ impl Job {
             orphans: Default::default(),
             generation: None,
             made_names: Default::default(),
+            read_files: Default::default(),
             code: Vec::new(),
             boot_time: self
                 .earlier

@@ -13,7 +13,7 @@ use sk_protocol::ids::AttemptId;
 use sk_protocol::job::{Orphans, Progress, User};
 use sk_protocol::manager::Request;
 use sk_protocol::size::GIB;
-use sk_protocol::storage::CodeFile;
+use sk_protocol::storage::{CodeFile, READ_FILES_SINCE};
 
 use crate::control::OutputMark;
 use crate::jobs::{Job, Running};
@@ -50,10 +50,13 @@ pub async fn hand_over(monitor: &Monitor, job: &Job, running: &Running, stay: u1
             save(monitor, job, running, folder.name(), generation, is_unasked).await?;
         let has_standbys = job.spec.checkpoint_schedule() != Schedule::Never;
         let made_names = if has_standbys { running.files.made_names() } else { Default::default() };
+        let passes_reads_on = has_standbys && monitor.membership.view().version >= READ_FILES_SINCE;
+        let read_files = if passes_reads_on { running.files.read_files() } else { Default::default() };
         let progress = Progress {
             orphans,
             code,
             made_names,
+            read_files,
             generation,
             ..job.progress(running, &presence, Some(&output_mark))
         };

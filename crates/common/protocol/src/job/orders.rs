@@ -12,7 +12,7 @@ use crate::checkpoints::Generation;
 use crate::ids::{AttemptId, NodeId, NodeName};
 use crate::memory::JobKey;
 use crate::size::ByteSize;
-use crate::storage::{CodeFile, MadeNames};
+use crate::storage::{CodeFile, MadeNames, ReadFiles};
 use crate::timestamp::Timestamp;
 
 /// What the manager tells a compute node to do. Each incarnation gets each of its orders once, in order.
@@ -130,6 +130,9 @@ pub struct Progress {
     /// For its later checkpoints. In a checkpoint's own note this is empty.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub made_names: MadeNames,
+    /// The same holds for these. Since version 16.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub read_files: ReadFiles,
     /// It may go on only while these are unchanged.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub code: Vec<CodeFile>,

@@ -3,7 +3,7 @@
 //! A job may go on from a checkpoint only while nobody can have seen what it has done since. The names group keeps a record
 //! for as long as that holds. To *void* a checkpoint is to remove its record.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,10 @@ pub const GUARDS_MAX: usize = 64;
 pub const LOCK_FILE_BYTES_MAX: u64 = 256;
 /// See [`CheckpointSpec::inputs`].
 pub const INPUTS_SINCE: Version = Version(15);
+/// See [`CheckpointSpec::read`].
+pub const READ_FILES_SINCE: Version = Version(16);
+/// See [`CheckpointChange::KeepOutput`].
+pub const KEPT_OUTPUT_SINCE: Version = Version(16);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointId {
@@ -54,6 +58,49 @@ pub struct CheckpointSpec {
     /// shortens one voids the checkpoint. A suspended job's lists none. It needs [`INPUTS_SINCE`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub inputs: BTreeSet<InodeId>,
+    /// A resumed job may open these again, so it is void once one is changed, or another inode has the name of one or of a
+    /// folder above one. A suspended job's are not watched. It needs [`READ_FILES_SINCE`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub read: ReadFiles,
+}
+
+/// The shared files that a job has opened for reading, and the symbolic links that it has met.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadFiles {
+    /// Each with its version when the job last closed it. If it has another by the checkpoint, the job would meet a new
+    /// edition with or without a failure, so it is not watched.
+    pub files: BTreeMap<InodeId, Option<DataVersion>>,
+    /// The folders in which the job has found them.
+    pub folders: BTreeSet<InodeId>,
+    /// The lowest and the highest of the inodes for which those two had no room. All between them are watched.
+    pub others: Option<[InodeId; 2]>,
+}
+
+impl ReadFiles {
+    const FILES_MAX: usize = 1 << 14;
+    const FOLDERS_MAX: usize = 1 << 14;
+
+    pub fn insert(&mut self, file: InodeId, folder: InodeId) {
+        if self.files.len() < Self::FILES_MAX || self.files.contains_key(&file) {
+            self.files.insert(file, None);
+        } else {
+            self.widen(file);
+        }
+        if self.folders.len() < Self::FOLDERS_MAX {
+            self.folders.insert(folder);
+        } else if !self.folders.contains(&folder) {
+            self.widen(folder);
+        }
+    }
+
+    pub fn note_close(&mut self, file: InodeId, version: DataVersion) {
+        self.files.entry(file).and_modify(|known| *known = Some(version));
+    }
+
+    fn widen(&mut self, inode: InodeId) {
+        let [lowest, highest] = self.others.unwrap_or([inode; 2]);
+        self.others = Some([lowest.min(inode), highest.max(inode)]);
+    }
 }
 
 /// A program or a library among the shared files, whose code a job has mapped.
@@ -126,6 +173,9 @@ pub enum CheckpointChange {
     /// The job is about to print to a file from which its earlier output cannot be copied, since others' lines lie among
     /// its own. So it can resume only if its tail is cut.
     RequireCut { id: CheckpointId, inode: InodeId },
+    /// The output file has been synced, so the job that has [printed](super::Commit::printed_by) it must not empty it when it
+    /// begins again. It needs [`KEPT_OUTPUT_SINCE`].
+    KeepOutput { inode: InodeId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,4 +190,7 @@ pub enum CheckpointQuery {
     Locks { session: SessionId, inode: InodeId },
     /// Answered with the `Tails` that other sessions have in this file, or in all files.
     Tails { session: SessionId, inode: Option<InodeId> },
+    /// Answered with `Done` if a job that begins again could empty this file, and else with `NotFound`. It needs
+    /// [`KEPT_OUTPUT_SINCE`].
+    MayBeEmptied { inode: InodeId },
 }

@@ -46,8 +46,10 @@ fn gap(schedule: Schedule, cost: Duration, setbacks: u32) -> Duration {
 pub async fn keep_protecting(monitor: Arc<Monitor>, job: Arc<Job>) {
     let schedule = job.spec.checkpoint_schedule();
     let mut is_due = job.earlier.get().is_some_and(|it| it.was_protected);
+    let mut version = monitor.membership.view().version;
     loop {
         if is_due {
+            version = monitor.membership.view().version;
             _ = take(monitor.clone(), job.clone()).await;
         }
         let mut presence = job.presence.lock().await;
@@ -56,11 +58,14 @@ pub async fn keep_protecting(monitor: Arc<Monitor>, job: Arc<Job>) {
             report(&monitor, &job, Some(reason)).await;
         }
         let (tries, is_paused) = (presence.tries, presence.is_paused || !presence.is_here);
+        // A checkpoint from before an upgrade lacks the newer version's precautions.
+        let is_outdated = presence.checkpoint.is_some() && version < monitor.membership.view().version;
         drop(presence);
         let cached_bytes = job.running.get().map_or(0, |it| it.shim.last_status().cached_bytes);
         let cost =
             if tries.cost.is_zero() { FIRST_COST_PER_GIB * (cached_bytes / GIB) as u32 } else { tries.cost };
-        let due_at = tries.ended_at.saturating_add(gap(schedule, cost, tries.setbacks));
+        let due_at =
+            tries.ended_at.saturating_add(gap(schedule, cost, tries.setbacks.max(is_outdated.into())));
         is_due = tokio::select! {
             biased;
             () = job.ending() => return,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use sk_fuse::Owner;
 use sk_protocol::ids::{AttemptId, JobId};
-use sk_protocol::storage::{FileError, Identity, InodeId, MadeNames, Place};
+use sk_protocol::storage::{FileError, Identity, InodeId, MadeNames, Place, ReadFiles};
 use twox_hash::XxHash3_64;
 
 use crate::callers::identity::{self, thread_file};
@@ -43,9 +43,12 @@ pub struct JobRecord {
     pub printed: Mutex<BTreeMap<u64, (u64, XxHash3_64)>>,
     /// Its id, if the metadata service is to be told which bytes of those files are its own.
     pub printer: OnceLock<JobId>,
+    /// Those of the files that have been synced, and that no later attempt may empty.
+    pub synced_outputs: Mutex<BTreeSet<InodeId>>,
     /// Set while its pid 1 empties those files for a new attempt, which must spare any that others have written.
     pub is_beginning_again: AtomicBool,
     pub made_names: Mutex<MadeNames>,
+    pub read_files: Mutex<ReadFiles>,
     /// Set while it is being moved here, and its original still holds its locks.
     pub rehearsed_stay: Mutex<Option<AttemptId>>,
     /// The stay for which it has offered locks, or taken their twins.
@@ -82,6 +85,11 @@ impl JobRecord {
     /// Its id, if the file is one of its output files and the metadata service is to know what it prints there.
     pub fn as_printer_to(&self, file: InodeId) -> Option<JobId> {
         self.printer.get().copied().filter(|_| self.printed.lock().contains_key(&file.0))
+    }
+
+    /// The same, unless the file has been synced.
+    pub fn as_unsynced_printer_to(&self, file: InodeId) -> Option<JobId> {
+        self.as_printer_to(file).filter(|_| !self.synced_outputs.lock().contains(&file))
     }
 
     pub fn add_unheard_loss(&self, error: FileError) {
@@ -156,8 +164,10 @@ impl Jobs {
             written_bytes: AtomicU64::new(0),
             printed: Mutex::default(),
             printer: OnceLock::new(),
+            synced_outputs: Mutex::default(),
             is_beginning_again: false.into(),
             made_names: Mutex::default(),
+            read_files: Mutex::default(),
             rehearsed_stay: Mutex::default(),
             shared_locks: Mutex::default(),
         });

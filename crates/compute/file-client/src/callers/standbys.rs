@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sk_protocol::storage::{
-    CheckpointChange, CheckpointId, CheckpointSpec, FileError, InodeId, Lock, MadeNames,
+    CheckpointChange, CheckpointId, CheckpointSpec, FileError, InodeId, Lock, MadeNames, ReadFiles,
 };
 use sk_storage_client::Session;
 
@@ -23,6 +23,8 @@ pub struct Standby {
     pub id: CheckpointId,
     locks: Vec<(InodeId, Lock)>,
     pub made: MadeNames,
+    /// Only for a job that is yet to be rebuilt.
+    pub read: ReadFiles,
     pub outputs: Vec<Output>,
     /// While the job is rebuilt, its calls only restore what the checkpoint has.
     is_rehearsed: bool,
@@ -92,6 +94,7 @@ impl Standby {
             id: spec.id,
             locks: spec.locks.clone(),
             made: spec.made.clone(),
+            read: if is_rehearsed { spec.read.clone() } else { ReadFiles::default() },
             outputs,
             is_rehearsed,
             turn,

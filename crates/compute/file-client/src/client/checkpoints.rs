@@ -9,15 +9,15 @@ use futures::{FutureExt, TryFutureExt};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{
     CheckpointChange, CheckpointId, CheckpointSpec, CodeFile, FileError, FileKind, INPUTS_SINCE, InodeId,
-    scratch_name,
+    READ_FILES_SINCE, scratch_name,
 };
 
 use crate::callers::standbys::{Output, Printing, Standby};
 use crate::client::Client;
 use crate::{FileClient, JobFiles, Mounts, Result};
 
-pub const VOIDED_ELSEWHERE: &str = "somebody else has used a file or lock that it has changed or has overwritten a file that it was \
-     reading, or the storage nodes needed the room";
+pub const VOIDED_ELSEWHERE: &str = "somebody else has used a file or lock that it has changed or has changed or replaced a file that it \
+     has read, or the storage nodes needed the room";
 const CHECKED_BYTES: u32 = 4 << 20;
 /// Earlier output is copied only if that takes no more than this, and this share of the rack's free room.
 const COPIED_BYTES_MAX: u64 = 64 << 20;
@@ -139,7 +139,11 @@ impl FileClient {
         // Output files are compared when the job resumes, which cuts them back itself.
         let is_input = |inode: &u64| outputs.iter().all(|output| output.inode != *inode);
         let watches_inputs = !is_only_copy && session.has_version(INPUTS_SINCE).await?;
+        let mut read =
+            if session.has_version(READ_FILES_SINCE).await? { job.read_files() } else { Default::default() };
+        read.files.retain(|file, _| is_input(&file.0));
         let spec = CheckpointSpec {
+            read,
             inputs: plan
                 .inputs
                 .into_iter()
@@ -290,7 +294,7 @@ impl Checkpoint {
     ///
     /// It may run only if a later [`Self::check`] succeeds, and the checkpoint must be voided first.
     pub fn rehearse(&self, job: &JobFiles) {
-        job.inherit_names(self.standby.made.clone());
+        job.inherit(self.standby.made.clone(), self.standby.read.clone());
         self.client.standbys.assign(&self.standby, Some(job.record()));
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use sk_protocol::storage::{CheckpointChange, FileError, FileKind, GUARDS_MAX, InodeId};
+use sk_protocol::storage::{CheckpointChange, FileError, FileKind, GUARDS_MAX, InodeId, KEPT_OUTPUT_SINCE};
 
 use crate::Result;
 use crate::callers::jobs::{Effect, JobRecord};
@@ -120,7 +120,54 @@ impl Client {
     pub async fn sync_all(&self) -> Result<SavedFiles> {
         self.prepare_for(Effect::SyncAll, None).await?;
         self.keep_others_tails(None).await?;
-        self.files.save_all().await
+        let saved = self.files.save_all().await?;
+        for job in self.jobs.all() {
+            let outputs = Vec::from_iter(job.printed.lock().keys().copied().map(InodeId));
+            for output in outputs {
+                self.keep_output_of(&job, output).await?;
+            }
+        }
+        Ok(saved)
+    }
+
+    /// Call it once the file has been synced. A job that has printed it must not empty it when it begins again.
+    pub async fn keep_if_output(&self, file: &OpenFile) -> Result<()> {
+        let id = file.inode.id;
+        if let Some(job) = self.jobs.all().iter().find(|job| job.as_printer_to(id).is_some()) {
+            return Box::pin(self.keep_output_of(job, id)).await;
+        }
+        // Once anybody else has written to the file, its job cannot empty it anyway.
+        let may_be_others = file.inode.is_shared() && file.last_write.lock().is_none();
+        if may_be_others
+            && !self.session.is_delegated(id)
+            && Box::pin(self.session.may_be_emptied(id)).await?
+        {
+            Box::pin(self.session.change_checkpoint(CheckpointChange::KeepOutput { inode: id })).await?;
+        }
+        Ok(())
+    }
+
+    async fn keep_output_of(&self, job: &JobRecord, id: InodeId) -> Result<()> {
+        let has_bytes = self.inodes.get(id).is_ok_and(|it| it.state.lock().size() > 0);
+        if has_bytes
+            && job.as_unsynced_printer_to(id).is_some()
+            && self.session.has_version(KEPT_OUTPUT_SINCE).await?
+        {
+            self.session.change_checkpoint(CheckpointChange::KeepOutput { inode: id }).await?;
+            job.synced_outputs.lock().insert(id);
+        }
+        Ok(())
+    }
+
+    /// The job has opened this file for reading, or has met this symbolic link. Nothing in a snapshot or a log can be replaced.
+    pub fn note_read(&self, id: InodeId, job: Option<&Arc<JobRecord>>) {
+        if let Some(job) = job.filter(|_| !id.is_read_only())
+            && let Ok(inode) = self.inodes.get(id)
+            && inode.is_shared()
+            && !self.inodes.is_log(id)
+        {
+            job.read_files.lock().insert(id, self.inodes.last_folder_of(&inode));
+        }
     }
 
     /// A job is about to map the file by a handle that can write. We would hear of its stores too late.

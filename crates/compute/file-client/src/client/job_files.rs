@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sk_protocol::ids::JobId;
-use sk_protocol::storage::{FileError, InodeId, MadeNames};
+use sk_protocol::storage::{FileError, InodeId, MadeNames, ReadFiles};
 use twox_hash::XxHash3_64;
 
 use crate::callers::jobs::JobRecord;
@@ -62,9 +62,14 @@ impl JobFiles {
         self.record.made_names.lock().clone()
     }
 
-    /// For a job that has made these on another node.
-    pub fn inherit_names(&self, made: MadeNames) {
+    pub fn read_files(&self) -> ReadFiles {
+        self.record.read_files.lock().clone()
+    }
+
+    /// For a job that has made and read these on another node.
+    pub fn inherit(&self, made: MadeNames, read: ReadFiles) {
         *self.record.made_names.lock() = made;
+        *self.record.read_files.lock() = read;
     }
 
     /// Whether it may hold a lock on a file in `/rack`.

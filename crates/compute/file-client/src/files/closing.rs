@@ -79,7 +79,9 @@ impl OpenFiles {
             state.mapping.begin_unannounced_release();
         }
         let must_unlock = state.lock_owners.iter().any(|held| held.handle == id);
+        let version = state.attributes().version;
         drop(state);
+        file.job().inspect(|job| job.read_files.lock().note_close(file.inode.id, version));
         if !must_publish && !must_unlock {
             self.handles.remove(id);
             return self.end_handle(&file);

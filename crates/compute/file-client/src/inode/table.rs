@@ -85,6 +85,11 @@ impl Inodes {
         child.last_folder.store(parent.0, Ordering::Relaxed);
     }
 
+    /// The folder in which the kernel last found the inode.
+    pub fn last_folder_of(&self, inode: &Inode) -> InodeId {
+        InodeId(inode.last_folder.load(Ordering::Relaxed))
+    }
+
     /// Whether the inode is `top`, or was last reached through it.
     pub fn is_within(&self, inode: InodeId, top: InodeId) -> bool {
         let folder_of = |&id: &InodeId| Some(InodeId(self.get(id).ok()?.last_folder.load(Ordering::Relaxed)));

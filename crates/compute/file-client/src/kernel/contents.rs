@@ -182,7 +182,7 @@ impl Volume {
     ) {
         let IncomingWrite { mut write, sync, clears_set_id } = incoming;
         file.note_user(caller.job());
-        write.printed_by = caller.job().and_then(|job| job.as_printer_to(file.inode.id));
+        write.printed_by = caller.job().and_then(|job| job.as_unsynced_printer_to(file.inode.id));
         let effect = if write.append { Effect::Append(file.inode.id) } else { Effect::Write(file.inode.id) };
         let caller = caller.with_effect(file.unless_log(effect));
         let caller = if write.source == Source::WriteBack { caller } else { self.if_allowed(caller) };
@@ -304,7 +304,8 @@ impl Volume {
                 (true, _) => {
                     client.prepare_for_sync(&file).await?;
                     let syncing = client.files.sync_write(&file, write, length);
-                    client.truncations.make_way_during(&file.inode, syncing).await?
+                    client.truncations.make_way_during(&file.inode, syncing).await?;
+                    client.keep_if_output(&file).await?
                 }
                 // We would never learn whether the kernel passed an error on, so a loss is left to the next call.
                 (false, true) if saves_stores => client.committer.commit_in_company(&file.inode).await,

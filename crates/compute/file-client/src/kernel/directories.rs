@@ -54,6 +54,9 @@ impl Volume {
             if found.kind == FileKind::Directory && !root.is_scratch() {
                 client.moved_folders.note_answer(thread, found.inode, place.clone());
             }
+            if found.kind == FileKind::Symlink {
+                client.note_read(found.inode, job.as_ref());
+            }
             if job.is_some() {
                 client.standbys.before_showing(found.inode, job.as_ref()).await?;
             }

@@ -188,7 +188,8 @@ impl Volume {
                 client.files.fsync(&file, thread).await
             };
             // It may be waiting for the mapping of a node whose truncation waits for this lock.
-            KernelCache::lend_lock_during(&file.inode, syncing).await
+            KernelCache::lend_lock_during(&file.inode, syncing).await?;
+            client.keep_if_output(&file).await
         });
     }
 
@@ -278,6 +279,9 @@ async fn note_opener(
     job: Option<&Arc<JobRecord>>,
 ) -> Result<()> {
     file.note_user(job);
+    if file.access != OpenAccMode::O_WRONLY {
+        client.note_read(file.inode.id, job);
+    }
     _ = file.opening_thread.set(thread);
     file.is_output.store(flags.0 & OUTPUT_FILE_FLAGS == OUTPUT_FILE_FLAGS, Ordering::Relaxed);
     if file.access == OpenAccMode::O_RDONLY {

@@ -139,9 +139,9 @@ impl Loans {
     fn standing(&self, state: &State) -> Standing {
         let known = &state.attributes();
         Standing {
-            // We must hear of every look at a FIFO, or at a file whose writes a checkpoint may undo.
+            // We must hear of every look at a FIFO, at a symbolic link, or at a file whose writes a checkpoint may undo.
             lease_left: if self.session.leased(known.inode) == Some(*known)
-                && known.kind != FileKind::Fifo
+                && !matches!(known.kind, FileKind::Fifo | FileKind::Symlink)
                 && !self.standbys.is_guarded(known.inode)
             {
                 self.session.lease_time_left()

@@ -28,6 +28,7 @@ impl Parties {
             output_mark: None,
             generation: None,
             made_names: Default::default(),
+            read_files: Default::default(),
             code: Vec::new(),
             boot_time: None,
             report,

@@ -63,12 +63,17 @@ enum Other {
 
 impl Other {
     fn act(&self, rack: &Rack) {
+        self.act_in(rack, ".");
+    }
+
+    fn act_in(&self, rack: &Rack, folder: &str) {
         match self {
             Self::Nobody => {}
-            Self::Neighbour(script) => _ = rack.shell("-D /rack", script),
+            Self::Neighbour(script) => _ = rack.shell(&format!("-D /rack/{folder}"), script),
             Self::LoginMachine(script) => {
                 let mut shell = std::process::Command::new("sh");
-                sk_testkit::finish(shell.args(["-c", script]).current_dir(rack.files())).succeeded();
+                sk_testkit::finish(shell.args(["-c", script]).current_dir(rack.files().join(folder)))
+                    .succeeded();
             }
         }
     }
@@ -169,13 +174,13 @@ async fn overwriting_a_file_that_a_job_was_reading_voids_its_checkpoint() {
     let (mut job, session) = (Job::start(&rack), visitor(&rack).await);
     for (line, afterwards, other, is_kept) in [
         (READ, "pass", LoginMachine("echo more >> data; echo new > other"), true),
-        (READ, "pass", LoginMachine("echo new > new; mv new data"), true),
+        (READ, "pass", LoginMachine("echo new > new; mv new data"), false),
         (READ, "pass", LoginMachine("echo new > data"), false),
         (READ, "pass", LoginMachine("echo n 1<> data"), false),
         (READ, "pass", Neighbour("echo new > data"), false),
         (READ, "pass", Neighbour("truncate -s 1 data"), false),
         ("f = open('data', O_RDWR)", "write(f, b'own')", Nobody, true),
-        ("f = open('data', O_WRONLY)", "pass", LoginMachine("echo new > data"), true),
+        ("f = open('lock', O_WRONLY)", "pass", LoginMachine("echo new > lock; sync lock"), true),
         (&map(1, 1), "pass", LoginMachine("echo n 1<> data"), false),
         (
             &format!("truncate('other', 4 << 20); rename('other', 'data'); {}", map(3, 2)),
@@ -194,6 +199,91 @@ async fn overwriting_a_file_that_a_job_was_reading_voids_its_checkpoint() {
         }
         let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
         assert_eq!(found.is_ok(), is_kept, "line {}: {line}", job.lines);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn changing_or_replacing_a_file_that_a_job_has_read_voids_its_checkpoint() {
+    use Other::*;
+    let rack = Rack::up("--compute 2");
+    let (mut job, session) = (Job::start(&rack), visitor(&rack).await);
+    for (case, (other, order, is_kept)) in [
+        (LoginMachine("echo new > v1/unread; mkdir v1/more; cat v1/data; chmod 666 v1/data"), "", true),
+        (LoginMachine("mv v1 aside; rm aside/data current"), "", true),
+        (LoginMachine("echo new > v1/data"), "", false),
+        (LoginMachine("echo more >> v1/data"), "", false),
+        (Neighbour("mv v2/data v1/data"), "", false),
+        (LoginMachine("rm v1/data; echo new > v1/data"), "", false),
+        (LoginMachine("mv v1 aside; mv v2 v1"), "", false),
+        (LoginMachine("ln -sfn v2 current"), "", false),
+        (LoginMachine("mv v2/data v1/data"), "move", false),
+        (LoginMachine("mv v2/data v1/data"), "suspend", false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let folder = format!("case-{case}");
+        let prepare = "mkdir v1 v2; echo old > v1/data; echo new > v2/data; ln -s v1 current";
+        // The neighbour's kernel would cache a name that is used this often.
+        let warm = "for round in $(seq 50); do cat current/data; done";
+        let node = crate::batch::field(&rack, &job.id, "node");
+        rack.shell(
+            &format!("-D /rack -w {node}"),
+            &format!("mkdir {folder}; cd {folder}; {prepare}; sync; {warm}"),
+        );
+        job.run(&format!("closerange(3, 99); close(open('{folder}/current/data', O_RDONLY))"));
+        if !order.is_empty() {
+            rack.cli(&format!("{order} {}", job.id)).succeeded();
+        }
+        if order == "suspend" {
+            wait_until("it has left its node", || {
+                rack.json(&format!("jobs {}", job.id))[0]["node"].is_null()
+            });
+            rack.cli(&format!("resume {}", job.id)).succeeded();
+            job.run("pass");
+        }
+        job.checkpoint();
+        job.run(OBSTACLE);
+        other.act_in(&rack, &folder);
+        // This recalls any change that has been made under a lease.
+        rack.shell("-D /rack", &format!("sync; find {folder} -type f -exec cat {{}} + > /dev/null"));
+        let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
+        assert_eq!(found.is_ok(), is_kept, "{folder}");
+    }
+}
+
+#[test]
+fn a_job_that_reads_its_input_twice_never_mixes_two_editions() {
+    let rack = Rack::up("--compute 1");
+    rack.shell("-D /rack", "echo old > data; echo new > next");
+    let id = submit(&rack, "--requeue -D /rack", &format!("cat data; {AWAIT_GO}; cat data"));
+    wait_until("it has begun", || log(&rack, &id) == "old\n");
+    rack.cli(&format!("checkpoint {id}")).succeeded();
+    rack.kill("compute-0");
+    fs::rename(rack.files().join("next"), rack.files().join("data")).unwrap();
+    rack.start("compute-0");
+    assert_eq!(finish(&rack, &id), ("new\ndone\nnew\n".into(), false));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lock_file_that_is_taken_over_through_a_link_or_on_the_jobs_own_node_voids_its_checkpoint() {
+    const TAKE: &str = "f = open('work/pid', O_WRONLY | O_CREAT | O_TRUNC); write(f, b'7'); close(f)";
+    let rack = Rack::up("--compute 1");
+    let (mut job, session) = (Job::start(&rack), visitor(&rack).await);
+    rack.shell("-D /rack", "mkdir a b; ln -s a work");
+    for (afterwards, script, is_kept) in [
+        ("f = open('work/pid', O_WRONLY); write(f, b'9'); close(f)", "true", true),
+        ("pass", "echo 8 > work/pid", false),
+        ("pass", "ln -sfn b work", false),
+    ] {
+        job.run(&format!("closerange(3, 99); {TAKE}"));
+        job.checkpoint();
+        job.run(&format!("{OBSTACLE}; {afterwards}"));
+        if !is_kept {
+            rack.shell("-D /rack", &format!("{script}; sync"));
+        }
+        let found = session.find_checkpoint(JobId(job.id.parse().unwrap())).await;
+        assert_eq!(found.is_ok(), is_kept, "{script}");
     }
 }
 

@@ -104,6 +104,38 @@ fn by_default_a_job_that_begins_again_empties_its_own_files_and_marks_those_that
 }
 
 #[test]
+fn by_default_a_job_that_begins_again_keeps_output_that_was_synced() {
+    let rack = Rack::up("--compute 2");
+    let cases = [
+        ("unsynced", "compute-0", "echo 1", "1 2"),
+        ("fsync", "compute-0", "echo 1; sync /rack/fsync", "1 | 1 2"),
+        (
+            "o_sync",
+            "compute-0",
+            "echo 1 | dd of=/rack/o_sync oflag=sync,append conv=notrunc status=none",
+            "1 | 1 2",
+        ),
+        ("remote", "compute-0", "echo 1", "1 | 1 2"),
+        ("syncfs", "compute-1", "echo 1; sync -f /rack", "1 | 1 2"),
+    ];
+    let ids = cases.map(|(name, node, first, _)| {
+        let script = format!("{AT}; {first}; : > /rack/{name}.ready; at go; echo 2");
+        submit(&rack, &format!("--requeue --no-checkpoint -w {node} -o /rack/{name}"), &script)
+    });
+    wait_until("all have begun", || {
+        cases
+            .iter()
+            .all(|it| rack.files().join(format!("{}.ready", it.0)).exists() && words(&rack, it.0) == "1")
+    });
+    fs::File::open(rack.files().join("remote")).unwrap().sync_data().unwrap();
+    ["compute-0", "compute-1"].iter().for_each(|node| rack.kill(node));
+    ["compute-0", "compute-1"].iter().for_each(|node| rack.start(node));
+    for (id, (name, .., expected)) in ids.iter().zip(cases) {
+        assert_eq!((finish(&rack, id).1, &*words_with_bars(&rack, name, id)), (false, expected), "{name}");
+    }
+}
+
+#[test]
 fn by_default_a_line_marks_where_a_resumed_job_prints_again_after_others_lines() {
     let rack = Rack::up("--compute 1");
     let id =

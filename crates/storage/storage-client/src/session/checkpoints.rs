@@ -2,8 +2,8 @@
 
 use sk_protocol::ids::JobId;
 use sk_protocol::storage::{
-    CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, FileError, InodeId, Lock, NamesReply,
-    NamesRequest,
+    CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, FileError, InodeId, KEPT_OUTPUT_SINCE,
+    Lock, NamesReply, NamesRequest,
 };
 
 use super::{Session, expect_reply};
@@ -40,6 +40,17 @@ impl Session {
     ) -> Result<Vec<(CheckpointId, InodeId)>, FileError> {
         let query = CheckpointQuery::Tails { session: self.id(), inode };
         expect_reply!(self.ask(NamesRequest::QueryCheckpoints(query)).await?, NamesReply::Tails(tails) => tails)
+    }
+
+    /// Whether the file is the output of a job that would empty it if it began again.
+    pub async fn may_be_emptied(&self, inode: InodeId) -> Result<bool, FileError> {
+        if !self.has_version(KEPT_OUTPUT_SINCE).await? {
+            return Ok(false);
+        }
+        match self.ask(NamesRequest::QueryCheckpoints(CheckpointQuery::MayBeEmptied { inode })).await {
+            Err(FileError::NotFound) => Ok(false),
+            answer => answer.map(|_| true),
+        }
     }
 
     /// The locks that the names group has stored for this session's programs.

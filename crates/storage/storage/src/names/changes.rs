@@ -71,6 +71,7 @@ impl Names {
 
     pub(super) fn change_within(&mut self, session: SessionId, step: Step, room: InlineRoom) -> Outcome {
         let contradicted = self.contradicted_by(session, &step.change);
+        let vacated = self.vacated_by(&step.change);
         let counted = self.counted_by(&step);
         let places = self.foreign_links.places_in(&step.change);
         let outcome = self.counting(counted.as_slice(), |names| {
@@ -79,7 +80,7 @@ impl Names {
                 .inspect(|_| names.foreign_links.follow(&places, &names.tree))
         });
         self.pin_newly_kept();
-        outcome.inspect(|_| self.forget_checkpoints(contradicted))
+        outcome.inspect(|_| self.note_vacated(vacated)).inspect(|_| self.forget_checkpoints(contradicted))
     }
 
     fn make_change(

@@ -62,6 +62,10 @@ impl Leases {
         self.held.get(&inode).is_some_and(|holders| holders.mode == LeaseMode::Exclusive)
     }
 
+    pub(super) fn leased_within(&self, [first, last]: [InodeId; 2]) -> impl Iterator<Item = InodeId> {
+        self.held.range(first..=last.max(first)).map(|(&inode, _)| inode)
+    }
+
     pub fn has_delegations(&self) -> bool {
         self.delegations > 0
     }

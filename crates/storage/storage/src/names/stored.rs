@@ -76,6 +76,9 @@ pub struct Checkpoint {
     /// The output files whose tails must be cut before the job can resume.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub required_cuts: Vec<InodeId>,
+    /// The names that inodes which the job has read have lost since, each with its inode. No other may have one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vacated: Vec<(InodeId, Name, InodeId)>,
 }
 
 /// The end of an output file, which only the job has written since its checkpoint.
@@ -102,6 +105,9 @@ pub struct SavedFiles {
     /// The inodes of `names`, and of the folders above them. See [`CheckpointSpec::watches_lock_files`].
     #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
     pub lock_inodes: Vec<InodeId>,
+    /// Those of [`CheckpointSpec::read`] that are watched, and the folders above them.
+    #[serde(default, skip_serializing_if = "sk_protocol::codec::is_default")]
+    pub read_inodes: Vec<InodeId>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

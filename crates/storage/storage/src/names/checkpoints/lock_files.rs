@@ -1,13 +1,12 @@
 //! A name that a job has made may be a lock. Whoever takes that over from the dead job voids the job's checkpoint.
 
-use std::collections::BTreeSet;
-
 use sk_protocol::storage::{
-    Change, CheckpointId, CheckpointSpec, FileError, FileKind, InodeId, LOCK_FILE_BYTES_MAX, Name, SessionId,
+    Change, CheckpointId, CheckpointSpec, FileKind, InodeId, LOCK_FILE_BYTES_MAX, Name, SessionId,
 };
+use sk_protocol::version::Version;
 
-use super::INODES_MAX;
-use crate::names::stored::SavedFiles;
+use super::names_lost_by;
+use crate::names::stored::{Checkpoint, SavedFiles};
 use crate::names::{Names, Outcome};
 
 impl Names {
@@ -20,18 +19,8 @@ impl Names {
         if !spec.watches_lock_files || spec.is_only_copy {
             return Ok(Vec::new());
         }
-        let mut found = BTreeSet::new();
-        for mut folder in names.iter().map(|(parent, ..)| *parent).chain(spec.made.folders.iter().copied()) {
-            while let Ok(inode) = self.tree.inode(folder)
-                && folder != InodeId::ROOT
-                && found.insert(folder)
-            {
-                if found.len() > INODES_MAX {
-                    return Err(FileError::TooLarge);
-                }
-                folder = inode.attributes.parent;
-            }
-        }
+        let folders = names.iter().map(|(parent, ..)| *parent).chain(spec.made.folders.iter().copied());
+        let mut found = self.with_folders_above(folders)?;
         found.extend(names.iter().map(|(.., inode)| *inode));
         Ok(found.into_iter().collect())
     }
@@ -45,18 +34,9 @@ impl Names {
 
     /// The checkpoints whose jobs may have had a lock file that the change would take from them.
     pub(super) fn losing_a_lock_file_by(&self, session: SessionId, change: &Change) -> Vec<CheckpointId> {
-        let places = match change {
-            Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name, .. } => {
-                vec![(*parent, name)]
-            }
-            Change::Rename { parent, name, new_parent, new_name, .. } => {
-                vec![(*parent, name), (*new_parent, new_name)]
-            }
-            _ => Vec::new(),
-        };
         let mut losers = self.losing_a_name_by(change);
         // A claim looks at the names too, but by then a rename or a link may have put the same inode back.
-        for (parent, name) in places {
+        for (parent, name) in names_lost_by(change) {
             let Ok(Some(inode)) = self.tree.find(parent, name) else { continue };
             let specs = self.checkpoints.relying_on(inode).map(|found| &found.saved.spec);
             let is_its_name = |spec: &&CheckpointSpec| {
@@ -66,9 +46,12 @@ impl Names {
             losers.extend(specs.filter(is_its_name).map(|spec| spec.id));
         }
         if change.writes_data() {
-            // The job's own writes are guarded, and a resume undoes them.
-            let others =
-                self.checkpoints.relying_on(change.subject()).filter(|it| it.holder != Some(session));
+            // The job's own writes are guarded, and a resume undoes them. Before version 16, all of its node's counted as its own.
+            let undoing = self.checkpoints.guarding(change.subject()).map(Checkpoint::job);
+            let is_own = |it: &Checkpoint| {
+                it.holder == Some(session) && (Some(it.job()) == undoing || self.rack_version() < Version(16))
+            };
+            let others = self.checkpoints.relying_on(change.subject()).filter(|it| !is_own(it));
             let losing = others.filter(|_| self.is_small_file(change.subject()) && self.overwrites(change));
             losers.extend(losing.map(|found| found.saved.spec.id));
         }

@@ -8,13 +8,14 @@ mod lock_offers;
 mod table;
 mod tails;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sk_file_tree::{Inode, SavedInodes};
 use sk_protocol::ids::{AttemptId, JobId};
 use sk_protocol::storage::{
     Change, CheckpointChange, CheckpointId, CheckpointQuery, CheckpointSpec, CommitMode, FileError, FileTime,
-    GUARDS_MAX, InodeId, LeaseMode, Lock, LockMode, NamesReply, Query, SessionId,
+    GUARDS_MAX, InodeId, LeaseMode, Lock, LockMode, Name, NamesReply, Query, SessionId,
 };
 
 pub use self::table::Checkpoints;
@@ -36,6 +37,19 @@ impl Checkpoint {
 
     fn inodes(&self) -> impl Iterator<Item = &Inode> {
         self.saved.inodes.iter().chain(self.guards.iter())
+    }
+}
+
+/// The names that the change would remove, or give to another inode.
+fn names_lost_by(change: &Change) -> Vec<(InodeId, &Name)> {
+    match change {
+        Change::Unlink { parent, name } | Change::RemoveDirectory { parent, name, .. } => {
+            vec![(*parent, name)]
+        }
+        Change::Rename { parent, name, new_parent, new_name, .. } => {
+            vec![(*parent, name), (*new_parent, new_name)]
+        }
+        _ => Vec::new(),
     }
 }
 
@@ -62,13 +76,17 @@ impl Names {
             CheckpointChange::KeepTail { id, inode } => self.keep_tail(id, inode),
             CheckpointChange::CutTail { id, inode } => self.cut_tail(session, id, inode, now)?,
             CheckpointChange::RequireCut { id, inode } => self.require_cut(session, id, inode)?,
+            CheckpointChange::KeepOutput { inode } => self.printers.forget(inode),
         }
         Ok(self.tree.inode(InodeId::ROOT)?.attributes)
     }
 
     pub fn query_checkpoints(&self, query: CheckpointQuery) -> Outcome<NamesReply> {
         let spec_of = |job| {
-            let found = self.checkpoints.of_job(job).filter(|found| self.is_intact(&found.saved));
+            let found = self
+                .checkpoints
+                .of_job(job)
+                .filter(|it| self.is_intact(&it.saved) && !self.has_replaced_input(it));
             found.map(|found| &found.saved.spec).ok_or(FileError::NotFound)
         };
         Ok(match query {
@@ -84,6 +102,10 @@ impl Names {
             CheckpointQuery::Check(id) if spec_of(id.job)?.id == id => NamesReply::Done,
             CheckpointQuery::Check(_) => return Err(FileError::NotFound),
             CheckpointQuery::Tails { session, inode } => NamesReply::Tails(self.others_tails(session, inode)),
+            CheckpointQuery::MayBeEmptied { inode } if self.printers.0.contains_key(&inode) => {
+                NamesReply::Done
+            }
+            CheckpointQuery::MayBeEmptied { .. } => return Err(FileError::NotFound),
             CheckpointQuery::Locks { session, inode } => {
                 self.sessions.get(session)?;
                 NamesReply::Locks(self.locks.of_programs(inode, session).collect())
@@ -155,8 +177,8 @@ impl Names {
             .filter(|_| !self.has_revised_rules())
             .filter_map(|&folder| Some((folder, self.tree.inode(folder).ok()?.attributes.version)))
             .collect();
-        let lock_inodes = self.lock_inodes(&spec, &names)?;
-        let saved = Arc::new(SavedFiles { spec, tops, inodes, names, versions, lock_inodes });
+        let (lock_inodes, read_inodes) = (self.lock_inodes(&spec, &names)?, self.read_inodes(&spec)?);
+        let saved = Arc::new(SavedFiles { spec, tops, inodes, names, versions, lock_inodes, read_inodes });
         if saved.bytes() > SAVED_BYTES_MAX || !saved.spec.made.is_complete() {
             return Err(FileError::TooLarge);
         }
@@ -167,6 +189,7 @@ impl Names {
             guards: SavedInodes::default(),
             tails: Vec::new(),
             required_cuts: Vec::new(),
+            vacated: Vec::new(),
         };
         if !self.is_intact(&checkpoint.saved) {
             return Err(FileError::Running);
@@ -176,6 +199,22 @@ impl Names {
         }
         self.add_checkpoint(checkpoint);
         Ok(())
+    }
+
+    fn with_folders_above(&self, folders: impl Iterator<Item = InodeId>) -> Outcome<BTreeSet<InodeId>> {
+        let mut found = BTreeSet::new();
+        for mut folder in folders {
+            while let Ok(inode) = self.tree.inode(folder)
+                && folder != InodeId::ROOT
+                && found.insert(folder)
+            {
+                if found.len() > INODES_MAX {
+                    return Err(FileError::TooLarge);
+                }
+                folder = inode.attributes.parent;
+            }
+        }
+        Ok(found)
     }
 
     /// Fails if another node may have changed, under a delegation, a name or program that the checkpoint relies on.
@@ -192,10 +231,10 @@ impl Names {
     }
 
     /// The checkpoint's lock inodes and inputs, which a node other than its holder may have changed without telling us yet.
-    fn inodes_to_check(&self, saved: &SavedFiles, holder: Option<SessionId>) -> Vec<InodeId> {
+    fn inodes_to_check(&self, checkpoint @ Checkpoint { saved, holder, .. }: &Checkpoint) -> Vec<InodeId> {
         // The holder's own leases lapse by themselves, and a recall could void the checkpoint.
         let is_holders = |id| holder.is_some_and(|holder| self.leases.mode_of(id, holder).is_some());
-        let watched = self.watched_lock_inodes(saved).chain(saved.spec.inputs.iter().copied());
+        let watched = self.watched_lock_inodes(saved).chain(self.watched_for_reads(checkpoint));
         watched.filter(|&id| !is_holders(id)).collect()
     }
 
@@ -281,7 +320,8 @@ impl Names {
         names: Vec<AttemptId>,
         now: FileTime,
     ) -> Outcome<()> {
-        let Checkpoint { saved, holder, guards, tails, required_cuts } = self.checkpoints.get(id)?.clone();
+        let found = self.checkpoints.get(id)?;
+        let Checkpoint { saved, holder, guards, tails, required_cuts, vacated } = found.clone();
         if names.len() != saved.tops.len() || (1..names.len()).any(|at| names[..at].contains(&names[at])) {
             return Err(FileError::Invalid);
         }
@@ -289,12 +329,12 @@ impl Names {
             || names.iter().any(|&name| self.scratch_folder(name).is_ok());
         let remains =
             self.tree.orphans_among(&saved.inodes).ok().filter(|_| !is_in_use).ok_or(FileError::Locked)?;
-        self.check_watched_are_current(session, &saved.spec, &self.inodes_to_check(&saved, holder))?;
+        self.check_watched_are_current(session, &saved.spec, &self.inodes_to_check(found))?;
         if guards.ids().any(|inode| self.leases.is_leased(inode)) {
             // Only the last holder can have these, and they lapse by themselves. A recall would void the checkpoint.
             return Err(FileError::Locked);
         }
-        if !self.is_intact(&saved) {
+        if !self.is_intact(&saved) || self.has_replaced_input(found) {
             return Err(FileError::NotFound);
         }
 
@@ -313,6 +353,7 @@ impl Names {
             guards: SavedInodes::default(),
             tails,
             required_cuts,
+            vacated,
         });
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use sk_protocol::ids::JobId;
-use sk_protocol::storage::{CheckpointId, FileError, InodeId};
+use sk_protocol::storage::{CheckpointId, FileError, InodeId, Name};
 
 use crate::names::Outcome;
 use crate::names::stored::{Checkpoint, SavedFiles, Tail};
@@ -21,6 +21,9 @@ pub struct Checkpoints {
     with_tails: Index,
     watched: Index,
     lock_inodes: Index,
+    read: Index,
+    /// The jobs that have read more than their checkpoints list.
+    wide_readers: OrdSet<JobId>,
     bytes: u64,
 }
 
@@ -52,12 +55,17 @@ impl SavedFiles {
         self.lock_inodes.iter().map(|&inode| (inode, self.spec.id.job))
     }
 
+    fn read(&self) -> impl Iterator<Item = (InodeId, JobId)> {
+        self.read_inodes.iter().map(|&inode| (inode, self.spec.id.job))
+    }
+
     pub fn bytes(&self) -> u64 {
         let items = self.held().count()
             + self.spec.locks.len()
             + self.names.len()
             + self.versions.len()
             + self.lock_inodes.len()
+            + self.read_inodes.len().max(self.spec.read.files.len() + self.spec.read.folders.len())
             + self.watched().count();
         self.inodes.bytes() + items as u64 * ITEM_BYTES + self.spec.note.len() as u64
     }
@@ -94,6 +102,24 @@ impl Checkpoints {
         self.lock_inodes.jobs(inode).map(|job| &self.by_job[&job])
     }
 
+    /// Those whose jobs may have read the inode, or something below it.
+    pub fn reading(&self, inode: InodeId) -> impl Iterator<Item = &Checkpoint> {
+        let spans = move |found: &&Checkpoint| {
+            found.saved.spec.read.others.is_some_and(|[first, last]| (first..=last).contains(&inode))
+        };
+        let wide = self.wide_readers.iter().map(|job| &self.by_job[job]).filter(spans);
+        self.read.jobs(inode).map(|job| &self.by_job[&job]).chain(wide)
+    }
+
+    /// Gives the number of names that the job's checkpoint now lists as [`Checkpoint::vacated`].
+    pub fn add_vacated(&mut self, job: JobId, name: (InodeId, Name, InodeId)) -> usize {
+        let Some(Checkpoint { vacated, .. }) = self.by_job.get_mut(&job) else { return 0 };
+        if !vacated.contains(&name) {
+            vacated.push(name);
+        }
+        vacated.len()
+    }
+
     pub fn tails_of(&self, inode: InodeId) -> impl Iterator<Item = (JobId, Tail)> {
         self.with_tails.jobs(inode).filter_map(move |job| {
             Some((job, *self.of_job(job)?.tails.iter().find(|tail| tail.inode == inode)?))
@@ -127,6 +153,9 @@ impl Checkpoints {
         self.held.0.extend(saved.held());
         self.watched.0.extend(saved.watched());
         self.lock_inodes.0.extend(saved.lock_inodes());
+        self.read.0.extend(saved.read());
+        self.wide_readers
+            .extend(saved.spec.read.others.filter(|_| !saved.spec.is_only_copy).map(|_| saved.spec.id.job));
         self.with_tails.0.extend(tails.iter().map(|tail| (tail.inode, saved.spec.id.job)));
         self.bytes += saved.bytes() + guards.bytes();
         self.by_job.insert(saved.spec.id.job, checkpoint);
@@ -140,6 +169,8 @@ impl Checkpoints {
         saved.held().for_each(|entry| _ = self.held.0.remove(&entry));
         saved.watched().for_each(|entry| _ = self.watched.0.remove(&entry));
         saved.lock_inodes().for_each(|entry| _ = self.lock_inodes.0.remove(&entry));
+        saved.read().for_each(|entry| _ = self.read.0.remove(&entry));
+        self.wide_readers.remove(&job);
         tails.iter().for_each(|tail| _ = self.with_tails.0.remove(&(tail.inode, job)));
         self.bytes -= saved.bytes() + guards.bytes();
         Some(checkpoint)

@@ -51,6 +51,7 @@ impl Scene {
             note,
             watches_lock_files: true,
             inputs: BTreeSet::new(),
+            read: ReadFiles::default(),
         };
         edit(&mut spec);
         self.ask(self.holder, CheckpointChange::Save(spec.into())).unwrap();
@@ -429,6 +430,46 @@ fn a_checkpoint_is_not_claimed_while_another_node_may_have_overwritten_an_input_
     scene.crash();
     scene.rack.lease(third, input, LeaseMode::Exclusive).unwrap();
     assert_eq!(scene.claim(), Err(FileError::Leased(input)));
+}
+
+#[test]
+fn a_file_that_a_job_has_read_is_watched_unless_it_had_changed_again_by_the_checkpoint() {
+    for (has_changed, is_listed, is_kept) in [(false, true, false), (true, true, true), (true, false, false)]
+    {
+        let mut scene = Scene::new();
+        let (input, mut read) = (scene.shared, ReadFiles::default());
+        // These leave no room to list another.
+        (0..if is_listed { 0 } else { 1 << 14 })
+            .for_each(|it| read.insert(InodeId((1 << 30) + it), InodeId::FILES));
+        read.insert(input, InodeId::FILES);
+        read.note_close(input, scene.rack.names.tree.inode(input).unwrap().attributes.version);
+        assert_eq!(read.files.contains_key(&input), is_listed);
+        if has_changed {
+            scene.write(input, 0);
+        }
+        scene.save_with(|spec| spec.read = read);
+        scene.restart_from_snapshot();
+        assert!(scene.is_valid());
+        scene.write(input, 10);
+        assert_eq!(scene.is_valid(), is_kept, "{has_changed} {is_listed}");
+    }
+}
+
+#[test]
+fn a_checkpoint_is_not_claimed_once_another_file_has_or_may_have_the_name_of_an_input() {
+    let mut scene = Scene::new();
+    let (other, folder) = (scene.other, InodeId::FILES);
+    let input = scene.rack.create(other, folder, "input", FileKind::Regular);
+    scene.save_with(|spec| spec.read.insert(input, folder));
+    scene.crash();
+    scene.rack.change(other, Change::Unlink { parent: folder, name: "input".into() }).unwrap();
+    scene.restart_from_snapshot();
+    assert!(scene.is_valid());
+    let third = scene.rack.open(compute(2, 1)).unwrap();
+    scene.rack.lease(third, folder, LeaseMode::Exclusive).unwrap();
+    assert_eq!(scene.claim(), Err(FileError::Leased(folder)));
+    scene.rack.create(third, folder, "input", FileKind::Regular);
+    assert!(!scene.is_valid());
 }
 
 #[test]
