@@ -11,6 +11,7 @@ mod home;
 mod host;
 mod log;
 mod login;
+mod mounts;
 mod notice;
 mod output;
 mod parent;

@@ -8,6 +8,7 @@ use std::os::fd::AsFd;
 use anyhow::{Context, Result, ensure};
 use libc::*;
 use rustix::fs::OFlags;
+use rustix::pipe::fcntl_setpipe_size;
 use sk_manifest::{FileIndex, FileKind, Inode, InodeIndex, Manifest, OpenFile};
 use sk_sys::rack_files::{self, REOPENED_OUTPUT_FLAGS, SEQUENTIAL_OUTPUT_FLAGS};
 
@@ -135,7 +136,7 @@ fn find(
                 removed.entry(path.clone()).or_default().push(place);
             }
         }
-        Inode::Local { path, number, fingerprint, .. } => {
+        Inode::Local { path, number, fingerprint, digest, .. } => {
             locate(seed, path, place)?;
             let link = procfs::descriptor_path(seed.tracee.0, place as i32);
             let site_folders = job.site_folders.borrow();
@@ -143,10 +144,12 @@ fn find(
                 !site_folders.contain(path) || Identity::of(&link)?.number == *number,
                 "it has been replaced"
             );
-            ensure!(
-                site_folders.fingerprint(path, &link)? == *fingerprint,
-                "this node has another version of it"
-            );
+            let found = site_folders.fingerprint(path, &link)?;
+            let is_same = match digest {
+                Some(_) => found.is_some() && job.system_files.borrow_mut().digest(&link)? == *digest,
+                None => found == *fingerprint,
+            };
+            ensure!(is_same, "this node has another version of it");
         }
         Inode::Pipe { name, owner: [user, group], capacity, contents, mode } => {
             seed.make(|batch| {
@@ -163,8 +166,12 @@ fn find(
                     batch.call(SYS_fchown, &[place, u64::from(*user), u64::from(*group)]);
                     mode.iter().for_each(|&mode| _ = batch.call(SYS_fchmod, &[place, mode.into()]));
                 }
-                batch.call(SYS_fcntl, &[place, F_SETPIPE_SZ as u64, (*capacity).max(contents.len() as u64)]);
             })?;
+            // The seed would be refused while its user's other pipes on this machine exceed `fs.pipe-user-pages-soft`.
+            fcntl_setpipe_size(
+                seed.tracee.descriptor(place as i32)?,
+                contents.len().max(*capacity as usize),
+            )?;
             refill(seed, place, contents)?;
         }
         Inode::Memory { contents } => {

@@ -27,7 +27,7 @@ use sk_sys::ptrace::Tracee;
 
 use self::family::Family;
 use self::spaces::Spaces;
-use self::stash::Stash;
+pub use self::stash::Stash;
 use super::tracees::Tracees;
 use crate::batch::Caller;
 use crate::description::Checkpoint;
@@ -79,7 +79,7 @@ pub fn rebuild(
             .context("cannot tie a step's tasks to its srun")?;
         for saved in &live.threads {
             spaces.check_is_outside_old_vdso(&tracees.memory_of(family.tracee(saved.tid)), live, saved)?;
-            thread::restore(job, tracees, family.caller(stops, saved.tid), live.threads[0].tid, saved)
+            thread::restore(job, tracees, family.caller(stops, saved.tid), live, saved)
                 .with_context(|| format!("cannot rebuild thread {}", saved.tid))?;
         }
         remove_workspace(tracees, family.caller(stops, live.threads[0].tid))?;
