@@ -190,16 +190,12 @@ pub async fn follow_step(
 ) -> io::Result<Option<Outcome>> {
     let (to_job, silence_ticks) = (ToItsJob::default(), || queue.config.grace_seconds.max(DRAIN_TICKS));
     let has_begun = Cell::new(false);
+    // Once the node has the program, our death would prove nothing. So from here on, signals wait until we can pass them on.
+    signals.become_relay()?;
     let over_the_link = async {
         // The node has shown that it has the attempt, so the incarnation does not matter.
-        let begun = begin(link, (attempt, Incarnation(0)), program, false);
-        let link = tokio::select! {
-            link = begun => link,
-            signal = signals.next_fatal() => sk_sys::launch::die_of(signal),
-        };
-        let Ok(link) = link else { return Ok(None) };
+        let Ok(link) = begin(link, (attempt, Incarnation(0)), program, false).await else { return Ok(None) };
         has_begun.set(true);
-        signals.become_relay()?;
         let mut talk = std::pin::pin!(converse(&to_job, signals, false, silence_ticks));
         tokio::select! {
             outcome = &mut talk => return Ok(outcome),

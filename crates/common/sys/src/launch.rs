@@ -87,13 +87,20 @@ pub fn send_signal(target: i32, signal: i32) -> io::Result<()> {
     checked(unsafe { libc::kill(target, signal) }.into()).map(drop)
 }
 
-/// Reaps a child if it has ended, and gives its status and what it and its waited-for descendants have used.
-pub fn try_reap(child: i32) -> io::Result<Option<(std::process::ExitStatus, libc::rusage)>> {
+/// Reaps any child that has ended. Gives its pid, its status, and what it and its waited-for descendants have used.
+pub fn try_reap() -> io::Result<Option<(i32, std::process::ExitStatus, libc::rusage)>> {
     // SAFETY: `rusage` is plain numbers, for which zeros are valid.
     let (mut status, mut usage) = (0, unsafe { std::mem::zeroed::<libc::rusage>() });
     // SAFETY: both pointers are to live values of the types that the call writes.
-    let pid = checked(unsafe { libc::wait4(child, &raw mut status, libc::WNOHANG, &raw mut usage) }.into())?;
-    Ok((pid != 0).then(|| (std::os::unix::process::ExitStatusExt::from_raw(status), usage)))
+    let pid = checked(unsafe { libc::wait4(-1, &raw mut status, libc::WNOHANG, &raw mut usage) }.into())?;
+    Ok((pid != 0).then(|| (pid as i32, std::os::unix::process::ExitStatusExt::from_raw(status), usage)))
+}
+
+/// The command's program gets this limit on its descriptors, whatever ours is.
+pub fn limit_descriptors(command: &mut std::process::Command, limit: rustix::process::Rlimit) {
+    let set = move || Ok(rustix::process::setrlimit(rustix::process::Resource::Nofile, limit)?);
+    // SAFETY: `set` makes one system call, and takes no lock and no memory.
+    unsafe { std::os::unix::process::CommandExt::pre_exec(command, set) };
 }
 
 /// The kernel's own `struct sigaction`. The C library's wrapper refuses the signals that it reserves.

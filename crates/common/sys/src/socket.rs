@@ -17,6 +17,27 @@ pub fn limit_backoff(socket: impl AsFd, pause: Duration) -> io::Result<()> {
     set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, pause.as_millis() as i32)
 }
 
+/// The supplementary groups that a Unix socket's peer had when it connected.
+pub fn peer_groups(socket: impl AsFd) -> io::Result<Vec<u32>> {
+    let (socket, mut groups) = (socket.as_fd().as_raw_fd(), Vec::<libc::gid_t>::new());
+    loop {
+        let mut length = size_of_val(&groups[..]) as libc::socklen_t;
+        let place = groups.as_mut_ptr().cast();
+        // SAFETY: the kernel writes no more than `length` bytes to `groups`.
+        let outcome = unsafe {
+            libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERGROUPS, place, &raw mut length)
+        };
+        let error = io::Error::last_os_error();
+        // After `ERANGE`, the length is the one that is needed.
+        groups.resize(length as usize / size_of::<libc::gid_t>(), 0);
+        match outcome {
+            0 => return Ok(groups),
+            _ if error.raw_os_error() == Some(libc::ERANGE) => {}
+            _ => return Err(error),
+        }
+    }
+}
+
 /// How many segments a TCP connection has sent again, in all.
 pub fn retransmissions(socket: impl AsFd) -> io::Result<u32> {
     // SAFETY: it is made of integers.

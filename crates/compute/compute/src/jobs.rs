@@ -47,6 +47,8 @@ pub struct Job {
     pub attach: Mutex<Option<oneshot::Sender<(Attach, Links)>>>,
     /// Taken by the first step that enters a sandbox. Until then the sandbox has no process, and costs its node nothing.
     pub launch_sandbox: Mutex<Option<oneshot::Sender<Program>>>,
+    /// For a sandbox, or a step outside its job's nodes: the root of that job.
+    pub shared_root: OnceLock<sk_protocol::steps::Root>,
     /// Only a job that has sandboxes has one.
     pub registry: OnceLock<Registry>,
     /// Held while a step's part is forked and admitted, since the job has only a few pids to spare for that.
@@ -161,6 +163,7 @@ impl Job {
             drainers: Mutex::default(),
             attach: Mutex::default(),
             launch_sandbox: Mutex::default(),
+            shared_root: OnceLock::new(),
             registry: OnceLock::new(),
             entrance: Default::default(),
             shim: OnceLock::new(),

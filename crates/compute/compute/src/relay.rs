@@ -19,6 +19,8 @@ const RELAYS_FOR_A_USER_MAX: u64 = 4096;
 /// A relay takes two descriptors, and up to five while a machine does not answer.
 const NODE_SHARE: u64 = 8;
 const USER_SHARE: u64 = 16;
+/// So many fit in a greeting, whatever their numbers.
+const GREETING_GROUPS_MAX: usize = 150;
 
 pub async fn serve(monitor: Arc<Monitor>, listener: UnixListener) {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
@@ -41,14 +43,14 @@ pub async fn serve(monitor: Arc<Monitor>, listener: UnixListener) {
             continue;
         };
         let (context, view) = (monitor.context.clone(), monitor.membership.view());
-        let caller = (user, job.node.attempt);
+        let caller = (for_greeting(&user, &job.node.user), job.node.attempt);
         tokio::spawn(async move {
             // A node may have been added or moved since our file was read. Managers are only in that.
             let address_of = |name| {
                 let configured = context.config.nodes.get(&name).map(|node| &node.address);
                 view.members.get(&name).map(|member| &member.address).or(configured).cloned()
             };
-            _ = context.endpoint.relay(socket, caller, address_of).await;
+            _ = context.endpoint.relay(socket, caller, &user, address_of).await;
             drop((of_user, of_node));
         });
     }
@@ -62,12 +64,22 @@ fn identify(monitor: &Monitor, socket: &UnixStream) -> Option<(Arc<Job>, User)> 
     if poll(&mut [PollFd::new(&pidfd, PollFlags::IN)], Some(&Timespec::default())) != Ok(0) {
         return None;
     }
-    let (uid, gid) = match &job.node.user {
-        user if user.uid == caller.uid() => (user.uid, user.gid),
-        // Only root's jobs can change their user. A process that has given root up doesn't get it back here.
-        user if user.uid == 0 => (caller.uid(), caller.gid()),
+    let user = match &job.node.user {
+        // Only root's jobs can change their user or groups. A process that has given root up doesn't get it back here.
+        User { uid: 0, .. } => {
+            User { uid: caller.uid(), gid: caller.gid(), groups: sk_sys::socket::peer_groups(socket).ok()? }
+        }
+        user if user.uid == caller.uid() => user.clone(),
         _ => return None,
     };
-    // The manager knows the job's other groups.
-    Some((job, User { uid, gid, groups: Vec::new() }))
+    Some((job, user))
+}
+
+fn for_greeting(caller: &User, owner: &User) -> User {
+    if caller.uid == owner.uid {
+        // The manager knows the job's groups.
+        return User { uid: owner.uid, gid: owner.gid, groups: Vec::new() };
+    }
+    let groups = caller.groups.iter().copied().take(GREETING_GROUPS_MAX).collect();
+    User { uid: caller.uid, gid: caller.gid, groups }
 }

@@ -16,10 +16,12 @@ pub struct Registry {
     held: Vec<NodeName>,
     /// Changed only while `sandboxes` is locked.
     lineup: watch::Sender<Vec<NodeName>>,
+    /// If not, the job began on a rack that knew no stand-ins, and its lineup never changes.
+    pub has_lineup: bool,
 }
 
 impl Registry {
-    pub fn new(first: NodeName, others: &[NodeName]) -> Self {
+    pub fn new(first: NodeName, others: &[NodeName], has_lineup: bool) -> Self {
         let sandboxes = others.iter().map(|&node| (node, SandboxState::Opening)).collect();
         let held = [&[first], others].concat();
         Self {
@@ -27,6 +29,7 @@ impl Registry {
             sandboxes: watch::Sender::new(sandboxes),
             lineup: watch::Sender::new(held.clone()),
             held,
+            has_lineup,
         }
     }
 
@@ -56,7 +59,8 @@ impl Registry {
         self.sandboxes.send_if_modified(|all| {
             let may_go =
                 |node| self.held.contains(node) && all.get(node).is_some_and(|it| !it.has_been_entered());
-            let is_sound = *self.lineup.borrow() == seen
+            let is_sound = self.has_lineup
+                && *self.lineup.borrow() == seen
                 && wanted.len() <= self.held.len()
                 && BTreeSet::from_iter(&wanted).len() == wanted.len()
                 && seen.iter().all(|node| wanted.contains(node) || may_go(node));
@@ -118,7 +122,7 @@ mod tests {
     fn a_sandbox_is_replaced_only_if_no_step_can_have_entered_it() {
         let node = NodeName::new(Role::Compute, 1);
         let [first, second] = [2, 3].map(|id| AttemptId { job: JobId(id), attempt: 0 });
-        let registry = Registry::new(NodeName::new(Role::Compute, 0), &[node]);
+        let registry = Registry::new(NodeName::new(Role::Compute, 0), &[node], true);
         registry.set(node, SandboxState::Empty(first));
         assert!(registry.note_failure(node, "it crashed".into()));
 
@@ -135,7 +139,7 @@ mod tests {
     fn the_lineup_keeps_its_stand_ins_and_the_nodes_that_have_had_a_step() {
         let [first, unused, used, spare, other] =
             [0, 1, 2, 3, 4].map(|index| NodeName::new(Role::Compute, index));
-        let registry = Registry::new(first, &[unused, used]);
+        let registry = Registry::new(first, &[unused, used], true);
         registry.set(used, SandboxState::Entered(AttemptId { job: JobId(2), attempt: 0 }));
         let (before, after) = ([first, unused, used], [first, spare, used]);
         for wanted in [

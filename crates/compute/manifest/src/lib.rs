@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::codec::is_default;
+pub use sk_protocol::steps::ImageEntry;
 
 pub use self::check::Invalid;
 pub use self::files::*;
@@ -59,15 +60,6 @@ pub struct Manifest {
     /// What its root shows of its container image and of `[mounts]`, by path. The shim fills this in.
     #[serde(default, skip_serializing_if = "is_default")]
     pub image_entries: Vec<(CString, ImageEntry)>,
-}
-
-/// A job's root has the image's entries as they were when it began, whatever has become of their names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ImageEntry {
-    /// By its inode number.
-    Folder(u64),
-    File(u64),
-    Link(CString),
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.

@@ -31,6 +31,7 @@ use sk_protocol::compute::{Relayed, WindowSize};
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Exit, Program, Recipients, Timestamp, User};
 use sk_protocol::size::ByteSize;
+use sk_protocol::steps::Root;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::bounds::Bounds;
@@ -44,6 +45,8 @@ pub struct Launch {
     pub node_addresses: NodeAddresses,
     pub user: User,
     pub program: Program,
+    /// For a sandbox, or a step outside its job's nodes: the root of that job, which this one gets too.
+    pub shared_root: Option<Root>,
     pub cpus: Vec<usize>,
     pub bounds: Bounds,
     /// The folders that become `/rack`, `/tmp` and `/dev/shm`.

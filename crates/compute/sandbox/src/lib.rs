@@ -15,6 +15,7 @@ pub mod pid_table;
 pub mod program;
 pub mod sandbox;
 pub mod self_fence;
+pub mod step_signals;
 pub mod stop;
 pub mod streams;
 pub mod termination;

@@ -14,6 +14,7 @@ use sk_protocol::ids::NodeId;
 use sk_protocol::job::{JobReport, StepNote, StepRecords, VirtualNode};
 use sk_protocol::placement::GroupId;
 use sk_protocol::size::ByteSize;
+use sk_protocol::steps::Root;
 use sk_protocol::storage::CodeFile;
 use sk_protocol::view::RackView;
 use sk_protocol::view_change::ViewChange;
@@ -78,6 +79,8 @@ pub enum Question {
         patience: Duration,
     },
     Steps,
+    /// The answer has only the inodes.
+    Root,
     /// Counts the job's threads, and measures its CPU time anew for the next status.
     Count,
     Freezer(FreezerOrder),
@@ -166,6 +169,7 @@ pub enum Answer {
     Flushed,
     Visited,
     Steps(Vec<LiveStep>),
+    Root(Root),
     Tasks(u64),
     /// To a [`FreezerOrder`].
     Obeyed,

@@ -7,9 +7,30 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxAttributes, StatxFlags, readlinkat, statx};
-use sk_manifest::{ImageEntry, Manifest};
+use sk_manifest::{ImageEntry, Manifest, Seed};
+use sk_protocol::steps::Root;
 
 use crate::sandbox::{CONTAINER_IMAGE_DIR, IMAGE_DIR, in_image};
+
+/// The inodes that this job's root is made of, for the job's parts on other nodes.
+pub fn root() -> io::Result<Root> {
+    let mut manifest = Manifest::default();
+    describe(&mut manifest)?;
+    Ok(Root { image_inode: manifest.container_image, entries: manifest.image_entries, ..Root::default() })
+}
+
+/// Such a part finds those inodes as a resumed job does. It has no use for a seed's processes and clocks.
+pub fn seed_for(root: &Root) -> Seed {
+    Seed {
+        first_process: 0,
+        pids: Default::default(),
+        clocks: Default::default(),
+        container_image: root.image_inode,
+        image_entries: root.entries.clone(),
+        lists_entries: true,
+        script_time: None,
+    }
+}
 
 /// It sends the rack's files no request.
 fn look_at(path: &Path) -> io::Result<Statx> {

@@ -186,6 +186,10 @@ async fn answer(prepared: &Prepared, mut monitor: OwnedReadHalf, outbox: Outbox)
                 answer_later(number, outbox.clone(), || Ok(Answer::Steps(process_table::steps())));
                 continue;
             }
+            Question::Root => {
+                answer_later(number, outbox.clone(), || Ok(Answer::Root(crate::container_image::root()?)));
+                continue;
+            }
             Question::Count => {
                 let sampler = tenant.sampler.clone();
                 answer_later(number, outbox.clone(), move || {

@@ -28,6 +28,7 @@ fn saved_examples_of_calls_are_still_read() {
     check_service::<MetricsRpc>();
     check_service::<NamesRpc>();
     check_service::<sk_protocol::steps::StepsRpc>();
+    check_service::<sk_protocol::steps::RootRpc>();
     check_service::<sk_transport::RevocationsRpc>();
 }
 

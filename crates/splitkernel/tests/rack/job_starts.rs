@@ -55,7 +55,7 @@ fn a_job_that_is_given_to_a_dead_node_runs_elsewhere() {
 }
 
 /// Drops what goes to or from one node's port. The node's own calls still get through.
-fn cut_off_callers() -> impl Fn(&Rack, Option<&str>) {
+pub fn cut_off_callers() -> impl Fn(&Rack, Option<&str>) {
     let cut_port = Arc::<AtomicU16>::default();
     let seen = cut_port.clone();
     network::enter_faulty(u16::MAX, move |packet| {

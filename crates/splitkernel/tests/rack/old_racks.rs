@@ -87,6 +87,16 @@ fn assert_is_upgraded(how: &str, seed: &str) {
 }
 
 #[test]
+fn steps_run_on_nodes_of_both_builds_during_an_upgrade_from_the_last_release() {
+    let release = include_str!("../../../dev/audit/tests/upgrade-from").trim();
+    let binary = finish(script("build-commit").arg(release)).succeeded();
+    crate::reproductions::assert_holds_with(
+        "steps_hang_during_an_upgrade",
+        &[("OLD_SPLITKERNEL", binary.trim())],
+    );
+}
+
+#[test]
 fn running_and_suspended_jobs_outlive_an_upgrade_from_the_last_release() {
     assert_is_upgraded("rolling", "1");
 }

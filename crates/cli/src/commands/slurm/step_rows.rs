@@ -66,7 +66,11 @@ fn of_step(job: &JobInfo, records: &[(&JobInfo, &StepRecord)]) -> Row {
     let killed = ended.map(|_| Exit::KILLED);
     let has_lost_a_process =
         records.iter().any(|(place, _)| place.report.as_ref().is_some_and(|report| report.oom_kills > 0));
-    let state = match origin.exit.or(killed) {
+    // The first `srun` hears of a signal on another node only as a code.
+    let is_cause =
+        |exit: &Exit| matches!(exit, &Exit::Signal(it) if origin.exit == Some(Exit::Code(128 + it)));
+    let exit = records.iter().filter_map(|(_, record)| record.exit).find(is_cause).or(origin.exit).or(killed);
+    let state = match exit {
         None => job.state,
         Some(_) if origin.is_overdue => JobState::Timeout,
         Some(Exit::Code(0)) => JobState::Completed,
@@ -79,7 +83,7 @@ fn of_step(job: &JobInfo, records: &[(&JobInfo, &StepRecord)]) -> Row {
         name: origin.start.name.clone(),
         tasks: Some(tasks),
         state,
-        exit: origin.exit.or(killed),
+        exit,
         compute,
         other_nodes,
         submitted: origin.started,

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sk_protocol::codec::{self, decode_padded};
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::User;
+use sk_protocol::steps::{CALLERS_SINCE, STEP_SERVICE};
 use sk_protocol::version::{Version, Versions};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -69,10 +70,13 @@ pub(crate) fn connect(relay: &Path, request: &Request, timeout: Duration) -> Res
 
 impl Endpoint {
     /// The compute node's side. Returns when either end closes.
+    ///
+    /// `caller` goes into the greeting, and `step_user` is who a step that the link starts is to run as.
     pub async fn relay(
         &self,
         mut job: tokio::net::UnixStream,
         caller: (User, AttemptId),
+        step_user: &User,
         address_of: impl FnOnce(NodeName) -> Option<String>,
     ) -> Result<(), CallError> {
         let mut request = [0; MESSAGE_BYTES];
@@ -81,6 +85,7 @@ impl Endpoint {
         let Ok(Request { versions, node: name, service }) = decode_padded(&request) else {
             return Ok(job.write_all(&positional_refusal()).await?);
         };
+        let is_for_a_step = service == STEP_SERVICE.name;
         let shared = versions.shared_with(self.versions(), "the job's node");
         let link = match (shared, address_of(name)) {
             (Err(reason), _) => Err(CallError::Incompatible(reason)),
@@ -97,7 +102,13 @@ impl Endpoint {
         };
         job.write_all(&encode(&link.as_ref().map(Link::version))?).await?;
 
-        let (mut from_rack, mut to_rack) = link?.into_async()?.split();
+        let link = link?;
+        let names_user = is_for_a_step && link.version() >= CALLERS_SINCE;
+        let mut link = link.into_async()?;
+        if names_user {
+            link.send(step_user).await?;
+        }
+        let (mut from_rack, mut to_rack) = link.split();
         let (mut from_job, mut to_job) = job.split();
         tokio::select! {
             copied = tokio::io::copy(&mut from_job, &mut to_rack) => copied?,

@@ -12,7 +12,6 @@ use sk_file_client::JobFiles;
 use sk_protocol::archive::EMPTY_LOGS_GO_SINCE;
 use sk_protocol::checkpoints::Schedule;
 use sk_protocol::job::{Exit, JobReport, JobState, OpenMode, Outcome, Program, VirtualNode};
-use sk_protocol::steps::ATTEMPT_VARIABLE;
 use sk_protocol::storage::PRINTERS_SINCE;
 
 use super::{Attempt, Wiring};
@@ -26,7 +25,7 @@ use crate::process::InitProcess;
 use crate::program::describe_job;
 use crate::shim::{Admission, Notice, Shim, ShimProcess, Spare};
 use crate::stop::Stop;
-use crate::{arriving, growth, lock_holders, sandbox, self_fence, suspension, watch};
+use crate::{arriving, growth, lock_holders, sandbox, self_fence, steps, suspension, watch};
 
 /// A shim that is this slow to finish is stuck. The job's report is then a moment out of date.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,11 +40,8 @@ impl Attempt {
     pub(super) async fn execute(&self, mut program: Program, wiring: Wiring) -> Outcome {
         let (monitor, node) =
             (&self.monitor, &VirtualNode { resources: self.job.resources(), ..self.job.node.clone() });
+        steps::describe(&self.job, &mut program);
         describe_job(&mut program, node, &self.spec, self.array_task);
-        program.set_variable(
-            ATTEMPT_VARIABLE,
-            self.job.registry.get().map(|_| node.attempt.attempt.to_string()),
-        );
         let (source, checkpoint) = match arriving::open_checkpoint(monitor, &self.job).await {
             Ok(opened) => opened.unzip(),
             Err(error) => return self.outcome(Err(error), false),
@@ -110,6 +106,7 @@ impl Attempt {
                 node_addresses: monitor.node_names.addresses(),
                 user: node.user.clone(),
                 program,
+                shared_root: self.job.shared_root.get().cloned(),
                 cpus: cpus.clone(),
                 bounds,
                 files: monitor.mounts.files(),

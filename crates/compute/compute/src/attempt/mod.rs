@@ -19,7 +19,6 @@ use crate::control::{BatchOutput, ToInit};
 use crate::jobs::{Arrival, Job, Links};
 use crate::monitor::Monitor;
 use crate::program::FileNaming;
-use crate::step_registry::Registry;
 use crate::stop::Stop;
 use crate::{earlier_run, steps, suspension};
 
@@ -196,9 +195,7 @@ impl Attempt {
                 _ = self.monitor.files.forget_checkpoint(attempt.job).await;
             }
             manager.begin(node, attempt).await?;
-            if steps::should_have_sandboxes(&self.monitor.membership, &self.job).await {
-                _ = self.job.registry.set(Registry::new(node.name, &self.job.node.other_nodes));
-            }
+            steps::begin(&self.monitor.membership, &self.job).await;
             anyhow::Ok(())
         };
         // After a refusal comes an order to stop, or the news of a fence.
@@ -293,6 +290,10 @@ impl Attempt {
             attached = self.await_command(attached) => attached?,
             stop = self.job.stopped() => anyhow::bail!(stop.reason),
         };
+        if self.spec.is_step {
+            let source = self.before_launch(steps::RootSource::of(&self.monitor, &self.job)).await??;
+            self.before_launch(source.copy_root(&self.monitor, &self.job)).await?;
+        }
         self.begin().await?;
         let (pipes, job_ends) = Pipes::new(&self.job.node.user, attach.merge_output)?;
         tokio::spawn(attach::serve(self.job.clone(), links, pipes, outcome));
@@ -301,24 +302,32 @@ impl Attempt {
 
     /// For a sandbox. It gets the managers' leave at once, so that no step has to wait for them.
     async fn await_first_step(&self) -> anyhow::Result<(Program, Wiring)> {
-        let (monitor, job, (launcher, mut launched)) = (&self.monitor, &self.job, oneshot::channel());
+        let (monitor, job, (launcher, launched)) = (&self.monitor, &self.job, oneshot::channel());
         *job.launch_sandbox.lock() = Some(launcher);
+        let source = self.before_launch(steps::RootSource::of(monitor, job)).await??;
         self.begin().await?;
+        let program = self.before_launch(launched).await??;
+        self.before_launch(source.copy_root(monitor, job)).await?;
+        let null = || std::fs::File::options().read(true).write(true).open("/dev/null").map(OwnedFd::from);
+        Ok((program, Wiring::Attached([null()?, null()?, null()?], None)))
+    }
+
+    /// Waits on behalf of a job that has no process yet, and so is suspended by a mere answer. It fails if the job is stopped.
+    async fn before_launch<T>(&self, awaited: impl Future<Output = T>) -> anyhow::Result<T> {
+        let (monitor, job, mut awaited) = (&self.monitor, &self.job, std::pin::pin!(awaited));
         let wait = async {
             loop {
                 tokio::select! {
                     biased;
                     () = suspension::until_ordered(job) => suspension::obey_before_attaching(monitor, job).await,
-                    program = &mut launched => return program,
+                    result = &mut awaited => return result,
                 }
             }
         };
-        let program = tokio::select! {
-            program = wait => program?,
+        tokio::select! {
+            result = wait => Ok(result),
             stop = job.stopped() => anyhow::bail!(stop.reason),
-        };
-        let null = || std::fs::File::options().read(true).write(true).open("/dev/null").map(OwnedFd::from);
-        Ok((program, Wiring::Attached([null()?, null()?, null()?], None)))
+        }
     }
 
     /// A suspension of the job's parent freezes the `run` command, which afterwards gets its full time again.

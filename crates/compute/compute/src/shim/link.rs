@@ -85,6 +85,13 @@ impl Shim {
         }
     }
 
+    pub async fn root(&self) -> anyhow::Result<sk_protocol::steps::Root> {
+        match self.ask(Question::Root).await? {
+            Answer::Root(root) => Ok(root),
+            _ => bail!(DIED),
+        }
+    }
+
     /// Gives the number of the job's threads. Later statuses have its CPU time as of now.
     pub async fn count(&self) -> Option<u64> {
         if let Ok(Answer::Tasks(tasks)) = self.ask(Question::Count).await { Some(tasks) } else { None }

@@ -4,13 +4,13 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sk_protocol::compute::Attach;
+use sk_protocol::compute::{Attach, JOB_COMMANDS_DIR};
 use sk_protocol::ids::AttemptId;
-use sk_protocol::job::{Exit, JobState, Outcome, User};
-use sk_protocol::steps::STEP_SERVICE;
+use sk_protocol::job::{Exit, JobState, Outcome, Program, User};
+use sk_protocol::steps::{CALLERS_SINCE, ROOTS_SINCE, STEP_SERVICE};
 use sk_transport::{Link, LinkCredential, Peer};
 
-use super::{idle_program, may_run_steps};
+use super::{is_known_part, may_run_steps};
 use crate::attach::{self, ATTACH_TIMEOUT};
 use crate::control::Visit;
 use crate::jobs::{Job, Links, Running, lost_files};
@@ -32,17 +32,25 @@ pub fn offer(monitor: Arc<Monitor>) {
 }
 
 async fn serve(monitor: Arc<Monitor>, peer: Peer, link: Link, credential: LinkCredential) -> Option<()> {
-    let caller = link.job?;
+    let (caller, names_user) = (link.job?, link.version() >= CALLERS_SINCE);
     let mut link = attach::prepare(link)?;
+    let named_user: Option<User> = match names_user {
+        true => Some(tokio::time::timeout(ATTACH_TIMEOUT, link.receive()).await.ok()?.ok()??),
+        false => None,
+    };
     let attempt: AttemptId = tokio::time::timeout(ATTACH_TIMEOUT, link.receive()).await.ok()?.ok()??;
     let takes_steps = |job: &Job| job.spec.sandbox_of.is_some() || job.registry.get().is_some();
     let job = monitor.jobs.get(attempt).filter(|it| takes_steps(it))?;
     if !may_run_steps(&peer, Some(caller), &job) && !is_part_of_roots_job(&monitor, caller, &job).await {
         return None;
     }
-    visits::check_visit_from_job(&monitor.membership, job.node.user.uid, caller.job, job.head().job).await?;
-    let user = match peer {
-        Peer::User(user) if user.uid != job.node.user.uid => user,
+    if !is_known_part(caller, &job) {
+        visits::check_visit_from_job(&monitor.membership, job.node.user.uid, caller.job, job.head().job)
+            .await?;
+    }
+    let user = match (named_user, peer) {
+        (Some(user), _) if job.node.user.uid == 0 => user,
+        (_, Peer::User(user)) if user.uid != job.node.user.uid => user,
         _ => job.node.user.clone(),
     };
     let step = monitor.attachments.next_step();
@@ -83,8 +91,8 @@ async fn run(
     streams: [OwnedFd; 3],
     requests: Requests,
 ) -> Outcome {
-    if let Some(launcher) = job.launch_sandbox.lock().take() {
-        _ = launcher.send(idle_program(&program));
+    if let Err(refusal) = launch_sandbox(monitor, job, &user, &program) {
+        return visits::outcome_of(Err(refusal));
     }
     let Some(running) = await_launch(job).await else { return end_of(job, "could not start") };
     let (pid_namespace, launch) = (running.pid_namespace, running.launch.clone());
@@ -102,6 +110,29 @@ async fn run(
     }
     monitor.publish_files().await;
     visits::outcome_of(exit)
+}
+
+/// Does nothing but for a sandbox's first step. The sandbox's own first process only keeps it from ending.
+fn launch_sandbox(monitor: &Monitor, job: &Job, user: &User, step: &Program) -> anyhow::Result<()> {
+    let mut idle = Program {
+        arguments: vec![format!("{JOB_COMMANDS_DIR}/splitkernel").into(), "job-idle".into()],
+        directory: "/".into(),
+        ignored_signals: u64::MAX,
+        ..Program::default()
+    };
+    let mut launcher = job.launch_sandbox.lock();
+    // Until the rack has been upgraded, the job's node may be unable to tell its root. Only the job's owner may do so in its place.
+    if launcher.is_some() && monitor.membership.view().version < ROOTS_SINCE {
+        if user.uid == job.node.user.uid {
+            (idle.image, idle.files_alias) = (step.image.clone(), step.files_alias.clone());
+        }
+        anyhow::ensure!(
+            idle.image == step.image,
+            "until the rack has been upgraded, the first step on a node must be its job's owner's, if it has an image"
+        );
+    }
+    launcher.take().map(|launcher| launcher.send(idle));
+    Ok(())
 }
 
 async fn await_launch(job: &Job) -> Option<&Running> {

@@ -1,19 +1,21 @@
 //! The steps of jobs on several nodes. [`sk_protocol::steps`] says how the parts fit together.
 //!
 //! On a job's first node, `sandboxes` has the managers open a sandbox on each other node, and [`crate::step_registry`] records what has
-//! become of each. On any of the job's nodes, `entering` runs a step's part as a visitor.
+//! become of each. On any of the job's nodes, `entering` runs a step's part as a visitor, in a root that `roots` has copied from the first.
 
 mod entering;
+mod roots;
 mod sandboxes;
 
 use std::sync::Arc;
 
 use sk_protocol::ids::AttemptId;
-use sk_protocol::job::JobState;
-use sk_protocol::steps::{Request, Response, StepsRpc};
+use sk_protocol::job::{JobState, Program};
+use sk_protocol::steps::{ATTEMPT_VARIABLE, LINEUP_VARIABLE, Request, Response, StepsRpc};
 use sk_transport::Peer;
 
-pub use self::sandboxes::{await_open, idle_program, keep_open, should_have_sandboxes};
+pub use self::roots::RootSource;
+pub use self::sandboxes::{await_open, begin, keep_open};
 use crate::jobs::{Job, Jobs};
 use crate::monitor::Monitor;
 
@@ -25,6 +27,17 @@ pub fn offer(monitor: &Arc<Monitor>) {
         std::future::ready(answer(&jobs, &peer, caller, attempt, request))
     });
     entering::offer(monitor.clone());
+    roots::offer(monitor);
+}
+
+/// Gives a job's first program the root that it shares, and tells its steps how to reach other nodes.
+pub fn describe(job: &Job, program: &mut Program) {
+    if let Some(root) = job.shared_root.get() {
+        (program.image, program.files_alias) = (root.image.clone(), root.files_alias.clone());
+    }
+    let registry = job.registry.get();
+    program.set_variable(ATTEMPT_VARIABLE, registry.map(|_| job.node.attempt.attempt.to_string()));
+    program.set_variable(LINEUP_VARIABLE, registry.filter(|it| it.has_lineup).map(|_| "1"));
 }
 
 fn answer(
@@ -58,8 +71,12 @@ fn answer(
 /// Steps are started from inside jobs, by the job's user. A job of root's may have changed to any other.
 fn may_run_steps(peer: &Peer, caller: Option<AttemptId>, job: &Job) -> bool {
     let (Peer::User(user), Some(caller)) = (peer, caller) else { return false };
-    user.uid == job.node.user.uid
-        || [job.head(), job.node.attempt].contains(&caller)
+    user.uid == job.node.user.uid || is_known_part(caller, job)
+}
+
+/// Whether this node knows without the managers that the two belong to one job. No sandbox knows of the others.
+fn is_known_part(caller: AttemptId, job: &Job) -> bool {
+    [job.head(), job.node.attempt].contains(&caller)
         || job.registry.get().is_some_and(|registry| registry.has_entered(caller))
 }
 

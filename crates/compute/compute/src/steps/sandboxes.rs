@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sk_membership::{ManagerError, Membership};
-use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::NodeName;
-use sk_protocol::job::{JobInfo, JobSpec, JobState, Program, Resources};
-use sk_protocol::steps::{SINCE, SandboxState};
+use sk_protocol::job::{JobInfo, JobSpec, JobState, Resources};
+use sk_protocol::steps::{LINEUPS_SINCE, SINCE, SandboxState};
+use sk_protocol::version::Version;
 use sk_protocol::view::{MemberState, RackView};
 
 use super::stop_for_lost_tasks;
@@ -18,15 +18,27 @@ use crate::step_registry::Registry;
 
 /// A job starts after this long even if a sandbox has yet to open. A step that needs that one waits for it.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
-const FIRST_PAUSE: Duration = Duration::from_millis(2);
+pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-/// For a job that the managers have just let begin.
-pub async fn should_have_sandboxes(membership: &Membership, job: &Job) -> bool {
-    // The rack's version may have risen since our last view.
-    !job.node.other_nodes.is_empty()
-        && (membership.view().version >= SINCE
-            || membership.manager().view().await.is_ok_and(|view| view.version >= SINCE))
+/// Gives a job on several nodes its registry. Call it once the managers have let the job begin.
+pub async fn begin(membership: &Membership, job: &Job) {
+    if job.node.other_nodes.is_empty() {
+        return;
+    }
+    let version = rack_version(membership, LINEUPS_SINCE).await;
+    if version >= SINCE {
+        let (first, others) = (job.node.compute.name, &job.node.other_nodes);
+        _ = job.registry.set(Registry::new(first, others, version >= LINEUPS_SINCE));
+    }
+}
+
+/// The rack's version may have risen since our last view, so the managers are asked if that is below the one that is `wanted`.
+pub(super) async fn rack_version(membership: &Membership, wanted: Version) -> Version {
+    match membership.view().version {
+        known if known >= wanted => known,
+        known => membership.manager().view().await.map_or(known, |view| view.version),
+    }
 }
 
 /// A job waits for this before it starts, so that its steps need no manager.
@@ -36,18 +48,6 @@ pub async fn await_open(job: &Job) {
             _ = tokio::time::timeout(OPENING_TIMEOUT, registry.none_is_opening()) => {}
             _ = job.stopped() => {}
         }
-    }
-}
-
-/// A sandbox's first process, which only keeps it from ending. It has the root of the step that is the first to enter.
-pub fn idle_program(step: &Program) -> Program {
-    Program {
-        arguments: vec![format!("{JOB_COMMANDS_DIR}/splitkernel").into(), "job-idle".into()],
-        directory: "/".into(),
-        files_alias: step.files_alias.clone(),
-        image: step.image.clone(),
-        ignored_signals: u64::MAX,
-        ..Program::default()
     }
 }
 
@@ -128,7 +128,7 @@ async fn follow_one(
     Ok(sandbox)
 }
 
-async fn back_off(pause: &mut Duration) {
+pub(super) async fn back_off(pause: &mut Duration) {
     tokio::time::sleep(*pause).await;
     *pause = LONGEST_PAUSE.min(*pause * 2);
 }

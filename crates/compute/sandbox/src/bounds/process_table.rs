@@ -21,6 +21,7 @@ pub struct Process {
     pub pid: i32,
     pub name: String,
     pub parent: i32,
+    pub group: i32,
     /// In user mode and in the kernel, with the children that it has waited for.
     cpu_ticks: [u64; 2],
     start_ticks: u64,
@@ -48,11 +49,21 @@ impl Process {
         self.name.as_bytes() == STEP_RELAY_NAME.to_bytes()
     }
 
+    pub fn is_srun(&self) -> bool {
+        self.name == "srun"
+    }
+
+    /// Whether it is a task or a relay of that `srun`, or an orphan of theirs. Those have left the process group of `srun`,
+    /// unlike the children that its shell gave it before the `exec`, as for `srun program > >(tee log)`.
+    pub fn is_step_child_of(&self, srun: &Self) -> bool {
+        self.parent == srun.pid && self.group != srun.group && !self.is_agent()
+    }
+
     fn is_step_keeper(&self) -> bool {
         self.name.as_bytes() == STEP_KEEPER_NAME.to_bytes()
     }
 
-    /// The number of the step that it runs, if it is an `srun`.
+    /// The number of the step that it runs, if it is an `srun` that has started all its tasks.
     pub fn step(&self) -> Option<u32> {
         let number = |thread| {
             read(self.pid as u32, &format!("task/{thread}/comm"))
@@ -61,7 +72,7 @@ impl Process {
                 .parse()
                 .ok()
         };
-        (self.name == "srun").then(|| numbers_in(&format!("/proc/{}/task", self.pid)).find_map(number))?
+        self.is_srun().then(|| numbers_in(&format!("/proc/{}/task", self.pid)).find_map(number))?
     }
 }
 
@@ -77,6 +88,7 @@ pub fn processes() -> Vec<Process> {
             pid: pid as i32,
             name: name.into(),
             parent: field(4)? as i32,
+            group: field(5).unwrap_or(0) as i32,
             cpu_ticks: [field(14)? + field(16)?, field(15)? + field(17)?],
             start_ticks: field(22)?,
             threads: field(20)?,
@@ -104,7 +116,7 @@ pub fn steps() -> Vec<LiveStep> {
     let (processes, uptime) =
         (processes(), ClockId::CLOCK_BOOTTIME.now().map_or(Duration::ZERO, Duration::from));
     let describe = |srun: &Process| {
-        let (number, task) = (srun.step()?, processes.iter().find(|task| task.parent == srun.pid)?);
+        let (number, task) = (srun.step()?, processes.iter().find(|task| task.is_step_child_of(srun))?);
         let began = Duration::from_millis(task.start_ticks * (1000 / TICKS_A_SECOND));
         Some(LiveStep {
             number,

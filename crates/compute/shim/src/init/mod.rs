@@ -132,7 +132,8 @@ fn start(
     let earlier = launch.output_mark.as_ref().map(|mark| output::reopen(mark, &launch.output_paths));
     let earlier = earlier.transpose().context("cannot open its output file again")?;
     let name = home::EarlyName::for_job(&launch);
-    let (mut warnings, _image_files) = root::enter(&launch, seed.as_ref())?;
+    let shared = launch.shared_root.as_ref().map(crate::container_image::seed_for);
+    let (mut warnings, _image_files) = root::enter(&launch, seed.as_ref().or(shared.as_ref()))?;
     match home::find(&launch, name) {
         Ok(home) => launch.program.set_variable("HOME", Some(home)),
         Err(error) => {

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use sk_protocol::job::User;
-use sk_sandbox::output::check_outlasts_job;
+use sk_sandbox::output::{check_outlasts_job, open_with_folders};
 use sk_sys::rack_files::OUTPUT_FILE_FLAGS;
 
 use super::log::Log;
@@ -69,7 +69,9 @@ fn open(options: &OpenOptions, path: &Path) -> io::Result<File> {
 fn create(path: &Path, keeps_contents: bool) -> io::Result<File> {
     let truncate = if keeps_contents { 0 } else { libc::O_TRUNC };
     let flags = OUTPUT_FILE_FLAGS | truncate;
-    let file = open(OpenOptions::new().append(true).create(true).custom_flags(flags), path)?;
+    let file = open_with_folders(path, |path| {
+        open(OpenOptions::new().append(true).create(true).custom_flags(flags), path)
+    })?;
     check_outlasts_job(&file).map(|()| file)
 }
 

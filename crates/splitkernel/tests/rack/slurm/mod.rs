@@ -15,7 +15,11 @@ mod sandboxes;
 mod scripts;
 mod several_nodes;
 mod signals;
+mod step_counts;
+mod step_processes;
 mod step_records;
+mod step_roots;
+mod step_streams;
 mod steps;
 mod values;
 

@@ -12,7 +12,7 @@ const AWAIT_GO: &str = "touch began; until [ -e go ]; do sleep 0.1; done";
 #[test]
 fn a_steps_files_stay_on_its_node_and_its_processes_do_not() {
     let script = "srun sh -c 'mkdir /tmp/work; hostname > /tmp/work/a; hostname > /dev/shm/b'
-        srun -N1 -n1 -w compute-1 -o /tmp/work/out.%t echo printed
+        srun -N1 -n1 -w compute-1 sh -c 'echo printed > /tmp/work/out.0'
         srun -N1 -n1 -w compute-1 sh -c 'setsid sleep 1000 & until pgrep -x sleep > /dev/null; do :; done'
         cd /tmp/work; srun -N1 -n1 -w compute-1 sh -c 'cat a /dev/shm/b out.0; pgrep -x sleep; squeue -h -o %i'";
     let output = Login::up("--compute 2").output_of("-N 2 -w compute-0 --mem 128M", script);

@@ -10,20 +10,28 @@ use super::{Login, sorted};
 #[test]
 fn signals_reach_the_same_processes_on_every_node() {
     const TASK: &str = "trap 'touch warned.$SLURM_PROCID' USR1
-setsid sh -c 'trap \"sleep 1; touch saved.$SLURM_PROCID; exit\" TERM; touch began.$SLURM_PROCID; sleep 1000 & wait' &
-(while :; do cut -d ' ' -f 3 /proc/$$/stat > state.$SLURM_PROCID; sleep 0.2; done) &
+setsid sh child.sh &
 while :; do wait; done";
+    const CHILD: &str = "trap 'touch child-warned.$SLURM_PROCID' USR1
+trap 'sleep 1; touch saved.$SLURM_PROCID; exit' TERM
+echo $PPID $$ > /tmp/pids; touch began.$SLURM_PROCID
+while :; do sleep 1000 & wait; done";
+    const STATES: &str = "for pid in $(cat /tmp/pids); do cut -d ' ' -f 3 /proc/$pid/stat; done";
     let login = Login::up("--compute 2");
-    fs::write(login.path("task.sh"), TASK).unwrap();
+    for (name, text) in [("task.sh", TASK), ("child.sh", CHILD), ("states.sh", STATES)] {
+        fs::write(login.path(name), text).unwrap();
+    }
     let job = login.sbatch("-N 2 --mem 128M", "srun sh task.sh");
     let await_both = |name: &str| (0..2).for_each(|task| login.wait_for_file(&format!("{name}.{task}")));
-    ["began", "state"].into_iter().for_each(await_both);
+    await_both("began");
     login.shell(&format!("scancel -s USR1 {job}"));
-    await_both("warned");
-    for (signal, state) in [("STOP", "t\n"), ("CONT", "s\n")] {
+    ["warned", "child-warned"].into_iter().for_each(await_both);
+    for (signal, state) in [("STOP", "t"), ("CONT", "s")] {
         login.shell(&format!("scancel -s {signal} {job}"));
-        let is_seen = |task| login.read(&format!("state.{task}")).to_lowercase() == state;
-        wait_until("the tasks' children see what the signal did to the tasks", || (0..2).all(is_seen));
+        let states = || login.shell(&format!("srun --jobid {job} --overlap sh states.sh")).to_lowercase();
+        wait_until("the signal has acted on the tasks and their children", || {
+            sorted(&states()) == [state; 4]
+        });
     }
     login.shell(&format!("scancel {job}"));
     assert_eq!(login.end_of(&job), "CANCELLED");

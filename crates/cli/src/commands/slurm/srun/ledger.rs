@@ -24,6 +24,8 @@ pub enum Entry {
     Count,
     /// Where a job has no sandbox its tasks run as a child job, whose `srun` holds this to say whose they are.
     Head(JobId),
+    /// The right to look for free CPUs on all nodes.
+    Search,
     /// The right to collect a node's CPUs.
     Turn {
         node: usize,
@@ -84,6 +86,7 @@ impl Entry {
     fn lock(self) -> libc::flock {
         let offset = match self {
             Self::Count => 0,
+            Self::Search => HEADS_OFFSET - 1,
             Self::Head(job) => HEADS_OFFSET + job.0 as usize,
             Self::Turn { node } => 1 + node * BYTES_PER_NODE,
             Self::Cpu { node, cpu } => 2 + node * BYTES_PER_NODE + cpu,

@@ -16,10 +16,11 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::NodeName;
 use sk_protocol::job::{Exit, JobState, Program, Tasks};
+use sk_protocol::version::Version;
 
 use self::step::{OWN_ERRORS, Step, ThisJob};
 use crate::commands::run::{self, as_code};
@@ -31,6 +32,8 @@ use crate::job::{JobOptions, Queue, TaskOptions, attached, terminal};
 use crate::rack::Rack;
 use crate::users;
 
+/// An older node's `srun` would skip a planned step's `--wait` and `--immediate`.
+const WAITS_SINCE: Version = Version(16);
 const PTY_MUST_BE_PLAIN: &str = "inside a job, --pty takes no time limit and no other node; leave it out";
 
 #[derive(clap::Args)]
@@ -169,6 +172,9 @@ async fn start_job(rack: &Rack, arguments: Arguments) -> Result<ExitCode> {
     if arguments.test_only {
         return queue.test(spec).await.map(|()| ExitCode::SUCCESS);
     }
+    if arguments.wait.is_some_and(|seconds| seconds > 0) {
+        queue.require_version(WAITS_SINCE, "--wait").await?;
+    }
     let tasks = spec.tasks.expect("it was laid out");
     let mut step = Step { seconds: None, fills_job: true, is_whole_job: true, ..arguments.step(tasks)? };
     step.binds_tasks |= !spec.sizing.more_nodes.is_empty() && arguments.may_bind();
@@ -192,6 +198,9 @@ async fn visit(rack: &Rack, name: JobName, arguments: Arguments) -> Result<ExitC
     let visited = ThisJob::visited(&job).filter(|_| job.state == JobState::Running);
     let visited = visited.with_context(|| format!("job {name} is {}, and must be running", job.state))?;
     let step = Step { overlaps: arguments.overlap, ..arguments.step_within(&visited)? };
+    if step.wait_seconds.or(step.immediate_seconds).is_some() {
+        queue.require_version(WAITS_SINCE, "a step's --wait or --immediate").await?;
+    }
     ensure!(!arguments.pty || step.is_plain_on(&visited), PTY_MUST_BE_PLAIN);
     let program =
         arguments.program(&Paths::new(rack, &queue.config, arguments.options.chdir.as_deref())?, step)?;
@@ -250,7 +259,12 @@ impl Arguments {
     /// What the options leave open is as in the job.
     fn step_within(&self, job: &ThisJob) -> Result<Step> {
         let cpus_each = self.options.cpus.unwrap_or(job.tasks.cpus_each);
-        ensure!(cpus_each <= job.cpus, "a task cannot have {cpus_each} CPUs in a job that has {}", job.cpus);
+        let most = job.most_cpus();
+        ensure!(cpus_each <= most, "a task cannot have {cpus_each} CPUs in a job that has {most}");
+        let too_small = job.nodes_smaller_than(cpus_each);
+        if let Some(node) = too_small.iter().find(|node| self.options.listed_nodes().contains(node)) {
+            bail!("a task cannot have {cpus_each} CPUs on {node}, where the job has {}", job.cpus_on(*node));
+        }
         let TaskOptions { ntasks, ntasks_per_node, .. } = self.tasks;
         let nodes = self.tasks.nodes.as_ref().map(|counts| counts.nearest_to(job.tasks.nodes));
         let listed = Some(self.options.listed_nodes().len() as u32).filter(|&listed| listed > 0);
@@ -264,8 +278,10 @@ impl Arguments {
             ntasks_per_node,
             ..TaskOptions::default()
         };
-        let mut step = self.step(options.lay_out(cpus_each, listed, job.cpus / cpus_each))?;
+        let mut step = self.step(options.lay_out(cpus_each, listed, most / cpus_each))?;
         options.check_per_node(step.tasks)?;
+        step.excluded_nodes.retain(|node| !too_small.contains(node));
+        step.excluded_nodes.extend(too_small);
         job.follow_move(&mut step.listed_nodes);
         step.may_crowd = nodes.or(listed).or(ntasks_per_node).is_none();
         // As under Slurm, the tasks spread over all the job's nodes.
@@ -275,8 +291,9 @@ impl Arguments {
                 .nodes
                 .max(step.tasks.count.min(job.tasks.nodes.saturating_sub(step.excluded_nodes.len() as u32)));
         }
-        step.binds_tasks |= self.options.cpus.is_some() || self.exact || self.tasks.exclusive.is_some();
-        step.binds_tasks &= self.may_bind();
+        let is_exact = self.options.cpus.is_some() || self.exact || self.tasks.exclusive.is_some();
+        step.binds_tasks = (step.binds_tasks || is_exact) && self.may_bind();
+        step.uses_spare_cpus &= !is_exact && std::env::var_os("SLURM_CPUS_PER_TASK").is_none();
         step.overlaps |= std::env::var_os("SLURM_STEP_ID").is_some();
         Ok(step)
     }
@@ -310,6 +327,8 @@ impl Arguments {
                 .options
                 .memory_for(tasks.count.div_ceil(tasks.nodes).saturating_mul(tasks.cpus_each)),
             binds_tasks: tasks.count > 1 && self.may_bind(),
+            uses_spare_cpus: self.options.cpus.is_none() && !self.exact && self.cpu_bind.is_none(),
+            tasks_per_node: self.tasks.ntasks_per_node,
             overlaps: self.overlap,
             seconds: self.options.time_limit_seconds(),
             input: file(&self.streams.input)?,

@@ -5,7 +5,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use futures::future::join_all;
+use futures::future::try_join_all;
 use sk_protocol::compute::ComputeRpc;
 use sk_protocol::ids::{AttemptId, NodeName};
 use sk_protocol::job::{Exit, JobState, Outcome, Program};
@@ -21,6 +21,8 @@ use crate::rack::Rack;
 
 pub const REACH_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// While a node is silent, so often we ask whether its sandbox has failed.
+const STATE_POLL_PERIOD: Duration = Duration::from_millis(200);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// The job's first node may hear of a node's return later than the managers do, but not by this much.
@@ -59,28 +61,69 @@ impl Sandboxes {
         }
     }
 
-    /// Those of the job's nodes that a step can have without asking the managers, in the given order.
-    ///
-    /// A node that has had a step is among them even if it has failed. No other has the files that were left there.
+    /// The first `count` of these nodes of the lineup that a step can have without asking the managers.
+    pub async fn at_hand(
+        &self,
+        nodes: &[NodeName],
+        count: usize,
+        held: &[NodeName],
+        is_starting: bool,
+    ) -> Result<Vec<NodeName>> {
+        let (mut found, mut rest) = (Vec::new(), nodes);
+        while found.len() < count && !rest.is_empty() {
+            let asked = rest.split_off(..rest.len().min(count - found.len())).expect("there are so many");
+            let answers =
+                try_join_all(asked.iter().map(|&node| self.is_at_hand(node, held, is_starting))).await?;
+            found.extend(
+                asked.iter().zip(answers).filter_map(|(&node, is_at_hand)| is_at_hand.then_some(node)),
+            );
+        }
+        Ok(found)
+    }
+
+    /// A node that has had a step is at hand even if it has failed. No other has the files that were left there.
     /// So is a stand-in, which was chosen for a step.
-    pub async fn at_hand(&self, nodes: Vec<NodeName>, held: &[NodeName]) -> Result<Vec<NodeName>> {
-        let states = self.states(None).await?;
-        let is_at_hand = async |node: NodeName| match states.get(&node) {
-            _ if !held.contains(&node) => true,
-            Some(SandboxState::Empty(_)) => {
-                matches!(
-                    timeout(REACH_TIMEOUT, self.dial(node, Service::of::<ComputeRpc>())).await,
-                    Ok(Ok(_))
-                )
+    ///
+    /// Any other loses its place only once its sandbox is known to have failed. While it is merely silent, this waits.
+    /// But a job that `is_starting` with this step keeps off a node that it cannot reach, as a new `run` does.
+    pub async fn is_at_hand(&self, node: NodeName, held: &[NodeName], is_starting: bool) -> Result<bool> {
+        let (grace, mut silent) = (Duration::from_secs(self.queue.config.grace_seconds), Duration::ZERO);
+        while held.contains(&node) {
+            let state = self.state_of(node, None).await?;
+            let SandboxState::Empty(_) = state else { return Ok(state.has_been_entered()) };
+            let (began, dial) = (Instant::now(), self.dial(node, Service::of::<ComputeRpc>()));
+            if is_starting {
+                return Ok(matches!(timeout(REACH_TIMEOUT, dial).await, Ok(Ok(_))));
             }
-            state => state.is_none_or(SandboxState::has_been_entered),
-        };
-        let answers = join_all(nodes.iter().copied().map(is_at_hand)).await;
-        Ok(nodes
-            .into_iter()
-            .zip(answers)
-            .filter_map(|(node, is_at_hand)| is_at_hand.then_some(node))
-            .collect())
+            let error = tokio::select! {
+                link = dial => match link {
+                    Ok(_) => break,
+                    Err(error) => error,
+                },
+                () = self.await_change(node, &state) => continue,
+            };
+            silent += LONGEST_PAUSE + began.elapsed().min(CALL_TIMEOUT);
+            if silent > grace {
+                return self.end_job(JobState::NodeFail, format!("{node} cannot be reached: {error}")).await;
+            }
+            _ = timeout(LONGEST_PAUSE, self.await_change(node, &state)).await;
+        }
+        Ok(true)
+    }
+
+    async fn await_change(&self, node: NodeName, seen: &SandboxState) {
+        loop {
+            sleep(STATE_POLL_PERIOD).await;
+            if self.state_of(node, None).await.ok().as_ref() != Some(seen) {
+                return;
+            }
+        }
+    }
+
+    /// The script must not go on as if the step had merely failed, so we wait to be killed along with it.
+    async fn end_job<T>(&self, state: JobState, reason: String) -> Result<T> {
+        self.ask(Request::TasksLost { state, reason }).await?;
+        std::future::pending().await
     }
 
     /// Runs the program on one of the job's nodes, with our streams and signals. If it is lost there, so is the job.
@@ -98,10 +141,7 @@ impl Sandboxes {
             outcome.reason.inspect(|reason| output::notice(format_args!("on {node}: {reason}")));
             return Ok(outcome.exit);
         }
-        let reason = outcome.reason.unwrap_or_default();
-        self.ask(Request::TasksLost { state: outcome.state, reason }).await?;
-        // The script must not go on as if the step had merely failed, so we wait to be killed along with it.
-        std::future::pending().await
+        self.end_job(outcome.state, outcome.reason.unwrap_or_default()).await
     }
 
     /// The inner error says why the node is given up.
@@ -117,7 +157,11 @@ impl Sandboxes {
                 SandboxState::NodeDown | SandboxState::Opening => {}
                 SandboxState::Empty(sandbox) | SandboxState::Entered(sandbox) => {
                     let began = Instant::now();
-                    match self.knock(node, sandbox).await {
+                    let answer = tokio::select! {
+                        answer = self.knock(node, sandbox) => answer,
+                        () = self.await_change(node, &state) => continue,
+                    };
+                    match answer {
                         Ok(Some(admission)) => {
                             let entered = SandboxState::Entered(sandbox);
                             if state == entered || self.state_of(node, Some(sandbox)).await? == entered {
@@ -173,7 +217,7 @@ impl Sandboxes {
         self.states(entering).await?.remove(&node).with_context(|| format!("{node} is not the job's"))
     }
 
-    async fn states(&self, entering: Option<AttemptId>) -> Result<BTreeMap<NodeName, SandboxState>> {
+    pub async fn states(&self, entering: Option<AttemptId>) -> Result<BTreeMap<NodeName, SandboxState>> {
         match self.ask(Request::Sandboxes { entering }).await? {
             Response::Sandboxes(states) => Ok(states),
             other => bail!("{} answered {other:?}", self.first_node),

@@ -1,4 +1,7 @@
-//! Keeps a step's tasks in one container image, although other nodes find it by a path that may have been given to another.
+//! Keeps a step's tasks in one container image while the rack is being upgraded. Until [`ROOTS_SINCE`], other nodes find
+//! the image by a path that may have been given to another.
+//!
+//! [`ROOTS_SINCE`]: sk_protocol::steps::ROOTS_SINCE
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,5 +1,7 @@
 //! What a step is, and how its tasks are dealt out to nodes.
 
+mod copying;
+mod family;
 mod image;
 mod lineup;
 mod nodes;
@@ -19,7 +21,7 @@ use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::ids::{AttemptId, JobId, NodeName};
 use sk_protocol::job::{ArrayTask, Exit, JobInfo, Program, Tasks};
 use sk_protocol::size::{ByteSize, MIB};
-use sk_protocol::steps::ATTEMPT_VARIABLE;
+use sk_protocol::steps::{ATTEMPT_VARIABLE, LINEUP_VARIABLE};
 
 use self::image::ImageEntries;
 pub use self::image::own_image;
@@ -48,6 +50,12 @@ pub struct Step {
     /// For each node outside the job's own. The default is the job's own.
     pub memory: Option<ByteSize>,
     pub binds_tasks: bool,
+    /// Nobody has said how many CPUs a task is to have. So where the job has CPUs to spare, its tasks are not bound.
+    #[serde(default)]
+    pub uses_spare_cpus: bool,
+    /// As given by `--ntasks-per-node`.
+    #[serde(default)]
+    pub tasks_per_node: Option<u32>,
     pub overlaps: bool,
     pub seconds: Option<u64>,
     #[serde(with = "sk_protocol::path_bytes::optional")]
@@ -66,10 +74,10 @@ pub struct Step {
     /// It fails unless it gets its CPUs within this time.
     #[serde(default)]
     pub immediate_seconds: Option<u64>,
-    /// For `sacct`, in place of its program's.
+    /// In place of its program's.
     #[serde(default)]
     pub name: Option<String>,
-    /// An `srun` outside any job has started it, so its job ends with it.
+    /// An `srun` outside any job has started it. So no script has been told of the job's nodes, and none has run anything.
     #[serde(default)]
     pub is_whole_job: bool,
     /// For the `srun` on each other node, which runs only that node's tasks.
@@ -88,6 +96,9 @@ pub struct Part {
     /// Only the step's first `srun` needs these.
     #[serde(skip)]
     stand_ins: Vec<NodeName>,
+    /// How far the step's memory may grow on a node outside its job's.
+    #[serde(skip)]
+    memory_max: Option<ByteSize>,
 }
 
 /// From our own variables, since some tools remove Slurm's.
@@ -100,8 +111,11 @@ pub struct ThisJob {
     nodes: Vec<NodeName>,
     /// Its attempt, if it has a sandbox on each other node. We may be in one of those.
     sandboxed: Option<AttemptId>,
+    /// Whether its first node keeps a lineup.
+    has_lineup: bool,
     pub tasks: Tasks,
-    pub cpus: u32,
+    /// For each of `nodes` in turn.
+    cpus: Vec<u32>,
     memory: ByteSize,
 }
 
@@ -117,14 +131,34 @@ impl ThisJob {
             node: *nodes.first()?,
             nodes,
             sandboxed: None,
+            has_lineup: false,
             tasks,
-            cpus,
+            cpus: job.resources.cpus_by_node(count).collect(),
             memory: job.resources.memory,
         })
     }
 
     pub fn sandboxes(&self, rack: &Rack) -> Result<Option<Sandboxes>> {
         self.sandboxed.map(|attempt| Sandboxes::new(rack, attempt, self.nodes[0])).transpose()
+    }
+
+    /// On a node that the job does not hold, a step may have as many as on the first.
+    pub fn cpus_on(&self, node: NodeName) -> u32 {
+        self.cpus[self.nodes.iter().position(|&own| own == node).unwrap_or(0)]
+    }
+
+    pub fn most_cpus(&self) -> u32 {
+        self.cpus.iter().copied().max().unwrap_or(0)
+    }
+
+    /// Its nodes that have too few CPUs for such a task.
+    pub fn nodes_smaller_than(&self, cpus_each: u32) -> Vec<NodeName> {
+        self.nodes.iter().copied().filter(|&node| self.cpus_on(node) < cpus_each).collect()
+    }
+
+    /// The number by which the ledger knows one of the job's nodes, or a stand-in.
+    fn place_of(&self, node: NodeName) -> usize {
+        self.nodes.iter().position(|&own| own == node).unwrap_or(self.nodes.len() + usize::from(node.index))
     }
 
     /// A script that names its node by a variable means the one that it has moved to.
@@ -154,10 +188,13 @@ impl ThisJob {
             id,
             first_node,
             node,
-            nodes,
             sandboxed: attempt.map(|attempt| AttemptId { job: id, attempt }),
+            has_lineup: std::env::var_os(LINEUP_VARIABLE).is_some(),
             tasks,
-            cpus: fact("CPUS_ON_NODE")?,
+            cpus: fact::<String>("JOB_CPUS_PER_NODE")
+                .and_then(|list| from_short_form(&list, nodes.len()))
+                .or_else(|| Some(vec![fact("CPUS_ON_NODE")?; nodes.len()]))?,
+            nodes,
             memory,
         })
     }
@@ -183,6 +220,10 @@ impl Step {
 
     pub async fn run(mut self, rack: &Rack, job: &ThisJob, mut program: Program) -> Result<Exit> {
         let is_first = self.part.is_none();
+        let patience = self.immediate_seconds.filter(|_| is_first).map(Duration::from_secs);
+        let deadline = patience.and_then(|patience| Instant::now().checked_add(patience));
+        let turn = if self.overlaps { Turn::None } else { Turn::Until(deadline) };
+        let only_claim = if is_first { self.take_free_node(rack, job, turn).await? } else { None };
         let part = match self.part.take() {
             Some(part) => part,
             None => self.plan(rack, job, &program).await?,
@@ -205,47 +246,50 @@ impl Step {
             "SLURM_GTIDS",
             Some(Vec::from_iter(ranks.clone().map(|rank| rank.to_string())).join(",")),
         );
-        let patience = self.immediate_seconds.filter(|_| is_first).map(Duration::from_secs);
-        let deadline = patience.and_then(|patience| Instant::now().checked_add(patience));
-        let turn = if self.overlaps { Turn::None } else { Turn::Until(deadline) };
-        let claim = Claim::take(ranks.len() * self.tasks.cpus_each as usize, turn)?;
-        // Every step takes its job's nodes in the same order, so that no two wait for each other.
-        let claim_on = |(index, &node): (usize, &NodeName)| {
-            let tasks = ranks_on(self.tasks, part.nodes.iter().position(|&used| used == node)? as u32).len();
-            Some(Claim::take_on(index, job.cpus as usize, tasks * self.tasks.cpus_each as usize, turn))
+        let cpus_here = cpus::allowed()?.len();
+        if !is_first && !is_child_job {
+            let held = if job.nodes.contains(&job.node) { job.cpus_on(job.node) } else { cpus_here as u32 };
+            for key in ["SLURM_CPUS_ON_NODE", "SPLITKERNEL_CPUS_ON_NODE"] {
+                program.set_variable(key, Some(held.to_string()));
+            }
+        }
+        let cpus_wanted = ranks.len() * self.tasks.cpus_each as usize;
+        let (claim, _elsewhere) = match only_claim {
+            Some(claim) if own.is_some() => (claim, Vec::new()),
+            Some(claim) => (Claim::take(0, turn)?, vec![claim]),
+            None if is_first => (Claim::take(cpus_wanted, turn)?, self.claim_other_nodes(job, &part, turn)?),
+            None => (Claim::take(cpus_wanted, turn)?, Vec::new()),
         };
-        let stand_ins = part.stand_ins.iter().map(|node| (job.nodes.len() + usize::from(node.index), node));
-        let others = job
-            .nodes
-            .iter()
-            .enumerate()
-            .skip(1)
-            .chain(stand_ins)
-            .filter(|&(_, &node)| is_first && node != job.node);
-        let _claims = others.filter_map(claim_on).collect::<Result<Vec<_>, _>>()?;
+        let binds_tasks = self.binds_tasks && !(self.uses_spare_cpus && cpus_wanted < cpus_here);
 
         let mut naming = naming_of(&program, job, part.number);
-        let streams = Streams::open(&self, &naming, is_child_job || self.is_whole_job)?;
-        let mut children = Children::new(streams, program.ignored_signals)?;
+        let mut children = Children::new(Streams::open(&self, &naming)?, program.ignored_signals)?;
         let name = self.name.as_deref();
         let record =
             notes::Record::begin(part.number, name, &program, self.tasks, ranks.len() as u32, is_first);
-        for (local, rank) in ranks.enumerate() {
-            (naming.node_number, naming.rank) = (own.unwrap_or(0), rank);
-            let mut task = program.clone();
-            for (key, value) in [("PROCID", rank), ("LOCALID", local as u32), ("NODEID", naming.node_number)]
-            {
-                task.set_variable(&format!("SLURM_{key}"), Some(value.to_string()));
+        let start = || {
+            for (local, rank) in ranks.enumerate() {
+                (naming.node_number, naming.rank) = (own.unwrap_or(0), rank);
+                let mut task = program.clone();
+                for (key, value) in
+                    [("PROCID", rank), ("LOCALID", local as u32), ("NODEID", naming.node_number)]
+                {
+                    task.set_variable(&format!("SLURM_{key}"), Some(value.to_string()));
+                }
+                let cpus = binds_tasks.then(|| claim.share(local, self.tasks.cpus_each as usize));
+                cpus::confined_to(cpus, || children.start_task(&task, &naming))??;
             }
-            let cpus = self.binds_tasks.then(|| claim.share(local, self.tasks.cpus_each as usize));
-            cpus::confined_to(cpus, || children.start_task(&task, &naming))??;
-        }
-        for (number, &node) in (0..).zip(&part.nodes).filter(|&(_, &node)| is_first && node != job.node) {
-            let arguments = self.relay_command(job, &part, number, node, &program)?;
-            children.start_relay(&Program { arguments, ..program.clone() })?;
-        }
-        show_step_number(part.number)?;
+            for (number, &node) in (0..).zip(&part.nodes).filter(|&(_, &node)| is_first && node != job.node) {
+                let arguments = self.relay_command(job, &part, number, node, &program)?;
+                children.start_relay(&Program { arguments, ..program.clone() })?;
+            }
+            anyhow::Ok(show_step_number(part.number)?)
+        };
         let kill_wait = Duration::from_secs(rack.config()?.kill_wait_seconds);
+        if let Err(error) = start() {
+            children.abandon().await;
+            return Err(error);
+        }
         let patience = Patience {
             time_limit: self.seconds.map(Duration::from_secs),
             after_first_end: self.wait_seconds.map(Duration::from_secs),
@@ -255,6 +299,17 @@ impl Step {
         Ok(record.end(children.wait(patience).await))
     }
 
+    /// Every step takes its job's nodes in the same order, so that no two wait for each other.
+    fn claim_other_nodes(&self, job: &ThisJob, part: &Part, turn: Turn) -> std::io::Result<Vec<Claim>> {
+        let claim_on = |&node: &NodeName| {
+            let tasks = ranks_on(self.tasks, part.nodes.iter().position(|&used| used == node)? as u32).len();
+            let wanted = tasks * self.tasks.cpus_each as usize;
+            Some(Claim::take_on(job.place_of(node), job.cpus_on(node) as usize, wanted, turn))
+        };
+        let others = job.nodes.iter().skip(1).chain(&part.stand_ins).filter(|&&node| node != job.node);
+        others.filter_map(claim_on).collect()
+    }
+
     /// Numbers the step, and chooses its nodes.
     async fn plan(&mut self, rack: &Rack, job: &ThisJob, program: &Program) -> Result<Part> {
         let sandboxes = job.sandboxes(rack)?;
@@ -262,11 +317,8 @@ impl Step {
         stand_ins.retain(|node| !job.nodes.contains(node));
         stand_ins.sort();
         self.tasks.nodes = nodes.len() as u32;
-        let mut image = ImageEntries::default();
-        if let Some(path) = own_image().filter(|_| nodes != [job.node]) {
-            image = ImageEntries::of_own_root()?;
-            image.check_not_replaced_in(&path)?;
-        }
+        let image = own_image().filter(|_| nodes != [job.node]).map(|_| ImageEntries::of_own_root());
+        let image = image.transpose()?.unwrap_or_default();
         let number = match sandboxes {
             Some(sandboxes) => sandboxes.next_number().await?,
             None => numbers::next()?,
@@ -292,6 +344,8 @@ impl Step {
         if cpus_each > 1 || program.variable("SLURM_CPUS_PER_TASK").is_some() {
             set(&["CPUS_PER_TASK"], &cpus_each);
         }
+        self.tasks_per_node.inspect(|count| set(&["NTASKS_PER_NODE"], count));
+        self.name.as_ref().inspect(|name| set(&["JOB_NAME"], name));
         set(&["STEP_NODELIST"], &list);
         let counts: Vec<_> =
             (0..self.tasks.nodes).map(|number| ranks_on(self.tasks, number).len().to_string()).collect();
@@ -303,7 +357,13 @@ impl Step {
         } else if job.node != job.first_node {
             set(&["JOB_NODELIST", "NODELIST"], &NodeList(job.nodes.clone()));
         }
+        let is_outside = |node| !job.nodes.contains(node) && !stand_ins.contains(node);
+        let memory_max = match self.memory.is_none() && nodes.iter().any(is_outside) {
+            true => nodes::grown_memory(rack, job).await?,
+            false => None,
+        };
         Ok(Part {
+            memory_max,
             number,
             head: Ledger::open()?.head()?.or(Some(job.id)),
             nodes,
@@ -330,8 +390,9 @@ impl Step {
             let options = [splitkernel, "srun".into(), format!("--relay-to={node}")].map(Into::into);
             return Ok(options.into_iter().chain(super::arguments_for(&step, &program.arguments)?).collect());
         }
-        let cpus =
-            (ranks_on(self.tasks, number).len() as u32).saturating_mul(self.tasks.cpus_each).min(job.cpus);
+        let cpus = (ranks_on(self.tasks, number).len() as u32)
+            .saturating_mul(self.tasks.cpus_each)
+            .min(job.cpus_on(node));
         let options = [
             splitkernel,
             "run".into(),
@@ -345,11 +406,23 @@ impl Step {
         Ok(options
             .into_iter()
             .map(Into::into)
+            .chain(part.memory_max.map(|most| format!("--mem-max={}K", most.0 >> 10).into()))
             .chain(image)
             .chain(["--".into()])
             .chain(super::command_for(&step, &program.arguments)?)
             .collect())
     }
+}
+
+/// Reads Slurm's list of a number for each node, such as `3(x2),2`.
+fn from_short_form(list: &str, nodes: usize) -> Option<Vec<u32>> {
+    let mut numbers = Vec::new();
+    for item in list.split(',') {
+        let (number, times) =
+            item.strip_suffix(')').and_then(|it| it.split_once("(x")).unwrap_or((item, "1"));
+        numbers.extend(std::iter::repeat_n(number.parse::<u32>().ok()?, nodes.min(times.parse().ok()?)));
+    }
+    Some(numbers).filter(|numbers| numbers.len() == nodes)
 }
 
 /// This is how `squeue -s` and `scancel` find the step.

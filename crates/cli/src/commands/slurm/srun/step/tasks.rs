@@ -1,57 +1,50 @@
-//! The processes that one `srun` starts and waits for.
+//! Starts a step's tasks and relays, and waits until all its processes are gone.
 
-use std::fs::File;
+use std::collections::HashMap;
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{Command, ExitStatus, Stdio};
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
+use rustix::fs::Access;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sk_compute::{FileNaming, is_job_terminating};
 use sk_protocol::job::{Exit, Program, TaskUsage};
-use sk_sys::launch::{send_signal, try_reap};
 use sk_sys::tripwire::Tripwire;
 use tokio::net::unix::pipe;
-use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::watch;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::streams::{Streams, copy_lines};
+use super::copying::{Copied, Copies};
+use super::family::{Family, LONGEST_PAUSE};
+use super::streams::Streams;
 use crate::job::signals::Signals;
-use crate::output;
 
-/// How long to wait for further output once the tasks have ended. A daemon of theirs may hold their pipes for ever.
-const LAST_OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(250);
 /// A tick that takes longer has met a suspension or a move of the job, and counts only for this much.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
-const GROUP_POLL: Duration = Duration::from_millis(50);
+/// No signal tells of the end of a process that is not our child. So we look again, after ever longer pauses.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// What `execvp` searches if there is no `PATH`.
+const DEFAULT_PATH: &str = "/bin:/usr/bin";
 
 pub struct Children {
     streams: Streams,
     signals: Signals,
-    /// Each child leads a process group.
-    groups: Groups,
-    /// If we are killed, so are they.
+    family: Family,
+    /// Each child leads a process group. If we are killed, so are those.
     tripwires: Vec<Arc<Tripwire>>,
     inputs: Vec<(pipe::Sender, Arc<Tripwire>)>,
-    ends: JoinSet<End>,
-    copies: JoinSet<io::Result<()>>,
-    /// What tasks write to without our help. Closing a rack's file tells of any write to it that has failed.
-    handed_over: Vec<File>,
-    cut_off: watch::Sender<bool>,
-}
-
-struct End {
-    pid: i32,
-    /// `None` for the relay of another node's tasks.
-    rank: Option<u32>,
-    status: io::Result<ExitStatus>,
-    usage: TaskUsage,
+    copies: Copies,
+    /// By rank.
+    copied: HashMap<u32, Vec<Copied>>,
+    /// Our caller's, which the children get. Our own is raised, since each child takes several descriptors.
+    descriptor_limit: Rlimit,
 }
 
 /// When a step's tasks are ended before they have ended by themselves.
@@ -71,16 +64,6 @@ pub struct Ending {
     pub is_overdue: bool,
     /// Of the tasks on this node.
     pub usage: TaskUsage,
-}
-
-/// Killed when dropped, so that a step which fails to start leaves nothing behind.
-#[derive(Default)]
-struct Groups(Vec<i32>);
-
-impl Groups {
-    fn signal(&self, signal: i32) {
-        self.0.iter().for_each(|group| _ = send_signal(-group, signal));
-    }
 }
 
 /// A signal that is due once the job has run for some time. The job's clocks go on while it is suspended, so this counts ticks.
@@ -106,61 +89,20 @@ impl Blow {
     }
 }
 
-/// Tokio's own way to wait takes a pidfd, with which the job could be neither moved nor given a checkpoint.
-async fn wait_for(pid: i32, rank: Option<u32>, mut deaths: Signal) -> End {
-    loop {
-        if let Some(reaped) = try_reap(pid).transpose() {
-            let usage = reaped.as_ref().ok().filter(|_| rank.is_some()).map(|(_, usage)| usage_of(usage));
-            return End {
-                pid,
-                rank,
-                status: reaped.map(|(status, _)| status),
-                usage: usage.unwrap_or_default(),
-            };
-        }
-        // No signal comes if our caller has blocked `SIGCHLD`.
-        _ = tokio::time::timeout(Duration::from_secs(1), deaths.recv()).await;
-    }
-}
-
-fn usage_of(task: &libc::rusage) -> TaskUsage {
-    let ms = |time: libc::timeval| (time.tv_sec * 1000 + time.tv_usec / 1000) as u64;
-    let bytes = (task.ru_maxrss as u64) << 10;
-    TaskUsage {
-        user_ms: ms(task.ru_utime),
-        system_ms: ms(task.ru_stime),
-        largest_bytes: bytes,
-        total_bytes: bytes,
-    }
-}
-
-/// Kills what a task has left behind, once that has had `time` to end by itself.
-async fn end_group(group: i32, time: Duration) {
-    let (_killed, deadline) = (Groups(vec![group]), Instant::now() + time);
-    while Instant::now() < deadline && send_signal(-group, 0).is_ok() {
-        tokio::time::sleep(GROUP_POLL).await;
-    }
-}
-
-impl Drop for Groups {
-    fn drop(&mut self) {
-        self.signal(libc::SIGKILL);
-    }
-}
-
 impl Children {
     pub fn new(streams: Streams, ignored_signals: u64) -> io::Result<Self> {
-        let (groups, tripwires, inputs, ends, copies, cut_off) = Default::default();
+        let descriptor_limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: descriptor_limit.maximum, ..descriptor_limit });
+        let (tripwires, inputs, copied) = Default::default();
         Ok(Self {
             streams,
             signals: Signals::catch(ignored_signals)?,
-            groups,
+            family: Family::new()?,
             tripwires,
             inputs,
-            ends,
-            copies,
-            handed_over: Vec::new(),
-            cut_off,
+            copies: Copies::new()?,
+            copied,
+            descriptor_limit,
         })
     }
 
@@ -173,103 +115,110 @@ impl Children {
     }
 
     fn start(&mut self, program: &Program, task: Option<&FileNaming>) -> Result<()> {
-        let ([output, error], prefix) = (self.streams.outputs_for(task)?, self.streams.prefix_for(task));
-        let mut command = Command::new(&program.arguments[0]);
+        let (mut command, rank) = (Command::new(find_program(program)), task.map(|naming| naming.rank));
         command.args(&program.arguments[1..]).env_clear().envs(program.environment.iter().cloned());
-        let (input, feed) = self.streams.input_for(task)?;
-        command.process_group(0).stdin(input);
-        let tripwire = Arc::new(Tripwire::for_child(&mut command, feed.as_ref().map(AsFd::as_fd))?);
-        match prefix {
-            Some(_) => command.stdout(Stdio::piped()).stderr(Stdio::piped()),
-            None => command.stdout(output.try_clone()?).stderr(error.try_clone()?),
-        };
-        let deaths = signal(SignalKind::child())?;
-        let mut child =
-            command.spawn().with_context(|| format!("cannot run {}", program.arguments[0].display()))?;
-        if let Some(((prefix, stdout), stderr)) = prefix.zip(child.stdout.take()).zip(child.stderr.take()) {
-            let [stdout, stderr] = [stdout.into(), stderr.into()].map(pipe::Receiver::from_owned_fd);
-            self.copies.spawn(copy_lines(stdout?, output, prefix.clone(), self.cut_off.subscribe()));
-            self.copies.spawn(copy_lines(stderr?, error, prefix, self.cut_off.subscribe()));
-        } else {
-            self.handed_over.extend([output, error]);
+        let mut outputs = Vec::new();
+        for (file, lines) in self.streams.outputs_for(task)? {
+            let Some(lines) = lines else {
+                outputs.push(file.try_clone()?.into());
+                self.copies.check_at_end(file);
+                continue;
+            };
+            let (reader, writer) = io::pipe()?;
+            outputs.push(writer.into());
+            let copied = self.copies.start(reader.into(), file, lines)?;
+            rank.inspect(|&rank| self.copied.entry(rank).or_default().push(copied));
         }
-        let (pid, rank) = (child.id() as i32, task.map(|naming| naming.rank));
-        self.groups.0.push(pid);
+        let [output, error]: [std::os::fd::OwnedFd; 2] = outputs.try_into().expect("there are two");
+        let (input, feed) = self.streams.input_for(task)?;
+        command.process_group(0).stdin(input).stdout(output).stderr(error);
+        let tripwire = Arc::new(Tripwire::for_child(&mut command, feed.as_ref().map(AsFd::as_fd))?);
+        sk_sys::launch::limit_descriptors(&mut command, self.descriptor_limit);
+        let child =
+            command.spawn().with_context(|| format!("cannot run {}", program.arguments[0].display()))?;
+        self.family.add(child.id() as i32, rank);
         self.inputs.extend(feed.map(|feed| (feed, tripwire.clone())));
         self.tripwires.push(tripwire);
-        self.ends.spawn(wait_for(pid, rank, deaths));
         Ok(())
     }
 
-    /// Passes signals on until all have ended.
-    pub async fn wait(mut self, patience: Patience) -> Ending {
+    /// For a step that could not start all its tasks. Returns once the others are gone.
+    pub async fn abandon(mut self) {
+        while self.family.has_tasks_or_relays() || self.family.has_leftovers(false) {
+            self.family.signal(libc::SIGKILL);
+            self.family.await_death(LONGEST_PAUSE).await;
+            self.family.reap();
+        }
+        self.copies.finish().await;
+    }
+
+    /// Passes signals on until all the step's processes are gone, on every node, and their output has been passed on.
+    pub async fn wait(self, patience: Patience) -> Ending {
+        let Self {
+            streams, mut signals, mut family, inputs, mut copies, mut copied, tripwires: _armed, ..
+        } = self;
         let Patience { time_limit: limit, mut after_first_end, ends_on_failure, kill_wait } = patience;
         let (mut usage, mut is_overdue, mut last_call) = (TaskUsage::default(), false, None::<Blow>);
-        let mut broadcast = std::pin::pin!(self.streams.broadcast(self.inputs).fuse());
+        let mut broadcast = std::pin::pin!(streams.broadcast(inputs).fuse());
         let (mut next_blow, mut worst_signal) = (limit.map(|limit| Blow::after(limit, libc::SIGTERM)), None);
-        let (mut highest, mut is_ending) = (0, false);
-        let (mut has_sent_term, mut leftovers) = (false, JoinSet::new());
+        let (mut highest, mut is_ending, mut sent) = (0, false, Vec::new());
+        let (mut leftovers, mut caught) = (Leftovers::new(family.has_tasks(), kill_wait), Vec::new());
         loop {
-            tokio::select! {
-                end = self.ends.join_next() => {
-                    let Some(Ok(end)) = end else { break };
-                    self.groups.0.retain(|&group| group != end.pid);
-                    // As under Slurm, what a task leaves behind ends with it. But a shell dies of `SIGTERM` at once, while
-                    // its programs may still be saving their work.
-                    let is_asked_to_end = has_sent_term || is_job_terminating();
-                    leftovers.spawn(end_group(end.pid, if is_asked_to_end { kill_wait } else { Duration::ZERO }));
-                    usage = usage.plus(end.usage);
-                    last_call = last_call.or(after_first_end.take().map(|time| Blow::after(time, libc::SIGKILL)));
-                    let code = end.report();
-                    highest = highest.max(code);
-                    let signal = end.status.ok().and_then(|status| status.signal());
-                    worst_signal = worst_signal.max(signal);
-                    let lost_a_node = end.rank.is_none() && signal.is_some();
-                    if !is_ending && !is_job_terminating() && (lost_a_node || (ends_on_failure && code > 0)) {
-                        (is_ending, next_blow) = (true, Some(Blow::after(Duration::ZERO, libc::SIGTERM)));
-                    }
+            for end in family.reap() {
+                usage = usage.plus(end.usage);
+                last_call = last_call.or(after_first_end.take().map(|time| Blow::after(time, libc::SIGKILL)));
+                let last_words = end.rank.and_then(|rank| copied.remove(&rank)).unwrap_or_default();
+                end.complaint().into_iter().for_each(|it| copies.notice(it, last_words.clone()));
+                highest = highest.max(end.code());
+                worst_signal = worst_signal.max(end.status.signal());
+                let lost_a_node = end.rank.is_none() && end.status.signal().is_some();
+                if !is_ending && !is_job_terminating() && (lost_a_node || (ends_on_failure && end.code() > 0))
+                {
+                    (is_ending, next_blow) = (true, Some(Blow::after(Duration::ZERO, libc::SIGTERM)));
                 }
+            }
+            let pause = leftovers.clear(&family, &sent);
+            if pause.is_none() && !family.has_tasks_or_relays() {
+                break;
+            }
+            let signal = tokio::select! {
+                () = family.await_death(pause.unwrap_or(LONGEST_PAUSE)) => continue,
+                () = leftovers.grace_ends() => continue,
                 Err(error) = &mut broadcast => {
-                    output::notice(format_args!("the step's input could not be read: {error}"));
-                    highest = highest.max(1);
-                    (is_ending, next_blow) = (true, Some(Blow::after(Duration::ZERO, libc::SIGKILL)));
+                    copies.notice(format!("the step's input could not be read: {error}"), Vec::new());
+                    (is_ending, highest) = (true, highest.max(1));
+                    libc::SIGKILL
                 }
-                signal = self.signals.next() => {
-                    has_sent_term |= signal == libc::SIGTERM;
-                    self.groups.signal(signal);
-                    self.signals.follow(signal);
+                signal = signals.next() => {
+                    if signals.is_fatal(signal) && !caught.contains(&signal) {
+                        caught.push(signal);
+                    }
+                    signal
                 }
                 Some(signal) = async { Some(last_call.as_mut()?.falls().await) } => {
-                    output::notice("the step's first task has ended, and --wait has run out for the others");
+                    copies.notice("the step's first task has ended, and --wait has run out for the others".into(), Vec::new());
                     (is_ending, last_call) = (true, None);
-                    self.groups.signal(signal);
+                    signal
                 }
                 Some(signal) = async { Some(next_blow.as_mut()?.falls().await) } => {
                     if !std::mem::replace(&mut is_ending, true) {
-                        output::notice("the step reached its time limit");
+                        copies.notice("the step reached its time limit".into(), Vec::new());
                         (highest, is_overdue) = (highest.max(1), true);
                     }
-                    has_sent_term |= signal == libc::SIGTERM;
-                    self.groups.signal(signal);
                     next_blow = (signal == libc::SIGTERM).then(|| Blow::after(kill_wait, libc::SIGKILL));
+                    signal
                 }
+            };
+            if !sent.contains(&signal) {
+                sent.push(signal);
             }
+            family.signal(signal);
+            signals.follow(signal);
         }
-        leftovers.join_all().await;
-        for file in self.handed_over {
-            self.copies.spawn(async { output::flush(file) });
-        }
-        tokio::spawn(async move {
-            tokio::time::sleep(LAST_OUTPUT_TIMEOUT).await;
-            self.cut_off.send_replace(true)
-        });
-        while let Some(copied) = self.copies.join_next().await {
-            if let Ok(Err(error)) = copied
-                && error.kind() != io::ErrorKind::BrokenPipe
-            {
-                output::notice(format_args!("the step's output could not be written: {error}"));
-                highest = highest.max(1);
-            }
+        let killer = caught.into_iter().find(|&it| it == libc::SIGTERM || 128 + it == i32::from(highest));
+        match deliver_output(&mut copies, &mut signals, killer).await {
+            Ok(is_complete) => highest = highest.max((!is_complete).into()),
+            Err(signal) => return Ending { exit: Exit::Signal(signal), is_overdue, usage },
         }
         let exit = worst_signal
             .filter(|signal| 128 + signal == i32::from(highest))
@@ -278,14 +227,73 @@ impl Children {
     }
 }
 
-impl End {
-    /// Tells of a task's failure, and gives its code. Another node has told of its own.
-    fn report(&self) -> u8 {
-        let Ok(status) = self.status else { return 1 };
-        if let Some(rank) = self.rank.filter(|_| !status.success() && status.signal() != Some(libc::SIGPIPE))
-        {
-            output::notice(format_args!("task {rank} failed with {status}"));
-        }
-        status.code().or(status.signal().map(|signal| 128 + signal)).unwrap_or(1) as u8
+/// What this node's tasks leave behind. As under Slurm, it ends with the last of them.
+struct Leftovers {
+    may_exist: bool,
+    /// A shell dies of `SIGTERM` at once, while its programs may still be saving their work. They get this long.
+    kill_wait: Duration,
+    grace: Option<Blow>,
+    pause: Duration,
+}
+
+impl Leftovers {
+    fn new(may_exist: bool, kill_wait: Duration) -> Self {
+        Self { may_exist, kill_wait, grace: None, pause: FIRST_PAUSE }
     }
+
+    /// Kills them if it is time, given the signals that the step has been `sent`. If there are any, it says when to look again.
+    fn clear(&mut self, family: &Family, sent: &[i32]) -> Option<Duration> {
+        if !self.may_exist || family.has_tasks() {
+            return None;
+        }
+        let is_asked_to_end = sent.contains(&libc::SIGTERM) || is_job_terminating();
+        let grace = self.grace.get_or_insert_with(|| Blow::after(self.kill_wait, libc::SIGKILL));
+        if !is_asked_to_end || sent.contains(&libc::SIGKILL) {
+            grace.left = Duration::ZERO;
+        }
+        self.may_exist = family.has_leftovers(grace.left.is_zero());
+        self.pause = LONGEST_PAUSE.min(self.pause * 2);
+        self.may_exist.then_some(self.pause)
+    }
+
+    /// Safe to cancel.
+    async fn grace_ends(&mut self) {
+        match self.grace.as_mut().filter(|grace| self.may_exist && !grace.left.is_zero()) {
+            Some(grace) => drop(grace.falls().await),
+            None => std::future::pending().await,
+        }
+    }
+}
+
+/// Gives whether all the output could be written. Whoever has killed us may wait for our end without reading, so then we
+/// give up on a reader that takes nothing. The error is that signal.
+async fn deliver_output(
+    copies: &mut Copies,
+    signals: &mut Signals,
+    killer: Option<i32>,
+) -> Result<bool, i32> {
+    let stalls = copies.stalls();
+    let give_up = async {
+        let signal = match killer {
+            Some(signal) => signal,
+            None => signals.next_fatal().await,
+        };
+        stalls.await;
+        signal
+    };
+    tokio::select! {
+        is_complete = copies.finish() => Ok(is_complete),
+        signal = give_up => Err(signal),
+    }
+}
+
+/// As under Slurm, the working folder is searched after `PATH`.
+fn find_program(program: &Program) -> OsString {
+    let name = &program.arguments[0];
+    let can_run = |path: &Path| path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok();
+    let mut folders = std::env::split_paths(program.variable("PATH").unwrap_or(DEFAULT_PATH.as_ref()));
+    let is_only_here = !name.as_encoded_bytes().contains(&b'/')
+        && !folders.any(|folder| can_run(&folder.join(name)))
+        && can_run(name.as_ref());
+    if is_only_here { Path::new(".").join(name).into() } else { name.clone() }
 }
