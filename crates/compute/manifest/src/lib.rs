@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sk_protocol::codec::is_default;
+pub use sk_protocol::steps::ImageEntry;
 
 pub use self::check::Invalid;
 pub use self::files::*;
@@ -63,15 +64,6 @@ pub struct Manifest {
     /// The paths that `[mounts]` had on the node where it began. The shim fills this in. Since version 16.
     #[serde(default, skip_serializing_if = "is_default")]
     pub mount_points: Option<BTreeSet<CString>>,
-}
-
-/// A job's root has the image's entries as they were when it began, whatever has become of their names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ImageEntry {
-    /// By its inode number.
-    Folder(u64),
-    File(u64),
-    Link(CString),
 }
 
 /// The mounts that each job or each node makes for itself, so that their device numbers change when a job moves.
