@@ -4,7 +4,9 @@
 
 use std::ffi::{CStr, CString};
 use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use sk_protocol::storage::{FileError, Name};
@@ -16,6 +18,9 @@ use crate::Result;
 pub const UNSEEN: u32 = 0;
 /// The thread may not have fallen asleep yet.
 const LOOK_INTERVAL: Duration = Duration::from_micros(50);
+/// The kernel's function that goes through the parts of a path (`fs/namei.c`).
+const PATH_WALK: &str = "link_path_walk";
+const STACK_LOOKS_MAX: u32 = 20;
 const PLACING_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 const COPIES: [i64; 3] = [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range];
 /// Linux takes no more in one `io_submit`, unless `fs.aio-max-nr` is raised.
@@ -70,6 +75,34 @@ async fn read_word(thread: u32, address: u64) -> Option<u64> {
 
 pub async fn is_renaming(thread: u32) -> bool {
     is_in(thread, &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2]).await
+}
+
+/// Whether the thread is going through the parts of a path, and so has no folder's lock. A call takes those only once it has
+/// resolved all its paths. Gives `None` if the kernel does not show that: see proc_pid_stack(5).
+pub async fn is_walking_a_path(thread: u32) -> Option<bool> {
+    static HAS_SYMBOL: LazyLock<bool> = LazyLock::new(|| {
+        let names_it = |line: String| line.split(' ').nth(2).is_some_and(|name| name.starts_with(PATH_WALK));
+        File::open("/proc/kallsyms")
+            .is_ok_and(|all| BufReader::new(all).lines().map_while(|it| it.ok()).any(names_it))
+    });
+    call_of(thread).await?;
+    let look = move || {
+        // A signal wakes the thread for a moment, and the stack of a running thread is shown in part at most.
+        let mut last = String::new();
+        for _ in 0..STACK_LOOKS_MAX {
+            let stack = std::fs::read_to_string(format!("/proc/{thread}/stack")).ok()?;
+            if stack.contains(PATH_WALK) {
+                return Some(true);
+            }
+            if stack == last && stack.contains("] fuse_") {
+                return HAS_SYMBOL.then_some(false);
+            }
+            last = stack;
+            std::thread::sleep(LOOK_INTERVAL);
+        }
+        None
+    };
+    tokio::task::spawn_blocking(look).await.ok()?
 }
 
 /// The last part of the new path, if the thread is in a rename.

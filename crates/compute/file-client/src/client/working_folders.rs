@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::Weak;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use sk_protocol::storage::{FileError, InodeId};
 
 use crate::client::Client;
@@ -14,8 +15,7 @@ use crate::client::Client;
 const POLL_PERIOD: Duration = Duration::from_millis(400);
 /// While the rack's version is too old for the list.
 const UPGRADE_POLL_PERIOD: Duration = Duration::from_secs(5);
-/// A lookup waits while a program here is inside a rename.
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+const LOOKUPS_AT_ONCE: usize = 8;
 
 /// Until the session ends.
 pub async fn follow(client: Weak<Client>) {
@@ -26,10 +26,8 @@ pub async fn follow(client: Weak<Client>) {
         match session.poll_moves(cursor).await {
             Ok((next, moved)) => {
                 let Some(client) = client.upgrade() else { return };
-                // Otherwise the next poll gives the same folders again.
-                if correct(&client, moved).await {
-                    cursor = Some(next);
-                }
+                correct(&client, moved).await;
+                cursor = Some(next);
             }
             Err(FileError::SessionEnded) => return,
             Err(_) => tokio::time::sleep(UPGRADE_POLL_PERIOD).await,
@@ -37,24 +35,21 @@ pub async fn follow(client: Weak<Client>) {
     }
 }
 
-/// Takes the folders that have moved, unless that is unknown. Says whether every lookup has ended.
-async fn correct(client: &Client, moved: Option<Vec<InodeId>>) -> bool {
+/// Takes the folders that have moved, unless that is unknown. It takes as long as the link and this machine's renames make it.
+async fn correct(client: &Client, moved: Option<Vec<InodeId>>) {
     let moved: Option<HashSet<_>> =
         moved.map(|all| all.into_iter().filter(|&id| client.inodes.get(id).is_ok()).collect());
     if moved.as_ref().is_some_and(HashSet::is_empty) {
-        return true;
+        return;
     }
     let mut folders = client.kernel_cache.prober().working_folders().await;
     if let Some(moved) = &moved {
         folders.extend(client.directories.all().iter().map(|open| open.id));
         folders.retain(|&folder| is_within(client, folder, moved));
     }
-    let mut have_ended = true;
-    for folder in folders {
-        // It fails only if the folder or the session is gone.
-        have_ended &= tokio::time::timeout(LOOKUP_TIMEOUT, client.moved_folders.locate(folder)).await.is_ok();
-    }
-    have_ended
+    // It fails only if the folder or the session is gone.
+    let locate = |folder| async move { _ = client.moved_folders.locate(folder).await };
+    stream::iter(folders).for_each_concurrent(LOOKUPS_AT_ONCE, locate).await;
 }
 
 /// Whether the folder is one of those, or was below one when we last heard.

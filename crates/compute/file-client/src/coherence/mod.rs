@@ -1,5 +1,6 @@
 //! Keeps the kernel's copy of a shared file right while other machines change the file.
 
+mod folder_access;
 pub mod mappings;
 mod pace;
 pub mod pinned_pages;

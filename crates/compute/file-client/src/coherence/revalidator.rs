@@ -7,6 +7,8 @@
 //! So we have it discard those answers, which `stat` passes on all the same. What it believes changes only in the
 //! answer to a `setattr`, which it always takes, and for which it holds the inode's lock. When its copy is out of date, a
 //! thread of ours [touches](crate::kernel_cache::prober::Prober::touch) the inode to bring one about.
+//!
+//! A folder has no size to keep, and its callers often hold its lock. Its permissions [are updated](folder_access) without a touch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +19,8 @@ use sk_protocol::storage::{Attributes, FileKind, InodeId};
 
 use crate::Result;
 use crate::callers::system_calls;
-use crate::coherence::pinned_pages;
 use crate::coherence::resizer::{Resizer, outwait};
+use crate::coherence::{folder_access, pinned_pages};
 use crate::commit::Committer;
 use crate::inode::{Inode, Inodes, SizePromise, State};
 use crate::kernel_cache::gate::Gate;
@@ -48,6 +50,14 @@ fn has_current_access(state: &State) -> bool {
 /// The file may have shrunk since they were chosen, and its pages been read again.
 fn within_ceiling(state: &State, attributes: Attributes) -> Attributes {
     Attributes { size: attributes.size.min(state.ceiling.size()), ..attributes }
+}
+
+/// The answer to a folder's `setattr`.
+fn force_on_folder(folder: &Arc<Inode>, thread: u32) -> Answer {
+    let mut state = folder.state.lock();
+    let attributes = state.visible_attributes();
+    state.folder_permissions.note_forced((&attributes).into(), thread);
+    (attributes, Some(SizePromise::make(folder, &mut state, attributes.size, thread)))
 }
 
 fn may_raise_by_notice(state: &State, size: u64) -> bool {
@@ -80,7 +90,10 @@ impl Revalidator {
 
     /// With the inode's turn to be touched.
     async fn touch(&self, inode: &Arc<Inode>) {
-        if !self.kernel_cache.touch(inode).await {
+        if inode.is_folder() {
+            // Each check of its permissions is preceded by a `getattr`, which tries again.
+            _ = folder_access::update(&self.kernel_cache, inode).await;
+        } else if !self.kernel_cache.touch(inode).await {
             // The kernel has forgotten the inode, or we lack the right to touch it. So the drop must not wait for a touch.
             let _locked = Gate::note_locked(inode);
             self.drop_outdated_pages(inode).await;
@@ -114,9 +127,10 @@ impl Revalidator {
     /// The answer to a lookup that has found these attributes. The size can wait for an `open`.
     pub async fn for_lookup(self: &Arc<Self>, found: Attributes) -> Result<Attributes> {
         let inode = self.inodes.get(found.inode)?;
-        if found.kind == FileKind::Directory {
-            // A rename may look up the very directory that it has locked. The thread matters only for a file.
-            return Ok(self.for_getattr(&inode, 0, false).await);
+        if found.kind == FileKind::Directory && inode.is_shared() {
+            // If the kernel has no inode, it makes one from this answer, and asks again before it checks permissions.
+            _ = folder_access::update(&self.kernel_cache, &inode).await;
+            return Ok(folder_access::answer(&mut inode.state.lock()));
         }
         self.touch_unless(&inode, has_current_access).await;
         Ok(self.for_show(&inode))
@@ -124,6 +138,19 @@ impl Revalidator {
 
     /// The answer to a `getattr`. If it names a handle, its thread may be in `lseek` and hold the inode's lock.
     pub async fn for_getattr(
+        self: &Arc<Self>,
+        inode: &Arc<Inode>,
+        thread: u32,
+        names_a_handle: bool,
+    ) -> Result<Attributes> {
+        if inode.is_shared() && inode.is_folder() {
+            folder_access::update(&self.kernel_cache, inode).await?;
+            return Ok(folder_access::answer(&mut inode.state.lock()));
+        }
+        Ok(self.for_getattr_of_file(inode, thread, names_a_handle).await)
+    }
+
+    async fn for_getattr_of_file(
         self: &Arc<Self>,
         inode: &Arc<Inode>,
         thread: u32,
@@ -260,6 +287,9 @@ impl Revalidator {
     pub fn for_own_thread(&self, inode: &Inode, thread: u32) -> Attributes {
         let mut state = inode.state.lock();
         let attributes = state.visible_attributes();
+        if attributes.kind == FileKind::Directory {
+            return folder_access::answer(&mut state);
+        }
         match self.kernel_cache.prober().resize_of(thread) {
             Some(Resize::Up(size)) if !state.ceiling.is_falling() && state.cached_writes.allows_growth() => {
                 state.cached_writes.note_growth(thread, |other| self.kernel_cache.prober().is_probing(other));
@@ -297,6 +327,9 @@ impl Revalidator {
         let _locked = Gate::note_locked(&inode);
         self.committer.note_end_of_write(&inode);
         KernelCache::lend_lock(&inode).await;
+        if inode.is_folder() {
+            return Ok(force_on_folder(&inode, thread));
+        }
         let attributes = self.catch_up(&inode).await;
         let answer = |state: &mut State| {
             let attributes = within_ceiling(state, attributes);
@@ -320,6 +353,9 @@ impl Revalidator {
         let inode = self.inodes.get(changed.inode)?;
         if !inode.is_shared() {
             return Ok((changed, None));
+        }
+        if inode.is_folder() {
+            return Ok(force_on_folder(&inode, thread));
         }
         let answer = |state: &mut State, attributes: Attributes| {
             state.note_kernel_size(attributes.size);

@@ -32,6 +32,10 @@ impl KernelPlace {
         self.told.iter().all(|told| told.place.0 == parent)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Place> {
+        self.told.iter().map(|told| &told.place)
+    }
+
     pub fn outside(&self, parent: InodeId) -> Vec<Told> {
         self.told.iter().filter(|told| told.place.0 != parent).cloned().collect()
     }

@@ -28,7 +28,6 @@ impl KernelCopy {
         self.is_accepted = true;
     }
 
-    /// For a program's own change, of which no other thread can know before the kernel has taken it.
     pub fn follow_permissions(&mut self, attributes: &Attributes) {
         self.permissions = self.permissions.and(Self::offered(attributes).permissions);
     }

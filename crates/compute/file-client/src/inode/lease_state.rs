@@ -143,6 +143,10 @@ impl LeaseState {
         if let Names::One(place) = &self.names { Some(place) } else { None }
     }
 
+    pub fn has_lent_name(&self) -> bool {
+        self.lent_name.is_some()
+    }
+
     pub fn may_have_other_names(&self, place: &Place) -> bool {
         self.names != Names::None && self.place() != Some(place)
     }

@@ -7,6 +7,7 @@ mod ceiling;
 pub mod changed_pages;
 mod exposure;
 pub mod folder;
+pub mod folder_permissions;
 mod handle_counts;
 pub mod handles;
 mod holds;
@@ -49,6 +50,7 @@ pub use self::ceiling::Descent;
 use self::exposure::Exposure;
 pub use self::exposure::whole_pages;
 use self::folder::{CachedListing, KernelPlace};
+use self::folder_permissions::FolderPermissions;
 use self::handle_counts::HandleCounts;
 use self::holds::Holds;
 pub use self::holds::ORPHAN_LIFETIME_MIN;
@@ -109,7 +111,7 @@ pub struct Inode {
     pub settled_batches: watch::Sender<u64>,
     /// The last closes under way. The kernel does not wait for them, so whoever wants their locks must.
     pub releases: watch::Sender<usize>,
-    /// Held while the kernel's pages are dropped, so that a second open cannot pass the first.
+    /// Held while the kernel's pages are dropped or a folder's permissions updated, so that a second open cannot pass the first.
     pub revalidating: tokio::sync::Mutex<()>,
     /// Held while our own `setattr` brings the kernel up to date.
     pub touching: Arc<tokio::sync::Mutex<()>>,
@@ -154,6 +156,10 @@ impl Inode {
     /// As far as the kernel has last been shown them.
     pub fn shares_folder_with(&self, other: &Self) -> bool {
         self.last_folder.load(Ordering::Relaxed) == other.last_folder.load(Ordering::Relaxed)
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.state.lock().attributes.kind == FileKind::Directory
     }
 
     pub fn is_shared(&self) -> bool {
@@ -212,7 +218,9 @@ pub struct State {
     // Each of these parts has private state of its own.
     pub handles: HandleCounts,
     pub lease: LeaseState,
+    /// For anything but a folder.
     pub kernel_copy: KernelCopy,
+    pub folder_permissions: FolderPermissions,
     pub kernel_size: KernelSize,
     pub ceiling: Ceiling,
     pub exposure: Exposure,
@@ -252,6 +260,7 @@ impl State {
             handles: HandleCounts::default(),
             lease: LeaseState::new(attributes.kind == FileKind::Directory),
             kernel_copy: KernelCopy::accepted(&attributes),
+            folder_permissions: FolderPermissions::new((&attributes).into()),
             ceiling: Ceiling::new(attributes.size),
             exposure: Exposure::default(),
             twins: Twins::default(),

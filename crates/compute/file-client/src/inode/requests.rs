@@ -39,17 +39,23 @@ impl Drop for Resizing<'_> {
 
 /// An answer from which the kernel will take a size. Keep this until it has been sent.
 #[must_use]
-pub struct SizePromise(Arc<Inode>, u64);
+pub struct SizePromise {
+    inode: Arc<Inode>,
+    ticket: u64,
+    thread: u32,
+}
 
 impl SizePromise {
     pub fn make(inode: &Arc<Inode>, state: &mut State, size: u64, thread: u32) -> Self {
         state.kernel_size.let_grow(size);
-        Self(inode.clone(), state.ceiling.promise(size, thread))
+        Self { inode: inode.clone(), ticket: state.ceiling.promise(size, thread), thread }
     }
 }
 
 impl Drop for SizePromise {
     fn drop(&mut self) {
-        self.0.state.lock().ceiling.note_sent(self.1);
+        let mut state = self.inode.state.lock();
+        state.ceiling.note_sent(self.ticket);
+        state.folder_permissions.note_forced_sent(self.thread);
     }
 }

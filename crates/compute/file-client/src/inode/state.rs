@@ -149,7 +149,22 @@ impl State {
 
     /// But for its count of links, which matters only after a lookup.
     pub fn kernel_is_current(&self) -> bool {
-        self.kernel_copy.has_permissions_of(&self.attributes) && !self.has_outdated_pages()
+        match self.attributes.kind {
+            FileKind::Directory => self.folder_permissions.are_known_as((&self.attributes).into()),
+            _ => self.kernel_copy.has_permissions_of(&self.attributes) && !self.has_outdated_pages(),
+        }
+    }
+
+    /// For a program's own change, of which no other thread can know before the kernel has taken it.
+    pub fn follow_permissions(&mut self, changed: &Attributes) {
+        self.kernel_copy.follow_permissions(changed);
+        self.folder_permissions.follow(changed.into());
+    }
+
+    /// The kernel has dropped references to the inode. Any of our answers may be the one from which it makes the inode again.
+    pub fn note_forgotten(&mut self) {
+        self.kernel_copy.forget();
+        self.folder_permissions.note_forgotten();
     }
 
     pub fn size(&self) -> u64 {

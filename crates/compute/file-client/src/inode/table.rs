@@ -98,8 +98,7 @@ impl Inodes {
         let mut table = self.table.lock();
         let Some(entry) = table.entries.get_mut(&id) else { return };
         entry.kernel_references = entry.kernel_references.saturating_sub(count);
-        // Any of our answers may be the one from which it makes the inode again.
-        entry.inode.state.lock().kernel_copy.forget();
+        entry.inode.state.lock().note_forgotten();
         if entry.kernel_references == 0 {
             entry.inode.state.lock().holds.note_forgotten();
             at_last(&entry.inode);

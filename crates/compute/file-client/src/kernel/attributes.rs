@@ -62,11 +62,11 @@ impl Volume {
             } else if id.split_snapshot().is_some() {
                 return Ok((inode.state.lock().attributes(), ATTRIBUTE_LIFETIME));
             }
-            client.moved_folders.catch_up(thread, &inode).await;
+            client.moved_folders.catch_up(thread, &inode).await?;
             let answer = match client.loans.for_getattr(&inode, thread) {
                 Some(lent) => lent,
                 None => {
-                    (client.revalidator.for_getattr(&inode, thread, names_a_handle).await, root.lifetime())
+                    (client.revalidator.for_getattr(&inode, thread, names_a_handle).await?, root.lifetime())
                 }
             };
             // The monitor and the supervisors tell nobody what they see.
@@ -154,7 +154,7 @@ impl Volume {
             client.standbys.before_showing(inode, job.as_ref()).await?;
             if let Some(known) = current.filter(|_| client.session.is_delegated(inode)) {
                 // Only this call has changed the permissions, and the kernel takes them before it returns.
-                known.state.lock().kernel_copy.follow_permissions(&changed);
+                known.state.lock().follow_permissions(&changed);
             }
             let answer = client.revalidator.for_change(changed, changes.size.is_some(), thread).await;
             drop(locked);

@@ -34,6 +34,10 @@ impl Volume {
                 None => client.namespace.lookup(parent, &place.1).await,
             };
             if !root.is_scratch() {
+                if let Err(error) = client.moved_folders.check_ancestors(thread, &place, outcome).await {
+                    outcome.iter().for_each(|found| client.kernel_cache.forget(found.inode, 1));
+                    return Err(error);
+                }
                 client.moved_folders.note_outcome(thread, &place, outcome.ok().map(|found| found.inode));
             }
             let found = match outcome {

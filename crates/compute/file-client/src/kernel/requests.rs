@@ -175,8 +175,11 @@ impl Filesystem for Volume {
         let (mut caller, thread) = (self.naming(request), request.pid());
         caller.locked = vec![(parent, name.clone())];
         self.serve_empty(caller, reply, async move |client| {
-            let file = client.namespace.unlink(parent, name, user.as_ref()).await?;
-            [parent, file].into_iter().for_each(|id| client.loans.note_change(id, thread));
+            let place = (parent, name);
+            let [found] = client.moved_folders.take_found(thread, [&place]);
+            let file = client.namespace.unlink(place, found.as_deref(), user.as_ref()).await?;
+            let other = found.map(|it| it.id).filter(|&id| id != file);
+            [parent, file].into_iter().chain(other).for_each(|id| client.loans.note_change(id, thread));
             Ok(())
         });
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::Builder;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
@@ -22,12 +22,15 @@ use sk_sys::file_handle::{locate_fuse_inode, open_fuse_inode};
 use tokio::sync::oneshot;
 
 use crate::inode::Descent;
+use crate::inode::folder_permissions::Permissions;
 use crate::kernel_cache::write_leases::{Leases, open_or_borrow};
 
 /// A reader unlocks its pages as soon as it runs again, and long before it has used this much of a CPU.
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
 const RESIZE_ATTEMPTS: u32 = 20;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
+/// A lookup that moves a folder needs a lock that every rename between folders holds, and a rename can wait for a lease to run out.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(60);
 
 type FlockOrder = (FlockOperation, Sender<io::Result<()>>);
 type Order = Box<dyn FnOnce(Whereabouts) + Send>;
@@ -63,6 +66,10 @@ impl Prober {
         })?;
         _ = self.orders.set(sender);
         Ok(())
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.orders.get().is_some()
     }
 
     /// No answer to such a thread may have pages dropped, which would wait for the very lock that it asks about.
@@ -190,6 +197,19 @@ impl Prober {
         touched.await.is_ok()
     }
 
+    /// Has the kernel ask for the inode's attributes, which takes no lock. Gives the permissions that it believes afterwards.
+    pub async fn refresh_permissions(&self, inode: InodeId) -> Option<Permissions> {
+        let number = self.number_of(inode);
+        let believed = self.on_own_thread(move |root| {
+            let file = locate_fuse_inode(root.as_fd(), number.0)?;
+            let look = |how| statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::BASIC_STATS);
+            look(AtFlags::STATX_FORCE_SYNC)?;
+            let found = look(AtFlags::STATX_DONT_SYNC)?;
+            Ok(Permissions { mode: found.stx_mode & 0o7777, uid: found.stx_uid, gid: found.stx_gid })
+        });
+        believed.await.ok()
+    }
+
     /// The files of which the thread's process has a shared, writable mapping.
     pub async fn mapped_for_writing(&self, thread: u32) -> HashSet<InodeId> {
         self.mapped_with(thread, |rights| rights == "rw-s").await
@@ -248,17 +268,23 @@ impl Prober {
         outcome.await.unwrap_or_default()
     }
 
-    /// Has the kernel look up these paths in turn, each name until that is not `ESTALE` or this is dropped. Gives what the last has led to.
+    /// Has the kernel look up these paths in turn, each name until that is not `ESTALE`, this is dropped or
+    /// [`LOOKUP_PATIENCE`] has passed. Gives what the last has led to.
     pub async fn look_up(&self, paths: impl IntoIterator<Item = (InodeId, Vec<Name>)>) -> Option<InodeId> {
         let paths: Vec<_> = paths.into_iter().map(|(start, path)| (self.number_of(start), path)).collect();
         let waiter = Arc::new(());
         let wanted = Arc::downgrade(&waiter);
         let found = self.on_own_thread(move |root| {
             let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            let step = |folder: OwnedFd, name: &Name| loop {
-                match openat(&folder, &name[..], flags, Mode::empty()) {
-                    Err(Errno::STALE) if wanted.strong_count() > 0 => std::thread::sleep(LOOKUP_INTERVAL),
-                    outcome => return outcome,
+            let step = |folder: OwnedFd, name: &Name| {
+                let deadline = Instant::now() + LOOKUP_PATIENCE;
+                loop {
+                    match openat(&folder, &name[..], flags, Mode::empty()) {
+                        Err(Errno::STALE) if wanted.strong_count() > 0 && Instant::now() < deadline => {
+                            std::thread::sleep(LOOKUP_INTERVAL)
+                        }
+                        outcome => return outcome,
+                    }
                 }
             };
             let mut last = None;

@@ -1,13 +1,15 @@
 //! Has the kernel follow folders that other nodes have moved.
 //!
 //! A folder has one name in the kernel's cache, which moves only when a lookup finds it elsewhere (`fs/dcache.c`). That
-//! leaves two gaps, and in both the kernel asks for a folder's permissions first. So a thread of ours looks the new name
-//! up before we answer that `getattr`.
+//! leaves three gaps. In each, the kernel asks for a folder's permissions while it walks the call's path. So a thread of ours
+//! looks the new name up before we answer that `getattr`. If it cannot, the answer is `ESTALE`.
 //!
 //! - `..` is followed with no lookup, and would lead from a working folder to its old parent.
 //! - A lookup only tries the locks for the move, one of which every rename between folders holds. If that fails, the
 //!   kernel gives up its locks and makes the call once more, and then reports `ESTALE`. So both of a rename's names must
 //!   be right by then, though the first try has looked up only one.
+//! - The kernel refuses to put a folder below itself, and judges that by its cache. If that is out of date, we refuse the lookup
+//!   that comes just before, so that the kernel makes the call once more.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -28,17 +30,24 @@ use crate::lending::Loans;
 /// A thread whose first try went through may never ask again.
 const SIGHTINGS_MAX: usize = 1024;
 const THREADS_MAX: usize = 1 << 14;
-/// Our lookup can wait for a lock that the asking thread holds, if the folder has moved in the middle of its call.
+/// For how long we begin again for a folder that keeps moving away before the kernel has found it.
+const PURSUIT_TIME: Duration = Duration::from_secs(30);
+/// The same for a folder whose path is only to be shown.
+const SHOWINGS_MAX: u32 = 8;
+/// It bounds the work for each lookup.
+const ANCESTORS_MAX: usize = 64;
+/// Only where we cannot see whether the asking thread holds a lock that our lookup waits for.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// That is no rarity for nodes that race to rename one folder, and holds up all renames of the loser's node.
 const LOOKUP_TIMEOUT_IN_RENAME: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
-/// A lookup that has found a folder away from where the kernel had it.
+/// A thread's call has met a folder away from where the kernel had it.
 struct Sighting {
     thread: u32,
     folder: InodeId,
-    place: Place,
+    /// Where the thread has found it, if it has looked it up.
+    place: Option<Place>,
     /// If this is the old name in a rename, the folder that is to have the new one.
     goal: Option<InodeId>,
 }
@@ -50,6 +59,15 @@ struct Lookup {
     place: Place,
     found: Option<InodeId>,
     at: Instant,
+}
+
+/// Of a folder and those that the kernel may have above it.
+#[derive(Default)]
+struct Ancestry {
+    /// No lease says that they are where the kernel has them.
+    in_doubt: Vec<Arc<Inode>>,
+    /// They are above one of those.
+    above_doubt: Vec<Arc<Inode>>,
 }
 
 pub struct MovedFolders {
@@ -126,42 +144,143 @@ impl MovedFolders {
             // A lookup follows the check of its own folder's permissions, unless a rename has walked its second path since.
             let goal =
                 self.last_asked.lock().get(&thread).map(|asked| asked.0).filter(|&asked| asked != place.0);
-            let mut sightings = self.sightings.lock();
-            sightings.truncate(SIGHTINGS_MAX - 1);
-            sightings.push_front(Sighting { thread, folder, place, goal });
+            self.add_sighting(Sighting { thread, folder, place: Some(place), goal });
         }
     }
 
-    /// Returns once the kernel has the new names of the folders that `thread` has met, and of the inode, if it is one.
-    pub async fn catch_up(&self, thread: u32, inode: &Inode) {
-        self.note_question(thread, inode.id);
-        while let Some(Sighting { folder, place, goal, .. }) = self.take_sighting(thread) {
-            // After a timeout the thread's own lookup moves the folder, or its call fails with `ESTALE`.
-            _ = timeout(LOOKUP_TIMEOUT, self.settle_at(folder, place)).await;
-            if let Some(goal) = goal {
-                // After a timeout the same holds for the new name.
-                _ = timeout(LOOKUP_TIMEOUT, self.look_up_new_name(thread, goal)).await;
+    /// Call it before a lookup is answered. It fails if the kernel would go on to take one folder for another's ancestor, which it
+    /// may no longer be. The thread has locks, so it is the call's second try that corrects the kernel.
+    pub async fn check_ancestors(
+        &self,
+        thread: u32,
+        place: &Place,
+        outcome: Result<Attributes>,
+    ) -> Result<()> {
+        let found = match outcome {
+            Ok(Attributes { kind: FileKind::Directory, inode, .. }) => Some(inode),
+            Err(FileError::NotFound) => None,
+            _ => return Ok(()),
+        };
+        if self.kernel_cache.prober().is_probing(thread) {
+            return Ok(());
+        }
+        let source = self.last_lookup_if_latest_request(thread, place);
+        let above_target = self.doubtful_ancestry(place.0);
+        let above_source = source.map(|(parent, _)| self.doubtful_ancestry(parent)).unwrap_or_default();
+        let is_source = |folder: &Arc<Inode>| {
+            source.is_some_and(|(_, found)| found == Some(folder.id))
+                || folder.state.lock().lease.has_lent_name()
+        };
+        let is_found = |folder: &Arc<Inode>| Some(folder.id) == found;
+        let matters = above_target.above_doubt.iter().any(is_found)
+            || ((above_target.above_doubt.iter().any(is_source)
+                || above_source.above_doubt.iter().any(is_found))
+                && system_calls::is_renaming(thread).await);
+        let mut outcome = Ok(());
+        for folder in above_target.in_doubt.iter().chain(&above_source.in_doubt).filter(|_| matters) {
+            let asked_at = Instant::now();
+            match self.session.attributes(folder.id).await {
+                Err(FileError::InodeGone) => continue,
+                attributes => folder.learn(attributes?, asked_at),
+            };
+            if is_misplaced(folder) {
+                self.add_sighting(Sighting { thread, folder: folder.id, place: None, goal: None });
+                outcome = Err(FileError::InodeGone);
             }
         }
-        if is_misplaced(inode) {
-            let is_renaming = system_calls::is_renaming(thread).await;
-            let patience = if is_renaming { LOOKUP_TIMEOUT_IN_RENAME } else { LOOKUP_TIMEOUT };
-            // After a timeout the next `getattr` tries anew.
-            _ = timeout(patience, self.find_and_settle(inode)).await;
+        if outcome.is_err() {
+            // The second try must ask about it.
+            self.inodes.get(place.0).iter().for_each(|parent| self.loans.recall_attributes(parent));
         }
+        outcome
+    }
+
+    /// The folder in which the thread has last looked up another name, and what it has found. A rename asks nothing between its two lookups.
+    fn last_lookup_if_latest_request(
+        &self,
+        thread: u32,
+        except: &Place,
+    ) -> Option<(InodeId, Option<InodeId>)> {
+        let asked_at = self.last_asked.lock().get(&thread).map(|asked| asked.1);
+        let last_found = self.last_found.lock();
+        let last = last_found.get(&thread)?.iter().flatten().find(|it| it.place != *except)?;
+        (Some(last.at) > asked_at).then_some((last.place.0, last.found))
+    }
+
+    fn doubtful_ancestry(&self, folder: InodeId) -> Ancestry {
+        let (mut ancestry, mut next) = (Ancestry::default(), vec![(folder, false)]);
+        // Places that were told at different times can form a loop.
+        for _ in 0..ANCESTORS_MAX {
+            let Some((id, is_above_doubt)) = next.pop() else { break };
+            let Ok(folder) = self.inodes.get(id) else { continue };
+            let (leased_parent, mut is_in_doubt) = (self.session.leased(id).map(|it| it.parent), false);
+            // The folders at the top of the mount cannot move.
+            for place in folder.state.lock().place.all().filter(|place| place.0 != InodeId::ROOT) {
+                let is_true = leased_parent == Some(place.0) || self.session.leased_at(place) == Some(id);
+                is_in_doubt |= !is_true;
+                let step = (place.0, is_above_doubt || !is_true);
+                if place.0 != InodeId::FILES && !next.contains(&step) {
+                    next.push(step);
+                }
+            }
+            ancestry.in_doubt.extend(is_in_doubt.then(|| folder.clone()));
+            ancestry.above_doubt.extend(is_above_doubt.then_some(folder));
+        }
+        ancestry
+    }
+
+    /// Returns once the kernel has the new names of the folders that `thread` has met, and of the inode, if it is one.
+    pub async fn catch_up(&self, thread: u32, inode: &Inode) -> Result<()> {
+        self.note_question(thread, inode.id);
+        if !is_misplaced(inode) && !self.sightings.lock().iter().any(|it| it.thread == thread) {
+            return Ok(());
+        }
+        let following = Box::pin(self.follow(thread, inode));
+        let patience = match system_calls::is_walking_a_path(thread).await {
+            // It holds no lock, so whoever is in the way of our lookup does not wait for it.
+            Some(true) => return following.await,
+            // It has resolved its paths, so no `..` is left to follow.
+            Some(false) => return Ok(()),
+            None if system_calls::is_renaming(thread).await => LOOKUP_TIMEOUT_IN_RENAME,
+            None => LOOKUP_TIMEOUT,
+        };
+        // On this error the kernel gives up its locks, and makes the call once more.
+        timeout(patience, following).await.unwrap_or(Err(FileError::InodeGone))
+    }
+
+    async fn follow(&self, thread: u32, inode: &Inode) -> Result<()> {
+        while let Some(Sighting { folder, place, goal, .. }) = self.take_sighting(thread) {
+            match (place, self.inodes.get(folder)) {
+                // If this fails, the thread's own lookup moves the folder, or gives `ESTALE`.
+                (Some(place), _) => self.settle_at(folder, place).await,
+                (None, Ok(folder)) => self.find_and_settle(&folder).await?,
+                (None, Err(_)) => {}
+            }
+            if let Some(goal) = goal {
+                self.look_up_new_name(thread, goal).await;
+            }
+        }
+        self.find_and_settle(inode).await
     }
 
     /// The folder, or one above it, may move again meanwhile.
     async fn find_and_settle(&self, inode: &Inode) -> Result<()> {
-        let mut folder = inode.state.lock().attributes();
+        let (mut folder, deadline) = (inode.state.lock().attributes(), Instant::now() + PURSUIT_TIME);
         while is_misplaced(inode) {
+            if Instant::now() > deadline {
+                return Err(FileError::InodeGone);
+            }
             match self.path_of(folder).await {
                 Ok(path) if self.settle(inode, folder.parent, path.clone()).await => break,
                 Ok(_) | Err(FileError::NotFound | FileError::InodeGone) => {}
                 Err(error) => return Err(error),
             }
             let asked_at = Instant::now();
-            let newer = inode.learn(self.session.attributes(inode.id).await?, asked_at);
+            let newer = match self.session.attributes(inode.id).await {
+                // A removed folder keeps the parent that it had.
+                Err(FileError::InodeGone) => break,
+                attributes => inode.learn(attributes?, asked_at),
+            };
             if std::mem::replace(&mut folder, newer) == newer {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
@@ -179,7 +298,7 @@ impl MovedFolders {
         }
     }
 
-    /// Has the kernel find the folder by this path, which ends in `parent`. Says whether it is now known to be nowhere else.
+    /// Has the kernel find the folder by this path, which ends in `parent`. Says whether it has. Any other place is then a later one.
     ///
     /// A thread may have yet to apply an answer with an older place. A lookup of that name waits for it (`d_alloc_parallel`), and
     /// the path is walked afterwards. It is walked before too, or the folder would have no name for a moment.
@@ -191,11 +310,10 @@ impl MovedFolders {
         paths.push(path);
         paths.dedup();
         let is_found = self.kernel_cache.prober().look_up(paths).await == Some(inode.id);
-        let known = &mut inode.state.lock().place;
         if is_found {
-            known.rule_out(&others);
+            inode.state.lock().place.rule_out(&others);
         }
-        is_found && known.is_only_in(parent)
+        is_found
     }
 
     /// A thread applies an answer before it asks again or exits.
@@ -205,22 +323,27 @@ impl MovedFolders {
         *thread != system_calls::UNSEEN && (has_asked_again || has_exited())
     }
 
-    /// Returns once the kernel knows the folder at its present place.
-    pub async fn show(&self, folder: Attributes) -> Result<()> {
-        self.kernel_cache.prober().look_up([self.path_of(folder).await?]).await;
-        Ok(())
+    /// Has the kernel look the folder up at its present place. Says whether it was still there.
+    pub async fn show(&self, folder: Attributes) -> Result<bool> {
+        Ok(self.kernel_cache.prober().look_up([self.path_of(folder).await?]).await == Some(folder.inode))
     }
 
-    /// The same, by its id. Only a folder that has been removed is `NotFound`. One that moves meanwhile may not be shown.
+    /// The same, by its id. Only a folder that has been removed is `NotFound`. One that keeps moving may not be shown.
     pub async fn locate(&self, folder: InodeId) -> Result<()> {
-        let found = match self.session.attributes(folder).await {
-            Ok(Attributes { links: 0, .. }) | Err(FileError::InodeGone) => return Err(FileError::NotFound),
-            found => found?,
-        };
-        match self.show(found).await {
-            Err(FileError::NotFound | FileError::InodeGone) => Ok(()),
-            outcome => outcome,
+        for _ in 0..SHOWINGS_MAX {
+            let found = match self.session.attributes(folder).await {
+                Ok(Attributes { links: 0, .. }) | Err(FileError::InodeGone) => {
+                    return Err(FileError::NotFound);
+                }
+                found => found?,
+            };
+            match self.show(found).await {
+                Ok(true) => break,
+                Ok(false) | Err(FileError::NotFound | FileError::InodeGone) => {}
+                Err(error) => return Err(error),
+            }
         }
+        Ok(())
     }
 
     async fn look_up_new_name(&self, thread: u32, goal: InodeId) {
@@ -238,6 +361,12 @@ impl MovedFolders {
             last_asked.clear();
         }
         last_asked.insert(thread, (inode, Instant::now()));
+    }
+
+    fn add_sighting(&self, sighting: Sighting) {
+        let mut sightings = self.sightings.lock();
+        sightings.truncate(SIGHTINGS_MAX - 1);
+        sightings.push_front(sighting);
     }
 
     fn take_sighting(&self, thread: u32) -> Option<Sighting> {

@@ -282,10 +282,17 @@ impl Namespace {
         Ok(self.inodes.remember(attributes, sharing, asked_at).learn(attributes, asked_at))
     }
 
-    /// Gives the inode that has lost the name.
-    pub async fn unlink(&self, parent: InodeId, name: Name, user: Option<&Identity>) -> Result<InodeId> {
-        let unlink = Change::Unlink { parent, name: name.clone() };
-        let id = self.remove_name(&(parent, name), unlink, user).await?;
+    /// Gives the inode that has lost the name. `found` is what the kernel has there, which another machine may have replaced since.
+    pub async fn unlink(
+        &self,
+        place: Place,
+        found: Option<&Inode>,
+        user: Option<&Identity>,
+    ) -> Result<InodeId> {
+        let (parent, name) = place.clone();
+        let id = self.remove_name(&place, Change::Unlink { parent, name }, user).await?;
+        // The kernel counts down the links of that file.
+        found.inspect(|file| file.state.lock().kernel_copy.forget_links());
         if let Ok(inode) = self.inodes.get(id) {
             // The kernel counts down from what it had, which another node's `link` may have made too low.
             inode.state.lock().kernel_copy.forget_links();

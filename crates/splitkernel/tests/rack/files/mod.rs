@@ -3,12 +3,14 @@
 mod appends;
 mod busy_folders;
 mod cache;
+mod closed_folders;
 mod coherence;
 mod databases;
 mod delegations;
 mod direct_reads;
 mod durability;
 mod faults;
+mod folder_holder;
 mod folder_locks;
 pub mod full_rack;
 mod kernel_cache;

@@ -6,6 +6,7 @@ use sk_testkit::{Rack, wait_until};
 
 use super::Puppet;
 use super::coherence::keep_doing;
+use super::folder_holder::{Holder, await_call};
 use super::kernel_cache::cache_names;
 
 const IS_LISTED_ABOVE: &str = "stat('.').st_ino in [it.inode() for it in scandir('..')]";
@@ -66,4 +67,74 @@ fn dot_dot_is_right_after_an_idle_jobs_folder_has_moved_away_and_back() {
         std::fs::rename(path(&away), path(&home)).unwrap();
         assert_eq!(job.ask(IS_LISTED_ABOVE), "True");
     }
+}
+
+fn user_in(folder: &std::path::Path) -> Puppet {
+    let mut user = Puppet::on_login_machine();
+    user.run(&format!("chdir({folder:?})"));
+    user
+}
+
+/// The kernel cannot move a folder in its cache while a rename between any two folders is under way.
+#[test]
+fn dot_dot_is_right_although_a_neighbours_rename_waits_for_long() {
+    let rack = Rack::up("");
+    let mut job = Puppet::on(&rack, "compute-0");
+    job.run("[makedirs(it) for it in ('old/work', 'new', 'inbox/letter', 'busy')]");
+    job.run("[Path(it, 'label').write_text(it) for it in ('old', 'new')]; Path('old/work/result').touch()");
+    let [mut mover, mut reader] = [(); 2].map(|()| user_in(&rack.files().join("old/work")));
+    let (holder, mut neighbour) =
+        (Holder::of_folder(&rack, &rack.files().join("busy")), user_in(&rack.files()));
+    neighbour.begin("rename('inbox/letter', 'busy/letter')");
+    await_call(&neighbour, &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2]);
+    job.run("rename('old/work', 'new/work')");
+    mover.begin("rename('result', '../result')");
+    reader.begin("Path('../label').read_text()");
+    // The calls must outlast any short patience of the mount's.
+    std::thread::sleep(Duration::from_secs(7));
+    holder.release();
+    assert_eq!([neighbour.outcome(), mover.outcome(), reader.outcome()], ["None", "None", "'new'"]);
+    assert_eq!(job.ask("[path.exists(it + '/result') for it in ('old', 'new')]"), "[False, True]");
+}
+
+/// The kernel judges by its cache whether a folder would end up below itself.
+#[test]
+fn a_folder_is_not_taken_for_an_ancestor_once_another_machine_has_moved_what_lay_between() {
+    let rack = Rack::up("");
+    let (mut job, path) = (Puppet::on(&rack, "compute-0"), |name: String| rack.files().join(name));
+    job.run("import ctypes; libc = ctypes.CDLL(None)");
+    let calls = [
+        "rename(top + '/old', 'old')",
+        "libc.renameat2(-100, b'leaf', -100, top.encode() + b'/old', 2)",
+        "rename('leaf', top + '/old/a')",
+        "access('arrived', F_OK) - 1",
+    ];
+    for (round, call) in calls.iter().cycle().take(2 * calls.len()).enumerate() {
+        std::fs::create_dir_all(path(format!("{round}/old/a/b/work/leaf"))).unwrap();
+        job.run(&format!("top = '/rack/{round}'; chdir(top + '/old/a/b/work')"));
+        if round >= calls.len() {
+            cache_names(&mut job, "[top + '/old', '.']");
+        }
+        std::fs::rename(path(format!("{round}/old/a/b")), path(format!("{round}/b"))).unwrap();
+        if call.contains("arrived") {
+            std::fs::rename(path(format!("{round}/old")), path(format!("{round}/b/work/arrived"))).unwrap();
+        }
+        assert_eq!(job.ask(&format!("{call} or None")), "None", "round {round}: {call}");
+    }
+}
+
+/// The `unlink` has found the file, and waits for its lock.
+#[test]
+fn a_file_can_be_linked_after_its_name_was_swapped_during_an_unlink() {
+    let rack = Rack::up("");
+    let (mut job, mut user) = (Puppet::on(&rack, "compute-0"), user_in(&rack.files()));
+    job.run("mknod('out'); mknod('spare'); import ctypes; libc = ctypes.CDLL(None)");
+    user.run("pinned = open('out', O_PATH)");
+    let holder = Holder::of_file(&rack, &rack.files().join("out"));
+    user.begin("unlink('out')");
+    await_call(&user, &[libc::SYS_unlink, libc::SYS_unlinkat]);
+    assert_eq!(job.ask("libc.renameat2(-100, b'out', -100, b'spare', 2)"), "0");
+    holder.release();
+    assert_eq!(user.outcome(), "None");
+    user.run("link('spare', 'second')");
 }
