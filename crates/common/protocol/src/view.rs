@@ -45,6 +45,9 @@ pub struct RackView {
     /// A node is told only of those that it owns, and of those whose owner is fenced.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub checkpoints: BTreeSet<JobKey>,
+    /// Those of the `checkpoints` whose job has lost its node and waits for a new attempt, which uses no pinned pages.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub requeued: BTreeSet<JobKey>,
     /// The members that are gone for good, and are no longer listed. They stay members, since that is what fences them.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub forgotten: BTreeSet<NodeName>,

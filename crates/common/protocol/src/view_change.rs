@@ -44,6 +44,8 @@ pub struct ViewChange {
     /// The names that have entered or left these sets.
     retired: Vec<NodeName>,
     forgotten: Vec<NodeName>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    requeued: Vec<JobKey>,
 }
 
 impl ViewChange {
@@ -58,6 +60,7 @@ impl ViewChange {
             version,
             domains: Domains(domains),
             checkpoints: _,
+            requeued,
             forgotten,
             revoked,
         } = new;
@@ -76,6 +79,7 @@ impl ViewChange {
             revoked: changed_entries(&old.revoked, revoked),
             retired: retired.symmetric_difference(&old.retired).copied().collect(),
             forgotten: forgotten.symmetric_difference(&old.forgotten).copied().collect(),
+            requeued: requeued.symmetric_difference(&old.requeued).copied().collect(),
         }
     }
 
@@ -102,6 +106,7 @@ impl ViewChange {
             version: self.version,
             domains: Domains(with_entries(&old.domains.0, self.domains)),
             checkpoints,
+            requeued: &old.requeued ^ &BTreeSet::from_iter(self.requeued),
             forgotten: toggled(&old.forgotten, self.forgotten),
             revoked: with_entries(&old.revoked, self.revoked),
         }

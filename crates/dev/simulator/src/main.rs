@@ -148,7 +148,7 @@ mod tests {
             .concat()
             .into_iter()
             .chain(moves)
-            .chain([crate::world::RETURNS])
+            .chain([crate::world::RETURNS, crate::world::TOLD_OF_LOSSES])
         {
             assert!(tally.contains_key(what), "no seed had any {what}");
         }
@@ -165,6 +165,12 @@ mod tests {
         let first = crate::world::FIRST_SEED_WITH_CHECKPOINTS;
         let tally = run_seeds(Subject::Memory, first..first + 400).unwrap();
         assert!(crate::world::checkpoints::RESUMED.iter().all(|what| tally[what] > 40), "{tally:?}");
+    }
+
+    #[test]
+    fn no_number_of_false_verdicts_lets_the_loss_of_one_node_lose_a_page() {
+        let first = crate::world::FIRST_SEED_WITH_FALSE_VERDICTS;
+        assert!(run_seeds(Subject::Memory, first..first + 1000).unwrap()["false verdicts"] > 1000);
     }
 
     #[test]

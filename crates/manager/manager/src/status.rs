@@ -92,6 +92,10 @@ impl Survey<'_> {
         }
         problems.extend(nodes.iter().filter_map(|node| self.sickness(node)));
         problems.extend(self.bad_links(&nodes));
+        let congested = self.detector.congested(&members.view);
+        if !congested.is_empty() {
+            problems.push(format!("the links of {} are full, so paging is slow", some_of(&congested)));
+        }
         let missed =
             members.usable(Role::Compute).filter(|&(node, _)| self.detector.is_missed_by_command(node));
         problems.extend(without_repeats(

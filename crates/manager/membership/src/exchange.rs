@@ -11,7 +11,7 @@ use sk_protocol::manager::ProbeReport;
 use sk_transport::{AsyncReader, AsyncWriter, Link, Payload, answers_within};
 use tokio::time::{sleep, timeout};
 
-use crate::traffic::Traffic;
+use crate::traffic::{Traffic, WIDE_BYTES_PER_SECOND};
 
 /// With the default limit, a link passes from about 16 Mbit/s. Each piece waits for the one before, as in TCP's slow
 /// start, since whole probes of a few peers would fill a narrow link's queue for seconds.
@@ -20,7 +20,6 @@ const PIECE_BYTES: [usize; 4] = [24 << 10, 48 << 10, 96 << 10, 216 << 10];
 /// in this many round trips of a byte, which one that loses a packet in twenty nearly always does.
 const LOSSES_MAX: u32 = 3;
 const ROUND_TRIPS: usize = 200;
-const WIDE_BYTES_PER_SECOND: u64 = 2 << 20;
 const TRAFFIC_SAMPLE: Duration = Duration::from_millis(150);
 /// How many times the limit a peer may stay silent while its kernel answers pings.
 pub const BUSY_TIMEOUT_FACTOR: u32 = 5;

@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::congestion::{Congestion, are_on_different_machines};
 use crate::exchange::waited_for_cpus;
 use crate::starvation::Starvation;
 
@@ -54,6 +55,7 @@ pub struct Heartbeats {
     view_digest: Mutex<ViewDigest>,
     last_echoes: Mutex<BTreeMap<NodeName, Instant>>,
     starvation: Mutex<Starvation>,
+    congestion: Congestion,
     pub(crate) view: watch::Sender<Arc<RackView>>,
 }
 
@@ -80,10 +82,17 @@ impl Heartbeats {
             view_digest: Mutex::new(view_digest),
             last_echoes: Mutex::new(replicas.map(|(replica, _)| (replica, Instant::now())).collect()),
             starvation: Mutex::default(),
+            congestion: Congestion::default(),
             view: watch::Sender::new(Arc::new(view)),
         });
         for (replica, config) in context.config.nodes_of(Role::Manager) {
             heartbeats.thread.spawn(heartbeats.clone().keep_link(replica, config.address.clone()));
+        }
+        if node.name.role == Role::Memory {
+            let managers = context.config.nodes_of(Role::Manager).map(|(_, config)| config.address.clone());
+            let managers = managers.filter(|it| are_on_different_machines(it, &context.node().address));
+            let (managers, watcher) = (Vec::from_iter(managers), heartbeats.clone());
+            heartbeats.spawn(async move { watcher.congestion.watch(&managers, until_next_beat).await });
         }
         Ok(heartbeats)
     }
@@ -186,6 +195,7 @@ impl Heartbeats {
             beat.status.older_client = self.listener.oldest_client();
             beat.status.is_starved = beat.node.name.role == Role::Memory
                 && self.starvation.lock().observe(Instant::now(), waited_for_cpus());
+            beat.status.is_congested = self.congestion.is_recent();
             link.send(&beat).await?;
             let _ = timeout(until_next_beat(), next.changed()).await;
         }

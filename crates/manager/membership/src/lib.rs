@@ -1,6 +1,7 @@
 //! The manager as others see it: [`Membership`] for nodes, and [`ManagerClient`] for anyone.
 
 mod client;
+mod congestion;
 mod exchange;
 mod heartbeat;
 mod membership;

@@ -2,6 +2,9 @@
 
 use std::time::Instant;
 
+/// A link that carries this much is not too narrow to serve.
+pub const WIDE_BYTES_PER_SECOND: u64 = 2 << 20;
+
 pub struct Traffic {
     since: Instant,
     counts: Vec<u64>,

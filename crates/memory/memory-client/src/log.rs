@@ -11,8 +11,10 @@ use sk_protocol::checkpoints::Generation;
 use sk_protocol::ids::{AttemptId, Epoch, JobId, NodeId};
 use sk_protocol::memory::{Change, Edit, JobKey, MAX_PAGES, Sequence, Step, Upstream};
 use sk_protocol::page::{DigestKey, SpaceId};
-use sk_protocol::placement::GroupId;
+use sk_protocol::placement::{GroupId, RECOVERY_SINCE};
 use sk_protocol::view::RackView;
+
+use crate::MemoryLost;
 
 /// Changes that belong to no job are logged under this name.
 const HOUSEKEEPING: AttemptId = AttemptId { job: JobId(u64::MAX), attempt: u32::MAX };
@@ -50,6 +52,8 @@ struct JobLog<D> {
     spaces: BTreeMap<SpaceId, Footprint>,
     groups: BTreeMap<GroupId, GroupLog<D>>,
     unacknowledged: usize,
+    /// The groups in which it had pages when they lost their last holder.
+    at_risk: BTreeSet<GroupId>,
 }
 
 /// Where a space has anything, so that a process that has evicted nothing causes no message.
@@ -108,6 +112,7 @@ impl<D> ChangeLog<D> {
             spaces,
             groups,
             unacknowledged: 0,
+            at_risk: BTreeSet::new(),
         };
         assert!(self.jobs.insert(attempt, job).is_none(), "an attempt runs only once");
     }
@@ -184,8 +189,30 @@ impl<D> ChangeLog<D> {
         }
     }
 
+    /// The job that this message shows to have lost pages, if it does. Ask before it is handled.
+    pub fn loss_in(&self, message: &Upstream) -> Option<(JobKey, MemoryLost)> {
+        let (Upstream::LostChanges { job: key, group } | Upstream::LostPages { job: key, group, .. }) =
+            *message
+        else {
+            return None;
+        };
+        let job = self.jobs.get(&key.attempt).filter(|job| !job.is_closed && job.at_risk.contains(&group))?;
+        if let Upstream::LostPages { pages, .. } = message {
+            let waiting = job.groups.get(&group).into_iter().flat_map(|log| &log.waiting);
+            let kept: BTreeSet<_> =
+                waiting.flat_map(|(_, entry)| entry.edit.pages()).map(|page| page.digest.0).collect();
+            pages.iter().find(|page| !kept.contains(&page.digest.0))?;
+        }
+        Some((key, MemoryLost::Failed(self.view.placement.group(group).lost_with.clone())))
+    }
+
     pub fn handle(&mut self, from: NodeId, message: Upstream) {
         match message {
+            Upstream::LostChanges { .. } | Upstream::LostPages { .. } => {
+                if let Some((job, _)) = self.loss_in(&message) {
+                    self.record(job.attempt, Edit::Close, None);
+                }
+            }
             Upstream::Held { job, steps } => self.acknowledge(job.attempt, &steps),
             Upstream::Resend { groups } => {
                 let (view, groups) = (self.view.clone(), BTreeSet::from_iter(groups));
@@ -211,12 +238,31 @@ impl<D> ChangeLog<D> {
         }
         let known = std::mem::replace(&mut self.view, view.clone()).placement.epoch;
         self.resend(|id| view.placement.group(id).changed > known);
-        let lost = view.placement.iter().filter(|(_, group)| self.is_monitors && group.lost > known);
-        let lost = lost.map(|(id, _)| id);
-        let census = Entry { edit: Edit::KeepOnly { jobs: Vec::new() }, data: None };
-        self.append(HOUSEKEEPING, lost.collect(), Arc::new(census));
+        let lost = view.placement.iter().filter(|(_, group)| group.lost > known);
+        let lost: BTreeSet<_> = lost.map(|(id, _)| id).collect();
+        if !lost.is_empty() && view.version >= RECOVERY_SINCE {
+            self.ask_heirs(&lost);
+        }
+        if self.is_monitors {
+            let census = Entry { edit: Edit::KeepOnly { jobs: Vec::new() }, data: None };
+            self.append(HOUSEKEEPING, lost, Arc::new(census));
+        }
         let used = self.used_groups.iter().map(|&id| view.placement.group(id));
         used.filter(|group| group.changed > known).filter_map(|group| group.head()).collect()
+    }
+
+    /// A job that has lost pages must end now, though it may not read them for hours. Its checkpoints would be worthless.
+    fn ask_heirs(&mut self, lost: &BTreeSet<GroupId>) {
+        let group_count = self.view.placement.group_count();
+        let roll_call = Arc::new(Entry { edit: Edit::ROLL_CALL, data: None });
+        for attempt in Vec::from_iter(self.jobs.iter().filter(|(_, job)| !job.is_closed).map(|(&it, _)| it)) {
+            let job = self.jobs.get_mut(&attempt).expect("it was just listed");
+            let regions = job.spaces.values().flat_map(|space| &space.regions);
+            let groups = regions.map(|&region| GroupId::of(attempt, region, group_count));
+            let groups: BTreeSet<_> = groups.filter(|group| lost.contains(group)).collect();
+            job.at_risk.extend(&groups);
+            self.append(attempt, groups, roll_call.clone());
+        }
     }
 
     /// Messages to and from this node may have been lost.

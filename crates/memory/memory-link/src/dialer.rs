@@ -98,8 +98,9 @@ impl Dialer {
         link.sender.clone()
     }
 
-    pub fn backlog_bytes(&self, to: NodeId) -> usize {
-        self.links.lock().get(&to).map_or(0, |link| link.sender.backlog_bytes())
+    /// See [`Sender::background_bytes`].
+    pub fn background_bytes(&self, to: NodeId) -> usize {
+        self.links.lock().get(&to).map_or(0, |link| link.sender.background_bytes())
     }
 
     /// Ends the links to these nodes, and drops what is queued for them.
@@ -213,8 +214,8 @@ impl Route {
 /// Whether changes may be sent to the peer.
 fn serves(view: &RackView, peer: NodeId) -> bool {
     let state = view.members.get(&peer.name).map(|member| member.state);
-    // A suspected node stays in a chain if it has the last copy.
-    let is_needed = || view.placement.groups.iter().any(|group| group.holders.contains(&peer));
+    // A suspected node stays in a chain if it has the last copy, or no other can take the second.
+    let is_needed = || view.placement.groups.iter().any(|group| group.chain().any(|node| node == peer));
     (matches!(state, Some(MemberState::Up | MemberState::Draining)) || is_needed()) && !view.is_fenced(peer)
 }
 

@@ -40,11 +40,12 @@ pub struct Parcel {
     pages: Option<Box<dyn PageSource>>,
     page_count: usize,
     is_lent: bool,
+    is_background: bool,
 }
 
 impl Parcel {
     pub fn raw(header: Vec<u8>) -> Self {
-        Self { header, pages: None, page_count: 0, is_lent: false }
+        Self { header, pages: None, page_count: 0, is_lent: false, is_background: false }
     }
 
     /// A message behind its length, as [`Receiver::message`](crate::Receiver::message) expects.
@@ -65,6 +66,15 @@ impl Parcel {
     /// the receiver must check them, and expect that pages which nobody needs any more can arrive changed.
     pub fn lent(self) -> Self {
         Self { is_lent: self.page_count >= MIN_LENT_PAGES, ..self }
+    }
+
+    /// Counts it apart, so that its sender can bound such work however much else is queued. It keeps its place in the order.
+    pub fn in_background(self) -> Self {
+        Self { is_background: true, ..self }
+    }
+
+    pub(crate) fn background_bytes(&self) -> usize {
+        if self.is_background { self.bytes() } else { 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -92,16 +102,23 @@ pub struct Outbox {
     /// How much of the first parcel has gone.
     sent: usize,
     bytes: usize,
+    /// Of the parcels that have not wholly gone.
+    background_bytes: usize,
 }
 
 impl Outbox {
     pub fn push(&mut self, parcel: Parcel) {
         self.bytes += parcel.bytes();
+        self.background_bytes += parcel.background_bytes();
         self.parcels.push_back(parcel);
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub(crate) fn background_bytes(&self) -> usize {
+        self.background_bytes
     }
 
     /// Sends everything, or as much as fits and then fails with `WouldBlock`.
@@ -114,6 +131,7 @@ impl Outbox {
             self.sent += written;
             while let Some(parcel) = self.parcels.pop_front_if(|parcel| parcel.bytes() <= self.sent) {
                 self.sent -= parcel.bytes();
+                self.background_bytes -= parcel.background_bytes();
             }
             urgent::serve();
         }

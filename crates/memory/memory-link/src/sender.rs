@@ -26,6 +26,7 @@ pub struct Sender {
     queue: Mutex<Option<Vec<Parcel>>>,
     wire: Mutex<Option<(Writing, Outbox)>>,
     backlog_bytes: AtomicUsize,
+    background_bytes: AtomicUsize,
     overflowed: AtomicBool,
     stalled: Notify,
 }
@@ -36,6 +37,7 @@ impl Default for Sender {
             queue: Mutex::new(Some(Vec::new())),
             wire: Mutex::default(),
             backlog_bytes: AtomicUsize::new(0),
+            background_bytes: AtomicUsize::new(0),
             overflowed: AtomicBool::new(false),
             stalled: Notify::new(),
         }
@@ -47,6 +49,9 @@ impl Sender {
         let mut queue = self.queue.lock();
         let Some(parcels) = &mut *queue else { return };
         if self.backlog_bytes.fetch_add(parcel.bytes(), Ordering::Relaxed) < MAX_BACKLOG_BYTES {
+            if let bytes @ 1.. = parcel.background_bytes() {
+                self.background_bytes.fetch_add(bytes, Ordering::Relaxed);
+            }
             parcels.push(parcel);
         } else {
             *queue = None;
@@ -78,6 +83,11 @@ impl Sender {
         self.backlog_bytes.load(Ordering::Relaxed)
     }
 
+    /// The part of the backlog that was queued [in the background](Parcel::in_background).
+    pub fn background_bytes(&self) -> usize {
+        self.background_bytes.load(Ordering::Relaxed)
+    }
+
     /// Returns whether anything may have been dropped since the sender was made or last opened.
     pub fn open(&self, writing: Writing) -> bool {
         *self.wire.lock() = Some((writing, Outbox::default()));
@@ -86,6 +96,7 @@ impl Sender {
         if was_closed {
             *queue = Some(Vec::new());
             self.backlog_bytes.store(0, Ordering::Relaxed);
+            self.background_bytes.store(0, Ordering::Relaxed);
             self.overflowed.store(false, Ordering::Relaxed);
         }
         was_closed
@@ -97,6 +108,7 @@ impl Sender {
             let _ = writing.writer.socket().shutdown(Shutdown::Both);
         }
         self.backlog_bytes.store(0, Ordering::Relaxed);
+        self.background_bytes.store(0, Ordering::Relaxed);
     }
 
     /// Sends whatever the socket had no room for, until the link fails.
@@ -119,9 +131,27 @@ impl Sender {
         let (writing, outbox) = wire.as_mut().ok_or(ErrorKind::NotConnected)?;
         let parcels = self.queue.lock().as_mut().map(std::mem::take);
         parcels.into_iter().flatten().for_each(|parcel| outbox.push(parcel));
-        let before = outbox.bytes();
+        let (before, background_before) = (outbox.bytes(), outbox.background_bytes());
         let outcome = outbox.write_to(&mut writing.writer);
         self.backlog_bytes.fetch_sub(before - outbox.bytes(), Ordering::Relaxed);
+        if background_before > 0 {
+            self.background_bytes.fetch_sub(background_before - outbox.background_bytes(), Ordering::Relaxed);
+        }
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_that_is_full_of_changes_leaves_background_work_its_share() {
+        let sender = Sender::default();
+        sender.queue(Parcel::raw(vec![0; 4 << 20]));
+        sender.queue(Parcel::raw(vec![0; 100]).in_background());
+        assert_eq!(sender.background_bytes(), 100);
+        sender.close();
+        assert_eq!(sender.background_bytes(), 0);
     }
 }

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sk_membership::Membership;
 use sk_memory_link::{Dialer, LinkOwner, Parcel, Reactor, Sender, spin_for, urgent};
 use sk_protocol::ids::{Epoch, NodeId};
-use sk_protocol::memory::{Upstream, Writer};
+use sk_protocol::memory::{Downstream, Upstream, Writer};
 use sk_protocol::page::PAGE_BYTES;
 use sk_protocol::placement::Room;
 use sk_transport::{Counter, Endpoint, NodeContext};
@@ -189,7 +189,8 @@ impl Monitor {
             Action::Forward { to, message, frames } => {
                 let frames = Frames(frames.into_iter().map(Some).collect());
                 let parcel = Parcel::of(&message).with_pages(frames.0.len(), frames);
-                Some(self.dialer.queue(to, parcel))
+                let has_tables = matches!(message, Downstream::Tables { .. });
+                Some(self.dialer.queue(to, if has_tables { parcel.in_background() } else { parcel }))
             }
             Action::Reply { to, message } => {
                 let sender = self.upstream.lock().get(&to)?.clone();

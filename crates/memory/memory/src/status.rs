@@ -44,6 +44,7 @@ pub async fn keep_reporting(monitor: Arc<Monitor>) {
 
 fn describe(monitor: &Monitor) -> NodeStatus {
     let (me, view, filled) = monitor.act(|node| (node.id(), node.view().clone(), node.filled()));
+    let (awaited, losses) = monitor.act(|node| (node.awaited_donors(), node.jobs_with_losses()));
     let mine =
         Vec::from_iter(view.placement.iter().filter(|(_, group)| group.chain().any(|node| node == me)));
     let mine = || mine.iter().copied();
@@ -55,6 +56,10 @@ fn describe(monitor: &Monitor) -> NodeStatus {
     let disk_failure = monitor.disk_failure();
     let missing = if disk_failure.is_some() && mine().next().is_some() {
         Some("still holds pages, some of them on its failed disk".into())
+    } else if let Some(donor) = awaited.first() {
+        Some(format!(
+            "waits for {donor}, which may have the last copies of some pages; stop it if it is beyond repair"
+        ))
     } else if mine().any(|(_, group)| group.chain().count() < COPIES) {
         Some("holds the only copy of some pages; start another memory node".into())
     } else if is_full && lacking.0 > 0 {
@@ -77,6 +82,7 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         Some(disk) if disk.has_shrunk() => Some("its disk is full, so it holds less"),
         _ => None,
     };
+    let loss = losses.first().map(|job| format!("pages of job {job} were lost with failed nodes"));
     let figures = &monitor.figures;
     let details = [
         ("groups".into(), mine().count() as u64),
@@ -101,7 +107,7 @@ fn describe(monitor: &Monitor) -> NodeStatus {
         ready: true,
         fully_replicated: missing.is_none(),
         note: missing,
-        warning: monitor.failure().or(trouble.map(String::from)),
+        warning: monitor.failure().or(loss).or(trouble.map(String::from)),
         room: Some(room),
         details: details.into_iter().chain(moves).collect(),
         filled,

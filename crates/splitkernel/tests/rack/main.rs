@@ -45,6 +45,7 @@ mod manager_loss;
 mod memory_disks;
 mod memory_faults;
 mod memory_locks;
+mod memory_recovery;
 mod memory_room;
 mod memory_service;
 mod memory_shares;

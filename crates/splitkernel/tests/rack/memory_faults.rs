@@ -65,7 +65,7 @@ pub fn start_keeper(rack: &Rack) -> Running {
 }
 
 /// Eviction may keep any page in the cache. A suspension saves them all, and evicts all but 1 MiB at most.
-fn start_evicted_keeper(rack: &Rack) -> Running {
+pub fn start_evicted_keeper(rack: &Rack) -> Running {
     let job = start_keeper(rack);
     let id = rack.json("jobs")[0]["id"].to_string().replace('"', "");
     rack.cli(&format!("suspend {id}")).succeeded();
@@ -288,9 +288,12 @@ fn a_memory_node_that_loses_one_packet_in_twenty_is_taken_out_of_service() {
     });
 }
 
-/// No whole copy can end within a test.
 fn rack_with_slow_repair() -> Rack {
-    let rack = Rack::up("--compute 2 --memory 3");
+    slow_down_repair(Rack::up("--compute 2 --memory 3"))
+}
+
+/// No whole copy can end within a test.
+pub fn slow_down_repair(rack: Rack) -> Rack {
     rack.reconfigure(|config| config.repair_rate = ByteSize(64 * KIB));
     wait_until("holders may return", || {
         rack.json("status")["version"].as_u64() >= Some(RETURNS_SINCE.0.into())

@@ -126,6 +126,9 @@ pub struct NodeStatus {
     /// A memory node's heartbeats have lately waited long for a CPU.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub is_starved: bool,
+    /// A memory node's link has lately carried much traffic, and had a long queue.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_congested: bool,
     /// Its failure domain.
     pub domain: Option<String>,
     /// The newest that its build speaks.

@@ -198,6 +198,13 @@ impl Edit {
         }
     }
 
+    /// Changes nothing, and so only asks whether a group that has lost its last holder still has all of the job.
+    pub const ROLL_CALL: Self = Self::Discard { space: SpaceId(0), pages: PageNumber(0)..PageNumber(0) };
+
+    pub fn is_roll_call(&self) -> bool {
+        matches!(self, Self::Discard { pages, .. } if pages.is_empty())
+    }
+
     pub fn pages(&self) -> &[PageVersion] {
         match self {
             Self::Write { pages, .. } => pages,
@@ -238,6 +245,17 @@ pub enum Upstream {
     NotKept {
         job: JobKey,
         group: GroupId,
+    },
+    /// No node that is left of this group has some of the changes that the job had been told were held.
+    LostChanges {
+        job: JobKey,
+        group: GroupId,
+    },
+    /// No node that is left of this group has these pages, which the job's tables name. Its writer may still have them.
+    LostPages {
+        job: JobKey,
+        group: GroupId,
+        pages: Vec<PageVersion>,
     },
 }
 

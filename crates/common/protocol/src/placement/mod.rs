@@ -21,6 +21,8 @@ pub const GROUP_COUNT: u16 = 512;
 pub const COPIES: usize = 2;
 /// The first version whose chains may have a [returning](Group::returning) node.
 pub const RETURNS_SINCE: Version = Version(16);
+/// The first version in which a group that has lost its last holder has [donors](Group::donors).
+pub const RECOVERY_SINCE: Version = Version(16);
 
 typed_number! {
     /// A set of regions that share their memory nodes.
@@ -56,7 +58,7 @@ fn mix(mut value: u64) -> u64 {
 pub struct Group {
     /// When the chain last changed. Nodes refuse changes that were sent under an earlier map.
     pub changed: Epoch,
-    /// The nodes that have all of it.
+    /// The nodes that have all of it, or else the heir that is collecting it from the `donors`.
     pub holders: Vec<NodeId>,
     /// The holder with the first copies of even regions. A newcomer takes the half of the one that it replaces, so
     /// that the other need not swap all its frames for what is on its disk.
@@ -65,7 +67,7 @@ pub struct Group {
     pub incoming: Option<NodeId>,
     /// The holder whose place the incoming node will take, when nothing was lost.
     pub leaving: Option<NodeId>,
-    /// Holders that were left out for their silence. They keep their pages until they have been replaced.
+    /// Nodes that have left the chain with pages that no second holder has. They keep those until there is one.
     pub former: Vec<NodeId>,
     /// The last two holders to fail, for error messages.
     pub failed: Vec<NodeName>,
@@ -78,6 +80,11 @@ pub struct Group {
     /// The incoming node stays in the chain until then, since it has the second copies of those very pages.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub returning: Option<NodeId>,
+    /// The other nodes that had parts of the group when its last holder failed. Any of them may have a job's newest tables.
+    ///
+    /// Each gives its tables to the heir, and keeps its pages, until the group has two holders again.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub donors: Vec<NodeId>,
 }
 
 impl Group {
@@ -289,6 +296,7 @@ impl PlacementMap {
                 group.leaving = group.incoming.map(|_| node);
                 group.former.clear();
                 group.failed.clear();
+                group.donors.clear();
                 group.changed = epoch;
                 self.epoch = epoch;
                 changed = true;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{COPIES, Group, GroupId, PlacementMap, Pressure, RETURNS_SINCE, Room, mix};
+use super::{COPIES, Group, GroupId, PlacementMap, Pressure, RECOVERY_SINCE, RETURNS_SINCE, Room, mix};
 use crate::domains::Domains;
 use crate::ids::{Epoch, NodeId, NodeName, Role};
 use crate::member::{Member, MemberState};
@@ -27,7 +27,7 @@ impl PlacementMap {
         let mut rack = Rack::new(members, self, domains);
         for group in &mut self.groups {
             group.returning = None;
-            rack.remove_failed(group, epoch);
+            rack.remove_failed(group, epoch, version);
             rack.cancel_crowding_move(group);
             rack.count(group);
         }
@@ -169,7 +169,7 @@ impl<'a> Rack<'a> {
         group.leaving.into_iter().for_each(|node| self.share(node).leaving += 1);
     }
 
-    fn remove_failed(&self, group: &mut Group, epoch: Epoch) {
+    fn remove_failed(&self, group: &mut Group, epoch: Epoch, version: Version) {
         // A suspected node keeps its place if no other has the pages: the last copy is never given up.
         let has_survivor = group.holders.iter().any(|&node| self.serves(node));
         let had_holders = !group.holders.is_empty();
@@ -182,27 +182,41 @@ impl<'a> Rack<'a> {
         }
         group.failed.drain(..group.failed.len().saturating_sub(COPIES));
         group.former.retain(|&node| self.state(node) != MemberState::Fenced);
+        for donor in group.donors.extract_if(.., |node| self.state(*node) == MemberState::Fenced) {
+            if !group.lost_with.contains(&donor.name) {
+                group.lost_with.push(donor.name);
+            }
+        }
 
         if group.holders.is_empty() && had_holders {
-            // Whoever has part of the group carries on, so that only the pages really gone are missed.
-            (group.lost, group.lost_with) = (epoch, std::mem::take(&mut group.failed));
-            let heir = group.incoming.take().filter(|&node| self.state(node) != MemberState::Fenced);
-            group.holders.extend(heir.or(group.former.last().copied()));
-            group.former.retain(|node| !group.holders.contains(node));
+            self.choose_heir(group, epoch, version);
         }
-        let dropped = group.incoming.filter(|&node| !self.may_stay(node) || !self.is_in_reach(group, node));
-        if let Some(node) = dropped {
-            group.incoming = None;
-            // It has the second copies of all that was written while it came in.
-            if group.holders.len() < COPIES
-                && self.state(node) != MemberState::Fenced
-                && !group.former.contains(&node)
-            {
-                group.former.push(node);
-            }
+        if group.incoming.is_some_and(|node| !self.may_stay(node) || !self.is_in_reach(group, node)) {
+            self.drop_incoming(group);
         }
         if group.incoming.is_none() || group.holders.len() < COPIES {
             group.leaving = None;
+        }
+    }
+
+    /// Unless the group has two holders, the node has the second copies of all that was written while it came in.
+    fn drop_incoming(&self, group: &mut Group) {
+        let node = group.incoming.take().filter(|&node| self.state(node) != MemberState::Fenced);
+        let is_needed = |node: &NodeId| group.holders.len() < COPIES && !group.former.contains(node);
+        group.former.extend(node.filter(is_needed));
+    }
+
+    /// Whoever has part of the group carries on, and collects the other parts. So only pages that no node has are missed.
+    fn choose_heir(&self, group: &mut Group, epoch: Epoch, version: Version) {
+        // A holder that was only suspected has not failed, and no message may say that it has.
+        group.failed.retain(|&name| group.former.iter().all(|node| node.name != name));
+        (group.lost, group.lost_with) = (epoch, group.failed.clone());
+        self.drop_incoming(group);
+        let fitness = |&node: &NodeId| (self.serves(node), self.pressure(node) < Pressure::Full);
+        group.holders.extend(group.former.iter().copied().max_by_key(fitness));
+        group.former.retain(|node| !group.holders.contains(node));
+        if version >= RECOVERY_SINCE {
+            group.donors.clone_from(&group.former);
         }
     }
 
@@ -218,7 +232,7 @@ impl<'a> Rack<'a> {
             return;
         }
         self.share(full).groups -= 1;
-        group.incoming = None;
+        self.drop_incoming(group);
     }
 
     /// Writes wait for a full holder, so this does not wait for repair elsewhere, as balance does.
@@ -265,7 +279,7 @@ impl<'a> Rack<'a> {
             let choices = returned.into_iter().chain(self.roomiest(id, group, None));
             let crowds =
                 |&node: &NodeId| (self.pressure(node) >= Pressure::Full, self.would_crowd(group, None, node));
-            let Some(node) = choices.min_by_key(crowds) else { return };
+            let Some(node) = choices.min_by_key(crowds).or_else(|| self.last_resort(group)) else { return };
             self.share(node).groups += 1;
             if group.holders.is_empty() {
                 group.holders.push(node);
@@ -273,6 +287,16 @@ impl<'a> Rack<'a> {
                 group.incoming = Some(node);
             }
         }
+    }
+
+    /// A node that would otherwise get no group, so that no write is confirmed with one copy while it could have two.
+    fn last_resort(&self, group: &Group) -> Option<NodeId> {
+        let is_fit = |&node: &NodeId| {
+            self.may_stay(node) && !group.holders.contains(&node) && self.is_in_reach(group, node)
+        };
+        let choices = self.shares.keys().copied().filter(|_| !group.holders.is_empty()).filter(is_fit);
+        choices
+            .min_by_key(|node| (!self.serves(*node), !group.former.contains(node), self.shares[node].load(1)))
     }
 
     fn is_back(&self, node: NodeId) -> bool {
@@ -283,7 +307,8 @@ impl<'a> Rack<'a> {
     fn returning_holder(&self, group: &Group, until_now: Option<NodeId>) -> Option<NodeId> {
         let has_room = |node| until_now == Some(node) || self.pressure(node) < Pressure::High;
         let crowds = |node| self.would_crowd(group, None, node);
-        let incoming_crowds = crowds(group.incoming?);
+        // A donor must get no tables before it has given its own, which only the heir can know.
+        let incoming_crowds = crowds(group.incoming.filter(|_| group.donors.is_empty())?);
         group.absent_holders().find(|&node| {
             self.is_back(node)
                 && has_room(node)

@@ -286,6 +286,40 @@ fn a_late_incoming_node_keeps_the_second_copies_that_it_has() {
 }
 
 #[test]
+fn a_full_incoming_node_keeps_the_second_copies_that_it_has() {
+    let mut rack = Rack::of(4);
+    rack.set(1, MemberState::Fenced);
+    let group = rack.map.groups.iter().position(|group| group.incoming == Some(node(2))).unwrap();
+    rack.press(2, Pressure::Full);
+    assert_eq!(rack.map.groups[group].former, [node(2)]);
+}
+
+#[test]
+fn a_suspected_holder_is_not_said_to_have_failed_and_gives_the_heir_what_it_has() {
+    let mut rack = Rack::of(3);
+    let has_both = |group: &Group| [0, 1].iter().all(|&index| group.holders.contains(&node(index)));
+    let group = rack.map.groups.iter().position(has_both).unwrap();
+    rack.set(0, MemberState::Suspected);
+    rack.set(1, MemberState::Fenced);
+    assert_eq!(rack.map.groups[group].lost_with, [node(1).name]);
+    assert_eq!(rack.map.groups[group].donors, [node(0)]);
+    rack.set(0, MemberState::Fenced);
+    assert_eq!(rack.map.groups[group].lost_with, [node(1).name, node(0).name]);
+}
+
+#[test]
+fn a_drained_node_takes_second_copies_if_no_other_can() {
+    let mut rack = Rack::of(3);
+    rack.set(0, MemberState::Draining);
+    rack.settle();
+    rack.set(1, MemberState::Suspected);
+    assert!(rack.map.protects_writes());
+    rack.set(1, MemberState::Up);
+    rack.settle();
+    assert!(rack.map.fully_replicated() && !rack.map.uses(node(0).name));
+}
+
+#[test]
 fn a_late_node_keeps_its_copies_though_its_links_seem_to_be_cut() {
     for peer in ["compute-0", "memory-0"] {
         let mut rack = Rack::of(4);

@@ -12,7 +12,7 @@ use sk_protocol::view::{Member, MemberState};
 
 use super::compute::Write;
 use super::memory::MemoryMachine;
-use super::{Checked, World};
+use super::{Checked, TOLD_OF_LOSSES, World};
 use crate::model::{DIGEST_KEY, Frame, Job, REGIONS};
 
 type VersionKey = (JobKey, [u8; 12]);
@@ -25,6 +25,8 @@ pub struct History {
     /// The last map in which each group had no second node to write to.
     last_alone: BTreeMap<GroupId, Epoch>,
     last_map: Epoch,
+    /// What jobs have just been told.
+    pub reported_losses: Vec<(JobKey, MemoryLost)>,
 }
 
 impl History {
@@ -80,6 +82,20 @@ impl World {
                         return Err(format!("{:?} was acknowledged with {copies} copies", page.version));
                     }
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// A job that is told of lost pages ends, and one node's failures must never lead to that.
+    pub fn check_reported_losses(&mut self) -> Checked {
+        for (job, loss) in std::mem::take(&mut self.history.reported_losses) {
+            if self.faults.only_victim.is_some() && !self.manager.view().is_fenced(job.owner) {
+                return Err(format!("{job:?} was told that {loss}"));
+            }
+            self.note(TOLD_OF_LOSSES, format_args!("{job:?}"));
+            if self.has_shim(job) {
+                self.end_job(job);
             }
         }
         Ok(())

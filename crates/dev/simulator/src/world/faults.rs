@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use sk_manager::state::Command;
+use sk_manager::state::{Command, MemberChange};
 use sk_memory::store::{Compressed, Contents};
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::job::Timestamp;
@@ -20,6 +20,8 @@ use super::sickness::Sickness;
 pub struct Faults {
     /// In sicknesses and half of the storms, only one memory node ever fails, and then nothing at all may be lost.
     pub only_victim: Option<NodeName>,
+    /// Beside that node's failures, any memory node may be suspected for no reason, any number of times.
+    pub has_false_verdicts: bool,
     pub sickness: Option<Sickness>,
     tick: u64,
     names: Vec<NodeName>,
@@ -39,10 +41,16 @@ enum Halt {
 }
 
 impl Faults {
-    pub fn new(rng: &mut SmallRng, machines: &BTreeSet<NodeName>, is_stormy: bool) -> Self {
+    pub fn new(
+        rng: &mut SmallRng,
+        machines: &BTreeSet<NodeName>,
+        is_stormy: bool,
+        has_false_verdicts: bool,
+    ) -> Self {
         let victim = machines.iter().copied().filter(|name| name.role == Role::Memory).choose(rng);
         Self {
-            only_victim: victim.filter(|_| !is_stormy || rng.random()),
+            only_victim: victim.filter(|_| !is_stormy || has_false_verdicts || rng.random()),
+            has_false_verdicts,
             sickness: None,
             tick: 0,
             names: machines
@@ -115,7 +123,8 @@ impl World {
                 self.manager.apply(Command::Drain { node: name, draining: true });
                 self.faults.draining.insert(name, self.tick + ticks);
             }
-            8 if may_fail => drop(self.corrupt_a_page(name)),
+            // A bad page is a second loss, if its other copy is on the node that fails while a false verdict stands.
+            8 if may_fail && !self.faults.has_false_verdicts => drop(self.corrupt_a_page(name)),
             10 if self.rng.random_ratio(1, 4) => self.step_the_wall_clock(),
             9 => {
                 self.note("delays", format_args!("{name} for {ticks}"));
@@ -126,6 +135,21 @@ impl World {
                 self.break_links(|from, to| from.name == name || to.name == other);
             }
         }
+    }
+
+    /// As a full link does, it may also hold up what the node sends and gets.
+    pub fn draw_false_verdict(&mut self) {
+        if !self.faults.has_false_verdicts || !self.rng.random_ratio(1, 2 * self.faults.mean_gap_ticks) {
+            return;
+        }
+        let Some(node) = self.memory.values().map(|machine| machine.node.id()).choose(&mut self.rng) else {
+            return;
+        };
+        self.note("false verdicts", format_args!("{node:?}"));
+        self.manager.apply(Command::Members(vec![MemberChange::Suspect(node)]));
+        self.observe_map();
+        let ticks = self.rng.random_range(0..6);
+        self.delay_links(ticks, |from, to| from == node || to == node);
     }
 
     /// One node, or from one to all of a group's replicas.

@@ -72,6 +72,8 @@ impl World {
             },
             1 => drop(self.act_on_memory(name, |node| node.hand_over_next(|_| true))),
             2 => self.step_room(name, takes_work),
+            // Repair is slow on a rack that is busy enough for false verdicts.
+            _ if takes_work && self.faults.has_false_verdicts && self.rng.random_ratio(3, 4) => {}
             _ => {
                 let repair = self.memory.get_mut(&name).and_then(|machine| machine.repair.take());
                 let repair = match repair {
@@ -97,7 +99,7 @@ impl World {
         }
         let MemoryMachine { node, store, .. } = &self.memory[&name];
         let Some(source) = pull.source() else {
-            node.finish_pull(pull);
+            self.act_on_memory(name, |node| node.finish_pull(pull));
             return None;
         };
         if let Some(answer) = answer {

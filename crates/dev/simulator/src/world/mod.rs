@@ -46,7 +46,10 @@ pub const SECOND: u64 = 20;
 pub const GRACE_SECONDS: u64 = 8;
 pub const FIRST_SEED_WITH_MOVES: u64 = 2000;
 pub const FIRST_SEED_WITH_CHECKPOINTS: u64 = 4000;
+/// Of each four runs of 2,000 seeds, the last has storms of false verdicts.
+pub const FIRST_SEED_WITH_FALSE_VERDICTS: u64 = 6000;
 pub const RETURNS: &str = "holders that returned and displaced a newcomer";
+pub const TOLD_OF_LOSSES: &str = "jobs that were told of lost pages before they read any";
 const STORMY_TICKS: u64 = 150;
 const SICK_TICKS: u64 = 14 * SECOND;
 /// The rack must be whole again this long after the last fault has healed, not counting the time that nodes are on probation.
@@ -117,13 +120,15 @@ impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let is_stormy = seed.is_multiple_of(2);
+        let has_false_verdicts = is_stormy && seed % 8000 >= FIRST_SEED_WITH_FALSE_VERDICTS;
         // A rack needs a node to spare, if one is to be sick.
         let (pace, spares) = if is_stormy { (Pace::HURRIED, 0) } else { (Pace::real(), 1) };
-        let memory = (0..rng.random_range(2 + spares..=5)).map(|index| NodeName::new(Role::Memory, index));
+        let fewest = 2 + spares + u16::from(has_false_verdicts);
+        let memory = (0..rng.random_range(fewest..=5)).map(|index| NodeName::new(Role::Memory, index));
         let compute = (0..rng.random_range(1..=2) + spares).map(|index| NodeName::new(Role::Compute, index));
         // A quarter of the racks are being upgraded.
         let Versions { oldest, newest } = Versions::of_this_build();
-        let version = if seed / 2 % 4 == 1 { oldest } else { newest };
+        let version = if seed / 2 % 4 == 1 && !has_false_verdicts { oldest } else { newest };
         let stopped: BTreeSet<_> = memory.chain(compute).collect();
         Self {
             tick: 0,
@@ -136,7 +141,7 @@ impl World {
             network: Network::default(),
             memory: BTreeMap::new(),
             compute: BTreeMap::new(),
-            faults: Faults::new(&mut rng, &stopped, is_stormy),
+            faults: Faults::new(&mut rng, &stopped, is_stormy, has_false_verdicts),
             sizes: Size::draw(&mut rng, stopped.iter().copied()),
             stopped,
             history: History::default(),
@@ -169,6 +174,7 @@ impl World {
         for _ in 0..STORMY_TICKS {
             self.advance_clock()?;
             self.draw_fault();
+            self.draw_false_verdict();
             (0..steps).try_for_each(|_| self.step(true))?;
         }
         Ok(())
@@ -241,6 +247,7 @@ impl World {
                 }
             }
         }
+        self.check_reported_losses()?;
         self.check_acknowledged_writes()
     }
 

@@ -93,7 +93,12 @@ impl World {
             self.act_on_memory(from.name, |node| node.handle_reply(to, message.clone()));
             self.note_missing_checkpoint(&message);
             self.end_job_without_room(from.name, &message);
-            self.act_on_log(hello.writer(), |log| log.handle(to, message));
+            let mut loss = None;
+            self.act_on_log(hello.writer(), |log| {
+                loss = log.loss_in(&message);
+                log.handle(to, message)
+            });
+            self.history.reported_losses.extend(loss);
         }
     }
 
@@ -210,7 +215,7 @@ impl World {
     fn seems_to_serve(&self, observer: NodeId, node: NodeId) -> bool {
         let view = self.view_of(observer.name);
         let state = view.members.get(&node.name).map(|member| member.state);
-        let is_needed = || view.placement.groups.iter().any(|group| group.holders.contains(&node));
+        let is_needed = || view.placement.groups.iter().any(|group| group.chain().any(|other| other == node));
         (matches!(state, Some(MemberState::Up | MemberState::Draining)) || is_needed())
             && !view.is_fenced(node)
     }

@@ -1,6 +1,6 @@
 //! What one replica has heard from each node, and what the other replicas say that they have not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sk_protocol::ids::{NodeId, NodeName, Role};
@@ -8,7 +8,7 @@ use sk_protocol::manager::{HEARTBEAT_INTERVAL, Heartbeat, MOVE_AFTER, NodeStatus
 use sk_protocol::view::RackView;
 
 use super::Timing;
-use super::blame::BadLink;
+use super::blame::{BadLink, domains_of};
 
 /// A longer gap between ticks was this replica's own pause, and says nothing about others.
 const GAP_MAX: Duration = Duration::from_millis(150);
@@ -35,13 +35,20 @@ struct Heard {
     refused: bool,
     /// When it was last heard after a silence.
     returned: Duration,
-    /// Each with the time when it was first made.
-    complaints: BTreeMap<NodeId, (Unreachable, Duration)>,
+    complaints: BTreeMap<NodeId, Complaint>,
     /// When it last took a complaint back. The rest may be about to follow.
     withdrew: Duration,
     testimony: BTreeMap<NodeId, Unheard>,
     /// When a command on a login machine last said that it cannot reach the node.
     missed_by_command: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Complaint {
+    /// When it was first made.
+    since: Duration,
+    /// Since when the link has been called cut, and not merely slow.
+    cut_since: Option<Duration>,
 }
 
 impl Hearing {
@@ -94,9 +101,13 @@ impl Hearing {
     pub fn heard(&mut self, beat: Heartbeat) {
         let (clock, was_silent) = (self.clock, self.status(beat.node).is_none());
         let Some(heard) = self.entry(beat.node) else { return };
-        let since = |peer| heard.complaints.get(&peer).map_or(clock, |&(_, since)| since);
-        let complaints: BTreeMap<_, _> =
-            beat.unreachable.iter().map(|&(peer, how)| (peer, (how, since(peer)))).collect();
+        let renew = |&(peer, how): &(NodeId, Unreachable)| {
+            let old =
+                heard.complaints.get(&peer).copied().unwrap_or(Complaint { since: clock, cut_since: None });
+            let cut_since = (how != Unreachable::Slow).then(|| old.cut_since.unwrap_or(clock));
+            (peer, Complaint { cut_since, ..old })
+        };
+        let complaints: BTreeMap<_, _> = beat.unreachable.iter().map(renew).collect();
         if heard.complaints.keys().any(|peer| !complaints.contains_key(peer)) {
             heard.withdrew = clock;
         }
@@ -236,26 +247,45 @@ impl Hearing {
     /// Whether the node has failed to reach the peer for at least this long.
     pub fn has_missed(&self, node: NodeId, peer: NodeId, time: Duration) -> bool {
         let complaint = self.get(node).and_then(|heard| heard.complaints.get(&peer));
-        complaint.is_some_and(|&(how, since)| how != Unreachable::Slow && self.clock - since >= time)
+        complaint.is_some_and(|it| it.cut_since.is_some() && self.clock - it.since >= time)
     }
 
-    /// The complaints between nodes that are both heard. Others are explained by the silence.
+    /// The memory nodes whose links are full of the rack's own work.
+    ///
+    /// A machine that is delayed looks congested too, so it takes more than one failure domain to show that load is the cause.
+    pub fn congested(&self, view: &RackView) -> BTreeSet<NodeName> {
+        let says_so = |&node: &NodeId| {
+            self.get(node).and_then(|it| it.status.as_ref()).is_some_and(|it| it.is_congested)
+        };
+        let mut nodes: BTreeSet<_> = self.members(view).filter(says_so).map(|node| node.name).collect();
+        if nodes.is_empty() || domains_of(Role::Memory, view).count(nodes.iter().copied()) == 1 {
+            nodes.clear();
+        }
+        nodes
+    }
+
+    /// The complaints between nodes that are both heard. Others are explained by the silence, and slowness by congestion.
     pub fn bad_links(&self, view: &RackView) -> Vec<BadLink> {
         let is_live = |node| self.is_prompt(node) && !view.is_fenced(node);
-        let mut links = Vec::new();
+        let (mut links, congested) = (Vec::new(), self.congested(view));
         for reporter in
             self.nodes.values().filter(|heard| !heard.complaints.is_empty() && is_live(heard.node))
         {
-            for (&peer, &(how, since)) in &reporter.complaints {
+            for (&peer, &Complaint { mut since, cut_since }) in &reporter.complaints {
                 let Some(accused) = self.get(peer).filter(|_| is_live(peer) && peer != reporter.node) else {
                     continue;
                 };
+                if congested.contains(&reporter.node.name) || congested.contains(&peer.name) {
+                    let doubted_until = cut_since.map(|cut| cut + self.timing.congested_handshake());
+                    let Some(end) = doubted_until.filter(|&end| end <= self.clock) else { continue };
+                    since = end;
+                }
                 // Complaints outlast an outage by the time that a probe takes.
                 let settled = reporter.returned.max(accused.returned) + self.timing.late_after();
                 links.push(BadLink {
                     reporter: reporter.node.name,
                     accused: peer.name,
-                    is_cut: how != Unreachable::Slow,
+                    is_cut: cut_since.is_some(),
                     age: self.clock.saturating_sub(since.max(settled).max(reporter.withdrew)),
                 });
             }

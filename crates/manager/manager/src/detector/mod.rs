@@ -52,6 +52,11 @@ impl Timing {
         self.suspect_after * 3 / 5
     }
 
+    /// For how long a full link may seem to be cut, since a handshake waits in its queue several times and may lose packets.
+    fn congested_handshake(&self) -> Duration {
+        self.suspect_after * 2
+    }
+
     /// A complaint is made some time after its link has failed.
     fn fence_cut_compute_after(&self) -> Duration {
         self.fence_compute_after - self.suspect_after / 2
@@ -170,6 +175,11 @@ impl Detector {
             age: self.timing.suspect_after,
         });
         self.bad_links.iter().copied().filter(|link| self.is_lasting(link)).chain(unheard)
+    }
+
+    /// The memory nodes whose links are full, and which are not called sick for being slow.
+    pub fn congested(&self, view: &RackView) -> BTreeSet<NodeName> {
+        self.hearing.congested(view)
     }
 
     pub fn sickness(&self, name: NodeName) -> Option<Sickness> {

@@ -21,6 +21,7 @@ use sk_protocol::ids::{AttemptId, JobId, NodeId};
 use sk_protocol::job::{JobReport, JobState, Outcome, Recipients, Timestamp};
 use sk_protocol::manager::OrderNumber;
 use sk_protocol::memory::JobKey;
+use sk_protocol::version::Version;
 
 use super::queue::{Job, Queue, ROOT};
 use super::stored::{Listing, Move, MovePhase, Phase, Recovery, Start, Target};
@@ -78,9 +79,17 @@ impl RackState {
         self.queue.end_stored_jobs_that_must(now);
         self.queue.checkpoints_changed = false;
         let listed = self.queue.checkpoints.values().map(|it| it.key).collect();
-        if self.members.view.checkpoints != listed {
+        let view = &self.members.view;
+        // Its reservation has gone back to the rack, so the memory nodes must drop what a move or a suspension had pinned.
+        let is_requeued = |(id, listing): &(&JobId, &Listing)| {
+            view.version >= Version(16)
+                && view.is_fenced(listing.key.owner)
+                && !self.queue.stored.contains(id)
+        };
+        let requeued = self.queue.checkpoints.iter().filter(is_requeued).map(|(_, it)| it.key).collect();
+        if view.checkpoints != listed || view.requeued != requeued {
             let view = Arc::make_mut(&mut self.members.view);
-            (view.checkpoints, view.epoch.0) = (listed, view.epoch.0 + 1);
+            (view.checkpoints, view.requeued, view.epoch.0) = (listed, requeued, view.epoch.0 + 1);
         }
     }
 }

@@ -54,6 +54,15 @@ impl Rack {
     }
 }
 
+#[test]
+fn pinned_pages_are_given_up_with_the_reservation_of_a_job_that_has_lost_its_node() {
+    let (mut rack, job) = protected();
+    assert!(rack.state.members.view.requeued.is_empty());
+    rack.lose(&rack.job(job).compute.unwrap().0.name.to_string());
+    let view = &rack.state.members.view;
+    assert!(view.requeued.len() == 1 && view.requeued == view.checkpoints);
+}
+
 pub(super) fn protected() -> (Rack, JobId) {
     let mut rack = Rack::doubting(4);
     let job = rack.submit(batch(|it| it.requeue = true));

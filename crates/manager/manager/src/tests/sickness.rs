@@ -363,6 +363,34 @@ fn a_late_memory_node_keeps_its_copies_for_a_while_if_several_are_starved_but_no
     }
 }
 
+#[test]
+fn full_links_take_no_node_out_but_one_nodes_word_does_not_excuse_it() {
+    for (congested, out) in [(1, &only("memory-0", Suspected)[..]), (2, &[])] {
+        let mut watched = watched();
+        watched.congested.extend((0..congested).map(|index| name(&format!("memory-{index}"))));
+        ["compute-0", "compute-1", "memory-2"]
+            .into_iter()
+            .for_each(|peer| watched.slow_down(peer, "memory-0"));
+        watched.run(60_000);
+        assert_eq!(watched.out(), out);
+    }
+}
+
+#[test]
+fn a_full_link_may_seem_cut_again_and_again_but_one_that_stays_cut_takes_its_node_out() {
+    let mut watched = watched();
+    watched.congested.extend(["memory-0", "memory-1"].map(name));
+    for report in [Watched::slow_down, Watched::cut].repeat(3) {
+        watched.cuts.clear();
+        report(&mut watched, "compute-0", "memory-0");
+        watched.run(2000);
+        assert_eq!(watched.out(), []);
+    }
+    assert_says(&watched, "the links of memory-0");
+    watched.run(800);
+    assert_eq!(watched.out(), only("memory-0", Suspected));
+}
+
 mod known_issues {
     use super::*;
 

@@ -22,6 +22,7 @@ pub struct Watched {
     pub unheard_by_leader: BTreeSet<NodeName>,
     pub cuts: Vec<(NodeName, NodeId, Unreachable)>,
     pub starved: BTreeSet<NodeName>,
+    pub congested: BTreeSet<NodeName>,
     pub has_leader: bool,
     pub domains: std::collections::BTreeMap<NodeName, String>,
     /// The storage nodes that say that they are not in the names group.
@@ -48,6 +49,7 @@ impl Watched {
             unheard_by_leader: BTreeSet::new(),
             cuts: Vec::new(),
             starved: BTreeSet::new(),
+            congested: BTreeSet::new(),
             has_leader: true,
             domains: Default::default(),
             spares: BTreeSet::new(),
@@ -84,6 +86,7 @@ impl Watched {
                 let mut beat =
                     beat(NodeId { name, incarnation: member.incarnation }, cuts.collect(), Vec::new());
                 beat.status.is_starved = self.starved.contains(&name);
+                beat.status.is_congested = self.congested.contains(&name);
                 beat.status.domain = self.domains.get(&name).cloned();
                 beat.status.details.extend(self.spares.contains(&name).then(|| ("names_member".into(), 0)));
                 self.witnesses.iter_mut().for_each(|(_, witness)| witness.heard(beat.clone()));

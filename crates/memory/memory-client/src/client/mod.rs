@@ -181,7 +181,14 @@ impl LinkOwner for Shared {
                 });
             }
         }
-        self.change(|log| log.handle(from, message));
+        // The job is dropped after the log's lock, which dropping it may take.
+        let _failed = self.change(|log| {
+            let failed = log.loss_in(&message).and_then(|(job, loss)| {
+                self.jobs.lock().get(&job.attempt).and_then(Weak::upgrade).inspect(|job| job.fail(loss))
+            });
+            log.handle(from, message);
+            failed
+        });
         self.acknowledged.notify_all();
     }
 

@@ -16,6 +16,10 @@ const STEPS_AT_ONCE: usize = 16;
 /// A write's pages in one region, and that region's group.
 type Run<'a, F> = (GroupId, &'a [PageVersion], &'a [F]);
 
+pub(super) fn frees_all(edit: &Edit) -> bool {
+    matches!(edit, Edit::Close | Edit::KeepOnly { .. })
+}
+
 impl<F: Page> Node<F> {
     pub(super) fn change(&mut self, writer: Writer, mut change: Change, frames: Vec<F>) {
         let from = writer.node;
@@ -41,16 +45,20 @@ impl<F: Page> Node<F> {
 
         let mut onward = BTreeMap::<NodeId, Vec<Step>>::new();
         let mut held = Vec::new();
-        let frees_all = matches!(change.edit, Edit::Close | Edit::KeepOnly { .. });
+        let frees_all = frees_all(&change.edit);
         for (count, &step) in (1..).zip(&change.steps) {
             if count % STEPS_AT_ONCE == 0 {
                 self.store.give_way();
             }
             if !self.is_sent_by_right(from, &change, step.group)
                 || (!frees_all && self.is_half_sent(step.group, change.job))
+                || self.must_wait_for_donors(&change, step)
                 || !self.apply(&change, step, runs_of(step.group))
             {
                 continue;
+            }
+            if from == change.job.owner {
+                self.report_losses(&change, step);
             }
             match self.next_in(step.group) {
                 Some(next) => {
@@ -110,7 +118,7 @@ impl<F: Page> Node<F> {
             Edit::KeepOnly { jobs } => job.owner == change.job.owner && !jobs.contains(&job.attempt),
             _ => *job == change.job,
         };
-        if let Edit::Close | Edit::KeepOnly { .. } = change.edit {
+        if frees_all(&change.edit) {
             // An earlier stay may have the pages of tables that are yet to come. The last of those frees what has ended.
             let may_free = self.has_all_tables(step.group);
             let _freed: Vec<_> = shards.extract_if(.., |job, _| may_free && is_over(job)).collect();
@@ -126,7 +134,9 @@ impl<F: Page> Node<F> {
             let checkpoint =
                 if let Edit::Restore { generation, .. } = change.edit { Some(generation) } else { None };
             let source = shards.get(&from).filter(|it| it.digest_key == change.digest_key);
-            if let Some(heir) = source.and_then(|source| source.heir(checkpoint)) {
+            let has_failed = !self.view.placement.group(step.group).lost_with.is_empty();
+            let is_usable = |heir: &Shard<F>| checkpoint.is_none() || !has_failed || heir.lost_count() == 0;
+            if let Some(heir) = source.and_then(|source| source.heir(checkpoint)).filter(is_usable) {
                 shards.insert(change.job, heir);
             } else if checkpoint.is_some() {
                 drop(shards);
@@ -142,7 +152,9 @@ impl<F: Page> Node<F> {
         if step.sequence > shard.applied {
             shard.reservation_bytes = change.reservation_bytes;
             shard.applied = step.sequence;
-            shard.has_gaps |= skips_some;
+            if skips_some {
+                (shard.has_gaps, shard.gap_before) = (true, Some(step.sequence));
+            }
             match &change.edit {
                 Edit::Write { spaces, .. } => {
                     runs.iter().for_each(|(_, pages, frames)| shard.write(spaces, pages, frames));

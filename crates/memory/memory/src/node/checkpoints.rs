@@ -9,20 +9,34 @@ use sk_protocol::placement::GroupId;
 use sk_protocol::view::RackView;
 
 use super::Node;
-use crate::store::Page;
+use crate::store::{Page, Shard};
 
 /// Whether only the checkpoints under this key can ever be used again. The copies of its live spaces may even differ.
-pub(super) fn has_died(view: &RackView, job: JobKey) -> bool {
+fn has_died(view: &RackView, job: JobKey) -> bool {
     view.checkpoints.contains(&job) && view.is_fenced(job.owner)
+}
+
+/// Drops what no attempt of the job can use any more. Its reservation may have gone to another job.
+pub(super) fn trim_if_dead<F: Page>(view: &RackView, job: JobKey, shard: &mut Shard<F>) {
+    if has_died(view, job) {
+        shard.drop_live_spaces();
+    }
+    if view.requeued.contains(&job) {
+        shard.forget_checkpoint(Generation::PINNED);
+    }
 }
 
 impl<F: Page> Node<F> {
     /// Every node of a chain does this when it gets the view.
     pub(super) fn free_jobs_that_have_died_since(&mut self, earlier: &RackView) {
         let jobs = self.view.checkpoints.iter().copied();
-        for job in jobs.filter(|&job| has_died(&self.view, job) && !earlier.is_fenced(job.owner)) {
+        let died = jobs.filter(|&job| has_died(&self.view, job) && !earlier.is_fenced(job.owner));
+        for job in died.chain(self.view.requeued.difference(&earlier.requeued).copied()) {
             for group in self.store.groups() {
-                self.store.shards_mut(group).entry(job).and_modify(|shard| shard.drop_live_spaces());
+                self.store
+                    .shards_mut(group)
+                    .entry(job)
+                    .and_modify(|shard| trim_if_dead(&self.view, job, shard));
                 self.handovers.get_mut(&group).map(|progress| progress.remove(&job));
             }
         }

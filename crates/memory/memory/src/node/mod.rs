@@ -12,6 +12,7 @@ mod absences;
 mod apply;
 mod checkpoints;
 mod handover;
+mod recovery;
 mod repair;
 mod room;
 #[cfg(test)]
@@ -42,12 +43,15 @@ pub struct Node<F> {
     view: Arc<RackView>,
     store: Arc<Store<F>>,
     writers: Writers,
-    /// The groups whose tables the next node still needs.
+    /// The groups whose tables the next node, or the heir, still needs.
     handovers: BTreeMap<GroupId, Handover>,
     part_bytes: usize,
-    arriving: BTreeMap<(GroupId, JobKey), Arriving<F>>,
+    /// By their sender too, since an heir has several.
+    arriving: BTreeMap<(GroupId, NodeId, JobKey), Arriving<F>>,
     /// The groups in which we are joining and have all the tables.
     described: BTreeSet<GroupId>,
+    /// The donors whose tables have reached the heir since each group's last loss.
+    donated: BTreeSet<(GroupId, NodeId)>,
     absences: Absences,
     /// The latest versions that arrived damaged though they were copied.
     rejected: VecDeque<Digest>,
@@ -75,6 +79,7 @@ impl<F: Page> Node<F> {
             part_bytes: PART_BYTES,
             arriving: BTreeMap::new(),
             described: BTreeSet::new(),
+            donated: BTreeSet::new(),
             absences: Absences::default(),
             rejected: VecDeque::new(),
             holdings: BTreeMap::new(),
@@ -106,23 +111,34 @@ impl<F: Page> Node<F> {
         if view.epoch <= self.view.epoch {
             return;
         }
+        let awaited: Vec<_> = self.store.groups().filter(|&group| self.awaits_donors(group)).collect();
         let earlier = std::mem::replace(&mut self.view, view.clone());
         let known = earlier.placement.epoch;
         self.free_jobs_that_have_died_since(&earlier);
         self.writers.forget(|node| view.is_fenced(node));
-        self.arriving.retain(|&(group, job), _| {
+        self.arriving.retain(|&(group, _, job), _| {
             view.placement.group(group).changed <= known && !view.is_abandoned(job)
         });
+        self.donated.retain(|&(group, _)| view.placement.group(group).lost <= known);
         for (id, group) in view.placement.iter() {
-            let is_kept = group.keepers().any(|node| node == self.me);
-            let is_over = |job: &JobKey| !is_kept || view.is_abandoned(*job);
-            // Frames are freed after the group's lock.
-            let _freed: Vec<_> = self.store.shards_mut(id).extract_if(.., |job, _| is_over(job)).collect();
             if group.changed > known {
                 self.described.remove(&id);
                 self.restart_handover(id);
             }
+            self.free_ended_jobs(id);
         }
+        let has_lost_a_donor =
+            |&id: &GroupId| earlier.placement.group(id).donors != view.placement.group(id).donors;
+        self.ask_to_resend(awaited.into_iter().filter(has_lost_a_donor).collect());
+    }
+
+    /// A node that has missed changes frees nothing, since an ended stay may have the last copies of a later one's pages.
+    fn free_ended_jobs(&mut self, group: GroupId) {
+        let is_kept = self.view.placement.group(group).keepers().any(|node| node == self.me);
+        let may_free = self.has_all_tables(group);
+        let is_over = |job: &JobKey| !is_kept || (may_free && self.view.is_abandoned(*job));
+        // Frames are freed after the group's lock.
+        let _freed: Vec<_> = self.store.shards_mut(group).extract_if(.., |job, _| is_over(job)).collect();
     }
 
     /// Returns whether the connection is welcome. It supersedes the same writer's earlier ones.
@@ -146,13 +162,15 @@ impl<F: Page> Node<F> {
         match message {
             Downstream::Change(change) => self.change(from.writer(), change, frames),
             Downstream::Tables { epoch, group, job, tables } => {
-                if self.is_handed_over(from.node, group, epoch) {
-                    self.install_tables(group, job, tables);
+                if self.is_handed_over(from.node, group, epoch) || self.is_donation(from.node, group, epoch) {
+                    self.install_tables(from.node, group, job, tables);
                 }
             }
             Downstream::TablesDone { epoch, group, jobs } => {
                 if self.is_handed_over(from.node, group, epoch) {
                     self.finish_tables(group, &jobs);
+                } else if self.is_donation(from.node, group, epoch) {
+                    self.finish_donation(group, from.node);
                 }
                 self.reply(from.writer(), Upstream::Pong);
             }
@@ -199,13 +217,17 @@ impl<F: Page> Node<F> {
                     self.report_not_kept(job, group);
                 }
             }
+            // Only the head of a chain sends these.
+            Upstream::LostChanges { .. } | Upstream::LostPages { .. } => {}
             Upstream::OverReservation { .. } | Upstream::Damaged { .. } | Upstream::Pong => {}
         }
     }
 
     /// Messages to and from this node may have been lost.
     pub fn link_was_reset(&mut self, node: NodeId) {
-        let groups: Vec<_> = self.store.groups().filter(|&group| self.next_in(group) == Some(node)).collect();
+        let is_sent_there =
+            |&group: &GroupId| [self.next_in(group), self.recipient_of_tables(group)].contains(&Some(node));
+        let groups: Vec<_> = self.store.groups().filter(is_sent_there).collect();
         groups.iter().for_each(|&group| self.restart_handover(group));
         self.ask_to_resend(groups);
     }

@@ -29,7 +29,7 @@ pub struct Pull {
 impl<F: Page> Node<F> {
     /// The regions of a group that lack contents.
     pub fn wanting_regions(&self, group: GroupId) -> Vec<(JobKey, u64)> {
-        if !self.is_in_chain(group) || self.waits_for_a_holder(group) {
+        if !self.is_in_chain(group) || self.waits_for_a_holder(group) || self.awaits_donors(group) {
             return Vec::new();
         }
         let shards = self.store.shards(group);
@@ -72,7 +72,7 @@ impl<F: Page> Node<F> {
     }
 
     /// Ends a pull. What nobody has is given up, so that the rest of its group can become whole.
-    pub fn finish_pull(&self, pull: Pull) {
+    pub fn finish_pull(&mut self, pull: Pull) {
         let keepers_are_the_same = pull.view_epoch >= self.view.placement.group(pull.group).changed;
         let mut shards = self.store.shards_mut(pull.group);
         let Some(shard) =
@@ -80,11 +80,12 @@ impl<F: Page> Node<F> {
         else {
             return;
         };
-        for page in pull.pages {
-            if let Some(Contents::Wanted) = shard.contents(page) {
-                shard.set_contents(page, Contents::Lost);
-            }
-        }
+        let mut lost = pull.pages;
+        lost.retain(|&page| matches!(shard.contents(page), Some(Contents::Wanted)));
+        lost.iter().for_each(|&page| shard.set_contents(page, Contents::Lost));
+        lost.retain(|&page| shard.is_live(page));
+        drop(shards);
+        self.report_lost_pages(pull.job, pull.group, lost);
     }
 }
 

@@ -195,7 +195,7 @@ fn a_filled_node_stays_filled_when_it_is_sent_the_tables_of_a_jobs_next_stay() {
     send(&mut node, own, job(1), write());
     let heir = node.store.shards(GroupId(0))[&job(1)].heir(None).unwrap();
     let next_stay = JobKey { attempt: AttemptId { job: JobId(1), attempt: 1 << 16 }, owner: COMPUTE };
-    node.install_tables(GroupId(0), next_stay, heir.image_part(&mut heir.begin_image(), usize::MAX));
+    node.install_tables(node.me, GroupId(0), next_stay, heir.image_part(&mut heir.begin_image(), usize::MAX));
     assert_eq!((node.store.frame_count(next_stay), node.store.wanted_count(GroupId(0))), (1, 0));
 }
 
@@ -269,4 +269,31 @@ fn a_joining_node_keeps_an_ended_stay_until_it_has_the_tables_that_may_name_its_
     assert_eq!(node.store.frame_count(job(1)), 1);
     node.finish_tables(GroupId(0), &[]);
     assert_eq!(node.store.frame_count(job(1)), 0);
+}
+
+#[test]
+fn a_requeued_job_keeps_its_checkpoint_but_not_the_pages_that_a_move_had_pinned() {
+    use sk_protocol::checkpoints::Generation;
+    for (is_requeued, kept) in [(false, [true, true]), (true, [true, false])] {
+        let (mut node, own) = (lone_holder(), link(Some(job(1))));
+        assert!(node.greet(own));
+        send(&mut node, own, job(1), write());
+        let generations = [Generation(0), Generation::PINNED];
+        for (sequence, generation) in (2..).zip(generations) {
+            node.handle(
+                own,
+                Downstream::Change(change(job(1), sequence, Edit::Keep(generation))),
+                Vec::new(),
+            );
+        }
+        let (checkpoints, requeued) = ([job(1)].into(), is_requeued.then_some(job(1)).into_iter().collect());
+        node.follow(Arc::new(RackView {
+            epoch: Epoch(1),
+            checkpoints,
+            requeued,
+            ..RackView::clone(&node.view)
+        }));
+        let shards = node.store.shards(GroupId(0));
+        assert_eq!(generations.map(|generation| shards[&job(1)].heir(Some(generation)).is_some()), kept);
+    }
 }

@@ -98,9 +98,8 @@ fn peek(monitor: &Monitor, job: JobKey, space: SpaceId, region: u64) -> Result<A
 }
 
 fn check_holds(monitor: &Monitor, group: GroupId) -> Result<(), String> {
-    let (me, view) = monitor.act(|node| (node.id(), node.view().clone()));
-    match view.placement.groups.get(group.index()) {
-        Some(group) if group.holders.contains(&me) => Ok(()),
-        _ => Err("its pages are being moved; try again".into()),
+    match monitor.act(|node| node.holds(group)) {
+        true => Ok(()),
+        false => Err("its pages are being moved; try again".into()),
     }
 }

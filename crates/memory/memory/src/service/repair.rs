@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use sk_protocol::ids::{NodeId, NodeName};
 use sk_protocol::memory::{Answer, Found, JobKey, MemoryRpc, Query};
 use sk_protocol::page::PAGE_BYTES;
-use sk_protocol::placement::GroupId;
+use sk_protocol::placement::{Group, GroupId};
 use sk_protocol::size::ByteSize;
 use sk_protocol::view::MemberState;
 use sk_sys::frames::Frame;
@@ -21,7 +21,8 @@ use crate::frames::SharedFrame;
 use crate::monitor::Monitor;
 use crate::node::Pull;
 
-/// Changes share a link with tables, and should not wait behind more than this.
+/// Changes share a link with tables, and should not wait behind more of them than this. The changes in its queue do not
+/// count, or a link that jobs keep full would never carry the tables, and no repair along it would end.
 const HANDOVER_BACKLOG_BYTES: usize = 1 << 20;
 const HANDOVER_RETRY: Duration = Duration::from_millis(2);
 const CONCURRENT_PULLS: usize = 6;
@@ -32,7 +33,7 @@ const ROOM_RETRY: Duration = Duration::from_millis(200);
 const BURST: Duration = Duration::from_millis(20);
 
 pub async fn hand_over_tables(monitor: Arc<Monitor>) {
-    let has_room = |node| monitor.dialer.backlog_bytes(node) < HANDOVER_BACKLOG_BYTES;
+    let has_room = |node| monitor.dialer.background_bytes(node) < HANDOVER_BACKLOG_BYTES;
     loop {
         match monitor.act(|node| (node.hand_over_next(has_room), node.has_handovers())) {
             (_, false) => monitor.handover_due.notified().await,
@@ -163,9 +164,11 @@ impl Repair {
     /// A suspected node is asked only if it may have the last copy: waiting for it would hold up the pages that others have.
     fn client(&self, node: NodeId, group: GroupId) -> Option<Client<MemoryRpc>> {
         let view = self.monitor.membership.view();
-        let holders = &view.placement.group(group).holders;
+        let Group { holders, donors, .. } = view.placement.group(group);
         // A lone holder that lacks pages has inherited the group from a node that failed before it had sent them.
-        let is_needed = holders.contains(&node) || holders[..] == [self.monitor.membership.id()];
+        let is_needed = holders.contains(&node)
+            || donors.contains(&node)
+            || holders[..] == [self.monitor.membership.id()];
         let member = view
             .members
             .get(&node.name)

@@ -4,18 +4,18 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use sk_protocol::memory::{Found, JobKey};
-use sk_protocol::page::PageVersion;
+use sk_protocol::page::{DigestKey, PageVersion};
 
 use super::contents::Contents;
 use super::region::Region;
-use super::{Page, Shard, Shards, Store, in_one_region};
+use super::{Page, Shards, Store, in_one_region};
 
 /// Frames for cold pages are short only while other answers that hold some are being sent.
 const FRAMES_RETRY: Duration = Duration::from_micros(200);
 const REGIONS_AT_ONCE: usize = 16;
 const CHECKED_AT_ONCE: usize = 128;
 
-/// The pages of a read that are not plain, each with its place in the read.
+/// The pages of a read that are not plain or were found under an earlier stay, each with its place in the read.
 type Cold<F> = Vec<(usize, Contents<F>)>;
 
 pub struct Ready<F> {
@@ -56,16 +56,20 @@ impl<F: Page> Store<F> {
 
     fn check_run(&self, job: JobKey, pages: &[PageVersion]) -> Vec<Result<F, Found>> {
         let group = self.group_of(job.attempt, pages[0].number.region());
-        let look_up = |(&stay, shard): (&JobKey, &Shard<F>)| {
-            let found = pages.iter().map(|&page| shard.contents(page).cloned());
-            (stay, shard.digest_key, found.collect::<Vec<_>>())
+        let shards = self.shards(group);
+        let look_up = |&page| {
+            let own =
+                || shards.get(&job).and_then(|shard| Some((job, shard.digest_key, shard.contents(page)?)));
+            find_in_stays(&shards, job, page)
+                .or_else(own)
+                .map(|(stay, key, contents)| (stay, key, contents.clone()))
         };
-        let Some((job, digest_key, found)) = shard_to_read(&self.shards(group), job).map(look_up) else {
-            return pages.iter().map(|_| Err(Found::Absent)).collect();
-        };
-        let mut frames = retry(|| self.load(found.iter().flatten())).into_iter();
-        let check = |(&page, contents): (&PageVersion, &Option<Contents<F>>)| {
-            let contents = contents.as_ref().ok_or(Found::Absent)?;
+        let found: Vec<_> = pages.iter().map(look_up).collect();
+        drop(shards);
+        let mut frames =
+            retry(|| self.load(found.iter().flatten().map(|(.., contents)| contents))).into_iter();
+        let check = |(&page, found): (&PageVersion, &Option<(JobKey, DigestKey, Contents<F>)>)| {
+            let &(job, digest_key, ref contents) = found.as_ref().ok_or(Found::Absent)?;
             let intact = frames.next().flatten().filter(|frame| page.matches(digest_key, frame));
             if intact.is_none() && contents.is_here() {
                 tracing::warn!(job = %job.attempt.job, page = %page.number, "found a corrupt page");
@@ -87,7 +91,7 @@ impl<F: Page> Store<F> {
     /// the next, and their misses overlap. Locks and handles, whose atomic operations stall the CPU, are steps apart.
     fn look_up(&self, job: JobKey, pages: &[PageVersion]) -> (Ready<F>, Cold<F>) {
         let mut may_lend = true;
-        let (mut frames, mut cold) = (Vec::with_capacity(pages.len()), Vec::new());
+        let (mut frames, mut cold, mut missing) = (Vec::with_capacity(pages.len()), Vec::new(), Vec::new());
         self.with_regions(job, pages, |runs, regions| {
             let each =
                 runs.iter().zip(regions).flat_map(|(run, region)| run.iter().map(move |page| (page, region)));
@@ -109,10 +113,20 @@ impl<F: Page> Store<F> {
                         cold.push((frames.len(), contents.clone()));
                         None
                     }
-                    _ => None,
+                    _ => {
+                        missing.push(frames.len());
+                        None
+                    }
                 });
             }
         });
+        for (place, page) in missing.into_iter().map(|place| (place, pages[place])) {
+            let shards =
+                self.groups[self.group_of(job.attempt, page.number.region()).index()].read_recursive();
+            if let Some((.., contents)) = find_in_stays(&shards, job, page) {
+                cold.push((place, contents.clone()));
+            }
+        }
         (Ready { frames, may_lend }, cold)
     }
 
@@ -151,7 +165,7 @@ impl<F: Page> Store<F> {
             // A writer holds one lock and waits for no other, and these do not queue behind one that waits.
             let lock = |number| self.groups[self.group_of(job.attempt, number).index()].read_recursive();
             let groups = step(numbers.clone().map(lock).map(Some));
-            let shards = step(groups.iter().map(|group| Some(shard_to_read(group.as_ref()?, job)?.1)));
+            let shards = step(groups.iter().map(|group| group.as_ref()?.get(&job)));
             visit(runs, step(shards.iter().zip(numbers).map(|(shard, number)| (*shard)?.region(number))));
         }
     }
@@ -203,10 +217,16 @@ impl<F: Page> Store<F> {
 
 /// A node that was away while the job moved or resumed has its pages under an earlier stay, and that may be their last
 /// copy. A read names each page by its digest, so it can get no stale one, and only what `Inherit` would give it.
-fn shard_to_read<F>(shards: &Shards<F>, job: JobKey) -> Option<(&JobKey, &Shard<F>)> {
-    shards.get_key_value(&job).or_else(|| {
-        let mut earlier = shards.range(..job).rev().take_while(|(key, _)| key.attempt.job == job.attempt.job);
-        earlier.find(|(key, _)| key.attempt < job.attempt && key.attempt.at_stay(0) == job.attempt.at_stay(0))
+fn find_in_stays<F: Page>(
+    shards: &Shards<F>,
+    job: JobKey,
+    page: PageVersion,
+) -> Option<(JobKey, DigestKey, &Contents<F>)> {
+    let is_earlier =
+        |key: &JobKey| key.attempt < job.attempt && key.attempt.at_stay(0) == job.attempt.at_stay(0);
+    let stays = shards.range(..=job).rev().take_while(|(key, _)| key.attempt.job == job.attempt.job);
+    stays.filter(|&(key, _)| *key == job || is_earlier(key)).find_map(|(&key, shard)| {
+        Some((key, shard.digest_key, shard.contents(page).filter(|contents| contents.is_here())?))
     })
 }
 

@@ -206,6 +206,14 @@ impl<F: Page> Region<F> {
         }
     }
 
+    pub fn is_live(&self, page: PageVersion) -> bool {
+        let slot = page.number.slot();
+        let has_it = |table: &Table| {
+            table.slots.get(slot).is_some_and(|it| self.versions.get(it).digest == page.digest)
+        };
+        self.tables.iter().any(|table| has_it(table) && table.live_spaces().next().is_some())
+    }
+
     /// Its pages, without those that only checkpoints have.
     pub fn live_pages(&self) -> usize {
         let live = || self.tables.iter().filter(|table| table.live_spaces().next().is_some());

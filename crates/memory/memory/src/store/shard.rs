@@ -38,11 +38,15 @@ pub struct Shard<F> {
     /// Some changes were lost with both their nodes, so the tables may name pages that are no longer current.
     /// Reads name the version that they want, and do not mind.
     pub has_gaps: bool,
+    /// The change at which this very node last found some to be missing.
+    pub gap_before: Option<Sequence>,
     layouts: BTreeMap<SpaceId, Arc<[Mapping]>>,
     /// Boxed, since a tree takes room for eleven and most shards have one or two.
     regions: BTreeMap<u64, Box<Region<F>>>,
     /// No region lacks any contents, which spares each report a look at all of them.
     is_known_whole: AtomicBool,
+    /// Some page has been given up here, ever. That spares the same look for lost ones.
+    has_given_up: bool,
 }
 
 impl<F: Page> Shard<F> {
@@ -52,16 +56,19 @@ impl<F: Page> Shard<F> {
             reservation_bytes: 0,
             applied: Sequence(0),
             has_gaps: false,
+            gap_before: None,
             layouts: BTreeMap::new(),
             regions: BTreeMap::new(),
             is_known_whole: false.into(),
+            has_given_up: false,
         }
     }
 
     /// It has tables of its own, shares every frame, and counts its changes afresh.
     fn copy(&self) -> Self {
         let regions = self.regions().map(|(number, region)| (number, Box::new(region.copy()))).collect();
-        Self { has_gaps: self.has_gaps, layouts: self.layouts.clone(), regions, ..Self::new(self.digest_key) }
+        let Self { has_gaps, has_given_up, .. } = *self;
+        Self { has_gaps, has_given_up, layouts: self.layouts.clone(), regions, ..Self::new(self.digest_key) }
     }
 
     pub fn contents(&self, page: PageVersion) -> Option<&Contents<F>> {
@@ -73,8 +80,14 @@ impl<F: Page> Shard<F> {
         self.contents(page).is_some_and(Contents::is_here)
     }
 
+    /// Whether a space of the running job has it, and not only a checkpoint.
+    pub fn is_live(&self, page: PageVersion) -> bool {
+        self.region(page.number.region()).is_some_and(|region| region.is_live(page))
+    }
+
     /// Does nothing if no table has that version.
     pub fn set_contents(&mut self, page: PageVersion, contents: Contents<F>) {
+        self.has_given_up |= matches!(contents, Contents::Lost);
         self.change(page, |version| version.contents = contents);
     }
 
@@ -146,6 +159,10 @@ impl<F: Page> Shard<F> {
         self.rename_spaces(|space| (!space.is_kept() || is_spared(space)).then_some(space));
     }
 
+    pub fn forget_checkpoint(&mut self, generation: Generation) {
+        self.rename_spaces(|space| generation.original_of(space).is_none().then_some(space));
+    }
+
     pub fn drop_live_spaces(&mut self) {
         self.rename_spaces(|space| space.is_kept().then_some(space));
     }
@@ -180,6 +197,18 @@ impl<F: Page> Shard<F> {
 
     pub fn frame_count(&self) -> usize {
         self.regions.values().map(|region| region.counts().all as usize).sum()
+    }
+
+    /// The pages that its tables name and no node has.
+    pub fn lost_count(&self) -> usize {
+        let regions = self.regions.values().take_while(|_| self.has_given_up);
+        regions.map(|region| region.counts().lost() as usize).sum()
+    }
+
+    pub fn lost_live_pages(&self) -> impl Iterator<Item = PageVersion> {
+        let regions = self.regions().filter(|(_, region)| region.counts().lost() > 0);
+        let lost = regions.flat_map(|(number, _)| self.versions(number, |it| matches!(it, Contents::Lost)));
+        lost.filter(|&page| self.is_live(page))
     }
 
     pub fn wanted_count(&self) -> usize {

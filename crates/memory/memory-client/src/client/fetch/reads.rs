@@ -192,6 +192,7 @@ impl Reads {
             read.clock.has_run_out(now, self.grace).then(|| read.group_of(view, read.missing[0]));
         let requests = if let Some(group) = late_group.filter(|group| group.keepers().next().is_some()) {
             let nodes = group.failed.iter().copied().chain(group.holders.iter().map(|node| node.name));
+            let nodes = nodes.chain(group.donors.iter().map(|node| node.name));
             Err(MemoryLost::OutOfReach { nodes: nodes.collect(), seconds: self.grace.as_secs() })
         } else {
             let slowness = |node| self.avoided.get(&node).map(Avoidance::since);

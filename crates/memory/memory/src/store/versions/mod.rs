@@ -54,6 +54,10 @@ pub struct Counts {
 }
 
 impl Counts {
+    pub fn lost(&self) -> u32 {
+        self.all - self.wanted - self.held - self.compressed - self.spilled
+    }
+
     fn add<F: Page>(&mut self, version: &Version<F>, sign: i32) {
         // No count can pass `all`, which is bounded as indexes are.
         let add = |count: &mut u32, amount: i32| *count = count.strict_add_signed(sign * amount);
