@@ -30,6 +30,7 @@ pub fn seed_for(root: &Root) -> Seed {
         image_entries: root.entries.clone(),
         lists_entries: true,
         script_time: None,
+        mount_points: None,
     }
 }
 
