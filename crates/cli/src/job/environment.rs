@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use sk_compute::{LOGIN_VARIABLE, path_with_our_commands};
+use sk_compute::{LOGIN_VARIABLE, LOGIN_WITH_PATH, path_with_our_commands};
 use sk_protocol::job::{OptionalVariable, Program};
 
 use super::paths::{FILES_VARIABLE, Paths};
@@ -42,7 +42,9 @@ impl StreamOptions {
         let declines = |item: &&str| ["ALL", "NIL"].iter().any(|word| item.eq_ignore_ascii_case(word));
         let asks =
             self.export.as_deref().is_some_and(|list| !split_outside_quotes(list).iter().any(declines));
-        script.set_variable(LOGIN_VARIABLE, asks.then_some("1"));
+        let value = if script.variable("PATH").is_some() { "1" } else { LOGIN_WITH_PATH };
+        // A container image may have no shell, and may be unable to run our own binary.
+        script.set_variable(LOGIN_VARIABLE, (asks && script.image.is_none()).then_some(value));
     }
 
     pub fn export(&self, program: &mut Program) {

@@ -36,7 +36,7 @@ mod watch;
 pub use bounds::cgroup::{delegated_cgroup, hand_back_cgroup};
 pub use bounds::priority::may_raise_priority;
 pub use bounds::process_table::{self, STEP_THREAD_PREFIX};
-pub use program::{FileNaming, LOGIN_VARIABLE, inherit_from_caller, path_with_our_commands};
+pub use program::{FileNaming, LOGIN_VARIABLE, LOGIN_WITH_PATH, inherit_from_caller, path_with_our_commands};
 use sk_sandbox::output::pipe_for;
 pub use sk_sandbox::output::{check_outlasts_job, open_with_folders};
 pub use sk_sandbox::sandbox::site_folders::check_paths as check_site_folders;

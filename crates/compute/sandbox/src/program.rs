@@ -16,6 +16,8 @@ use sk_protocol::job::{
 pub const DEFAULT_PATH: &str = "/usr/local/bin:/usr/bin:/bin";
 /// A script that has this variable gets its user's login environment beneath its own.
 pub const LOGIN_VARIABLE: &str = "SLURM_GET_USER_ENV";
+/// As that variable's value, it says that the script's `PATH` is only a default, which the login's replaces.
+pub const LOGIN_WITH_PATH: &str = "PATH";
 
 pub const LIMITS: [(Limit, Resource); 5] = [
     (Limit::CoreSize, Resource::Core),

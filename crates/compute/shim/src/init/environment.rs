@@ -34,7 +34,6 @@ pub fn settle(program: &mut Program, is_script: bool) {
 pub fn begin_with_login(program: &mut Program) -> bool {
     let has_asked = program.variable(LOGIN_VARIABLE).is_some();
     if has_asked {
-        program.set_variable(LOGIN_VARIABLE, None::<&str>);
         program.arguments.splice(..0, [format!("{JOB_COMMANDS_DIR}/splitkernel").into(), "job-login".into()]);
     }
     has_asked

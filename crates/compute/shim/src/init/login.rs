@@ -12,7 +12,7 @@ use anyhow::Context;
 use rustix::fs::MemfdFlags;
 use sk_protocol::compute::JOB_COMMANDS_DIR;
 use sk_protocol::job::Program;
-use sk_sandbox::program::path_with_our_commands;
+use sk_sandbox::program::{LOGIN_VARIABLE, LOGIN_WITH_PATH, path_with_our_commands};
 
 use super::environment::settle;
 
@@ -36,13 +36,14 @@ pub fn job_login() -> ! {
         std::process::exit(125)
     });
     let mut program = Program { arguments, environment, ..Program::default() };
-    let has_own_path = given.variable("PATH") != Some(&path_with_our_commands(None));
+    let has_own_path = given.variable(LOGIN_VARIABLE) != Some(LOGIN_WITH_PATH.as_ref());
     let kept = given.environment.iter().filter(|(key, _)| key != "PATH" || has_own_path);
     kept.for_each(|(key, value)| {
         program.environment.retain(|(other, _)| other != key);
         program.environment.push((key.clone(), value.clone()));
     });
     program.set_variable("PATH", Some(path_with_our_commands(program.variable("PATH"))));
+    program.set_variable(LOGIN_VARIABLE, None::<&str>);
     settle(&mut program, true);
     sk_sys::launch::reset_signals(0);
     super::program::execute_or_exit(&program, true)

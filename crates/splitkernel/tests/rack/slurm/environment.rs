@@ -51,6 +51,10 @@ fn a_list_for_export_gives_a_script_the_login_environment_beneath_it() {
     assert_eq!(output_with("A=given"), format!("given two lines /tmp/own {programs}\ninput\n"));
     assert_eq!(output_with("NONE"), format!("profile two lines /tmp/own {programs}\ninput\n"));
     assert_eq!(output_with("C,PATH"), "profile two lines caller /tmp/own /run/splitkernel-bin/srun\ninput\n");
+    assert_eq!(
+        output_with("PATH=/usr/local/bin:/usr/bin:/bin"),
+        "profile two lines /tmp/own /run/splitkernel-bin/srun\ninput\n"
+    );
     assert_eq!(output_with("NIL"), "/tmp /run/splitkernel-bin/srun\ninput\n");
     assert_eq!(output_with("ALL,A=given"), "given caller /tmp /run/splitkernel-bin/srun\ninput\n");
 
