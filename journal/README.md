@@ -191,7 +191,7 @@ One file for each: how it showed, its cause, its fix, its test, and what the fix
 ### Lost data
 
 - [kept-files-were-lost-at-a-quota](bugs/kept-files-were-lost-at-a-quota.md): a small overwrite destroyed an old file in `/tmp`
-- [output-in-a-site-folder](bugs/output-in-a-site-folder.md): a job completed though its output file had been emptied, or its disk was full
+- [output-in-a-site-folder](bugs/output-in-a-site-folder.md): a job completed though its output file had been emptied, or its disk was full. Open
 - [a-memory-node-spun-on-its-jobs-cpu](bugs/a-memory-node-spun-on-its-jobs-cpu.md): on a crowded machine, each miss waited a millisecond behind the node that had answered it
 - [long-loops-were-left-to-episodes](bugs/long-loops-were-left-to-episodes.md): continuous runahead seldom began and soon died, in some runs
 - [steps-kept-their-state-in-tmp](bugs/steps-kept-their-state-in-tmp.md): a script that emptied its temporary folders made steps erase earlier output.

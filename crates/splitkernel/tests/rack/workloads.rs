@@ -59,8 +59,11 @@ fn gives_its_native_output(group: &str, job: &str, cache: &str) {
         native.path(),
         "taskset -c \"$(awk '/Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status)\" sh run",
     );
-    // These jobs print only to that file.
-    let printed_bytes = || fs::read(rack.files().join("output")).map_or(0, |output| output.len() as u64);
+    // That one job can take minutes on a crowded host, and adds to its output file after each of its 48 workers.
+    let printed_bytes = || match job {
+        "reports" => fs::read(rack.files().join("output")).map_or(0, |output| output.len() as u64),
+        _ => 0,
+    };
     let (finished, report) = rack.with_report(|report| {
         let job = rack.spawn(&format!("-c 1 --cache {cache} -D /rack {report}"), &["sh", "run"]);
         job.finish_while_growing(printed_bytes)

@@ -1,8 +1,8 @@
 //! A batch job's output, which goes to its output files or to its log.
 //!
-//! The job gets an output file of the rack's itself, as under Slurm, so what it has written is in the file when the write
-//! returns. Pid 1 keeps a descriptor of the file, by which it hears of any write that failed. For the log, which has a bound,
-//! and for any other file, which tells only the writer of a failure, the job gets a pipe that pid 1 copies.
+//! The job gets an output file itself, as under Slurm, so what it has written is in the file when the write returns. Pid 1
+//! keeps a descriptor of the file, by which it hears of any write that failed. For the log, which has a bound, and for a
+//! device or a FIFO, which tells only the writer of a failure, the job gets a pipe that pid 1 copies.
 
 use std::collections::BTreeMap;
 use std::fs::{File, OpenOptions};
@@ -51,7 +51,7 @@ struct Sink {
     pipe: Option<PipeReader>,
     /// The log comes only just before the program starts.
     target: Option<Target>,
-    /// Set for a regular file. Its end and its count of bytes are those from before the job ran on this node.
+    /// Set if the job has the file itself. Its end and its count of bytes are those from before the job ran on this node.
     span: Option<OutputSpan>,
     /// The start of a line. Written at once, it could be followed by what another job appends.
     held: Vec<u8>,
@@ -113,13 +113,13 @@ impl Outputs {
         let mut outputs = Self { notice: batch.notice.clone(), ..Self::default() };
         let mut earlier = earlier.into_iter().flatten();
         let mut add = |path: Option<&Path>, append: bool| match (path, earlier.next().flatten()) {
-            (None, _) => anyhow::Ok(outputs.add(None, None, false, user)?),
-            (_, Some((file, span))) => Ok(outputs.add(Some(file), Some(span), true, user)?),
+            (None, _) => anyhow::Ok(outputs.add(None, None, user)?),
+            (_, Some((file, span))) => Ok(outputs.add(Some(file), Some(span), user)?),
             (Some(path), None) => {
                 let file = create(path, append)
                     .with_context(|| format!("cannot create the output file {}", path.display()))?;
                 let span = first_span(&file)?;
-                Ok(outputs.add(Some(file), span, span.is_some_and(|span| span.inode != 0), user)?)
+                Ok(outputs.add(Some(file), span, user)?)
             }
         };
         let output = add(batch.output.as_deref(), batch.append[0])?;
@@ -155,15 +155,9 @@ impl Outputs {
         self.sinks[0].target.get_or_insert(Target::Log(log));
     }
 
-    fn add(
-        &mut self,
-        file: Option<File>,
-        span: Option<OutputSpan>,
-        is_direct: bool,
-        user: &User,
-    ) -> io::Result<OwnedFd> {
+    fn add(&mut self, file: Option<File>, span: Option<OutputSpan>, user: &User) -> io::Result<OwnedFd> {
         let (pipe, stream) = match &file {
-            Some(file) if is_direct => {
+            Some(file) if span.is_some() => {
                 self.check_at = Some(Instant::now() + CHECK_INTERVAL);
                 (None, file.try_clone()?.into())
             }
@@ -187,7 +181,7 @@ impl Outputs {
         self.sinks.iter().filter_map(Sink::inode).collect()
     }
 
-    /// For each sink, its file and span if that is a regular file.
+    /// For each sink, its file and span if the job writes to that itself.
     pub fn files(&mut self) -> impl Iterator<Item = Option<(&File, &mut OutputSpan)>> {
         self.sinks.iter_mut().map(|sink| sink.target.as_ref().map(Target::file).zip(sink.span.as_mut()))
     }
