@@ -245,6 +245,7 @@ with Rack(compute=3, memory=3, storage=4) as rack:
         expect(settings() == before, f"quotas, records or logs changed from {before} to {settings()}")
         expect(describe(tree) == list(snapshots.values())[-1], "the files changed")
         for name, contents in snapshots.items():
+            print(f"{time.monotonic() - began:.0f} s: reading snapshot {name}", flush=True)
             expect(describe(rack.files / ".snapshots" / name / "tree") == contents, f"snapshot {name} changed")
         for probe in probes:
             folder = rack.files / f"probe-{probe}"

@@ -139,7 +139,7 @@ fn options_that_contradict_each_other_are_refused_and_a_variable_yields() {
 fn sacct_gives_slurms_forms_for_a_job_that_has_not_run() {
     let login = Login::up("--compute 1");
     let fields = |job: &str, names: &str| login.shell(&format!("sacct -nPX -j {job} -o {names}"));
-    let job = login.sbatch("--mem=64M -o missing/out", "true");
+    let job = login.sbatch("--mem=64M -o /usr/out", "true");
     assert_eq!(login.end_of(&job), "FAILED");
     assert_eq!(fields(&job, "TotalCPU,UserCPU,SystemCPU"), "00:00:00|00:00:00|00:00:00");
     let job = login.sbatch("--mem=64M --hold", "true");
