@@ -27,4 +27,6 @@ On racks: `a_small_reservation_leaves_others_their_room_while_a_storage_node_is_
 `a_drain_is_refused_if_the_reserved_room_does_not_fit_elsewhere` and `a_checkpoint_gives_way_to_a_reservation_only_if_that_then_fits`.
 
 **Cost.** A reservation in `/tmp` takes half as much room again. On one host, `df` shows a third of what it did. While room is reserved and changing, the leader sends each disk up to four small requests a second.
-A mapping whose stores are scattered still spends the room of whole pages.
+
+**Still open.** A mapping whose stores are scattered spends the room of whole pages, so a table's second column can find none (`a_mapped_tables_second_column_has_reserved_room_too`). Exact ranges would take more memory than the data.
+Keeping such pages reserved would count them twice for good, since nothing shows when their last byte has been stored.

@@ -31,7 +31,7 @@ pub async fn run(client: Weak<Client>) {
         let (unsettled, in_use) = (client.inodes.unsettled(), client.scratch.in_use());
         most_unsettled = unsettled.len().max(most_unsettled);
         if most_unsettled >= FILES_IN_A_BURST && unsettled.len() < most_unsettled / 4 {
-            most_unsettled = 0;
+            most_unsettled = unsettled.len();
             client.runtime.spawn_blocking(sk_sys::heap::give_back_free_memory);
         }
         for inode in unsettled {

@@ -99,6 +99,11 @@ fn held_up_bytes(inode: &Inode) -> usize {
     if pending.time_since_refusal() > HOLDUP_TIME { pending.capacity() } else { 0 }
 }
 
+/// Neither open nor held-up buffers come free soon by themselves, so they count together.
+fn must_free_open_batches(total_bytes: usize, open_bytes: usize, held_up_bytes: usize) -> bool {
+    open_bytes + held_up_bytes > total_bytes / 2
+}
+
 /// A buffer for this many bytes is needed first.
 struct NeedsBuffer(usize);
 
@@ -374,8 +379,7 @@ impl Writer {
             if is_crowded_out && let Some(buffer) = self.take_from_users_reserve(file, bytes) {
                 return buffer;
             }
-            // Neither kind of buffer comes free soon by itself.
-            if others_held_up_bytes + open_bytes > self.buffers.total_bytes() / 2 {
+            if must_free_open_batches(self.buffers.total_bytes(), open_bytes, others_held_up_bytes) {
                 self.free_open_batches(&inodes);
             }
             if let Ok(buffer) = tokio::time::timeout(PRESSURE_CHECK_PERIOD, &mut buffer).await {
@@ -464,5 +468,22 @@ impl Writer {
         // A change of size that follows in the same call waits for the mappings itself.
         let is_resizing = file.inode.state.lock().mapping.is_resizing();
         if is_resizing { Ok(()) } else { self.committer.announce(&file.inode).await }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn open_batches_are_freed_whenever_they_and_held_up_ones_leave_no_room_for_a_large_buffer() {
+        for total in (4..32).map(|mib| mib << 20) {
+            for (open, held_up) in (0..16).flat_map(|open| (0..16).map(move |held_up| (open, held_up))) {
+                let is_stuck = (open + held_up + 1) * LARGE_BYTES > total;
+                assert!(
+                    !is_stuck || must_free_open_batches(total, open * LARGE_BYTES, held_up * LARGE_BYTES)
+                );
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What programs may expect of `/rack` and `/tmp`. docs/files.md states it in words.
 
 mod appends;
+mod bursts;
 mod busy_folders;
 mod cache;
 mod coherence;

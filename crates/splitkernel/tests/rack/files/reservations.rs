@@ -252,3 +252,20 @@ fn storage_nodes_that_share_a_file_system_do_not_each_promise_all_of_it() {
     assert_eq!(job.ask("posix_fallocate(f, 0, 64 << 20)"), "ENOSPC");
     job.run("write(f, urandom(40 << 20)); fsync(f)");
 }
+
+mod known_issues {
+    use sk_testkit::must_fail_with;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_mapped_tables_second_column_has_reserved_room_too() {
+        let rack = Rack::up("--node-disk 32M");
+        let mut owner = mapper(&rack, "compute-0");
+        owner.run("f = open('table', O_CREAT | O_RDWR); posix_fallocate(f, 0, 1 << 20); m = mmap.mmap(f, 0)");
+        owner.run("m[::2] = b'a' * (1 << 19); m.flush()");
+        let _ballast = overfill(&rack).await;
+        let outcome = owner.ask("m[1::2] = b'b' * (1 << 19); m.flush()");
+        must_fail_with("ENOSPC", || assert_eq!(outcome, "None"));
+    }
+}

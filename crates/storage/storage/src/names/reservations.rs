@@ -106,9 +106,13 @@ impl Names {
         })
     }
 
-    /// For each disk that is up and can be told.
+    /// For each disk that can be told. One that is draining holds nothing.
     pub fn holds(&self) -> BTreeMap<Disk, u64> {
-        if self.disks_hold_room() { self.free_room().holds() } else { BTreeMap::new() }
+        if !self.disks_hold_room() {
+            return BTreeMap::new();
+        }
+        let draining = self.catalog.map().disks.iter().filter(|(_, info)| info.state == DiskState::Draining);
+        draining.map(|(&disk, _)| (disk, 0)).chain(self.free_room().holds()).collect()
     }
 
     pub fn disks_hold_room(&self) -> bool {

@@ -93,6 +93,12 @@ impl ChunkStore {
         self.space.measure(self.used_bytes()).map(|found| found.own_room()).unwrap_or_default()
     }
 
+    /// What the placement of chunks goes by. Nodes that start together may not have found each other's folders yet, so it
+    /// counts all of a file system that they share.
+    pub fn weight_bytes(&self) -> u64 {
+        self.space.measure(self.used_bytes()).map_or(0, |found| found.bytes_if_alone())
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.index.lock().used_bytes()
     }

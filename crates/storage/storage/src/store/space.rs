@@ -66,22 +66,26 @@ pub(super) struct Measurement {
 }
 
 impl Measurement {
-    /// What writers may fill, while the file system's other storage nodes fill as much.
+    /// What writers may fill, if the file system's other storage nodes take no more.
+    pub fn bytes_if_alone(&self) -> u64 {
+        self.room.capacity_bytes - kept_for_compaction(self.room.capacity_bytes)
+    }
+
+    /// The same, if they take as much as this one.
     pub fn own_room(&self) -> Room {
-        let kept = kept_for_compaction(self.room.capacity_bytes);
-        let share = (self.used_bytes + self.shared_bytes).saturating_sub(kept);
-        let share = share.min(self.used_bytes + self.shared_bytes.saturating_sub(kept) / self.storage_nodes);
-        Room { capacity_bytes: share.min(self.room.capacity_bytes - kept), ..self.room }
+        let free = self.shared_bytes.saturating_sub(kept_for_compaction(self.room.capacity_bytes));
+        let capacity_bytes = self.bytes_if_alone().min(self.used_bytes + free / self.storage_nodes);
+        Room { capacity_bytes, ..self.room }
     }
 
     pub fn fits(&self, bytes: u64, claim: Claim) -> bool {
-        let (wanted, capacity) = (self.used_bytes + bytes, self.room.capacity_bytes);
+        let wanted = self.used_bytes + bytes;
         match claim {
             Claim::Unreserved if self.held_bytes > 0 => {
                 wanted.saturating_add(self.held_bytes) <= self.own_room().capacity_bytes
             }
-            Claim::Unreserved | Claim::Held => wanted + kept_for_compaction(capacity) <= capacity,
-            Claim::Compaction => wanted <= capacity,
+            Claim::Unreserved | Claim::Held => wanted <= self.bytes_if_alone(),
+            Claim::Compaction => wanted <= self.room.capacity_bytes,
         }
     }
 }

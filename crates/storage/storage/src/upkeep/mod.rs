@@ -217,7 +217,7 @@ async fn begin_life(local: &LocalDisk) -> anyhow::Result<Label> {
     let old = local.outlast_shortage(move || Label::read(&folder)).await?;
     let started = DiskReport::Started {
         address: local.address.clone(),
-        capacity_bytes: local.store.room().capacity_bytes,
+        capacity_bytes: local.store.weight_bytes(),
         token: rand::random(),
         group: old.map(|label| label.group),
     };
