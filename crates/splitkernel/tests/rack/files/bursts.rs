@@ -10,6 +10,7 @@ fn the_monitor_gives_back_the_memory_of_many_tiny_files_in_tmp() {
     let monitor_mib = || procfs::private_bytes(rack.pid("compute-0")) >> 20;
     let (mut job, before) = (Puppet::on(&rack, "compute-0"), monitor_mib());
     for first in (0..18_000).step_by(1000) {
+        eprintln!("{first} files are written");
         job.run(&format!(
             "for name in range({first}, {first} + 1000): Path(f'/tmp/{{name}}').write_text('12345678')"
         ));

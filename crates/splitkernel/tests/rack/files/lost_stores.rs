@@ -324,9 +324,8 @@ fn down_waits_until_the_mount_has_saved_the_stores_to_its_mappings() {
     let mut user = mapper(&rack, "files");
     user.run("Path('file').write_bytes(bytes(8192)); m = mapped('file'); msync(m)");
     let storage = ["storage-0", "storage-1", "storage-2"];
-    user.run("m[:]");
-    storage.iter().for_each(|node| rack.freeze(node));
     user.run("m.raw = b'x' * 8192");
+    storage.iter().for_each(|node| rack.freeze(node));
     let down = sk_testkit::start(&mut rack.command("down"));
     std::thread::sleep(std::time::Duration::from_secs(5));
     storage.iter().for_each(|node| rack.resume(node));
