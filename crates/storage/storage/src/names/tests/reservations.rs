@@ -114,6 +114,7 @@ proptest! {
                 prop_assert!(disks.len() > COPIES && model.level(), "only {written} chunks fit");
             }
         }
+        prop_assert_eq!(model.rack.names.catalog.all_short().filter(|id| id.is_scratch()).count(), 0);
     }
 
     #[test]
