@@ -9,7 +9,7 @@
 | On a slow link, `getcwd` never followed a rename | The search had 3 s, and then began from nothing | It has no limit, and begins again only if the path has changed |
 | `link` gave `ENOENT` after an `unlink` had raced a swap | The kernel counted down the links of the file that it had found, and we refreshed only those of the file that was removed | Both are refreshed |
 
-**Tests.** Those in `files/moved_folders.rs`. Two hold a lock in the kernel, by a call whose buffer is a mapping of a stopped mount (`folder_holder.rs`).
+**Tests.** Those in `files/moved_folders.rs` and `files/slow_mounts.rs`. Two hold a lock in the kernel, by a call whose buffer is a mapping of a stopped mount (`folder_holder.rs`).
 
 **Cost.** A path through a folder that has just moved waits for this machine's renames between folders, where it used to give a wrong answer. A lookup of a folder or of an absent name goes through the folder's ancestors in memory.
 Below two unleased folders and a lent one, it also reads its caller's system call.

@@ -30,7 +30,7 @@ A heartbeat says whether its session is a mount's, so nothing new is stored. A n
 
 **Tests.** `files/folder_locks.rs`.
 
-**Cost.** A job's lock or unlock of a folder asks every login mount. While one is silent, a lock waits until its session ends, and an unlock for a second.
+**Cost.** A job's lock or unlock of a folder asks every login mount. While one is silent, a lock waits until its session ends, and an unlock for a second. [That has changed since](folder-locks-waited-for-every-mount.md).
 
 ## What remains
 

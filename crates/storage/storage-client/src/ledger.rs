@@ -74,6 +74,7 @@ impl Ledger {
         state.heartbeats += 1;
         SessionHeartbeat {
             mirrors_folder_locks: false,
+            open_folders: None,
             session: self.session,
             sequence: state.heartbeats,
             term_heard: state.term_heard,

@@ -11,4 +11,4 @@ mod session;
 
 pub use client::{FetchError, StorageClient, StoredChunk};
 pub use ledger::Hold;
-pub use session::{Attempt, Authorship, Holder, LeaseUser, Leasing, Loss, Route, Session, Term};
+pub use session::{Attempt, Authorship, FolderWatch, Holder, LeaseUser, Leasing, Loss, Route, Session, Term};

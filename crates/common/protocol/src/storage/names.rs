@@ -101,10 +101,15 @@ pub enum NamesRequest {
     Revoke {
         revoked: Revocations,
     },
-    /// Since version 15, after a folder's `flock` has changed. Asks every login mount to copy the folder's locks into its kernel.
+    /// Since version 15, after a folder's `flock` has changed. Asks each login mount that may have it open to copy its locks into its kernel.
     /// Answered with `Done` once all have, or after a second with `Unanswered`. Fails with `Locked` if a program there is in the way.
     MirrorFolderLock {
         folder: InodeId,
+        /// A random number for one try at the lock. A later request with the same number counts the answers to this one.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        round: Option<u64>,
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        wait: FolderWait,
     },
     /// Since version 15. A login mount's answer if it could not copy a lock.
     RefuseInquiry {
@@ -115,6 +120,9 @@ pub enum NamesRequest {
         session: SessionId,
         first: InodeId,
         last: InodeId,
+        /// If present, `first` is among the session's [`OpenFolders`], which has counted so many openings.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        opening: Option<u64>,
     },
     /// Since version 15. Answered at once, with `Moves`.
     PollMoves {
@@ -172,6 +180,19 @@ pub struct Inquiry {
     /// It is from [`NamesRequest::MirrorFolderLock`] instead.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub is_for_mirror: bool,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub wait: FolderWait,
+}
+
+/// What a job does if a program on a login machine has the folder's lock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FolderWait {
+    #[default]
+    None,
+    /// It will try again, so the mount should stand in line for it.
+    Waits,
+    /// It has been waiting, and has stopped.
+    GivesUp,
 }
 
 impl NamesRequest {
@@ -281,6 +302,11 @@ pub enum NamesReply {
     Incarnation(Incarnation),
     /// In place of a `Location`: the whole of a chunk that is still [inline](NewChunk::inline).
     Inline(Blocks),
+    /// In place of a `Layout`, if its query has asked for inline chunks.
+    LayoutWithInline {
+        layout: Layout,
+        chunks: Vec<(ChunkId, Blocks)>,
+    },
     /// Whether the rack has had other groups of managers, the most that any has said, and the mark that is kept for this one.
     Introduced {
         had_others: bool,

@@ -17,6 +17,9 @@ pub enum Query {
         inode: InodeId,
         offset: u64,
         limit: u32,
+        /// Also asks for the bytes of the inline chunks that extents before here name. Those are gone as soon as they are overwritten.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        inline_until: Option<u64>,
     },
     /// At most `limit` entries, of those whose names sort after `after`.
     List {

@@ -59,6 +59,18 @@ pub struct SessionHeartbeat {
     /// The session is a login mount's, and answers [`MirrorFolderLock`](super::NamesRequest::MirrorFolderLock). This never changes.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub mirrors_folder_locks: bool,
+    /// From a login mount, since version 16. It was made after hearing of `term_heard`.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub open_folders: Option<OpenFolders>,
+}
+
+/// The folders that a login mount's programs have open, and so may lock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenFolders {
+    /// How often the mount had opened a folder when it made the list.
+    pub openings: u64,
+    /// Absent if they are too many to list.
+    pub all: Option<Vec<InodeId>>,
 }
 
 /// The inodes that a session holds. If they are too many to list, it claims more than it has, which only delays deletions.

@@ -4,10 +4,14 @@
 //! A login mount is asked in the same way to [copy the lock of a folder](crate::names::directories::lock_mirror).
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use sk_protocol::storage::{Inquiry, LONG_POLL};
 
 use crate::client::Client;
+
+/// It takes two round trips, on however slow a link.
+const MIRRORING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Until the session ends.
 pub async fn listen(client: Weak<Client>) {
@@ -15,8 +19,9 @@ pub async fn listen(client: Weak<Client>) {
         let Ok(inquiries) = session.await_inquiries().await else { return };
         let Some(client) = client.upgrade() else { return };
         for inquiry in inquiries {
-            // By then it has been withdrawn.
-            tokio::spawn(tokio::time::timeout(LONG_POLL, answer(client.clone(), inquiry)));
+            // By then it has been withdrawn, or sent again.
+            let patience = if inquiry.is_for_mirror { MIRRORING_TIMEOUT } else { LONG_POLL };
+            tokio::spawn(tokio::time::timeout(patience, answer(client.clone(), inquiry)));
         }
     }
 }
@@ -24,9 +29,9 @@ pub async fn listen(client: Weak<Client>) {
 async fn answer(client: Arc<Client>, inquiry: Inquiry) {
     if inquiry.is_for_mirror {
         // Without an answer the job asks again.
-        _ = match client.lock_mirror.update(inquiry.inode).await {
-            Ok(()) => client.session.answer_inquiry(inquiry).await,
-            Err(_) => client.session.refuse_inquiry(inquiry).await,
+        _ = match client.lock_mirror.update(inquiry.inode, inquiry.wait).await {
+            Ok(true) => client.session.answer_inquiry(inquiry).await,
+            Ok(false) | Err(_) => client.session.refuse_inquiry(inquiry).await,
         };
         return;
     }

@@ -1,11 +1,15 @@
 //! Locks across nodes. Taking one revalidates the file, and giving one up first publishes the job's writes to any file.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use sk_protocol::storage::{Change, CheckpointChange, FileError, FileKind, Lock, LockFamily, LockMode};
+use sk_protocol::storage::{
+    Change, CheckpointChange, FileError, FolderWait, InodeId, Lock, LockFamily, LockMode,
+};
 use sk_storage_client::Session;
 use tokio::sync::{Notify, Semaphore};
 
@@ -25,6 +29,8 @@ const WAITS_FOR_A_USER_MAX: usize = 512;
 /// Between tries at a folder that a program on a login machine has locked.
 const FIRST_FOLDER_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_FOLDER_PAUSE: Duration = Duration::from_secs(1);
+/// For how long a call with `LOCK_NB` waits for a login mount that has the folder open.
+const DOUBT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub enum LockOutcome {
     Done,
@@ -64,8 +70,14 @@ impl Locks {
         }
     }
 
-    /// With `interrupt`, waits for the lock until that is notified.
-    pub async fn set(&self, file: &OpenFile, lock: Lock, interrupt: Option<&Notify>) -> Result<LockOutcome> {
+    /// A wait ends when `interrupt` is notified.
+    pub async fn set(
+        &self,
+        file: &OpenFile,
+        lock: Lock,
+        may_wait: bool,
+        interrupt: Option<&Notify>,
+    ) -> Result<LockOutcome> {
         let inode = &file.inode;
         if lock.mode == LockMode::Unlocked {
             self.unlock(file, lock).await?;
@@ -85,12 +97,12 @@ impl Locks {
         if lock.mode == LockMode::Shared || lock.family == LockFamily::Flock {
             self.publish_for(file, &lock).await?;
         }
-        let outcome = if is_folder(inode) {
-            self.lock_folder(file, lock, interrupt).await?
+        let outcome = if inode.is_folder() {
+            self.lock_folder(file, lock, may_wait, interrupt).await?
         } else if self.lock_under_lease(file, lock).await? {
             LockOutcome::Done
         } else {
-            self.lock_at_storage(file, lock, interrupt).await?
+            self.lock_at_storage(file, lock, interrupt.filter(|_| may_wait)).await?
         };
         if let LockOutcome::Interrupted = outcome {
             return Ok(LockOutcome::Interrupted);
@@ -99,40 +111,55 @@ impl Locks {
         Ok(LockOutcome::Done)
     }
 
-    /// A folder's lock must also be taken in [every login machine's kernel](crate::names::directories::lock_mirror).
+    /// A folder's lock must also be taken in [the login machines' kernels](crate::names::directories::lock_mirror).
     ///
     /// While a program there is in the way we hold nothing, since that program may be waiting for a job that shares the lock.
     async fn lock_folder(
         &self,
         file: &OpenFile,
         lock: Lock,
+        may_wait: bool,
         interrupt: Option<&Notify>,
     ) -> Result<LockOutcome> {
-        let (mut pause, job) = (FIRST_FOLDER_PAUSE, file.job());
-        while let LockOutcome::Done = self.lock_at_storage(file, lock, interrupt).await? {
-            let mirrored = unless_interrupted(interrupt, async {
-                // A silent mount may hold the lock, until its session is ended.
-                while !self.session.mirror_folder_lock(file.inode.id).await? {}
-                Ok(())
-            });
-            let refusal = match mirrored.await {
-                Some(Ok(())) => return Ok(LockOutcome::Done),
-                outcome => outcome.and_then(Result::err),
-            };
+        let (folder, job, end_of_wait) = (file.inode.id, file.job(), interrupt.filter(|_| may_wait));
+        let (mut pause, mut has_asked) = (FIRST_FOLDER_PAUSE, false);
+        while let LockOutcome::Done = self.lock_at_storage(file, lock, end_of_wait).await? {
+            has_asked = true;
+            let refusal =
+                match unless_interrupted(end_of_wait, self.mirror(folder, may_wait, interrupt)).await {
+                    Some(Ok(())) => return Ok(LockOutcome::Done),
+                    outcome => outcome.and_then(Result::err),
+                };
             self.unlock(file, Lock { mode: LockMode::Unlocked, ..lock }).await?;
             match refusal {
                 None => break,
-                Some(FileError::Locked) if interrupt.is_some() => {}
+                Some(FileError::Locked) if may_wait => {}
                 Some(error) => return Err(error),
             }
-            let _waiting = job.as_ref().map(|job| job.lock_waits.begin(file.inode.id, lock));
-            // No mount hears of that program's unlock.
-            if unless_interrupted(interrupt, tokio::time::sleep(pause)).await.is_none() {
+            let _waiting = job.as_ref().map(|job| job.lock_waits.begin(folder, lock));
+            if unless_interrupted(end_of_wait, tokio::time::sleep(pause)).await.is_none() {
                 break;
             }
             pause = LONGEST_FOLDER_PAUSE.min(2 * pause);
         }
+        if has_asked {
+            // A mount that does not answer gives our turn up a little later.
+            _ = self.session.mirror_folder_lock(folder, None, FolderWait::GivesUp).await;
+        }
         Ok(LockOutcome::Interrupted)
+    }
+
+    /// A silent mount may hold the lock, until its session is ended. So a call that may not wait that long is refused.
+    async fn mirror(&self, folder: InodeId, may_wait: bool, interrupt: Option<&Notify>) -> Result<()> {
+        let (round, began) = (RandomState::new().hash_one(folder), Instant::now());
+        let wait = if may_wait { FolderWait::Waits } else { FolderWait::None };
+        while !self.session.mirror_folder_lock(folder, Some(round), wait).await? {
+            let is_interrupted = || interrupt.is_some_and(|it| it.notified().now_or_never().is_some());
+            if !may_wait && (began.elapsed() >= DOUBT_TIMEOUT || is_interrupted()) {
+                return Err(FileError::Locked);
+            }
+        }
+        Ok(())
     }
 
     async fn lock_under_lease(&self, file: &OpenFile, lock: Lock) -> Result<bool> {
@@ -224,7 +251,7 @@ impl Locks {
     }
 
     fn note_owner(file: &OpenFile, lock: &Lock, is_stored: bool) {
-        let is_directory = is_folder(&file.inode);
+        let is_directory = file.inode.is_folder();
         file.inode.state.lock().lock_owners.note_lock(lock, file.id, is_stored, is_directory);
     }
 
@@ -252,9 +279,9 @@ impl Locks {
         let is_stored = inode.state.lock().lock_owners.note_unlock(&lock);
         if is_stored {
             self.session.change(Change::SetLock { inode: inode.id, lock }).await?;
-            if is_folder(inode) {
+            if inode.is_folder() {
                 // A mount that does not answer finds out by itself.
-                _ = self.session.mirror_folder_lock(inode.id).await;
+                _ = self.session.mirror_folder_lock(inode.id, None, FolderWait::None).await;
             }
             Ok(())
         } else {
@@ -339,10 +366,6 @@ impl Locks {
         }
         Ok(())
     }
-}
-
-fn is_folder(inode: &Inode) -> bool {
-    inode.state.lock().attributes().kind == FileKind::Directory
 }
 
 async fn unless_interrupted<T>(interrupt: Option<&Notify>, work: impl Future<Output = T>) -> Option<T> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use sk_protocol::storage::{DataVersion, Extent};
 use sk_storage_client::Session;
 
-use super::range_reader::{Plan, RangeReader, clip};
+use super::range_reader::{Fetched, Plan, RangeReader, clip};
 use super::{Inode, State};
 use crate::Result;
 
@@ -33,7 +33,8 @@ pub fn by_page(range: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
 
 /// Gives the numbers of the pages in `range` that have lost bytes, or whose twins differ from the file.
 pub async fn find(session: &Session, inode: &Inode, mut range: Range<u64>) -> Result<Vec<u64>> {
-    let (reader, mut changed, mut attempts) = (RangeReader::with_pending(session, inode), Vec::new(), 0);
+    let (reader, mut changed, mut fetched) =
+        (RangeReader::with_pending(session, inode), Vec::new(), Fetched::default());
     let window =
         |range: &Range<u64>| range.start..range.end.min((range.start / WINDOW_BYTES + 1) * WINDOW_BYTES);
     while let Some((mut plan, doubtful)) = reader.plan(window(&range), doubtful_pages).await? {
@@ -45,7 +46,7 @@ pub async fn find(session: &Session, inode: &Inode, mut range: Range<u64>) -> Re
                 plan.range = first.range.start..last.range.end;
             }
             let start = plan.range.start;
-            if !reader.carry_out(plan, &mut attempts, &mut contents).await? {
+            if !reader.carry_out(plan, &mut fetched, &mut contents).await? {
                 continue;
             }
             let (contents, twins) = (contents.concat(), &mut inode.state.lock().twins);

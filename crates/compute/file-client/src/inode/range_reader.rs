@@ -1,13 +1,14 @@
 //! Finds the bytes of a range of a file: committed extents, with this machine's pending writes laid over them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use sk_file_tree::Ranges;
-use sk_protocol::storage::{BLOCK_BYTES, Extent, FileError, Layout};
+use sk_protocol::storage::{BLOCK_BYTES, ChunkId, Extent, FileError, Layout};
 use sk_storage_client::Session;
 
 use crate::Result;
@@ -31,6 +32,23 @@ pub(super) struct Plan {
     pub range: Range<u64>,
     pub layout: Arc<Layout>,
     pub pending: Vec<Segment<Bytes>>,
+}
+
+/// What the earlier attempts at one plan have got. A chunk never changes, so it holds for any later layout.
+#[derive(Default)]
+pub(super) struct Fetched {
+    /// By their chunks, and where they begin in those.
+    parts: BTreeMap<(ChunkId, u32), Bytes>,
+    attempts: u32,
+}
+
+impl Fetched {
+    fn find(&self, &Extent { chunk, chunk_offset, length, .. }: &Extent) -> Option<Bytes> {
+        self.parts.range((chunk, 0)..=(chunk, chunk_offset)).rev().find_map(|(&(_, start), data)| {
+            let from = (chunk_offset - start) as usize;
+            (from + length as usize <= data.len()).then(|| data.slice(from..from + length as usize))
+        })
+    }
 }
 
 impl Plan {
@@ -74,11 +92,11 @@ impl<'a> RangeReader<'a> {
         mut note: impl FnMut(&Layout, Range<u64>),
     ) -> Result<Vec<Bytes>> {
         let mut contents = Vec::new();
-        let mut attempts = 0;
+        let mut fetched = Fetched::default();
         while let Some((plan, ())) = self.plan(range.clone(), |_, _| ()).await? {
             check(&plan)?;
             let (end, layout) = (plan.range.end, plan.layout.clone());
-            if self.carry_out(plan, &mut attempts, &mut contents).await? {
+            if self.carry_out(plan, &mut fetched, &mut contents).await? {
                 note(&layout, range.start..end);
                 range.start = end;
             }
@@ -90,21 +108,36 @@ impl<'a> RangeReader<'a> {
     pub(super) async fn carry_out(
         &self,
         plan: Plan,
-        attempts: &mut u32,
+        fetched: &mut Fetched,
         contents: &mut Vec<Bytes>,
     ) -> Result<bool> {
-        match self.fetch(&plan).await {
+        match self.fetch(&plan, fetched).await {
             Ok(committed) => {
                 assemble(plan, committed, contents);
+                *fetched = Fetched::default();
                 Ok(true)
             }
-            Err(FileError::ChunkGone) if *attempts < ATTEMPTS_MAX => {
-                *attempts += 1;
+            Err(FileError::ChunkGone) if fetched.attempts < ATTEMPTS_MAX => {
+                fetched.attempts += 1;
                 self.inode.state.lock().layouts.clear();
+                if self.inode.is_shared() {
+                    self.fetch_layout_with_inline(plan.range, fetched).await?;
+                }
                 Ok(false)
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// A small chunk that keeps being overwritten would always be gone by the time that we ask for it.
+    async fn fetch_layout_with_inline(&self, range: Range<u64>, fetched: &mut Fetched) -> Result<()> {
+        let (asked_at, offset) = (Instant::now(), range.start);
+        let (layout, inline) =
+            self.session.layout_with_inline(self.inode.id, range, Layouts::EXTENTS_PER_WINDOW).await?;
+        fetched.parts.retain(|&(chunk, _), _| layout.location(chunk).is_some());
+        fetched.parts.extend(inline.into_iter().map(|(chunk, whole)| ((chunk, 0), whole)));
+        self.inode.state.lock().learn_layout(offset, layout, asked_at);
+        Ok(())
     }
 
     /// Plans as much of the range as one window of the layout covers, or nothing at the end of the file.
@@ -151,33 +184,48 @@ impl<'a> RangeReader<'a> {
         }
     }
 
-    async fn fetch(&self, plan: &Plan) -> Result<Vec<Segment<Bytes>>> {
-        let mut extents = clip(&plan.layout.extents, &plan.range);
-        extents.sort_unstable_by_key(|extent| (extent.chunk, extent.chunk_offset));
+    /// It fetches all that it can even if a chunk is gone, so that the next attempt needs only what is new.
+    async fn fetch(&self, plan: &Plan, fetched: &mut Fetched) -> Result<Vec<Segment<Bytes>>> {
+        let extents = clip(&plan.layout.extents, &plan.range);
+        let (mut segments, mut missing) = (Vec::with_capacity(extents.len()), Vec::new());
+        for extent in extents {
+            match fetched.find(&extent) {
+                Some(after) => segments.push(Segment { offset: extent.offset, after, before: None }),
+                None => missing.push(extent),
+            }
+        }
+        missing.sort_unstable_by_key(|extent| (extent.chunk, extent.chunk_offset));
         let near = |left: &Extent, right: &Extent| {
             left.chunk == right.chunk && right.chunk_offset <= left.chunk_offset + left.length + GAP_BYTES_MAX
         };
         let fetches: Vec<_> =
-            extents.chunk_by(near).map(|group| self.fetch_group(&plan.layout, group)).collect();
-        let mut segments = stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE).try_concat().await?;
+            missing.chunk_by(near).map(|group| self.fetch_group(&plan.layout, group)).collect();
+        let (mut outcomes, mut is_whole) = (stream::iter(fetches).buffer_unordered(FETCHES_AT_ONCE), true);
+        while let Some(outcome) = outcomes.next().await {
+            let (group, data) = match outcome {
+                Err(FileError::ChunkGone) => {
+                    is_whole = false;
+                    continue;
+                }
+                outcome => outcome?,
+            };
+            let start = group[0].chunk_offset;
+            for extent in group {
+                let from = (extent.chunk_offset - start) as usize;
+                let after = data.slice(from..from + extent.length as usize);
+                segments.push(Segment { offset: extent.offset, after, before: None });
+            }
+            fetched.parts.insert((group[0].chunk, start), data);
+        }
         segments.sort_unstable_by_key(|segment| segment.offset);
-        Ok(segments)
+        is_whole.then_some(segments).ok_or(FileError::ChunkGone)
     }
 
-    async fn fetch_group(&self, layout: &Layout, extents: &[Extent]) -> Result<Vec<Segment<Bytes>>> {
+    async fn fetch_group<'g>(&self, layout: &Layout, extents: &'g [Extent]) -> Result<(&'g [Extent], Bytes)> {
         let location = layout.location(extents[0].chunk).expect("a layout locates its chunks");
         let start = extents[0].chunk_offset;
         let end = extents.iter().map(|extent| extent.chunk_offset + extent.length).max().unwrap_or(start);
-        let data = self.session.read(location, start..end).await?;
-        let segment = |extent: &Extent| {
-            let from = (extent.chunk_offset - start) as usize;
-            Segment {
-                offset: extent.offset,
-                after: data.slice(from..from + extent.length as usize),
-                before: None,
-            }
-        };
-        Ok(extents.iter().map(segment).collect())
+        Ok((extents, self.session.read(location, start..end).await?))
     }
 }
 

@@ -40,7 +40,9 @@ impl Volume {
         let unsupervised = self.root.is_unsupervised().then_some(request.pid());
         let request = request.request_id();
         let waiters = self.lock_waiters.clone();
-        let interrupt = wait.then(|| waiters.lock().entry(request).or_default().clone());
+        // Even with `LOCK_NB`, a folder's lock waits a little for login machines.
+        let interrupt =
+            (wait || file.inode.is_folder()).then(|| waiters.lock().entry(request).or_default().clone());
         let work = async move |client: Arc<Client>| {
             let was_exclusive = |held: &LockOwner| held.owns(&lock) && held.was_exclusive;
             let was_exclusive = file.inode.state.lock().lock_owners.iter().any(was_exclusive);
@@ -53,7 +55,7 @@ impl Volume {
                 client.files.await_closed_locks(&file).await;
                 let sign = client.databases.claim_if_mapped(&file, &lock, unsupervised).await?;
                 client.databases.before_lock(&file, &lock).await?;
-                let outcome = client.locks.set(&file, lock, interrupt.as_deref()).await;
+                let outcome = client.locks.set(&file, lock, wait, interrupt.as_deref()).await;
                 Databases::note_answer(&file, &lock, matches!(outcome, Ok(LockOutcome::Done)));
                 let outcome = outcome?;
                 if let LockOutcome::Done = outcome {

@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, StatxFlags, chownat, flock, openat, statx};
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
 use sk_fuse::{Probe, Whereabouts, time_if_runnable};
 use sk_protocol::storage::{InodeId, Name};
 use sk_sys::descriptors::spawn_apart;
@@ -241,15 +241,21 @@ impl Prober {
     /// A thread keeps the folder open until the result is dropped. It opens it for the first lock, or else for the next.
     pub fn hold_folder(&self, folder: InodeId) -> HeldFolder {
         let (number, (holder, orders)) = (self.number_of(folder), mpsc::channel::<FlockOrder>());
+        let whereabouts = Arc::new(OnceLock::new());
+        let held = HeldFolder { orders: holder, whereabouts: whereabouts.clone() };
         self.on_own_thread(move |root| {
             let mut descriptor = None;
             for (operation, outcome) in orders {
                 let opened = descriptor.take().map_or_else(|| open_fuse_inode(root.as_fd(), number.0), Ok);
-                _ = outcome.send(opened.and_then(|opened| Ok(flock(descriptor.insert(opened), operation)?)));
+                _ = outcome.send(opened.and_then(|opened| {
+                    whereabouts.get_or_init(|| (sk_colocation::this_thread(), opened.as_raw_fd()));
+                    let opened = &*descriptor.insert(opened);
+                    Ok(retry_on_intr(|| flock(opened, operation))?)
+                }));
             }
             Ok(())
         });
-        HeldFolder(holder)
+        held
     }
 
     /// The folders of this mount that processes work in. It asks no file system.
@@ -328,15 +334,33 @@ impl Prober {
 }
 
 /// A descriptor of our own for one of the mount's folders.
-pub struct HeldFolder(Sender<FlockOrder>);
+pub struct HeldFolder {
+    orders: Sender<FlockOrder>,
+    /// The thread, and the descriptor's number in that.
+    whereabouts: Arc<OnceLock<(u32, RawFd)>>,
+}
 
 impl HeldFolder {
     /// The operation must not wait.
     pub async fn flock(&self, operation: FlockOperation) -> io::Result<()> {
         let (tell, outcome) = mpsc::channel();
-        _ = self.0.send((operation, tell));
+        _ = self.orders.send((operation, tell));
         // The folder's thread lacks the descriptor that it would need to wake a task.
         tokio::task::spawn_blocking(move || outcome.recv()).await?.map_err(io::Error::other)?
+    }
+
+    /// For an operation that may wait for long. The result is ready once that has ended, in whatever way.
+    pub fn await_flock(&self, operation: FlockOperation) -> oneshot::Receiver<()> {
+        let ((tell, outcome), (wake, ended)) = (mpsc::channel(), oneshot::channel());
+        _ = self.orders.send((operation, tell));
+        _ = Builder::new().name("fuse-waker".into()).spawn(move || outcome.recv().map(|_| wake.send(())));
+        ended
+    }
+
+    /// It tells at once, even if the thread has yet to return from its call: see proc_pid_fdinfo(5).
+    pub fn has_lock(&self) -> bool {
+        let info = |&(thread, descriptor)| sk_sys::procfs::read(thread, &format!("fdinfo/{descriptor}")).ok();
+        self.whereabouts.get().and_then(info).is_some_and(|info| info.contains("\nlock:"))
     }
 }
 

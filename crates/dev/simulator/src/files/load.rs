@@ -49,7 +49,12 @@ impl Known {
             (6, _) => return Call::Query(Query::List { directory: parent, after: Name::new(), limit: 99 }),
             (7, _) => return Call::Query(Query::Attributes(file.unwrap_or(parent))),
             (8..11, Some(inode)) => {
-                return Call::Query(Query::Layout { inode, offset: 0, limit: PAGE_ITEMS_MAX });
+                return Call::Query(Query::Layout {
+                    inode,
+                    offset: 0,
+                    limit: PAGE_ITEMS_MAX,
+                    inline_until: None,
+                });
             }
             (11, _) => return Call::Sync,
             (12, _) => new(FileKind::Directory),

@@ -1,8 +1,9 @@
 //! A folder's `flock` holds between jobs and login machines, whose kernels never pass it on.
 
 use sk_testkit::procfs::Signal;
-use sk_testkit::{Rack, must_fail_with};
+use sk_testkit::{Rack, must_fail_with, wait_until};
 
+use super::coherence::keep_doing;
 use super::{Puppet, SecondMount};
 
 fn user_in(folder: &std::path::Path) -> Puppet {
@@ -87,6 +88,63 @@ fn jobs_and_a_login_machine_that_contend_for_a_folder_never_hold_it_together() {
     let mut all = [user, job, Puppet::on(&rack, "compute-1")];
     all.iter_mut().for_each(|puppet| puppet.begin(TAKE_TURNS));
     assert_eq!(all.each_mut().map(Puppet::outcome), ["0"; 3]);
+}
+
+#[test]
+fn a_silent_login_machine_holds_up_only_the_folders_that_it_has_open() {
+    let rack = Rack::up("");
+    let (_, mut job) = user_and_job(&rack);
+    let mount = SecondMount::of(&rack);
+    let mut user = user_in(&mount.folder);
+    user.run("mkdir('free'); f = open('folder', O_RDONLY)");
+    job.run("free, f = open('free', O_RDONLY), open('folder', O_RDONLY)");
+    let mut while_silent = |call: &str| {
+        mount.signal(Signal::STOP);
+        let outcome = job.ask(call);
+        mount.signal(Signal::CONT);
+        outcome
+    };
+    wait_until("the mount has listed its folders", || {
+        while_silent("flock(free, LOCK_EX | LOCK_NB)") == "None"
+    });
+    assert_eq!(while_silent("flock(f, LOCK_EX | LOCK_NB)"), "EAGAIN");
+    // Its mount has never been asked about this lock.
+    assert_eq!(user.ask("flock(open('free', O_RDONLY), LOCK_SH | LOCK_NB)"), "EAGAIN");
+    user.run("flock(f, LOCK_EX)");
+}
+
+/// The lock is never free, since each unlock hands it to a waiter.
+#[test]
+fn a_job_gets_its_turn_at_a_folder_that_login_programs_queue_for() {
+    let rack = Rack::up("");
+    let (mut user, mut job) = user_and_job(&rack);
+    user.run("import time");
+    let turn = "f = open('folder', O_RDONLY); flock(f, LOCK_EX); time.sleep(0.1); close(f); time.sleep(0.01)";
+    (0..4).for_each(|_| keep_doing(&mut user, turn));
+    job.run("f = open('folder', O_RDONLY)");
+    wait_until("they have begun", || job.ask("flock(f, LOCK_EX | LOCK_NB); flock(f, LOCK_UN)") == "EAGAIN");
+    for _ in 0..5 {
+        job.run("flock(f, LOCK_EX)");
+        assert_eq!(user.ask("flock(open('folder', O_RDONLY), LOCK_SH | LOCK_NB)"), "EAGAIN");
+        job.run("flock(f, LOCK_UN)");
+    }
+}
+
+/// The mount is stopped meanwhile, so it serves the calls before it notices.
+#[test]
+fn a_mount_that_was_detached_grants_no_lock_that_a_job_has() {
+    let rack = Rack::up("");
+    let (_, mut job) = user_and_job(&rack);
+    let mount = SecondMount::of(&rack);
+    let mut user = user_in(&mount.folder.join("folder"));
+    job.run("flock(open('folder', O_RDONLY), LOCK_EX)");
+    user.run("import ctypes; libc = ctypes.CDLL(None)");
+    mount.signal(Signal::STOP);
+    let detach = format!("libc.umount2({:?}.encode(), 2)", mount.folder);
+    assert_eq!(user.ask(&detach), "0");
+    user.begin("flock(open('.', O_RDONLY), LOCK_EX | LOCK_NB)");
+    mount.signal(Signal::CONT);
+    assert_ne!(user.outcome(), "None");
 }
 
 mod known_issues {

@@ -34,6 +34,7 @@ mod removed;
 mod reservations;
 mod scratch;
 mod sharing;
+mod slow_mounts;
 mod small_files;
 mod snapshots;
 mod streams;

@@ -1,13 +1,11 @@
 //! Testing locks and waiting for them. Taking one is a [`Change`].
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sk_protocol::storage::{
-    Change, FileError, InodeId, Inquiry, Lock, LockFamily, LockMode, NamesReply, NamesRequest,
-    PAGE_ITEMS_MAX, Query, SessionHolder, Step,
+    Change, FileError, InodeId, Inquiry, Lock, LockFamily, LockMode, NamesReply, NamesRequest, Query,
+    SessionHolder, Step,
 };
-use sk_protocol::version::Version;
 
 use super::{Session, expect_reply};
 
@@ -65,29 +63,6 @@ impl Session {
 
     pub async fn refuse_inquiry(&self, inquiry: Inquiry) -> Result<(), FileError> {
         self.ask(NamesRequest::RefuseInquiry { inquiry }).await.map(drop)
-    }
-
-    /// Has every login mount copy the folder's `flock` into its kernel. Gives false if one has not answered within a second,
-    /// and `Locked` if a program there is in the way. Before version 15 it does nothing.
-    pub async fn mirror_folder_lock(&self, folder: InodeId) -> Result<bool, FileError> {
-        Ok(!self.has_version(Version(15)).await?
-            || self.ask(NamesRequest::MirrorFolderLock { folder }).await? == NamesReply::Done)
-    }
-
-    /// The folders among these inodes that have a `flock`, each with its mode. Before version 15 it gives none.
-    pub async fn locked_folders(
-        &self,
-        among: RangeInclusive<InodeId>,
-    ) -> Result<Vec<(InodeId, LockMode)>, FileError> {
-        let ((mut first, last), mut all) = (among.into_inner(), Vec::new());
-        while self.has_version(Version(15)).await? {
-            let reply = self.ask(NamesRequest::ListLockedFolders { session: self.0.id, first, last }).await?;
-            let page = expect_reply!(reply, NamesReply::LockedFolders { folders } => folders)?;
-            all.extend(&page);
-            let Some(&(end, _)) = page.get(PAGE_ITEMS_MAX as usize - 1) else { break };
-            first = InodeId(end.0 + 1);
-        }
-        Ok(all)
     }
 
     /// Returns when the lock is worth trying again, or after a second. It never takes the lock.

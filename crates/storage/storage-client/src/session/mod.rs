@@ -3,6 +3,7 @@
 mod changes;
 mod checkpoints;
 mod drafts;
+mod folder_locks;
 mod leases;
 mod locks;
 mod prefetch;
@@ -27,6 +28,7 @@ use sk_protocol::version::Version;
 use tokio::sync::{Notify, Semaphore, watch};
 
 use self::drafts::Drafts;
+pub use self::folder_locks::FolderWatch;
 pub use self::leases::{Attempt, Holder, LeaseUser, Leasing, Loss, Route, Term};
 use self::leases::{Leases, boot_time};
 use self::prefetch::Prefetched;
@@ -81,6 +83,7 @@ struct Shared {
     /// Reserved for the inodes that are made here first.
     numbers: tokio::sync::Mutex<Range<u64>>,
     turns_to_wait: Semaphore,
+    watched_folders: Arc<Mutex<folder_locks::Watched>>,
     ended: watch::Sender<bool>,
 }
 
@@ -125,6 +128,7 @@ impl Session {
             prefetched: Mutex::default(),
             numbers: Default::default(),
             turns_to_wait: Semaphore::new(OWN_WAITS_MAX),
+            watched_folders: Arc::default(),
             ended: watch::Sender::new(false),
         };
         let session = Self(Arc::new(shared));
@@ -311,11 +315,12 @@ impl Session {
         let opened_at = Instant::now();
         while let Some(session) = shared.upgrade().map(Self) {
             let (sent_at, wanted) = (Instant::now(), session.0.heartbeat_wanted.clone());
-            let heartbeat = SessionHeartbeat {
+            let mut heartbeat = SessionHeartbeat {
                 ready_for_snapshot: session.0.snapshot.lock().ready_for(),
                 mirrors_folder_locks,
                 ..session.0.ledger.heartbeat(session.0.client.map().version)
             };
+            heartbeat.open_folders = mirrors_folder_locks.then(|| session.0.watched_folders.lock().list());
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
             let NamesReply::Alive { orphans, map, has_room, users_near_quota, term, awaited_snapshot } =
                 reply

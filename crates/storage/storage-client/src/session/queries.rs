@@ -1,8 +1,11 @@
 //! Questions about inodes. Each is answered by a scratch folder's local copy, by a lease, or by the names group.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use sk_protocol::storage::{
-    Attributes, FeedCursor, FeedNews, FeedPoll, FileError, InodeId, Layout, Listing, Name, NamesReply,
-    NamesRequest, Query, Space, Xattrs,
+    Attributes, ChunkId, FeedCursor, FeedNews, FeedPoll, FileError, InodeId, Layout, Listing, Name,
+    NamesReply, NamesRequest, Query, Space, Xattrs,
 };
 use sk_protocol::version::Version;
 
@@ -19,7 +22,26 @@ impl Session {
     }
 
     pub async fn layout(&self, inode: InodeId, offset: u64, limit: u32) -> Result<Layout, FileError> {
-        expect_reply!(self.query(Query::Layout { inode, offset, limit }).await?, NamesReply::Layout(found) => found)
+        expect_reply!(self.query(Query::Layout { inode, offset, limit, inline_until: None }).await?, NamesReply::Layout(found) => found)
+    }
+
+    /// For a shared file. Also gives chunks of the range that would be gone as soon as they are overwritten, as of the same moment.
+    pub async fn layout_with_inline(
+        &self,
+        inode: InodeId,
+        range: Range<u64>,
+        limit: u32,
+    ) -> Result<(Layout, Vec<(ChunkId, Bytes)>), FileError> {
+        let (layout, mut chunks) = match self
+            .query(Query::Layout { inode, offset: range.start, limit, inline_until: Some(range.end) })
+            .await?
+        {
+            NamesReply::LayoutWithInline { layout, chunks } => (layout, chunks),
+            // From a lease, or from a leader of version 15.
+            reply => (expect_reply!(reply, NamesReply::Layout(found) => found)?, Vec::new()),
+        };
+        chunks.retain(|(id, whole)| whole.are_intact(*id, 0));
+        Ok((layout, chunks.into_iter().map(|(id, whole)| (id, whole.data.slice(..))).collect()))
     }
 
     pub async fn list(&self, directory: InodeId, after: Name, limit: u32) -> Result<Listing, FileError> {

@@ -7,6 +7,7 @@ mod compaction;
 mod contention;
 pub mod deadlocks;
 mod defragmentation;
+mod folder_users;
 mod holdups;
 mod inquiries;
 mod leases;
@@ -98,6 +99,7 @@ pub struct Leadership {
     pub room_demand: compaction::RoomDemand,
     overdrafts: overdrafts::Overdrafts,
     pub inquiries: inquiries::Inquiries,
+    pub folder_users: Mutex<folder_users::FolderUsers>,
     /// Wakes the holders of leases, who are too many to wake for every command.
     pub recalls: watch::Sender<()>,
     /// Questions, changes and updates of leases, since this process started.
@@ -129,6 +131,7 @@ impl Leadership {
 
     pub fn hear(&self, heartbeat: SessionHeartbeat, term: u64) {
         self.silences.lock().heard(heartbeat.session);
+        self.folder_users.lock().hear(&heartbeat, term);
         self.heard.lock().entry(heartbeat.session).or_default().hear(heartbeat, term);
     }
 }

@@ -41,6 +41,7 @@ pub async fn run(replica: &Replica) {
     loop {
         tokio::time::sleep(Silences::TICK).await;
         let (silent, unheld) = replica.group.read_local(|names| {
+            replica.leadership.folder_users.lock().retain(|session| names.has_session(session));
             let mut heard = replica.leadership.heard.lock();
             heard.retain(|&session, _| names.has_session(session));
             names.sessions().for_each(|(session, _)| _ = heard.entry(session).or_default());
@@ -146,6 +147,7 @@ mod tests {
             map_version: 0,
             ready_for_snapshot: None,
             mirrors_folder_locks: false,
+            open_folders: None,
         };
         let (mut same, mut next) = (LastHeard::default(), LastHeard::default());
         same.hear(heartbeat(8, 1, &[InodeId(9)]), 1);

@@ -1,10 +1,13 @@
 //! The bytes of small chunks that came inside their commits, until chunk stores have them too.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdMap;
 use sk_protocol::storage::{Blocks, ChunkId, INLINE_BYTES_MAX};
 
 /// Every member keeps them in memory, and writes them in each snapshot.
 const TOTAL_BYTES_MAX: u64 = 16 << 20;
+const REPLY_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Default)]
 pub struct InlineChunks {
@@ -15,6 +18,17 @@ pub struct InlineChunks {
 impl InlineChunks {
     pub fn get(&self, id: ChunkId) -> Option<&Blocks> {
         self.chunks.get(&id)
+    }
+
+    /// As many of these as fit in a reply, each session's newest first.
+    pub fn some_of(&self, wanted: BTreeSet<ChunkId>) -> Vec<(ChunkId, Blocks)> {
+        let mut bytes = 0;
+        let found = wanted.into_iter().rev().filter_map(|id| Some((id, self.get(id)?.clone())));
+        let fits = |(_, blocks): &(_, Blocks)| {
+            bytes += blocks.data.len();
+            bytes <= REPLY_BYTES_MAX
+        };
+        found.take_while(fits).collect()
     }
 
     pub fn contains(&self, id: ChunkId) -> bool {

@@ -26,7 +26,17 @@ impl Names {
             | Query::List { .. }
             | Query::ReadLink(_)
             | Query::Xattrs(_) => self.tree.query(&query)?,
-            Query::Layout { inode, offset, limit } => NamesReply::Layout(self.layout(inode, offset, limit)?),
+            Query::Layout { inode, offset, limit, inline_until: None } => {
+                NamesReply::Layout(self.layout(inode, offset, limit)?)
+            }
+            Query::Layout { inode, offset, limit, inline_until: Some(end) } => {
+                let layout = self.layout(inode, offset, limit)?;
+                let named = layout.extents.iter().take_while(|it| it.offset < end).map(|it| it.chunk);
+                NamesReply::LayoutWithInline {
+                    chunks: self.catalog.inline().some_of(named.collect()),
+                    layout,
+                }
+            }
             Query::TestLock { inode, lock } => {
                 NamesReply::Conflict(self.locks.conflict(inode, session, &lock))
             }

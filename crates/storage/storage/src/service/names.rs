@@ -8,9 +8,9 @@ use std::time::{Instant, SystemTime};
 use sk_consensus::GroupError;
 use sk_protocol::ids::{NodeName, Role};
 use sk_protocol::storage::{
-    CheckpointQuery, Disk, DiskReport, FileError, InodeId, LONG_POLL, Lock, LockFamily, NamesCall,
-    NamesReply, NamesRequest, NamesResponse, PAGE_ITEMS_MAX, Receipt, Room, SessionHeartbeat, SessionHolder,
-    SessionId,
+    CheckpointQuery, Disk, DiskReport, FileError, FolderWait, InodeId, LONG_POLL, Lock, LockFamily,
+    NamesCall, NamesReply, NamesRequest, NamesResponse, PAGE_ITEMS_MAX, Receipt, Room, SessionHeartbeat,
+    SessionHolder, SessionId,
 };
 use sk_protocol::view::new_revocations;
 use sk_transport::Peer;
@@ -221,10 +221,15 @@ async fn lead(replica: &Replica, NamesCall { mut request, seen, .. }: NamesCall)
         NamesRequest::PollMoves { session, cursor } => {
             return Ok(replica.group.read_local(|names| names.poll_moves(session, cursor)));
         }
-        NamesRequest::ListLockedFolders { session, first, last } => {
+        NamesRequest::ListLockedFolders { session, first, last, opening } => {
+            if let Some(opening) = opening {
+                replica.leadership.folder_users.lock().announce(session, first, opening);
+            }
             return replica.group.read(|names| names.locked_folders(session, first..=last)).await;
         }
-        NamesRequest::MirrorFolderLock { folder } => return mirror_folder_lock(replica, folder).await,
+        NamesRequest::MirrorFolderLock { folder, round, wait } => {
+            return mirror_folder_lock(replica, folder, round, wait).await;
+        }
         NamesRequest::RefuseInquiry { inquiry } => {
             replica.leadership.inquiries.note_refusal(inquiry);
             return Ok(Ok(NamesReply::Done));
@@ -354,17 +359,29 @@ async fn confirm_conflict(replica: &Replica, session: SessionId, inode: InodeId,
     })
 }
 
-/// A mount whose session begins after this has looked lists the locked folders itself.
-async fn mirror_folder_lock(replica: &Replica, folder: InodeId) -> Answer {
-    let inquiries = &replica.leadership.inquiries;
-    let mounts = replica.group.read(|names| replica.leadership.possible_mounts(names)).await?;
-    let asked: Vec<_> = mounts.into_iter().map(|mount| inquiries.ask_to_mirror(mount, folder)).collect();
-    let outcome = || match asked.iter().any(|question| question.is_refused()) {
-        true => Some(Err(FileError::Locked)),
-        false => asked.iter().all(|question| question.is_answered()).then_some(Ok(NamesReply::Done)),
-    };
-    long_poll(replica, inquiries.news(), |_| outcome().is_some()).await;
-    Ok(outcome().unwrap_or(Ok(NamesReply::Unanswered)))
+/// A mount that opens the folder after this has looked finds the lock itself.
+async fn mirror_folder_lock(
+    replica: &Replica,
+    folder: InodeId,
+    round: Option<u64>,
+    wait: FolderWait,
+) -> Answer {
+    let (leadership, id) = (&replica.leadership, round.unwrap_or_else(rand::random));
+    let mut mounts = replica.group.read(|names| leadership.possible_mounts(names)).await?;
+    let term = replica.group.status().term;
+    mounts.retain(|&mount| leadership.folder_users.lock().may_have_open(mount, folder, term));
+    let inquiries = &leadership.inquiries;
+    inquiries.ask_to_mirror(id, &mounts, folder, wait, Instant::now());
+    long_poll(replica, inquiries.news(), |_| inquiries.have_mirrored(id, &mounts).is_some()).await;
+    let outcome = inquiries.have_mirrored(id, &mounts);
+    if outcome.is_some() || round.is_none() {
+        inquiries.end_round(id);
+    }
+    Ok(match outcome {
+        Some(true) => Ok(NamesReply::Done),
+        Some(false) => Err(FileError::Locked),
+        None => Ok(NamesReply::Unanswered),
+    })
 }
 
 async fn await_copies(replica: &Replica) -> Answer {

@@ -171,7 +171,9 @@ fn removed_files_that_the_job_has_open_outlive_its_node() {
 fn any_look_at_a_guarded_file_voids_the_checkpoint_unless_it_is_the_holders() {
     let inode = Scene::new().shared;
     let lookup = Query::Lookup { parent: InodeId::FILES, name: "file".into() };
-    for query in [lookup, Query::Attributes(inode), Query::Layout { inode, offset: 0, limit: 1 }] {
+    for query in
+        [lookup, Query::Attributes(inode), Query::Layout { inode, offset: 0, limit: 1, inline_until: None }]
+    {
         let mut scene = Scene::new();
         scene.save();
         scene.query(scene.other, query.clone());
