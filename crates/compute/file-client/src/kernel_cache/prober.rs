@@ -29,6 +29,7 @@ use crate::kernel_cache::write_leases::{Leases, open_or_borrow};
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
 const RESIZE_ATTEMPTS: u32 = 20;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
+const LOOKUP_INTERVAL_MAX: Duration = Duration::from_millis(20);
 /// A lookup that moves a folder needs a lock that every rename between folders holds, and a rename can wait for a lease to run out.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -51,6 +52,8 @@ pub struct Prober {
     /// See [`open_or_borrow`].
     last_lease_taker: Arc<AtomicU32>,
     threads: Arc<Mutex<HashMap<u32, Option<Resize>>>>,
+    /// Each lookup that waits for a rename has a reference.
+    held_up_lookups: Arc<()>,
 }
 
 impl Prober {
@@ -279,15 +282,20 @@ impl Prober {
     pub async fn look_up(&self, paths: impl IntoIterator<Item = (InodeId, Vec<Name>)>) -> Option<InodeId> {
         let paths: Vec<_> = paths.into_iter().map(|(start, path)| (self.number_of(start), path)).collect();
         let waiter = Arc::new(());
-        let wanted = Arc::downgrade(&waiter);
+        let (wanted, held_up) = (Arc::downgrade(&waiter), Arc::downgrade(&self.held_up_lookups));
         let found = self.on_own_thread(move |root| {
             let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
             let step = |folder: OwnedFd, name: &Name| {
-                let deadline = Instant::now() + LOOKUP_PATIENCE;
+                let (began, mut waiting) = (Instant::now(), None);
                 loop {
                     match openat(&folder, &name[..], flags, Mode::empty()) {
-                        Err(Errno::STALE) if wanted.strong_count() > 0 && Instant::now() < deadline => {
-                            std::thread::sleep(LOOKUP_INTERVAL)
+                        Err(Errno::STALE)
+                            if wanted.strong_count() > 0 && began.elapsed() < LOOKUP_PATIENCE =>
+                        {
+                            waiting.get_or_insert_with(|| held_up.upgrade());
+                            std::thread::sleep(
+                                (began.elapsed() / 8).clamp(LOOKUP_INTERVAL, LOOKUP_INTERVAL_MAX),
+                            )
                         }
                         outcome => return outcome,
                     }
@@ -302,6 +310,11 @@ impl Prober {
             Ok(InodeId(statx(last.ok_or(Errno::NOENT)?, "", how, StatxFlags::INO)?.stx_ino))
         });
         found.await.ok()
+    }
+
+    /// Whether a lookup of ours is waiting for a moment without a rename.
+    pub fn is_lookup_held_up(&self) -> bool {
+        Arc::strong_count(&self.held_up_lookups) > 1
     }
 
     /// `call` is given the top of the mount. If it fails or is never made, so does the receiver.

@@ -40,6 +40,8 @@ const ANCESTORS_MAX: usize = 64;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// That is no rarity for nodes that race to rename one folder, and holds up all renames of the loser's node.
 const LOOKUP_TIMEOUT_IN_RENAME: Duration = Duration::from_millis(250);
+/// For each folder on a rename's paths.
+const GIVING_WAY_MAX: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// A thread's call has met a folder away from where the kernel had it.
@@ -232,6 +234,9 @@ impl MovedFolders {
     /// Returns once the kernel has the new names of the folders that `thread` has met, and of the inode, if it is one.
     pub async fn catch_up(&self, thread: u32, inode: &Inode) -> Result<()> {
         self.note_question(thread, inode.id);
+        if self.kernel_cache.prober().is_lookup_held_up() && inode.is_folder() {
+            Box::pin(self.give_way_if_renaming(thread)).await;
+        }
         if !is_misplaced(inode) && !self.sightings.lock().iter().any(|it| it.thread == thread) {
             return Ok(());
         }
@@ -246,6 +251,18 @@ impl MovedFolders {
         };
         // On this error the kernel gives up its locks, and makes the call once more.
         timeout(patience, following).await.unwrap_or(Err(FileError::InodeGone))
+    }
+
+    /// Our lookups only try the lock for which renames queue, so a stream of renames would starve them.
+    async fn give_way_if_renaming(&self, thread: u32) {
+        let began = Instant::now();
+        if system_calls::is_renaming(thread).await
+            && system_calls::is_walking_a_path(thread).await == Some(true)
+        {
+            while self.kernel_cache.prober().is_lookup_held_up() && began.elapsed() < GIVING_WAY_MAX {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        }
     }
 
     async fn follow(&self, thread: u32, inode: &Inode) -> Result<()> {
@@ -266,11 +283,17 @@ impl MovedFolders {
     /// The folder, or one above it, may move again meanwhile.
     async fn find_and_settle(&self, inode: &Inode) -> Result<()> {
         let (mut folder, deadline) = (inode.state.lock().attributes(), Instant::now() + PURSUIT_TIME);
+        // The shorter the path, the likelier it lasts. But the kernel may lack the new parent, or have that below the folder.
+        let mut is_from_top = false;
         while is_misplaced(inode) {
             if Instant::now() > deadline {
                 return Err(FileError::InodeGone);
             }
-            match self.path_of(folder).await {
+            let path = match is_from_top {
+                true => self.path_of(folder).await,
+                false => self.find_in_parent(&folder).await.map(|(_, name)| (folder.parent, vec![name])),
+            };
+            match path {
                 Ok(path) if self.settle(inode, folder.parent, path.clone()).await => break,
                 Ok(_) | Err(FileError::NotFound | FileError::InodeGone) => {}
                 Err(error) => return Err(error),
@@ -281,7 +304,8 @@ impl MovedFolders {
                 Err(FileError::InodeGone) => break,
                 attributes => inode.learn(attributes?, asked_at),
             };
-            if std::mem::replace(&mut folder, newer) == newer {
+            let has_stayed = std::mem::replace(&mut folder, newer).parent == newer.parent;
+            if std::mem::replace(&mut is_from_top, has_stayed) && has_stayed {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
         }
