@@ -10,7 +10,7 @@
 | After `umount -l`, a program got a lock that a job had | A failure to copy the lock passed for "a program here has it" | The two are told apart, and the `open` fails |
 
 **Who is asked.** A mount announces a folder before it lets a program open it, and the answer says whether a job has the lock. Its heartbeats list the open folders, and count the openings, so that an older list cancels no
-announcement. A new leader asks every mount until it has such a list, and so does any leader for a mount of version 15 (`leader/folder_users.rs`).
+announcement. A new leader asks every mount until it has such a list, and so does any leader until the rack has version 16 (`leader/folder_users.rs`).
 
 **Tests.** Those in `files/folder_locks.rs`, and `a_job_locks_a_folder_that_a_slow_login_machine_has_open`.
 

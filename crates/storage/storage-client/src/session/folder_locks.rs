@@ -21,14 +21,19 @@ pub(super) struct Watched {
 /// The session is asked to copy the folder's locks until this is dropped.
 pub struct FolderWatch(Arc<Mutex<Watched>>, InodeId);
 
-impl Watched {
-    pub(super) fn list(&self) -> OpenFolders {
-        let fits = self.counts.len() <= PAGE_ITEMS_MAX as usize;
-        OpenFolders { openings: self.openings, all: fits.then(|| self.counts.keys().copied().collect()) }
-    }
-}
-
 impl Session {
+    /// For a heartbeat. Before version 16 it gives none, since a node that relays an announcement may drop its `opening`.
+    pub(super) fn list_open_folders(&self) -> Option<OpenFolders> {
+        if *self.0.rack_version.lock() < Version(16) {
+            let session = self.clone();
+            tokio::spawn(async move { session.has_version(Version(16)).await });
+            return None;
+        }
+        let Watched { counts, openings } = &*self.0.watched_folders.lock();
+        let fits = counts.len() <= PAGE_ITEMS_MAX as usize;
+        Some(OpenFolders { openings: *openings, all: fits.then(|| counts.keys().copied().collect()) })
+    }
+
     /// It holds for the locks that are taken after the next [`Session::folder_lock`], or at once if the folder is watched already.
     pub fn watch_folder(&self, folder: InodeId) -> FolderWatch {
         let mut watched = self.0.watched_folders.lock();

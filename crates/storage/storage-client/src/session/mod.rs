@@ -320,7 +320,7 @@ impl Session {
                 mirrors_folder_locks,
                 ..session.0.ledger.heartbeat(session.0.client.map().version)
             };
-            heartbeat.open_folders = mirrors_folder_locks.then(|| session.0.watched_folders.lock().list());
+            heartbeat.open_folders = mirrors_folder_locks.then(|| session.list_open_folders()).flatten();
             let reply = session.ask(NamesRequest::Heartbeat(heartbeat)).await?;
             let NamesReply::Alive { orphans, map, has_room, users_near_quota, term, awaited_snapshot } =
                 reply
