@@ -86,23 +86,31 @@ pub async fn is_walking_a_path(thread: u32) -> Option<bool> {
             .is_ok_and(|all| BufReader::new(all).lines().map_while(|it| it.ok()).any(names_it))
     });
     call_of(thread).await?;
-    let look = move || {
-        // A signal wakes the thread for a moment, and the stack of a running thread is shown in part at most.
-        let mut last = String::new();
-        for _ in 0..STACK_LOOKS_MAX {
-            let stack = std::fs::read_to_string(format!("/proc/{thread}/stack")).ok()?;
-            if stack.contains(PATH_WALK) {
-                return Some(true);
-            }
-            if stack == last && stack.contains("] fuse_") {
-                return HAS_SYMBOL.then_some(false);
-            }
-            last = stack;
-            std::thread::sleep(LOOK_INTERVAL);
-        }
-        None
+    let look = move || match stack_of(thread)? {
+        stack if stack.contains(PATH_WALK) => Some(true),
+        stack => (stack.contains("] fuse_") && *HAS_SYMBOL).then_some(false),
     };
     tokio::task::spawn_blocking(look).await.ok()?
+}
+
+/// Whether the thread is known to be outside any change of attributes. Unlike most questions, it is also for a thread that waits for a CPU.
+pub async fn is_outside_setattr(thread: u32) -> bool {
+    let look = move || stack_of(thread).is_some_and(|stack| !stack.contains("] fuse_setattr"));
+    tokio::task::spawn_blocking(look).await.unwrap_or(false)
+}
+
+/// The kernel's functions that the thread is in. A thread that runs meanwhile shows them in part at most, so two looks must agree.
+fn stack_of(thread: u32) -> Option<String> {
+    let mut last = String::new();
+    for _ in 0..STACK_LOOKS_MAX {
+        let stack = std::fs::read_to_string(format!("/proc/{thread}/stack")).ok()?;
+        if stack == last && stack.contains("+0x") {
+            return Some(stack);
+        }
+        last = stack;
+        std::thread::sleep(LOOK_INTERVAL);
+    }
+    None
 }
 
 /// The last part of the new path, if the thread is in a rename.

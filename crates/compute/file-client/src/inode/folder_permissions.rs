@@ -36,17 +36,19 @@ pub struct Forced {
     pub thread: u32,
     pub is_sent: bool,
     permissions: Permissions,
+    number: u64,
 }
 
 #[derive(Debug)]
 pub struct FolderPermissions {
     belief: Belief,
     forced: Option<Forced>,
+    forced_count: u64,
 }
 
 impl FolderPermissions {
     pub fn new(first: Permissions) -> Self {
-        Self { belief: Belief::Always(first), forced: None }
+        Self { belief: Belief::Always(first), forced: None, forced_count: 0 }
     }
 
     pub fn are_known_as(&self, wanted: Permissions) -> bool {
@@ -63,11 +65,16 @@ impl FolderPermissions {
     /// The same for the answer to a `setattr`.
     pub fn note_forced(&mut self, given: Permissions, thread: u32) {
         self.note_answer(given);
-        self.forced = Some(Forced { thread, is_sent: false, permissions: given });
+        self.forced_count += 1;
+        self.forced = Some(Forced { thread, is_sent: false, permissions: given, number: self.forced_count });
     }
 
     pub fn note_forced_sent(&mut self, thread: u32) {
         self.forced.iter_mut().filter(|it| it.thread == thread).for_each(|it| it.is_sent = true);
+    }
+
+    pub fn note_applied(&mut self, applied: Forced) {
+        self.forced.take_if(|it| it.number == applied.number);
     }
 
     /// For a program's own change, which no other machine can know of before the kernel has taken it.

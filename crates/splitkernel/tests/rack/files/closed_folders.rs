@@ -1,6 +1,8 @@
 //! Another machine's change to a folder's permissions holds at once, whatever this machine's programs are doing there.
 
-use sk_testkit::Rack;
+use std::time::Duration;
+
+use sk_testkit::{Rack, wait_until};
 
 use super::folder_holder::Holder;
 use super::{Puppet, SecondMount};
@@ -32,7 +34,7 @@ fn a_folder_is_closed_at_once_although_it_is_locked_and_an_old_answer_comes_late
     for round in 0..20 {
         for (mode, outcome) in [("0o700", "EACCES"), ("0o755", "None")] {
             // The guest's last answer has made the neighbour's void. The change should meet its next one at any stage.
-            std::thread::sleep(std::time::Duration::from_millis(50 + 2 * round));
+            std::thread::sleep(Duration::from_millis(50 + 2 * round));
             owner.run(&format!("chmod('folder', {mode})"));
             assert_eq!(guest.ask("close(open('secret', O_RDONLY))"), outcome, "round {round}");
         }
@@ -60,4 +62,38 @@ fn names_can_be_made_and_removed_just_while_a_busy_folder_is_open() {
         owner.run("chmod('folder', 0o700)");
         assert_eq!(["mkdir('own')", "listdir()"].map(|call| guest.ask(call)), ["EACCES"; 2], "round {round}");
     }
+}
+
+/// The folder's last `setattr` was by a thread that now spins, and gets a CPU for a few milliseconds in many seconds.
+#[test]
+fn new_permissions_wait_for_no_starved_thread_that_has_left_its_call() {
+    let rack = Rack::up("");
+    let (mut owner, folder) = (Puppet::on(&rack, "compute-0"), rack.files().join("folder"));
+    owner.run("mkdir('folder'); chmod('folder', 0o777)");
+    let [mut guest, mut starved, mut busy] = [(); 3].map(|()| guest_in(&folder));
+    let pin = format!(
+        "cpus = sorted(sched_getaffinity(0)); sched_setaffinity(0, [cpus[{} % len(cpus)]])",
+        guest.0.pid()
+    );
+    [&mut starved, &mut busy].into_iter().for_each(|it| it.run(&pin));
+    starved.run("utime('.')");
+    (0..5).for_each(|_| super::coherence::keep_doing(&mut busy, "pass"));
+    starved.begin("sched_setscheduler(0, SCHED_IDLE, sched_param(0)); any(iter(int, 1))");
+    let pid = starved.0.pid();
+    wait_until("it spins", || guest.ask(&format!("sched_getscheduler({pid}) == SCHED_IDLE")) == "True");
+    let nanoseconds_run = || {
+        let times = std::fs::read_to_string(format!("/proc/{pid}/schedstat")).unwrap();
+        times.split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    // It may still be using up the time that it was given before.
+    wait_until("it is starved", || {
+        let before = nanoseconds_run();
+        std::thread::sleep(Duration::from_millis(100));
+        nanoseconds_run() == before
+    });
+    owner.run("chmod('folder', 0o700)");
+    let before = nanoseconds_run();
+    assert_eq!(guest.ask("listdir()"), "EACCES");
+    // Without a look at its stack, only this much of a CPU would show that it has left its call.
+    assert!(nanoseconds_run() - before < 10_000_000);
 }
