@@ -105,6 +105,8 @@ fn a_silent_login_machine_holds_up_only_the_folders_that_it_has_open() {
         outcome
     };
     wait_until("the mount has listed its folders", || {
+        // It needs time for its heartbeats between the tries.
+        std::thread::sleep(std::time::Duration::from_secs(1));
         while_silent("flock(free, LOCK_EX | LOCK_NB)") == "None"
     });
     assert_eq!(while_silent("flock(f, LOCK_EX | LOCK_NB)"), "EAGAIN");
