@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, StatxFlags, chownat, flock, openat, statx};
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
 use sk_fuse::{Probe, Whereabouts, time_if_runnable};
 use sk_protocol::storage::{InodeId, Name};
 use sk_sys::descriptors::spawn_apart;
@@ -29,6 +29,7 @@ use crate::kernel_cache::write_leases::{Leases, open_or_borrow};
 const TIME_TO_UNLOCK: Duration = Duration::from_millis(10);
 const RESIZE_ATTEMPTS: u32 = 20;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(1);
+const LOOKUP_INTERVAL_MAX: Duration = Duration::from_millis(20);
 /// A lookup that moves a folder needs a lock that every rename between folders holds, and a rename can wait for a lease to run out.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -51,6 +52,8 @@ pub struct Prober {
     /// See [`open_or_borrow`].
     last_lease_taker: Arc<AtomicU32>,
     threads: Arc<Mutex<HashMap<u32, Option<Resize>>>>,
+    /// Each lookup that waits for a rename has a reference.
+    held_up_lookups: Arc<()>,
 }
 
 impl Prober {
@@ -241,15 +244,21 @@ impl Prober {
     /// A thread keeps the folder open until the result is dropped. It opens it for the first lock, or else for the next.
     pub fn hold_folder(&self, folder: InodeId) -> HeldFolder {
         let (number, (holder, orders)) = (self.number_of(folder), mpsc::channel::<FlockOrder>());
+        let whereabouts = Arc::new(OnceLock::new());
+        let held = HeldFolder { orders: holder, whereabouts: whereabouts.clone() };
         self.on_own_thread(move |root| {
             let mut descriptor = None;
             for (operation, outcome) in orders {
                 let opened = descriptor.take().map_or_else(|| open_fuse_inode(root.as_fd(), number.0), Ok);
-                _ = outcome.send(opened.and_then(|opened| Ok(flock(descriptor.insert(opened), operation)?)));
+                _ = outcome.send(opened.and_then(|opened| {
+                    whereabouts.get_or_init(|| (sk_colocation::this_thread(), opened.as_raw_fd()));
+                    let opened = &*descriptor.insert(opened);
+                    Ok(retry_on_intr(|| flock(opened, operation))?)
+                }));
             }
             Ok(())
         });
-        HeldFolder(holder)
+        held
     }
 
     /// The folders of this mount that processes work in. It asks no file system.
@@ -273,15 +282,20 @@ impl Prober {
     pub async fn look_up(&self, paths: impl IntoIterator<Item = (InodeId, Vec<Name>)>) -> Option<InodeId> {
         let paths: Vec<_> = paths.into_iter().map(|(start, path)| (self.number_of(start), path)).collect();
         let waiter = Arc::new(());
-        let wanted = Arc::downgrade(&waiter);
+        let (wanted, held_up) = (Arc::downgrade(&waiter), Arc::downgrade(&self.held_up_lookups));
         let found = self.on_own_thread(move |root| {
             let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
             let step = |folder: OwnedFd, name: &Name| {
-                let deadline = Instant::now() + LOOKUP_PATIENCE;
+                let (began, mut waiting) = (Instant::now(), None);
                 loop {
                     match openat(&folder, &name[..], flags, Mode::empty()) {
-                        Err(Errno::STALE) if wanted.strong_count() > 0 && Instant::now() < deadline => {
-                            std::thread::sleep(LOOKUP_INTERVAL)
+                        Err(Errno::STALE)
+                            if wanted.strong_count() > 0 && began.elapsed() < LOOKUP_PATIENCE =>
+                        {
+                            waiting.get_or_insert_with(|| held_up.upgrade());
+                            std::thread::sleep(
+                                (began.elapsed() / 8).clamp(LOOKUP_INTERVAL, LOOKUP_INTERVAL_MAX),
+                            )
                         }
                         outcome => return outcome,
                     }
@@ -296,6 +310,11 @@ impl Prober {
             Ok(InodeId(statx(last.ok_or(Errno::NOENT)?, "", how, StatxFlags::INO)?.stx_ino))
         });
         found.await.ok()
+    }
+
+    /// Whether a lookup of ours is waiting for a moment without a rename.
+    pub fn is_lookup_held_up(&self) -> bool {
+        Arc::strong_count(&self.held_up_lookups) > 1
     }
 
     /// `call` is given the top of the mount. If it fails or is never made, so does the receiver.
@@ -328,15 +347,33 @@ impl Prober {
 }
 
 /// A descriptor of our own for one of the mount's folders.
-pub struct HeldFolder(Sender<FlockOrder>);
+pub struct HeldFolder {
+    orders: Sender<FlockOrder>,
+    /// The thread, and the descriptor's number in that.
+    whereabouts: Arc<OnceLock<(u32, RawFd)>>,
+}
 
 impl HeldFolder {
     /// The operation must not wait.
     pub async fn flock(&self, operation: FlockOperation) -> io::Result<()> {
         let (tell, outcome) = mpsc::channel();
-        _ = self.0.send((operation, tell));
+        _ = self.orders.send((operation, tell));
         // The folder's thread lacks the descriptor that it would need to wake a task.
         tokio::task::spawn_blocking(move || outcome.recv()).await?.map_err(io::Error::other)?
+    }
+
+    /// For an operation that may wait for long. The result is ready once that has ended, in whatever way.
+    pub fn await_flock(&self, operation: FlockOperation) -> oneshot::Receiver<()> {
+        let ((tell, outcome), (wake, ended)) = (mpsc::channel(), oneshot::channel());
+        _ = self.orders.send((operation, tell));
+        _ = Builder::new().name("fuse-waker".into()).spawn(move || outcome.recv().map(|_| wake.send(())));
+        ended
+    }
+
+    /// It tells at once, even if the thread has yet to return from its call: see proc_pid_fdinfo(5).
+    pub fn has_lock(&self) -> bool {
+        let info = |&(thread, descriptor)| sk_sys::procfs::read(thread, &format!("fdinfo/{descriptor}")).ok();
+        self.whereabouts.get().and_then(info).is_some_and(|info| info.contains("\nlock:"))
     }
 }
 
