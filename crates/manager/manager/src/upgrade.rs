@@ -1,7 +1,7 @@
 //! The rack's version: when it may rise, and what an upgrade waits for.
 //!
 //! It rises once every node serves with a build that speaks the new version, and no older command or mount is connected.
-//! A node that is down holds it back, since it may return with either build, unless the rack's file no longer lists it.
+//! A node that is down holds it back, since it may return with either build, until the operator has it forgotten.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ impl Survey<'_> {
         let is_older = |node: &NodeInfo| node.version.is_some_and(|version| version < to);
         let is_absent = |node: &NodeInfo| match node.state {
             NodeState::Up | NodeState::Draining | NodeState::Drained => false,
-            NodeState::Down => self.config.nodes.contains_key(&node.name),
+            NodeState::Down => true,
             NodeState::Joining | NodeState::Sick => !is_older(node),
         };
         let line = |is_meant: &dyn Fn(&NodeInfo) -> bool, why| {

@@ -158,7 +158,7 @@ fn once_the_version_has_risen_an_older_build_is_refused_with_the_reason() {
 }
 
 #[test]
-fn a_node_that_is_gone_for_good_holds_the_version_back_until_the_racks_file_drops_it() {
+fn a_node_that_is_gone_for_good_holds_the_version_back_until_it_is_forgotten() {
     let (rack, next) = (Rack::up("--compute 2"), OtherBuild::next());
     let newer = Operator { rack: &rack, build: &next.path() };
     rack.cli("down").succeeded();
@@ -172,6 +172,9 @@ fn a_node_that_is_gone_for_good_holds_the_version_back_until_the_racks_file_drop
     config.nodes.remove(&"compute-1".parse().unwrap());
     fs::write(rack.dir().join("rack.toml"), toml::to_string(&config).unwrap()).unwrap();
     ["manager-0", "manager-1", "manager-2"].iter().for_each(|name| newer.install(name));
+    // The managers' file lacks a node that was added later, too.
+    newer.stays_at_the_old_version_for("compute-1: not up");
+    wait_until("it can be forgotten", || newer.cli("forget compute-1").status.success());
     newer.wait_for_the_rise();
 }
 
