@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 
-use crate::job::Queue;
 use crate::job::syntax::JobName;
+use crate::job::{Lookup, Queue};
 use crate::rack::Rack;
 
 #[derive(clap::Args)]
@@ -19,9 +19,9 @@ pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     if let [JobName { id, array_index: None }] = arguments.jobs[..] {
         return Ok(queue.while_rack_is_up(queue.manager.cancel(id)).await??);
     }
-    let (mut jobs, mut result) = (Vec::new(), Ok(()));
+    let (mut lookup, mut jobs, mut result) = (Lookup::new(&queue), Vec::new(), Ok(()));
     for name in arguments.jobs {
-        result = result.and(queue.find(name).await.map(|tasks| jobs.extend(tasks)));
+        result = result.and(lookup.find(name).await.map(|tasks| jobs.extend(tasks)));
     }
     queue.cancel(jobs, &[]).await.and(result)
 }

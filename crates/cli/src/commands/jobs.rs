@@ -8,9 +8,9 @@ use sk_protocol::job::{Exit, JobInfo, JobReport, JobState, TimeSpent, Timestamp}
 use sk_protocol::manager::JobFilter;
 use sk_protocol::view::RackView;
 
-use crate::job::Queue;
 use crate::job::summary::{self, Advice};
 use crate::job::syntax::JobName;
+use crate::job::{Lookup, Queue};
 use crate::output;
 use crate::rack::Rack;
 
@@ -100,10 +100,10 @@ impl Listing {
 
 pub async fn execute(rack: &Rack, arguments: Arguments) -> Result<()> {
     let queue = Queue::connect(rack)?.with_timeout();
-    let mut jobs = Vec::new();
+    let (mut lookup, mut jobs) = (Lookup::new(&queue), Vec::new());
     for name in &arguments.jobs {
         jobs.extend(
-            queue
+            lookup
                 .find_or_recall(*name)
                 .await?
                 .into_iter()

@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use sk_protocol::job::{BEING_RESUMED, BEING_SUSPENDED, JobInfo, JobState};
 
 use crate::job::syntax::JobName;
-use crate::job::{Queue, is_callers, summary};
+use crate::job::{Lookup, Queue, is_callers, summary};
 use crate::output;
 use crate::rack::Rack;
 
@@ -47,10 +47,10 @@ pub async fn resume(rack: &Rack, arguments: Arguments) -> Result<()> {
 
 /// One bad id does not spare the other jobs, so its error is given beside them.
 pub async fn find_started(queue: &Queue, names: Vec<JobName>) -> (Vec<JobInfo>, Result<()>) {
-    let (mut jobs, mut result) = (Vec::new(), Ok(()));
+    let (mut lookup, mut jobs, mut result) = (Lookup::new(queue), Vec::new(), Ok(()));
     let has_started = |job: &JobInfo| matches!(job.state, JobState::Running | JobState::Suspended);
     for name in names {
-        match queue.find(name).await {
+        match lookup.find(name).await {
             Ok(tasks) if tasks.iter().any(has_started) => jobs.extend(tasks.into_iter().filter(has_started)),
             // The manager says what is wrong with it.
             Ok(tasks) => jobs.extend(tasks.into_iter().take(1)),

@@ -9,7 +9,7 @@ use sk_protocol::job::{JobInfo, JobState};
 
 use super::jobs::Listing;
 use crate::job::syntax::JobName;
-use crate::job::{Queue, summary};
+use crate::job::{Lookup, Queue, summary};
 use crate::output;
 use crate::rack::Rack;
 
@@ -54,9 +54,9 @@ pub async fn for_jobs(
     report: Option<&Path>,
     mut tell: impl FnMut(&JobInfo) -> Result<()>,
 ) -> Result<ExitCode> {
-    let mut jobs = VecDeque::new();
+    let (mut lookup, mut jobs) = (Lookup::new(queue), VecDeque::new());
     for name in names {
-        jobs.extend(queue.find_or_recall(*name).await?);
+        jobs.extend(lookup.find_or_recall(*name).await?);
     }
     let (count, progress, mut ends) = (jobs.len(), output::spinner(""), BTreeMap::new());
     let has_tasks = count > 1 && jobs.iter().any(|job| job.array_task.is_some());
@@ -75,8 +75,9 @@ pub async fn for_jobs(
         progress.suspend(|| tell(&job))?;
         // While one task was awaited, an earlier one may have been requeued. The managers forget an array only after its end.
         let is_last_task = jobs.is_empty() && has_tasks;
+        lookup = Lookup::new(queue);
         for name in names.iter().filter(|_| is_last_task) {
-            let tasks = queue.find(*name).await.unwrap_or_default().into_iter();
+            let tasks = lookup.find(*name).await.unwrap_or_default().into_iter();
             jobs.extend(
                 tasks.filter(|task| ends.get(&task.attempt.job).is_some_and(|end| end.0 < task.attempt)),
             );

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use sk_archive::ArchiveClient;
-use sk_membership::ManagerError;
 use sk_protocol::archive::RecordFilter;
 use sk_protocol::ids::JobId;
 use sk_protocol::job::{JobInfo, Timestamp};
 
 use super::Queue;
+use super::lookup::{Lookup, Tasks};
 use super::syntax::JobName;
 use crate::users::caller;
 
@@ -36,12 +36,7 @@ impl Queue {
 
     /// Like [`Queue::find`], but it also gives jobs that ended long ago.
     pub async fn find_or_recall(&self, name: JobName) -> Result<Vec<JobInfo>> {
-        match self.find(name).await {
-            Err(error) if matches!(error.downcast_ref(), Some(ManagerError::Refused(_))) => {
-                self.recall(name).await
-            }
-            found => found,
-        }
+        Lookup::new(self).find_or_recall(name).await
     }
 
     /// When very many jobs end, the managers forget some sooner than `squeue` must. An archive that is slow has none.
@@ -54,33 +49,46 @@ impl Queue {
         attempts.into_iter().map(|archived| archived.job).filter(|job| !job.was_requeued).collect()
     }
 
-    /// The managers forget a job only after it is archived, so they must be asked first.
-    async fn recall(&self, name: JobName) -> Result<Vec<JobInfo>> {
-        let filter = RecordFilter { jobs: vec![name.id], ..RecordFilter::default() };
-        let mut found = self.archive()?.find(&filter).await?;
+    pub(super) async fn recall(&self, id: JobId) -> Result<Records> {
+        let found = self.archive()?.find(&RecordFilter { jobs: vec![id], ..RecordFilter::default() }).await?;
         if let Some(why) = found.unreadable.first() {
-            bail!("job {name}: {why}");
+            bail!("job {id}: {why}");
         }
-        found.attempts.retain(|it| {
-            name.array_index.is_none_or(|index| it.job.array_task.is_some_and(|task| task.index == index))
-        });
         let attempts = found.attempts.chunk_by(|a, b| a.job.attempt.job == b.job.attempt.job);
-        let latest: Vec<_> = attempts.filter_map(<[_]>::last).collect();
-        let Some(first) = latest.first() else {
+        Ok(Records {
+            latest: Tasks::new(attempts.filter_map(<[_]>::last).map(|it| it.job.clone()).collect()),
+            array_tasks: found.attempts.first().map_or(0, |it| it.array_tasks as usize),
+            may_be_incomplete: found.missing_until.is_some(),
+        })
+    }
+}
+
+/// What the archive has of a job or an array.
+pub(super) struct Records {
+    /// The last attempt of each.
+    latest: Tasks,
+    array_tasks: usize,
+    may_be_incomplete: bool,
+}
+
+impl Records {
+    pub fn named(&self, name: JobName) -> Result<Vec<JobInfo>> {
+        let jobs = self.latest.named(name);
+        let Some(first) = jobs.first() else {
             let or_expired =
-                if found.missing_until.is_some() { ", or its record has expired or was lost" } else { "" };
+                if self.may_be_incomplete { ", or its record has expired or was lost" } else { "" };
             bail!(NoRecord(format!(
                 "you have no job {name}{or_expired}; `splitkernel jobs` lists your latest"
             )))
         };
         let is_whole_array =
-            name.array_index.is_none() && first.job.array_task.is_some_and(|it| it.array == name.id);
+            name.array_index.is_none() && first.array_task.is_some_and(|it| it.array == name.id);
         ensure!(
-            !is_whole_array || latest.len() >= first.array_tasks as usize,
+            !is_whole_array || jobs.len() >= self.array_tasks,
             "only {} of the {} tasks of array {name} still have a record; `sacct -j {name}` lists those",
-            latest.len(),
-            first.array_tasks
+            jobs.len(),
+            self.array_tasks
         );
-        Ok(latest.into_iter().map(|it| it.job.clone()).collect())
+        Ok(jobs.to_vec())
     }
 }

@@ -5,8 +5,8 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, bail, ensure};
 use sk_protocol::job::{Condition, Dependency, JobInfo, JobState, Milestone, Timestamp};
 
-use super::Queue;
 use super::syntax::JobName;
+use super::{Lookup, Queue};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Dependencies {
@@ -66,10 +66,11 @@ impl Dependencies {
     pub async fn resolve(&self, queue: &Queue) -> Result<Dependency> {
         let mut dependency = Dependency { refuse_if_hopeless: true, ..self.rest.clone() };
         let (mut is_any_met, mut unmet) = (false, None);
+        let mut lookup = Lookup::new(queue);
         for &(must, name, delay_minutes) in &self.conditions {
             let task_only = name.array_index.is_some();
-            let Some(tasks) = tasks_if_forgotten(queue, name).await? else {
-                let job = if task_only { queue.find(name).await?[0].attempt.job } else { name.id };
+            let Some(tasks) = tasks_if_forgotten(&mut lookup, name).await? else {
+                let job = if task_only { lookup.find(name).await?[0].attempt.job } else { name.id };
                 dependency.conditions.push(Condition { job, task_only, must, delay_minutes });
                 continue;
             };
@@ -85,8 +86,29 @@ impl Dependencies {
                 _ => is_any_met = true,
             }
         }
+        let (mut remembered, mut partly_failed) = (Vec::new(), None);
+        for id in self.rest.corresponding_arrays() {
+            let name = JobName { id, array_index: None };
+            let Some(tasks) = tasks_if_forgotten(&mut lookup, name).await? else {
+                remembered.push(id);
+                continue;
+            };
+            match tasks.iter().filter(|task| task.state != JobState::Completed).count() {
+                0 => is_any_met = true,
+                failed if failed == tasks.len() => unmet = Some((name, Milestone::Succeed)),
+                _ => partly_failed = Some(name),
+            }
+        }
+        dependency.corresponding = remembered.first().copied();
+        dependency.also_corresponding = remembered.into_iter().skip(1).collect();
+        dependency.any_of_every_kind &= dependency.singleton || dependency.corresponding.is_some();
         if dependency.any && is_any_met {
             dependency = Dependency::default();
+        } else if let Some(name) = partly_failed {
+            bail!(
+                "array {name} has left the queue, and some of its tasks did not succeed; submit only the indexes that \
+                 `sacct -X -j {name} -s CD` lists, without aftercorr"
+            );
         } else if let Some((name, must)) = unmet.filter(|_| {
             !dependency.any || (dependency.conditions.is_empty() && !dependency.any_of_every_kind)
         }) {
@@ -97,11 +119,11 @@ impl Dependencies {
 }
 
 /// `None` if the managers remember the job, and so can judge it themselves.
-async fn tasks_if_forgotten(queue: &Queue, name: JobName) -> Result<Option<Vec<JobInfo>>> {
-    if queue.while_rack_is_up(queue.manager.job(name.id)).await?.is_ok() {
+async fn tasks_if_forgotten(lookup: &mut Lookup<'_>, name: JobName) -> Result<Option<Vec<JobInfo>>> {
+    if lookup.is_remembered(name.id).await? {
         return Ok(None);
     }
-    let tasks = queue.find_or_recall(name).await?;
+    let tasks = lookup.find_or_recall(name).await?;
     Ok(tasks.iter().all(|task| task.state.has_ended()).then_some(tasks))
 }
 

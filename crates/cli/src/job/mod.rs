@@ -6,6 +6,7 @@ mod conversation;
 mod dependency;
 pub mod environment;
 pub mod live;
+mod lookup;
 pub mod moments;
 pub mod option_variables;
 mod options;
@@ -20,13 +21,14 @@ pub mod unsupported;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 pub use archived::NoRecord;
+pub use lookup::Lookup;
 pub use options::{JobOptions, TaskOptions};
 use sk_membership::ManagerClient;
 use sk_protocol::config::RackConfig;
 use sk_protocol::job::{JobInfo, JobSpec, JobState};
-use sk_protocol::manager::{JobFilter, PROBES};
+use sk_protocol::manager::PROBES;
 use sk_transport::{CallError, Endpoint};
 
 use self::syntax::JobName;
@@ -109,18 +111,9 @@ impl Queue {
         Ok(())
     }
 
-    /// At least one job. An array's id stands for all its tasks.
+    /// At least one job. An array's id stands for all its tasks. For several names, use a [`Lookup`].
     pub async fn find(&self, name: JobName) -> Result<Vec<JobInfo>> {
-        let filter = JobFilter { job: Some(name.id), ..JobFilter::default() };
-        let mut jobs = self.while_rack_is_up(self.manager.jobs(filter)).await??;
-        if let Some(index) = name.array_index {
-            jobs.retain(|job| job.array_task.is_some_and(|task| task.index == index));
-        }
-        ensure!(
-            !jobs.is_empty(),
-            "you have no job {name}; `splitkernel jobs` lists those that the rack remembers"
-        );
-        Ok(jobs)
+        Lookup::new(self).find(name).await
     }
 
     /// Cancels at one moment those of the jobs that are still in one of the `states`, or all if that list is empty.

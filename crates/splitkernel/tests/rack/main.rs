@@ -51,6 +51,7 @@ mod memory_shares;
 mod memory_slow_disks;
 mod moved_state;
 mod moving;
+mod named_jobs;
 mod neighbours;
 mod old_racks;
 mod operators;
