@@ -337,6 +337,9 @@ impl Members {
         self.view.placement.groups.iter().all(|group| group.chain().filter(answers).count() >= COPIES)
     }
 
+    /// The one [hold](Self::admission_hold) that needs no failure.
+    pub const MEMORY_IS_FULL: &'static str = "the memory nodes are full";
+
     /// Why no job at all may start now.
     pub fn admission_hold(&self) -> Option<&'static str> {
         let has_room =
@@ -347,7 +350,7 @@ impl Members {
         } else if !self.protects_writes() {
             Some("some pages are left with one memory node that answers, so a new job's could be too")
         } else if self.usable(Role::Memory).filter(has_room).count() < COPIES {
-            Some("the memory nodes are full")
+            Some(Self::MEMORY_IS_FULL)
         } else if self.serving(Role::Storage).count() < storage_needed {
             Some("too few storage nodes are up to save a new job's files")
         } else {

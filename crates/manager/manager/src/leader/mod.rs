@@ -173,7 +173,8 @@ impl Leader {
                     .and_then(|()| self.command(by, Command::Overdue { node, attempt }))
             }
             Ask::GrowMemory { node, attempt, wanted } => {
-                growth::grant(self.draft.state(), node, attempt, wanted).map(|update| {
+                let wishes = (&mut self.scheduler.wishes, self.draft.now());
+                growth::grant(self.draft.state(), wishes, node, attempt, wanted).map(|update| {
                     update.map_or(Reply::Done, |command| self.draft.record(Change { by, command }))
                 })
             }

@@ -16,6 +16,7 @@ use super::backfill::Deadlines;
 use super::draft::Draft;
 use super::fair_share::{FairOrder, Standings};
 use super::gauges::Gauges;
+use super::growth::Wishes;
 use super::ledger::{Holding, Ledger};
 use super::lending::{self, Lenders};
 use super::pass::{Candidate, Pass, Patience, Verdict};
@@ -45,6 +46,7 @@ const NOTING_INTERVAL_MS: u64 = 10_000;
 pub(super) struct Scheduler {
     pub lenders: Lenders,
     pub gauges: Arc<Gauges>,
+    pub wishes: Wishes,
     waiting: Waiting,
     ledger: Ledger,
     deadlines: Deadlines,
@@ -83,7 +85,7 @@ impl Scheduler {
 
     /// When there must be a pass even if nothing changes.
     pub fn next_pass(&self) -> Option<Timestamp> {
-        self.next_begin().into_iter().chain(self.refusals.next_lapse()).min()
+        self.next_begin().into_iter().chain(self.refusals.next_lapse()).chain(self.wishes.next_lapse()).min()
     }
 
     /// When a job's `--begin` next calls for a pass.
@@ -98,6 +100,7 @@ impl Scheduler {
     pub fn advance(&mut self, now: Timestamp) {
         self.ledger.advance(now);
         self.refusals.now = now;
+        self.wishes.drop_stale(now);
     }
 
     pub fn schedule(&mut self, draft: &mut Draft) {
@@ -195,11 +198,16 @@ impl Scheduler {
 
     /// The result may be thrown away, since this changes no job's place in the order.
     fn choose(&mut self, state: &RackState, now: Timestamp, is_held: bool) -> Outcome {
-        let pass = Pass::new(state, &self.gauges, &self.deadlines, &self.refusals, now);
+        let mut pass = Pass::new(state, &self.gauges, &self.deadlines, &self.refusals, now);
         unpark(&mut self.waiting, &mut self.offer, &pass);
         let cpus = pass.rooms.iter().map(|room| u64::from(room.member.cpus)).sum();
-        let standings =
+        let mut standings =
             Standings::new(&state.allowances, &self.ledger, cpus, state.members.memory_to_share());
+        pass.free_memory = pass.free_memory.saturating_sub(self.wishes.kept_bytes(state));
+        for (id, wanted) in self.wishes.holdings(state) {
+            let association = state.allowances.association_of(state.queue.spec_of(&state.queue.jobs[&id]));
+            standings.add(&association, wanted, false);
+        }
         let mut walk = Walk { scheduler: self, now, pass, standings, waits: 0, outcome: Outcome::default() };
         let lines = if is_held { Vec::new() } else { self.waiting.lines() };
         let (first, rest) = lines.split_at(lines.partition_point(|&(class, ..)| !needs_free_cpus(class)));

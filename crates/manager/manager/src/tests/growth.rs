@@ -80,7 +80,7 @@ fn a_job_grows_by_itself_within_its_maximum_and_its_users_limit_and_not_while_pa
     rack.grow(id, gib(8));
 
     rack.lose("memory-0");
-    assert!(matches!(rack.grow(id, gib(99)), Reply::Refused(_)));
+    assert_eq!((rack.grow(id, gib(99)), rack.job(id).resources.memory), (Reply::Done, gib(8)));
     rack.join("memory-0", 64);
     rack.finish_copying();
     rack.grow(id, gib(99));
@@ -108,4 +108,64 @@ fn a_job_on_several_nodes_grows_on_all_of_them() {
     assert_eq!(rack.state.queue.jobs[&id].start.as_ref().unwrap().spare_bytes, 5 * GIB);
     rack.end(id, Completed);
     assert_eq!(rack.free_gib(), all);
+}
+
+fn growing(memory_gib: u64) -> JobSpec {
+    let mut spec = attached(1, memory_gib);
+    spec.resources.memory_max = Some(gib(60));
+    spec
+}
+
+#[test]
+fn what_is_freed_goes_to_a_job_that_waits_to_grow_and_to_the_queue_once_that_stops_asking() {
+    for is_limited in [false, true] {
+        let mut rack = Rack::new(2, &[64, 64]);
+        if is_limited {
+            rack.allow(Holder::User(UID), Setting::MemoryMax(Some(gib(32))));
+        }
+        let rest = if is_limited { 30 } else { rack.free_gib() - 2 };
+        let (id, running) = (rack.submit(growing(2)), rack.submit(attached(1, rest)));
+        let queued = rack.submit(attached(1, rest));
+        assert!(matches!(rack.grow(id, gib(4)), Reply::Refused(_)));
+        rack.end(running, Completed);
+        assert_eq!(rack.state_of(queued), Pending);
+        rack.grow(id, gib(4));
+        assert_eq!(rack.job(id).resources.memory, gib(4));
+
+        rack.apply(Command::Cancel { job: queued, uid: 0 });
+        let [running, queued] = [0; 2].map(|_| rack.submit(attached(1, rest - 2)));
+        assert!(matches!(rack.grow(id, gib(6)), Reply::Refused(_)));
+        rack.end(running, Completed);
+        assert_eq!(rack.state_of(queued), Pending);
+        rack.now = rack.leader.next_deadline().expect("the wish lapses");
+        rack.apply(Command::Members(Vec::new()));
+        assert_eq!(rack.state_of(queued), Running);
+    }
+}
+
+#[test]
+fn a_job_at_its_own_limit_keeps_no_memory_from_other_users() {
+    let mut rack = Rack::new(2, &[64, 64]);
+    rack.allow(Holder::User(UID), Setting::MemoryMax(Some(gib(2))));
+    let id = rack.submit(growing(2));
+    assert!(is_refused(rack.grow(id, gib(4)), "is limited to 2G"));
+    let mut others = attached(1, rack.free_gib());
+    others.user.uid = UID + 1;
+    let others = rack.submit(others);
+    assert_eq!(rack.state_of(others), Running);
+}
+
+#[test]
+fn a_job_is_refused_room_that_the_rack_lacks_but_not_room_that_a_failed_node_has_taken() {
+    let mut rack = Rack::new(2, &[64, 64, 64, 64]);
+    let id = rack.submit(growing(2));
+    rack.submit(attached(1, rack.free_gib() - 1));
+    rack.lose("memory-0");
+    rack.finish_copying();
+    assert_eq!((rack.grow(id, gib(3)), rack.job(id).resources.memory), (Reply::Done, gib(2)));
+    rack.join("memory-0", 64);
+    rack.finish_copying();
+    rack.grow(id, gib(3));
+    assert_eq!(rack.job(id).resources.memory, gib(3));
+    assert!(is_refused(rack.grow(id, gib(4)), "more, and the rack has"));
 }
